@@ -1,0 +1,1 @@
+"""Run unmodified analyses on workers far smaller than their datasets."""

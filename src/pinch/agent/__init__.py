@@ -1,0 +1,1 @@
+"""The worker process that fetches, verifies and caches blocks."""

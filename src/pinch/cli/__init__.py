@@ -1,0 +1,47 @@
+"""The `pinch` command. Each subcommand is the `command` attribute of one module, imported on use."""
+
+import importlib
+import sys
+
+import click
+
+from pinch.errors import PinchError
+
+COMMAND_NAMES = [
+    "cat",
+    "cluster",
+    "demo",
+    "ls",
+    "metadata",
+    "publish",
+    "run",
+    "storage",
+    "versions",
+]
+
+
+class LazyGroup(click.Group):
+    """Imports only the subcommand that runs, which keeps a worker's start-up time and memory low."""
+
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        return COMMAND_NAMES
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name not in COMMAND_NAMES:
+            return None
+        command: click.Command = importlib.import_module(f"pinch.cli.{cmd_name}").command
+        return command
+
+
+@click.group(cls=LazyGroup)
+@click.version_option(package_name="pinchfs")
+def group() -> None:
+    """Run unmodified analyses on workers far smaller than their datasets."""
+
+
+def main() -> None:
+    try:
+        group(prog_name="pinch")
+    except PinchError as error:
+        click.echo(f"pinch: {error}", err=True)
+        sys.exit(error.exit_status)

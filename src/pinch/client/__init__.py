@@ -1,0 +1,1 @@
+"""Lazy handles and the publisher."""

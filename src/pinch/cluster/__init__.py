@@ -1,0 +1,1 @@
+"""Cluster creation and the local launcher."""

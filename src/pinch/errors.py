@@ -1,0 +1,45 @@
+"""Exceptions, each with the exit status that the command line gives it."""
+
+import os
+
+
+class PinchError(Exception):
+    """Base class. It is neither an OSError nor a KeyError, which libraries turn into fill values."""
+
+    exit_status = 1
+
+
+class UsageError(PinchError):
+    """An argument or the configuration is invalid."""
+
+    exit_status = 2
+
+
+class NotFoundError(UsageError):
+    """The dataset, version or path does not exist."""
+
+
+class AuthorizationError(PinchError):
+    """The token is invalid or does not grant the operation."""
+
+    exit_status = os.EX_NOPERM
+
+
+class FormatError(PinchError):
+    """Stored or received bytes are malformed, or have an unsupported format version."""
+
+
+class UnavailableError(PinchError):
+    """The cluster or the agent did not answer."""
+
+    exit_status = os.EX_UNAVAILABLE
+
+
+class ChunkUnavailableError(UnavailableError):
+    """A chunk that the run needs could not be fetched and verified. The run has failed."""
+
+
+class AdmissionError(PinchError):
+    """The run was refused before the analysis started."""
+
+    exit_status = os.EX_TEMPFAIL

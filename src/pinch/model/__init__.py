@@ -1,0 +1,1 @@
+"""Data formats and protocol messages. No I/O."""

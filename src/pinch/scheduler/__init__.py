@@ -1,0 +1,1 @@
+"""Budget, prefetch and eviction decisions. No I/O."""
