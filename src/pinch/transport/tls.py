@@ -1,0 +1,29 @@
+"""TLS 1.3 contexts. Workers have little memory, so this module imports only the standard library."""
+
+import ipaddress
+import ssl
+from pathlib import Path
+
+
+def requires_tls(host: str) -> bool:
+    """Return True unless host is a loopback address or `localhost`. Names are never resolved."""
+    try:
+        return not ipaddress.ip_address(host.strip("[]")).is_loopback
+    except ValueError:
+        return host.lower() != "localhost"
+
+
+def create_client_context(ca_certificate_pem: str) -> ssl.SSLContext:
+    """Create a context that trusts only the cluster's CA and verifies the server's host name."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.load_verify_locations(cadata=ca_certificate_pem)
+    return context
+
+
+def create_server_context(certificate_file: Path, key_file: Path) -> ssl.SSLContext:
+    """Create a context that presents a node certificate. Clients authenticate with tokens."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.load_cert_chain(certificate_file, key_file)
+    return context
