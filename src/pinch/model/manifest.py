@@ -1,0 +1,292 @@
+"""The manifest: one Merkle B-tree of pages with content-defined boundaries.
+
+Items are sorted by (depth, parent directory, name). A directory's children are therefore adjacent and
+sorted, and the upper directories share the first page. Inner pages count the items below each child, so
+every file has an ordinal that serves as its inode number and needs no table. The chunk digests of large
+files are separate items after all entries, so that `stat` and listings do not load them.
+"""
+
+import stat
+import zlib
+from bisect import bisect_left, bisect_right
+from collections.abc import Callable, Iterable, Iterator
+from functools import cached_property
+from itertools import accumulate, pairwise
+from typing import Annotated, NamedTuple
+
+import msgspec
+
+from pinch.errors import FormatError
+from pinch.model.digest import (
+    BLOCK_BYTES,
+    CHUNK_BYTES,
+    DIGEST_BYTES,
+    ChunkReference,
+    count_chunks,
+    create_chunk_reference,
+)
+
+FORMAT_VERSION = 1
+MAX_INLINE_BYTES = 2048
+MAX_PAGE_BYTES = BLOCK_BYTES
+MAX_PATH_BYTES = 4095
+MAX_FILE_BYTES = 1 << 45
+MAX_ITEM_COUNT = 1 << 28
+MAX_LEVEL = 32
+CHUNKS_PER_SEGMENT = 64
+MIN_PAGE_BYTES = 8 << 10
+MEAN_EXTRA_PAGE_BYTES = 16 << 10
+ENTRY_PREFIX = b"e"
+SEGMENT_PREFIX = b"s"
+
+
+class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A file or directory.
+
+    `content` is the data of a file of up to MAX_INLINE_BYTES, otherwise its concatenated chunk digests.
+    In a stored page, the digests of a file with more than CHUNKS_PER_SEGMENT chunks are in segment items.
+    """
+
+    mode: Annotated[int, msgspec.Meta(ge=0, le=0xFFFF)]
+    size: Annotated[int, msgspec.Meta(ge=0, le=MAX_FILE_BYTES)]
+    mtime_ns: int
+    content: bytes = b""
+
+
+class PageReference(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    chunk: ChunkReference
+    item_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_ITEM_COUNT)]
+
+
+class Page(msgspec.Struct, array_like=True, dict=True):
+    """A leaf has one entry for each key; an inner page has one child, whose first key it is."""
+
+    format_version: int
+    keys: list[bytes]
+    entries: list[Entry]
+    children: list[PageReference]
+
+    @cached_property
+    def child_offsets(self) -> list[int]:
+        """The number of items before each child, then the number in all children."""
+        return list(accumulate((child.item_count for child in self.children), initial=0))
+
+    @property
+    def item_count(self) -> int:
+        return len(self.entries) + self.child_offsets[-1]
+
+
+class File(NamedTuple):
+    """A manifest entry with its path (relative, without a leading slash; the root is empty) and ordinal."""
+
+    ordinal: int
+    path: bytes
+    entry: Entry
+
+    @property
+    def is_directory(self) -> bool:
+        return stat.S_ISDIR(self.entry.mode)
+
+    @property
+    def is_inline(self) -> bool:
+        return self.entry.size <= MAX_INLINE_BYTES
+
+
+def create_listing_prefix(directory: bytes) -> bytes:
+    depth = directory.count(b"/") + 2 if directory else 1
+    return b"%b%b%b\0" % (ENTRY_PREFIX, depth.to_bytes(2), directory)
+
+
+def create_entry_key(path: bytes) -> bytes:
+    directory, _, name = path.rpartition(b"/")
+    return create_listing_prefix(directory) + name if path else ENTRY_PREFIX
+
+
+def create_segment_key(path: bytes, segment_index: int) -> bytes:
+    return b"%b%b\0%b" % (SEGMENT_PREFIX, path, segment_index.to_bytes(4))
+
+
+def parse_entry_key(key: bytes) -> bytes:
+    directory, _, name = key[3:].partition(b"\0")
+    return b"%b/%b" % (directory, name) if directory else name
+
+
+def validate_entry(key: bytes, entry: Entry) -> None:
+    path = parse_entry_key(key)
+    if (
+        create_entry_key(path) != key
+        or len(path) > MAX_PATH_BYTES
+        or b"\0" in path
+        or (path and not {b"", b".", b".."}.isdisjoint(path.split(b"/")))
+    ):
+        raise FormatError(f"manifest has the invalid path {path!r}")
+    chunk_count = count_chunks(entry.size)
+    if entry.size <= MAX_INLINE_BYTES:
+        expected_length = entry.size
+    else:
+        expected_length = chunk_count * DIGEST_BYTES if chunk_count <= CHUNKS_PER_SEGMENT else 0
+    if len(entry.content) != expected_length or stat.S_IFMT(entry.mode) not in (stat.S_IFREG, stat.S_IFDIR):
+        raise FormatError(f"manifest has an invalid entry for {path!r}")
+
+
+def decode_page(data: bytes) -> Page:
+    if len(data) > MAX_PAGE_BYTES:
+        raise FormatError(f"manifest page has {len(data)} bytes; the limit is {MAX_PAGE_BYTES}")
+    try:
+        page = msgspec.msgpack.decode(data, type=Page)
+    except (msgspec.DecodeError, RecursionError) as error:
+        raise FormatError(f"malformed manifest page: {error}") from None
+    if page.format_version != FORMAT_VERSION:
+        raise FormatError(f"manifest format version {page.format_version} is not supported")
+    if not page.keys or sorted((len(page.entries), len(page.children))) != [0, len(page.keys)]:
+        raise FormatError("manifest page does not have one value for each key")
+    if any(previous >= key for previous, key in pairwise(page.keys)):
+        raise FormatError("manifest page has unsorted keys")
+    return page
+
+
+def build_manifest(
+    entries: Iterable[tuple[bytes, Entry]], write_page: Callable[[ChunkReference, bytes], None]
+) -> PageReference:
+    """Pass every page to `write_page` and return the root.
+
+    `entries` has the root directory (path b"") and every path below it, in any order, with all chunk
+    digests in `content`. Directories have size 0.
+    """
+    items: list[tuple[bytes, Entry | PageReference]] = []
+    segment_bytes = CHUNKS_PER_SEGMENT * DIGEST_BYTES
+    for path, entry in entries:
+        if count_chunks(entry.size) > CHUNKS_PER_SEGMENT:
+            for index, start in enumerate(range(0, len(entry.content), segment_bytes)):
+                digests = entry.content[start : start + segment_bytes]
+                items.append((create_segment_key(path, index), Entry(0, 0, 0, digests)))
+            entry = msgspec.structs.replace(entry, content=b"")
+        key = create_entry_key(path)
+        validate_entry(key, entry)
+        items.append((key, entry))
+    if len(items) > MAX_ITEM_COUNT:
+        raise FormatError(f"manifest has {len(items)} items; the limit is {MAX_ITEM_COUNT}")
+    items.sort(key=lambda item: item[0])
+    for level in range(MAX_LEVEL):
+        parents = []
+        for group in split_items(items, level):
+            entries_of_page = [value for _, value in group if isinstance(value, Entry)]
+            children = [value for _, value in group if isinstance(value, PageReference)]
+            page = Page(FORMAT_VERSION, [key for key, _ in group], entries_of_page, children)
+            data = msgspec.msgpack.encode(page)
+            reference = PageReference(create_chunk_reference(data), page.item_count)
+            write_page(reference.chunk, data)
+            parents.append((group[0][0], reference))
+        if len(parents) == 1:
+            return parents[0][1]
+        items = list(parents)
+    raise FormatError("manifest has no root directory")
+
+
+def split_items(
+    items: list[tuple[bytes, Entry | PageReference]], level: int
+) -> Iterator[list[tuple[bytes, Entry | PageReference]]]:
+    """Cut after keys whose hash is small, so that an insertion changes only the pages around it."""
+    start = page_bytes = 0
+    for index, item in enumerate(items):
+        item_bytes = len(msgspec.msgpack.encode(item))
+        if page_bytes + item_bytes > MAX_PAGE_BYTES - 64:
+            yield items[start:index]
+            start, page_bytes = index, 0
+        page_bytes += item_bytes
+        key_hash = zlib.crc32(item[0], level) * 0x9E3779B1 >> 16
+        if page_bytes >= MIN_PAGE_BYTES and key_hash % MEAN_EXTRA_PAGE_BYTES < item_bytes:
+            yield items[start : index + 1]
+            start, page_bytes = index + 1, 0
+    if start < len(items):
+        yield items[start:]
+
+
+class Manifest:
+    """Queries on one version. `get_page` may block, or raise if the page is not loaded yet."""
+
+    def __init__(self, root: PageReference, get_page: Callable[[ChunkReference], Page]) -> None:
+        self.root = root
+        self._get_page = get_page
+
+    def find_file(self, path: bytes) -> File | None:
+        key = create_entry_key(path)
+        ordinal, entry = self._search(key)
+        if entry is None:
+            return None
+        file = self._create_file(ordinal, key, entry)
+        return file if file.path == path else None
+
+    def get_file(self, ordinal: int) -> File | None:
+        """Return the entry with this ordinal, or None if there is none. The root directory's is 0."""
+        return next(self.iterate_files(range(ordinal, ordinal + 1)), None) if ordinal >= 0 else None
+
+    def get_child_ordinals(self, directory: bytes) -> range:
+        prefix = create_listing_prefix(directory)
+        return range(self._search(prefix)[0], self._search(prefix[:-1] + b"\1")[0])
+
+    def iterate_files(self, ordinals: range | None = None) -> Iterator[File]:
+        """Yield the entries with these ordinals, by default all. A directory precedes its children."""
+        ordinal, stop = (0, self.root.item_count) if ordinals is None else (ordinals.start, ordinals.stop)
+        while ordinal < min(stop, self.root.item_count):
+            page, start = self._find_leaf(ordinal)
+            for index in range(start, min(len(page.keys), start + stop - ordinal)):
+                if not page.keys[index].startswith(ENTRY_PREFIX):
+                    return
+                yield self._create_file(ordinal, page.keys[index], page.entries[index])
+                ordinal += 1
+
+    def get_chunk(self, file: File, chunk_index: int) -> ChunkReference:
+        digests = file.entry.content
+        segment_index, index = divmod(chunk_index, CHUNKS_PER_SEGMENT)
+        if not digests and (segment := self._search(create_segment_key(file.path, segment_index))[1]):
+            digests = segment.content
+        digest = digests[index * DIGEST_BYTES : (index + 1) * DIGEST_BYTES]
+        if len(digest) != DIGEST_BYTES:
+            raise FormatError(f"manifest has no digest for chunk {chunk_index} of {file.path!r}")
+        return ChunkReference(digest, min(CHUNK_BYTES, file.entry.size - chunk_index * CHUNK_BYTES))
+
+    def iterate_chunks(self, file: File) -> Iterator[ChunkReference]:
+        for chunk_index in range(0 if file.is_inline else count_chunks(file.entry.size)):
+            yield self.get_chunk(file, chunk_index)
+
+    def iterate_pages(self) -> Iterator[ChunkReference]:
+        stack = [(self.root, 0)]
+        while stack:
+            reference, level = stack.pop()
+            yield reference.chunk
+            stack.extend((child, level + 1) for child in self._load_page(reference, level).children)
+
+    def _load_page(self, reference: PageReference, level: int) -> Page:
+        page = self._get_page(reference.chunk)
+        if level >= MAX_LEVEL or page.item_count != reference.item_count:
+            raise FormatError(f"manifest page {reference.chunk.digest.hex()} does not match its parent")
+        return page
+
+    def _search(self, key: bytes) -> tuple[int, Entry | None]:
+        """Return the number of items before `key`, and its entry if it exists."""
+        ordinal = level = 0
+        page = self._load_page(self.root, level)
+        while page.children:
+            index = max(bisect_right(page.keys, key) - 1, 0)
+            ordinal += page.child_offsets[index]
+            level += 1
+            page = self._load_page(page.children[index], level)
+        index = bisect_left(page.keys, key)
+        is_found = index < len(page.keys) and page.keys[index] == key
+        return ordinal + index, page.entries[index] if is_found else None
+
+    def _find_leaf(self, ordinal: int) -> tuple[Page, int]:
+        level = 0
+        page = self._load_page(self.root, level)
+        while page.children:
+            index = bisect_right(page.child_offsets, ordinal) - 1
+            ordinal -= page.child_offsets[index]
+            level += 1
+            page = self._load_page(page.children[index], level)
+        return page, ordinal
+
+    @staticmethod
+    def _create_file(ordinal: int, key: bytes, entry: Entry) -> File:
+        validate_entry(key, entry)
+        return File(ordinal, parse_entry_key(key), entry)

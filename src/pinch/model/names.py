@@ -1,0 +1,45 @@
+"""Parsers for what users type: version references, paths and sizes."""
+
+import os
+import posixpath
+import re
+from decimal import Decimal
+
+from pinch.errors import UsageError
+
+NAME_PATTERN = r"[A-Za-z0-9][A-Za-z0-9._-]{0,127}"
+SIZE_PATTERN = re.compile(r"(\d+\.?\d*|\.\d+)\s*(?:([kmgtp])(ib?|b)?|b)?", re.IGNORECASE | re.ASCII)
+
+
+def parse_reference(reference: str) -> tuple[str, str]:
+    """Split NAME[@VERSION] into the dataset name and the version, which is empty for the latest."""
+    match = re.fullmatch(f"({NAME_PATTERN})(?:@({NAME_PATTERN}))?", reference)
+    if match is None:
+        raise UsageError(
+            f"invalid dataset reference {reference!r}: expected NAME or NAME@VERSION, each of up to 128 "
+            "letters, digits, '.', '_' and '-', starting with a letter or digit"
+        )
+    return match[1], match[2] or ""
+
+
+def normalize_path(path: str | bytes | os.PathLike[str]) -> bytes:
+    """Return the manifest's form of `path`: relative to the version's root, which is empty."""
+    return posixpath.normpath(b"/" + os.fsencode(path)).lstrip(b"/")
+
+
+def parse_size(text: str) -> int:
+    """Return the bytes in a size. kB, MB, ... are powers of 1000; KiB, MiB, ... and k, m, ... of 1024."""
+    match = SIZE_PATTERN.fullmatch(text.strip())
+    if match is None:
+        raise UsageError(f"invalid size {text!r}: expected a number and a unit, such as 128MiB or 1.5GB")
+    number, prefix, suffix = match.groups("")
+    base = 1000 if suffix.lower() == "b" else 1024
+    return int(Decimal(number) * base ** " kmgtp".index(prefix.lower() or " "))
+
+
+def format_size(size: float) -> str:
+    for unit in ("B", "KiB", "MiB", "GiB"):
+        if size < 1024:
+            return f"{size:.4g} {unit}"
+        size /= 1024
+    return f"{size:.4g} TiB"

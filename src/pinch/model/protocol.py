@@ -1,0 +1,105 @@
+"""The wire protocol between workers and the cluster: HTTP/1.1 with MessagePack bodies.
+
+Every request has `Authorization: Bearer TOKEN`. Every response has a Content-Length, and connections stay
+open and accept pipelined requests. An error response has a plain text message for the user and one of:
+
+    400 malformed    401, 403 token refused    404 absent    421 the request's map epoch is stale
+    503 busy or not ready: retry here or elsewhere, after Retry-After seconds if given
+
+Storage nodes, and metadata replicas for manifest pages; the token is a capability:
+
+    GET /v1/chunks/DATASET_ID/DIGEST_HEX?first=BLOCK&count=BLOCKS&epoch=EPOCH[&prefetch=1]
+        The chunk's whole block table, then the data of the requested blocks. A node that has the chunk
+        serves it whatever the epoch.
+
+Metadata replicas; the token is the user's for admission and the capability for the rest:
+
+    POST /v1/runs                                       AdmissionRequest -> Admission
+    POST /v1/runs/DATASET_ID/RUN_ID/renew               -> Renewal, every RENEWAL_INTERVAL_SECONDS
+    DELETE /v1/runs/DATASET_ID/RUN_ID                   the run has ended
+    GET /v1/map                                         -> ClusterMap
+    PUT /v1/traces/DATASET_ID/RUN_ID                    TraceUpload
+    GET /v1/traces/DATASET_ID/RUN_ID/SEGMENT_INDEX      -> an encoded segment, opaque to the replica
+    POST /v1/traces/DATASET_ID/search                   TraceQuery -> list[TraceSummary]
+"""
+
+from typing import Annotated
+
+import msgspec
+
+from pinch.model.manifest import PageReference
+from pinch.model.placement import ClusterMap
+
+RENEWAL_INTERVAL_SECONDS = 300
+MAX_TRACE_SEGMENT_BYTES = 1 << 20
+MAX_TRACE_MATCH_COUNT = 4
+
+Identifier = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{32}$")]
+Key = Annotated[bytes, msgspec.Meta(max_length=16)]
+Keys = Annotated[list[Key], msgspec.Meta(max_length=64)]
+Count = Annotated[int, msgspec.Meta(ge=0)]
+
+
+class Version(msgspec.Struct, frozen=True):
+    dataset_name: str
+    dataset_id: Identifier
+    number: int
+    root: PageReference
+    size: int  # The sum of all file sizes.
+    file_count: int
+    published_at: float  # Unix time.
+
+    @property
+    def label(self) -> str:
+        return f"{self.dataset_name}@{self.number}"
+
+    @property
+    def manifest_digest(self) -> str:
+        return self.root.chunk.digest.hex()
+
+
+class TraceQuery(msgspec.Struct, frozen=True):
+    """Hashes that identify a run. Matches are ranked by these fields in this order, then newest first.
+
+    A trace matches if its command key or program key is equal, or if it shares a file key.
+    """
+
+    command_key: Key  # The program's code and all its arguments.
+    program_key: Key  # The program's name.
+    argument_keys: Keys = []  # Ranked by Jaccard similarity.
+    file_keys: Keys = []  # The first files read. Ranked by the number shared.
+
+
+class TraceSummary(msgspec.Struct, frozen=True):
+    run_id: Identifier
+    query: TraceQuery
+    version_number: int
+    segment_count: Count
+    distinct_bytes: Count  # Bytes in the distinct blocks read, including a read that --max-fetch blocked.
+    is_complete: bool  # The analysis exited with status 0.
+
+
+class TraceUpload(msgspec.Struct, frozen=True):
+    """Replaces the trace's summary and, if `segment` is given, stores it as the last segment."""
+
+    summary: TraceSummary
+    segment: Annotated[bytes, msgspec.Meta(max_length=MAX_TRACE_SEGMENT_BYTES)] | None
+
+
+class AdmissionRequest(msgspec.Struct, frozen=True):
+    dataset_name: str
+    version: str  # A number or a tag; empty for the latest.
+    run_id: Identifier  # Chosen by the worker, so that a retry registers one run.
+    trace_query: TraceQuery | None
+
+
+class Admission(msgspec.Struct, frozen=True):
+    version: Version
+    capability: str
+    cluster_map: ClusterMap
+    root_page: bytes
+    traces: list[TraceSummary]  # Best match first; among equal matches, complete traces first.
+
+
+class Renewal(msgspec.Struct, frozen=True):
+    capability: str
