@@ -51,3 +51,6 @@ class MemberSettings(msgspec.Struct, frozen=True, kw_only=True):
     def peer_names(self) -> list[str]:
         """The names of the two other members."""
         return sorted(self.peer_addresses.keys() - {self.name})
+
+    def get_peer_url(self, name: str) -> str:
+        return f"https://{self.peer_addresses[name]}"

@@ -1,0 +1,140 @@
+"""A member's data directory.
+
+    member.json     names the current copy
+    copy-<id>/      an etcd data directory; a second one exists while the member catches up
+    corrupt-<id>/   a quarantined copy, kept for the operator
+    client:0        etcd's client socket, which the directory's mode 0700 protects
+
+Every method but the constructor may block on the disk.
+"""
+
+import fcntl
+import logging
+import os
+import secrets
+import shutil
+import threading
+import time
+from pathlib import Path
+
+import msgspec
+
+from pinch.errors import FormatError, UsageError
+from pinch.metadata.store.wal import LogTail, read_log_tail
+
+FORMAT_VERSION = 1
+SOCKET_NAME = "client:0"  # etcd requires host:port syntax, and resolves it against its working directory.
+LOCK_TIMEOUT_SECONDS = 5.0  # The etcd process of a killed supervisor holds the lock until it has exited.
+
+logger = logging.getLogger(__name__)
+
+
+class _MemberFile(msgspec.Struct, frozen=True):
+    format_version: int
+    cluster_id: str
+    current_copy: str | None = None
+    reserved_term: int = 0
+
+
+class MemberDirectory:
+    def __init__(self, path: Path, cluster_id: str) -> None:
+        self.path = path.absolute()
+        self.descriptor = -1
+        """Holds the lock. etcd inherits it, so whoever has the lock knows that no earlier etcd runs."""
+        self._content = _MemberFile(FORMAT_VERSION, cluster_id)
+        self._update_lock = threading.Lock()
+
+    @property
+    def socket_path(self) -> str:
+        """A path to the client socket that fits the 107-byte limit whatever the directory's length."""
+        return f"/proc/self/fd/{self.descriptor}/{SOCKET_NAME}"
+
+    @property
+    def current_copy(self) -> Path | None:
+        return self.path / self._content.current_copy if self._content.current_copy else None
+
+    @property
+    def reserved_term(self) -> int:
+        return self._content.reserved_term
+
+    def open(self) -> None:
+        try:
+            self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+            self.path.chmod(0o700)
+            self.descriptor = os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)
+            self._acquire_lock()
+            self._read_member_file()
+        except OSError as error:
+            raise UsageError(f"cannot use data directory {self.path}: {error}") from error
+
+    def close(self) -> None:
+        if self.descriptor >= 0:
+            os.close(self.descriptor)
+            self.descriptor = -1
+
+    def read_log_tail(self) -> LogTail | None:
+        return read_log_tail(self.current_copy) if self.current_copy else None
+
+    def allocate_copy(self) -> Path:
+        """Return the path for a new copy, having deleted those of earlier attempts."""
+        self.delete_other_copies()
+        return self.path / f"copy-{secrets.token_hex(6)}"
+
+    def adopt_copy(self, copy: Path) -> None:
+        """Durably make copy the one that a recovery uses."""
+        with self._update_lock:
+            self._write_member_file(msgspec.structs.replace(self._content, current_copy=copy.name))
+
+    def delete_other_copies(self) -> None:
+        for copy in self.path.glob("copy-*"):
+            if copy != self.current_copy:
+                shutil.rmtree(copy, ignore_errors=True)
+
+    def quarantine_copy(self, copy: Path) -> None:
+        destination = copy.with_name(copy.name.replace("copy-", "corrupt-"))
+        logger.error("moving unusable etcd data directory to %s", destination)
+        copy.rename(destination)
+
+    def reserve_term(self, term: int) -> None:
+        """Durably record that a recovery may use term, so that no later one uses it or a lower one."""
+        with self._update_lock:
+            if term > self.reserved_term:
+                self._write_member_file(msgspec.structs.replace(self._content, reserved_term=term))
+
+    def _acquire_lock(self) -> None:
+        deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
+        while True:
+            try:
+                return fcntl.flock(self.descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                if time.monotonic() >= deadline:
+                    raise UsageError(f"data directory {self.path} is in use by another process") from None
+                time.sleep(0.02)
+
+    def _read_member_file(self) -> None:
+        path = self.path / "member.json"
+        try:
+            content = msgspec.json.decode(path.read_bytes(), type=_MemberFile)
+        except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
+            for copy in self.path.glob("copy-*"):
+                self.quarantine_copy(copy)
+            return
+        if content.format_version != FORMAT_VERSION:
+            raise FormatError(
+                f"{path} has format version {content.format_version}, expected {FORMAT_VERSION}"
+            )
+        if content.cluster_id != self._content.cluster_id:
+            raise UsageError(
+                f"{path} belongs to cluster {content.cluster_id!r}, expected {self._content.cluster_id!r}"
+            )
+        self._content = content
+
+    def _write_member_file(self, content: _MemberFile) -> None:
+        temporary_path = self.path / "member.json.tmp"
+        with temporary_path.open("wb") as file:
+            file.write(msgspec.json.encode(content))
+            file.flush()
+            os.fsync(file.fileno())
+        temporary_path.replace(self.path / "member.json")
+        os.fsync(self.descriptor)
+        self._content = content

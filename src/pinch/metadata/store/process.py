@@ -1,0 +1,156 @@
+"""One etcd child process."""
+
+import asyncio
+import contextlib
+import ctypes
+import ipaddress
+import logging
+import os
+import platform
+import shutil
+import signal
+from collections.abc import AsyncIterator, Collection
+from pathlib import Path
+from typing import Literal
+
+from pinch.errors import UnavailableError, UsageError
+from pinch.metadata.store.directory import SOCKET_NAME, MemberDirectory
+from pinch.metadata.store.interface import MAX_TRANSACTION_KEYS
+from pinch.metadata.store.settings import MemberSettings
+from pinch.transport.certificates import get_common_name
+
+StartMode = Literal["create", "recover", "join"]
+
+_MODE_ARGUMENTS: dict[StartMode, list[str]] = {
+    "create": ["--initial-cluster-state=new"],
+    "recover": ["--initial-cluster-state=existing", "--force-new-cluster"],
+    "join": ["--initial-cluster-state=existing"],
+}
+_PR_SET_PDEATHSIG = 1
+
+logger = logging.getLogger(__name__)
+
+
+class EtcdExitedError(UnavailableError):
+    def __init__(self, exit_status: int, reason: str) -> None:
+        super().__init__(f"etcd exited with status {exit_status}: {reason}")
+        self.was_killed = exit_status in (-signal.SIGKILL, -signal.SIGTERM)
+
+
+def find_etcd() -> str:
+    """Return the path of the etcd executable, or raise UsageError with the install command."""
+    if executable := shutil.which("etcd"):
+        return executable
+    raise UsageError(
+        "etcd is not on PATH. Install it with `sudo apt-get install etcd-server` "
+        "or `conda install -c conda-forge etcd`."
+    )
+
+
+class EtcdProcess:
+    def __init__(self, process: asyncio.subprocess.Process) -> None:
+        self._process = process
+        self._last_line = self._fatal_line = ""
+        self._log_task = asyncio.create_task(self._forward_log())
+
+    def check_running(self) -> None:
+        """Raise EtcdExitedError if the process has exited."""
+        if self._log_task.done() and self._process.returncode is not None:
+            raise EtcdExitedError(self._process.returncode, self._fatal_line or self._last_line)
+
+    async def kill(self) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            self._process.kill()
+        await self._process.wait()
+        await self._log_task
+
+    async def _forward_log(self) -> None:
+        assert self._process.stderr is not None
+        async for raw_line in self._process.stderr:
+            self._last_line = line = raw_line[:500].decode(errors="replace").rstrip()
+            logger.debug("etcd: %s", line)
+            if not self._fatal_line and ("panic" in line or "fatal" in line):
+                self._fatal_line = line
+
+
+@contextlib.asynccontextmanager
+async def run_etcd(
+    settings: MemberSettings,
+    directory: MemberDirectory,
+    copy: Path,
+    mode: StartMode,
+    member_names: Collection[str] = (),
+) -> AsyncIterator[EtcdProcess]:
+    """Run etcd on copy until the context exits or this process dies. member_names is what `join` joins."""
+    members = [f"{name}={settings.get_peer_url(name)}" for name in member_names or [settings.name]]
+    set_process_option = ctypes.CDLL(None).prctl
+    supervisor_pid = os.getpid()
+
+    def set_parent_death_signal() -> None:
+        set_process_option(_PR_SET_PDEATHSIG, int(signal.SIGKILL))
+        if os.getppid() != supervisor_pid:
+            os._exit(1)
+
+    process = EtcdProcess(
+        await asyncio.create_subprocess_exec(
+            find_etcd(),
+            f"--data-dir={copy}",
+            "--initial-cluster=" + ",".join(members),
+            *_MODE_ARGUMENTS[mode],
+            *_get_common_arguments(settings),
+            cwd=directory.path,
+            # Inherited ETCD_* and proxy variables would reconfigure etcd.
+            env={"ETCD_UNSUPPORTED_ARCH": "arm64"} if platform.machine() == "aarch64" else {},
+            stdin=asyncio.subprocess.DEVNULL,
+            stdout=asyncio.subprocess.DEVNULL,
+            stderr=asyncio.subprocess.PIPE,
+            limit=2**24,
+            pass_fds=[directory.descriptor],
+            preexec_fn=set_parent_death_signal,
+        )
+    )
+    try:
+        yield process
+    finally:
+        await process.kill()
+
+
+def _get_common_arguments(settings: MemberSettings) -> list[str]:
+    return [
+        f"--name={settings.name}",
+        f"--initial-cluster-token={settings.cluster_id}",
+        f"--listen-client-urls=unix://{SOCKET_NAME}",
+        f"--advertise-client-urls=unix://{SOCKET_NAME}",
+        f"--listen-peer-urls=https://{_get_listen_address(settings)}",
+        f"--initial-advertise-peer-urls={settings.get_peer_url(settings.name)}",
+        f"--peer-trusted-ca-file={settings.ca_certificate_file.absolute()}",
+        f"--peer-cert-file={settings.certificate_file.absolute()}",
+        f"--peer-key-file={settings.key_file.absolute()}",
+        "--peer-client-cert-auth",
+        f"--peer-cert-allowed-cn={get_common_name('metadata')}",
+        # A host with several addresses may connect from one that its certificate does not name.
+        "--experimental-peer-skip-client-san-verification",
+        # An election takes 0.5 to 1 s, so even a split vote stays within a 3 s pause.
+        "--heartbeat-interval=50",
+        "--election-timeout=500",
+        "--pre-vote",
+        # The check delays each join by 5 s. A member only ever removes its own stopped predecessor.
+        "--strict-reconfig-check=false",
+        "--snapshot-count=500",
+        "--max-wals=2",
+        "--auto-compaction-mode=revision",
+        "--auto-compaction-retention=1000",
+        f"--max-txn-ops={MAX_TRANSACTION_KEYS + 8}",
+        "--enable-v2=false",
+        "--logger=zap",
+        "--log-level=warn",
+    ]
+
+
+def _get_listen_address(settings: MemberSettings) -> str:
+    host, _, port = settings.peer_addresses[settings.name].rpartition(":")
+    host = (settings.listen_host or host).strip("[]")
+    try:
+        return f"[{host}]:{port}" if ipaddress.ip_address(host).version == 6 else f"{host}:{port}"
+    except ValueError:
+        return f"localhost:{port}" if host == "localhost" else f"0.0.0.0:{port}"
