@@ -1,30 +1,35 @@
 """A member's data directory.
 
-    member.json     names the current copy
-    copy-<id>/      an etcd data directory; a second one exists while the member catches up
-    corrupt-<id>/   a quarantined copy, kept for the operator
-    client:0        etcd's client socket, which the directory's mode 0700 protects
-
-Every method but the constructor may block on the disk.
+member.json     names the current copy
+copy-<id>/      an etcd data directory; a second one exists while the member catches up
+corrupt-<id>/   a quarantined copy, kept for the operator
+client:0        etcd's client socket, which the directory's mode 0700 protects
 """
 
+import asyncio
 import fcntl
+import functools
 import logging
 import os
 import secrets
 import shutil
-import threading
 import time
+from collections.abc import Callable, Coroutine
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any, Concatenate, ParamSpec, TypeVar
 
 import msgspec
 
 from pinch.errors import FormatError, UsageError
-from pinch.metadata.store.wal import LogTail, read_log_tail
+from pinch.metadata.store import wal
 
 FORMAT_VERSION = 1
 SOCKET_NAME = "client:0"  # etcd requires host:port syntax, and resolves it against its working directory.
 LOCK_TIMEOUT_SECONDS = 5.0  # The etcd process of a killed supervisor holds the lock until it has exited.
+
+P = ParamSpec("P")
+T = TypeVar("T")
 
 logger = logging.getLogger(__name__)
 
@@ -36,13 +41,25 @@ class _MemberFile(msgspec.Struct, frozen=True):
     reserved_term: int = 0
 
 
+def _run_in_disk_thread(
+    method: Callable[Concatenate["MemberDirectory", P], T],
+) -> Callable[Concatenate["MemberDirectory", P], Coroutine[Any, Any, T]]:
+    """One thread runs all disk operations in order, so a cancelled one ends before the lock is released."""
+
+    async def run_method(self: "MemberDirectory", /, *args: P.args, **kwargs: P.kwargs) -> T:
+        function = functools.partial(method, self, *args, **kwargs)
+        return await asyncio.get_running_loop().run_in_executor(self._executor, function)
+
+    return run_method
+
+
 class MemberDirectory:
     def __init__(self, path: Path, cluster_id: str) -> None:
         self.path = path.absolute()
         self.descriptor = -1
         """Holds the lock. etcd inherits it, so whoever has the lock knows that no earlier etcd runs."""
         self._content = _MemberFile(FORMAT_VERSION, cluster_id)
-        self._update_lock = threading.Lock()
+        self._executor = ThreadPoolExecutor(max_workers=1, thread_name_prefix="etcd-directory")
 
     @property
     def socket_path(self) -> str:
@@ -50,13 +67,10 @@ class MemberDirectory:
         return f"/proc/self/fd/{self.descriptor}/{SOCKET_NAME}"
 
     @property
-    def current_copy(self) -> Path | None:
-        return self.path / self._content.current_copy if self._content.current_copy else None
-
-    @property
     def reserved_term(self) -> int:
         return self._content.reserved_term
 
+    @_run_in_disk_thread
     def open(self) -> None:
         try:
             self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -67,39 +81,52 @@ class MemberDirectory:
         except OSError as error:
             raise UsageError(f"cannot use data directory {self.path}: {error}") from error
 
+    @_run_in_disk_thread
     def close(self) -> None:
         if self.descriptor >= 0:
             os.close(self.descriptor)
             self.descriptor = -1
 
-    def read_log_tail(self) -> LogTail | None:
-        return read_log_tail(self.current_copy) if self.current_copy else None
+    @_run_in_disk_thread
+    def read_log_tail(self) -> wal.LogTail | None:
+        name = self._content.current_copy
+        return wal.read_log_tail(self.path / name) if name else None
 
-    def allocate_copy(self) -> Path:
-        """Return the path for a new copy, having deleted those of earlier attempts."""
-        self.delete_other_copies()
-        return self.path / f"copy-{secrets.token_hex(6)}"
+    @_run_in_disk_thread
+    def seal_log(self, tail: wal.LogTail, term: int) -> None:
+        wal.seal_log(tail, term)
 
-    def adopt_copy(self, copy: Path) -> None:
-        """Durably make copy the one that a recovery uses."""
-        with self._update_lock:
-            self._write_member_file(msgspec.structs.replace(self._content, current_copy=copy.name))
-
+    @_run_in_disk_thread
     def delete_other_copies(self) -> None:
         for copy in self.path.glob("copy-*"):
-            if copy != self.current_copy:
+            if copy.name != self._content.current_copy:
                 shutil.rmtree(copy, ignore_errors=True)
 
-    def quarantine_copy(self, copy: Path) -> None:
-        destination = copy.with_name(copy.name.replace("copy-", "corrupt-"))
-        logger.error("moving unusable etcd data directory to %s", destination)
-        copy.rename(destination)
+    async def allocate_copy(self) -> Path:
+        """Return the path for a new copy, having deleted those of earlier attempts."""
+        await self.delete_other_copies()
+        return self.path / f"copy-{secrets.token_hex(6)}"
 
+    @_run_in_disk_thread
+    def adopt_copy(self, copy: Path) -> None:
+        """Durably make copy the one that a recovery uses."""
+        for path in copy / "member" / "snap", copy / "member", copy:
+            descriptor = os.open(path, os.O_RDONLY)  # etcd does not sync the directories it creates.
+            try:
+                os.fsync(descriptor)
+            finally:
+                os.close(descriptor)
+        self._write_member_file(msgspec.structs.replace(self._content, current_copy=copy.name))
+
+    @_run_in_disk_thread
+    def quarantine_copy(self, copy: Path) -> None:
+        _quarantine_copy(copy)
+
+    @_run_in_disk_thread
     def reserve_term(self, term: int) -> None:
         """Durably record that a recovery may use term, so that no later one uses it or a lower one."""
-        with self._update_lock:
-            if term > self.reserved_term:
-                self._write_member_file(msgspec.structs.replace(self._content, reserved_term=term))
+        if term > self.reserved_term:
+            self._write_member_file(msgspec.structs.replace(self._content, reserved_term=term))
 
     def _acquire_lock(self) -> None:
         deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
@@ -117,7 +144,8 @@ class MemberDirectory:
             content = msgspec.json.decode(path.read_bytes(), type=_MemberFile)
         except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
             for copy in self.path.glob("copy-*"):
-                self.quarantine_copy(copy)
+                _quarantine_copy(copy)
+            self._write_member_file(self._content)
             return
         if content.format_version != FORMAT_VERSION:
             raise FormatError(
@@ -138,3 +166,9 @@ class MemberDirectory:
         temporary_path.replace(self.path / "member.json")
         os.fsync(self.descriptor)
         self._content = content
+
+
+def _quarantine_copy(copy: Path) -> None:
+    destination = copy.with_name(copy.name.replace("copy-", "corrupt-"))
+    logger.error("moving unusable etcd data directory to %s", destination)
+    copy.rename(destination)

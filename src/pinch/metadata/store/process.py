@@ -67,7 +67,8 @@ class EtcdProcess:
     async def _forward_log(self) -> None:
         assert self._process.stderr is not None
         async for raw_line in self._process.stderr:
-            self._last_line = line = raw_line[:500].decode(errors="replace").rstrip()
+            line = raw_line.decode(errors="replace").rstrip()
+            self._last_line = line = line.partition(',"stacktrace"')[0][:500]
             logger.debug("etcd: %s", line)
             if not self._fatal_line and ("panic" in line or "fatal" in line):
                 self._fatal_line = line
@@ -83,6 +84,7 @@ async def run_etcd(
 ) -> AsyncIterator[EtcdProcess]:
     """Run etcd on copy until the context exits or this process dies. member_names is what `join` joins."""
     members = [f"{name}={settings.get_peer_url(name)}" for name in member_names or [settings.name]]
+    (directory.path / SOCKET_NAME).unlink(missing_ok=True)
     set_process_option = ctypes.CDLL(None).prctl
     supervisor_pid = os.getpid()
 

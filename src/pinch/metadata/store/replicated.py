@@ -47,9 +47,9 @@ class EtcdStore(KeyValueStore):
     async def start(self) -> None:
         find_etcd()
         try:
-            await asyncio.to_thread(self._directory.open)
+            await self._directory.open()
         except PinchError:
-            self._directory.close()
+            await self._directory.close()
             raise
         self._supervisor = Supervisor(
             self._settings, self._directory, self._peers, self._before_join, self._bootstrap
@@ -63,7 +63,7 @@ class EtcdStore(KeyValueStore):
         self._task.cancel()
         await asyncio.wait([self._task])
         await supervisor.gateway.close()
-        self._directory.close()
+        await self._directory.close()
 
     async def get_state(self) -> StoreState:
         return self._supervisor.state if self._supervisor else StoreState("stopped")

@@ -25,7 +25,7 @@ from pinch.metadata.store.peers import (
 from pinch.metadata.store.process import EtcdExitedError, EtcdProcess, StartMode, run_etcd
 from pinch.metadata.store.records import CorruptRecordError, RecordClient
 from pinch.metadata.store.settings import JoinHook, MemberSettings
-from pinch.metadata.store.wal import EMPTY_POSITION, LogTail, seal_log
+from pinch.metadata.store.wal import EMPTY_POSITION, LogTail
 
 POLL_SECONDS = 0.025
 MONITOR_SECONDS = 0.2
@@ -81,7 +81,7 @@ class Supervisor:
         if isinstance(request, GetReport):
             if request.reserve_term:
                 with contextlib.suppress(OSError):  # The report shows that the reservation failed.
-                    await self._reserve_term(request.reserve_term)
+                    await self._directory.reserve_term(request.reserve_term)
             return await self._create_report()
         if request.incarnation != self._incarnation:
             raise UnavailableError("etcd has restarted since the join began")
@@ -115,7 +115,11 @@ class Supervisor:
             return MemberReport(name, incarnation, is_stopped=False, members=members)
         if self._tail_task is None or not self._tail_task.done():
             return MemberReport(name, incarnation, is_stopped=True)
-        tail = self._tail_task.result()
+        try:
+            tail = self._tail_task.result()
+        except OSError as error:
+            self._tail_task = None
+            raise UnavailableError(f"cannot read etcd's log: {error}") from error
         return MemberReport(
             name,
             incarnation,
@@ -154,7 +158,7 @@ class Supervisor:
                 return action, reports
             self.state = StoreState("waiting", detail=action.reason)
             if self._tail_task is None:  # A plain restart never reads the log.
-                self._tail_task = asyncio.create_task(asyncio.to_thread(self._directory.read_log_tail))
+                self._tail_task = asyncio.create_task(self._directory.read_log_tail())
             await asyncio.sleep(POLL_SECONDS if time.monotonic() - start < 5 else MONITOR_SECONDS)
 
     async def _join_cluster(self, sponsor: MemberReport) -> None:
@@ -167,7 +171,7 @@ class Supervisor:
         member_id = next(member.id for member in members if own_url in member.peer_urls)
         urls = {url for member in members for url in member.peer_urls}
         names = [name for name in self._settings.peer_addresses if self._settings.get_peer_url(name) in urls]
-        copy = await asyncio.to_thread(self._directory.allocate_copy)
+        copy = await self._directory.allocate_copy()
 
         async def check_sponsor() -> None:
             report = await self._peers.send_request(sponsor.name, GetReport(), MemberReport)
@@ -191,7 +195,7 @@ class Supervisor:
                 index = await self._peers.send_request(sponsor.name, barrier, int)
                 await _wait_until(process, functools.partial(has_applied, index), check_sponsor)
             await self.records.verify_records()
-            await asyncio.to_thread(self._directory.adopt_copy, copy)
+            await self._directory.adopt_copy(copy)
             await _wait_until(process, promote_learner, check_sponsor)
             self._is_voter = True
             await self._serve(process)
@@ -201,25 +205,25 @@ class Supervisor:
         self.state = StoreState("joining", detail="starting the cluster from this member's log")
         # This member already reports that it is not stopped, so no peer can pass the gate from now on.
         # Unchanged incarnations show that none passed it since the reports that the decision used.
-        await self._reserve_term(term)
+        await self._directory.reserve_term(term)
         confirmations = await self._peers.collect_reports(reserve_term=term)
         if [report.incarnation for report in confirmations] != [report.incarnation for report in reports]:
             raise UnavailableError("a peer changed state during the recovery")
         if all(report.highest_term < term for report in confirmations):
             raise UnavailableError(f"neither peer could write term {term} to its disk")
 
-        tail = await asyncio.to_thread(self._directory.read_log_tail)
+        tail = await self._directory.read_log_tail()
         mode: StartMode
         if tail is None:
-            copy, mode = await asyncio.to_thread(self._directory.allocate_copy), "create"
+            copy, mode = await self._directory.allocate_copy(), "create"
         else:
-            await asyncio.to_thread(seal_log, tail, term)
+            await self._directory.seal_log(tail, term)
             copy, mode = tail.etcd_directory, "recover"
         try:
             async with run_etcd(self._settings, self._directory, copy, mode) as process:
                 await _wait_until(process, self._is_only_voter)
                 await self.records.verify_records()
-                await asyncio.to_thread(self._directory.adopt_copy, copy)
+                await self._directory.adopt_copy(copy)
                 self._is_voter, self._crash_count = True, 0
                 self.state = StoreState("joining", detail="waiting for a second member to catch up")
                 await _wait_until(process, self._has_second_voter)
@@ -228,7 +232,7 @@ class Supervisor:
             # If a peer has no data either, this copy may be the only one that holds a write.
             is_replaceable = all(report.position != EMPTY_POSITION for report in reports)
             if is_replaceable and not self._is_voter and await self._is_caused_by_copy(error):
-                await asyncio.to_thread(self._directory.quarantine_copy, copy)
+                await self._directory.quarantine_copy(copy)
             raise
 
     async def _is_caused_by_copy(self, error: EtcdExitedError | CorruptRecordError) -> bool:
@@ -239,7 +243,7 @@ class Supervisor:
         if self._crash_count < CRASHES_BEFORE_QUARANTINE:
             return False
         self._crash_count = 0
-        empty_copy = await asyncio.to_thread(self._directory.allocate_copy)
+        empty_copy = await self._directory.allocate_copy()
         async with run_etcd(self._settings, self._directory, empty_copy, "create") as process:
             await _wait_until(process, self._is_only_voter)
         return True
@@ -249,7 +253,7 @@ class Supervisor:
         self.state, self._may_bootstrap = StoreState("serving"), False
         scrub_task = asyncio.create_task(self._scrub_records())
         try:
-            await asyncio.to_thread(self._directory.delete_other_copies)
+            await self._directory.delete_other_copies()
             while self.corruption is None:
                 process.check_running()
                 leader_id = own_id = 0
@@ -277,9 +281,6 @@ class Supervisor:
                 self.corruption = error
             except UnavailableError as error:
                 logger.warning("%s: scrub failed: %s", self._settings.name, error)
-
-    async def _reserve_term(self, term: int) -> None:
-        await asyncio.to_thread(self._directory.reserve_term, term)
 
     async def _count_voters(self) -> int:
         return sum(not member.is_learner for member in await self.gateway.list_members())
