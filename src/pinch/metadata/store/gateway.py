@@ -7,6 +7,8 @@ import msgspec
 
 from pinch.errors import UnavailableError
 
+DEFAULT_TIMEOUT_SECONDS = 2.0
+
 T = TypeVar("T")
 
 
@@ -41,7 +43,11 @@ class EtcdGateway:
         await self._session.close()
 
     async def call(
-        self, method: str, request: dict[str, Any], response_type: type[T], timeout_seconds: float = 5.0
+        self,
+        method: str,
+        request: dict[str, Any],
+        response_type: type[T],
+        timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     ) -> T:
         """POST request to /v3/<method>. Raises UnavailableError on any failure."""
         try:
@@ -59,12 +65,12 @@ class EtcdGateway:
             raise UnavailableError(f"etcd {method}: {body[:300].decode(errors='replace')}")
         return msgspec.json.decode(body, type=response_type, strict=False)
 
-    async def get_status(self) -> EtcdStatus:
-        return await self.call("maintenance/status", {}, EtcdStatus, timeout_seconds=1.0)
+    async def get_status(self, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> EtcdStatus:
+        return await self.call("maintenance/status", {}, EtcdStatus, timeout_seconds)
 
     async def list_members(self) -> list[Member]:
         """Return the membership that this member has applied, which may be out of date."""
-        return (await self.call("cluster/member/list", {}, _MemberList, timeout_seconds=1.0)).members
+        return (await self.call("cluster/member/list", {}, _MemberList)).members
 
     async def add_learner(self, peer_url: str) -> list[Member]:
         """Add a non-voting member with a new ID, and return the new membership."""

@@ -10,7 +10,7 @@ from pinch.metadata.store.gate import MemberReport
 from pinch.metadata.store.settings import MemberSettings, PeerCaller
 
 PEER_PATH = "/v1/store/peer"
-REPORT_TIMEOUT_SECONDS = 2.5
+REPORT_TIMEOUT_SECONDS = 3.0
 CHANGE_TIMEOUT_SECONDS = 12.0
 
 T = TypeVar("T")

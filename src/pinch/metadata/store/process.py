@@ -9,9 +9,9 @@ import os
 import platform
 import shutil
 import signal
-from collections.abc import AsyncIterator, Collection
+from collections.abc import Collection
 from pathlib import Path
-from typing import Literal
+from typing import Literal, Self
 
 from pinch.errors import UnavailableError, UsageError
 from pinch.metadata.store.directory import SOCKET_NAME, MemberDirectory
@@ -48,73 +48,92 @@ def find_etcd() -> str:
 
 
 class EtcdProcess:
-    def __init__(self, process: asyncio.subprocess.Process) -> None:
-        self._process = process
-        self._last_line = self._fatal_line = ""
-        self._log_task = asyncio.create_task(self._forward_log())
+    """Runs etcd on copy until the context exits or this process dies.
 
-    def check_running(self) -> None:
-        """Raise EtcdExitedError if the process has exited."""
-        if self._log_task.done() and self._process.returncode is not None:
-            raise EtcdExitedError(self._process.returncode, self._fatal_line or self._last_line)
+    member_names is the membership to join, this member included.
+    """
 
-    async def kill(self) -> None:
-        with contextlib.suppress(ProcessLookupError):
-            self._process.kill()
-        await self._process.wait()
-        await self._log_task
+    _process: asyncio.subprocess.Process
+    _log_task: asyncio.Task[str]
 
-    async def _forward_log(self) -> None:
-        assert self._process.stderr is not None
-        async for raw_line in self._process.stderr:
-            line = raw_line.decode(errors="replace").rstrip()
-            self._last_line = line = line.partition(',"stacktrace"')[0][:500]
-            logger.debug("etcd: %s", line)
-            if not self._fatal_line and ("panic" in line or "fatal" in line):
-                self._fatal_line = line
-
-
-@contextlib.asynccontextmanager
-async def run_etcd(
-    settings: MemberSettings,
-    directory: MemberDirectory,
-    copy: Path,
-    mode: StartMode,
-    member_names: Collection[str] = (),
-) -> AsyncIterator[EtcdProcess]:
-    """Run etcd on copy until the context exits or this process dies. member_names is what `join` joins."""
-    members = [f"{name}={settings.get_peer_url(name)}" for name in member_names or [settings.name]]
-    (directory.path / SOCKET_NAME).unlink(missing_ok=True)
-    set_process_option = ctypes.CDLL(None).prctl
-    supervisor_pid = os.getpid()
-
-    def set_parent_death_signal() -> None:
-        set_process_option(_PR_SET_PDEATHSIG, int(signal.SIGKILL))
-        if os.getppid() != supervisor_pid:
-            os._exit(1)
-
-    process = EtcdProcess(
-        await asyncio.create_subprocess_exec(
-            find_etcd(),
+    def __init__(
+        self,
+        settings: MemberSettings,
+        directory: MemberDirectory,
+        copy: Path,
+        mode: StartMode,
+        member_names: Collection[str] = (),
+    ) -> None:
+        members = [f"{name}={settings.get_peer_url(name)}" for name in member_names or [settings.name]]
+        self._directory = directory
+        self._copy = copy
+        self._arguments = [
             f"--data-dir={copy}",
             "--initial-cluster=" + ",".join(members),
             *_MODE_ARGUMENTS[mode],
             *_get_common_arguments(settings),
-            cwd=directory.path,
+        ]
+
+    async def __aenter__(self) -> Self:
+        await self._start()
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self._kill()
+
+    async def restart(self) -> None:
+        await self._kill()
+        await self._start()
+
+    def check_running(self) -> None:
+        """Raise EtcdExitedError if the process has exited."""
+        if self._log_task.done() and self._process.returncode is not None:
+            raise EtcdExitedError(self._process.returncode, self._log_task.result())
+
+    def has_snapshot(self) -> bool:
+        return any((self._copy / "member" / "snap").glob("*.snap"))
+
+    async def _start(self) -> None:
+        set_process_option = ctypes.CDLL(None).prctl
+        supervisor_pid = os.getpid()
+
+        def set_parent_death_signal() -> None:
+            set_process_option(_PR_SET_PDEATHSIG, int(signal.SIGKILL))
+            if os.getppid() != supervisor_pid:
+                os._exit(1)
+
+        (self._directory.path / SOCKET_NAME).unlink(missing_ok=True)
+        self._process = await asyncio.create_subprocess_exec(
+            find_etcd(),
+            *self._arguments,
+            cwd=self._directory.path,
             # Inherited ETCD_* and proxy variables would reconfigure etcd.
             env={"ETCD_UNSUPPORTED_ARCH": "arm64"} if platform.machine() == "aarch64" else {},
             stdin=asyncio.subprocess.DEVNULL,
             stdout=asyncio.subprocess.DEVNULL,
             stderr=asyncio.subprocess.PIPE,
             limit=2**24,
-            pass_fds=[directory.descriptor],
+            pass_fds=[self._directory.descriptor],
             preexec_fn=set_parent_death_signal,
         )
-    )
-    try:
-        yield process
-    finally:
-        await process.kill()
+        assert self._process.stderr is not None
+        self._log_task = asyncio.create_task(_forward_log(self._process.stderr))
+
+    async def _kill(self) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            self._process.kill()
+        await self._process.wait()
+
+
+async def _forward_log(stream: asyncio.StreamReader) -> str:
+    """Log each line, and return the one most likely to explain the exit."""
+    line = fatal_line = ""
+    async for raw_line in stream:
+        line = raw_line.decode(errors="replace").rstrip().partition(',"stacktrace"')[0][:500]
+        logger.debug("etcd: %s", line)
+        if not fatal_line and ("panic" in line or "fatal" in line):
+            fatal_line = line
+    return fatal_line or line
 
 
 def _get_common_arguments(settings: MemberSettings) -> list[str]:

@@ -22,7 +22,7 @@ from pinch.metadata.store.peers import (
     PeerRequest,
     PromoteLearner,
 )
-from pinch.metadata.store.process import EtcdExitedError, EtcdProcess, StartMode, run_etcd
+from pinch.metadata.store.process import EtcdExitedError, EtcdProcess, StartMode
 from pinch.metadata.store.records import CorruptRecordError, RecordClient
 from pinch.metadata.store.settings import JoinHook, MemberSettings
 from pinch.metadata.store.wal import EMPTY_POSITION, LogTail
@@ -60,6 +60,7 @@ class Supervisor:
         self._is_stopped = True
         self._is_voter = False
         self._tail_task: asyncio.Task[LogTail | None] | None = None
+        self._membership_lock = asyncio.Lock()
         self._crash_count = 0
 
     async def run(self) -> None:
@@ -83,10 +84,14 @@ class Supervisor:
                 with contextlib.suppress(OSError):  # The report shows that the reservation failed.
                     await self._directory.reserve_term(request.reserve_term)
             return await self._create_report()
-        if request.incarnation != self._incarnation:
-            raise UnavailableError("etcd has restarted since the join began")
-        if isinstance(request, CommitBarrier):
-            return await self.records.commit_barrier()
+        async with self._membership_lock:  # Raft drops a change, with no error, while another is pending.
+            if request.incarnation != self._incarnation:
+                raise UnavailableError("etcd has restarted since the join began")
+            if isinstance(request, CommitBarrier):
+                return await self.records.commit_barrier()
+            return await self._change_membership(request)
+
+    async def _change_membership(self, request: AddLearner | PromoteLearner) -> list[Member] | None:
         if isinstance(request, AddLearner):
             if request.name not in self._settings.peer_names:
                 raise UnavailableError(f"{request.name!r} is not one of {self._settings.peer_names}")
@@ -178,6 +183,9 @@ class Supervisor:
             if report.incarnation != sponsor.incarnation or not report.members:
                 raise UnavailableError(f"{sponsor.name} lost its quorum during the join")
 
+        async def has_started_or_received_snapshot() -> bool:
+            return process.has_snapshot() or await self._is_answering()
+
         async def has_applied(index: int) -> bool:
             status = await self.gateway.get_status()
             return status.header.member_id == member_id and status.applied_index >= index
@@ -187,7 +195,12 @@ class Supervisor:
             await self._peers.send_request(sponsor.name, request, type(None))
             return not (await self.gateway.get_status()).is_learner
 
-        async with run_etcd(self._settings, self._directory, copy, "join", names) as process:
+        async with EtcdProcess(self._settings, self._directory, copy, "join", names) as process:
+            await _wait_until(process, has_started_or_received_snapshot, check_sponsor)
+            if not await self._is_answering():
+                # etcd opens its gateway when it applies a log entry that announces its start. If the
+                # snapshot included that entry, it sends another only after 6 s, or after a restart.
+                await process.restart()
             # etcd applies a batch of entries while it syncs them, so the second barrier shows that the
             # first is durable. Until then the previous copy may be one of only two that hold a write.
             for _ in range(2):
@@ -220,7 +233,7 @@ class Supervisor:
             await self._directory.seal_log(tail, term)
             copy, mode = tail.etcd_directory, "recover"
         try:
-            async with run_etcd(self._settings, self._directory, copy, mode) as process:
+            async with EtcdProcess(self._settings, self._directory, copy, mode) as process:
                 await _wait_until(process, self._is_only_voter)
                 await self.records.verify_records()
                 await self._directory.adopt_copy(copy)
@@ -244,7 +257,7 @@ class Supervisor:
             return False
         self._crash_count = 0
         empty_copy = await self._directory.allocate_copy()
-        async with run_etcd(self._settings, self._directory, empty_copy, "create") as process:
+        async with EtcdProcess(self._settings, self._directory, empty_copy, "create") as process:
             await _wait_until(process, self._is_only_voter)
         return True
 
@@ -281,6 +294,12 @@ class Supervisor:
                 self.corruption = error
             except UnavailableError as error:
                 logger.warning("%s: scrub failed: %s", self._settings.name, error)
+
+    async def _is_answering(self) -> bool:
+        with contextlib.suppress(UnavailableError):
+            await self.gateway.get_status(timeout_seconds=0.2)
+            return True
+        return False
 
     async def _count_voters(self) -> int:
         return sum(not member.is_learner for member in await self.gateway.list_members())
