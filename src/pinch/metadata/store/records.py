@@ -4,13 +4,17 @@ etcd drops a proposal that was forwarded to a failed leader, and reports that on
 transaction is sent again after a short timeout, which is safe because it also compares and writes a
 *receipt*: a key that one commit at a time owns, holding that commit's token and outcome. A duplicate
 fails the comparison and reads the outcome from the receipt.
+
+etcd's own linearizable reads can be stale after a process pause (3.4.20 to 3.4.41, and early 3.5 and 3.6).
+So a read waits for a *barrier*, a log entry that changes nothing, and then reads the local copy.
 """
 
 import asyncio
+import contextlib
+import logging
 import os
-import time
 import zlib
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import AsyncIterator, Callable, Collection, Mapping
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
@@ -26,10 +30,13 @@ FIRST_ATTEMPT_TIMEOUT_SECONDS = 1.0
 MAX_CONCURRENT_COMMITS = 64
 
 _INTERNAL_PREFIX = b"\xff"  # Outside every range that get_key_range returns.
+_BARRIER_REQUEST = {"key": _INTERNAL_PREFIX}  # Deletes a key that never exists.
 _VALUE_HEADER_BYTES = 5
 _VERIFICATION_PAGE_SIZE = 256
 
 T = TypeVar("T")
+
+logger = logging.getLogger(__name__)
 
 
 class CorruptRecordError(UnavailableError):
@@ -73,6 +80,8 @@ class RecordClient:
         """get_incarnation identifies the serving etcd process, or raises UnavailableError if none serves."""
         self._get_incarnation = get_incarnation
         self._gateway = gateway
+        self._barrier_lock = asyncio.Lock()
+        self._last_started_barrier = self._last_applied_barrier = 0
         self._free_receipts: asyncio.LifoQueue[_Receipt] = asyncio.LifoQueue()
         for index in range(MAX_CONCURRENT_COMMITS):
             key = _INTERNAL_PREFIX + f"receipts/{member_name}/{index}".encode()
@@ -80,9 +89,12 @@ class RecordClient:
 
     async def read_range(self, start: bytes, end: bytes) -> list[Record]:
         """Read the keys in [start, end) linearizably."""
-        deadline = time.monotonic() + OPERATION_TIMEOUT_SECONDS
-        request = {"key": start or b"\0", "range_end": end}
-        response = await self._call_with_retries("kv/range", request, _RangeResponse, deadline)
+        if end == b"\0":  # The range holds only the empty key, but etcd would take it for "all keys".
+            return []
+        request = {"key": start or b"\0", "range_end": end, "serializable": True}
+        async with _limit_duration():
+            await self._wait_for_barrier()
+            response = await self._call_with_retries("kv/range", request, _RangeResponse)
         values = [_decode_value(item) for item in response.kvs]
         return [
             Record(item.key.decode(), value, item.mod_revision)
@@ -92,23 +104,19 @@ class RecordClient:
     async def apply_transaction(
         self, expected_revisions: Mapping[str, int], puts: Mapping[str, bytes], deletes: Collection[str]
     ) -> bool:
-        deadline = time.monotonic() + OPERATION_TIMEOUT_SECONDS
         comparisons = [_create_comparison(key.encode(), value) for key, value in expected_revisions.items()]
         operations = [_create_put(key.encode(), value) for key, value in puts.items()]
         operations += [{"request_delete_range": {"key": key.encode()}} for key in deletes]
-        try:
-            async with asyncio.timeout(OPERATION_TIMEOUT_SECONDS):
-                receipt = await self._free_receipts.get()
-        except TimeoutError as error:
-            raise UnavailableError(f"{MAX_CONCURRENT_COMMITS} commits are waiting for etcd") from error
-        try:
-            return await self._apply_once(receipt, comparisons, operations, deadline)
-        finally:
-            self._free_receipts.put_nowait(receipt)
+        async with _limit_duration():
+            receipt = await self._free_receipts.get()
+            try:
+                return await self._apply_once(receipt, comparisons, operations)
+            finally:
+                self._free_receipts.put_nowait(receipt)
 
     async def commit_barrier(self) -> int:
-        """Commit a write, and return a log index that is at least its own."""
-        await self._gateway.call("kv/put", _create_put(_INTERNAL_PREFIX, b"")["request_put"], dict)
+        """Commit a barrier, whether or not this member serves. Returns a log index at or after it."""
+        await self._gateway.call("kv/deleterange", _BARRIER_REQUEST, dict)
         return (await self._gateway.get_status()).applied_index
 
     async def verify_records(self) -> None:
@@ -122,12 +130,17 @@ class RecordClient:
                 return
             request["key"] = response.kvs[-1].key + b"\0"
 
+    async def _wait_for_barrier(self) -> None:
+        """Wait until this member applies a barrier sent after this call. Concurrent reads share one."""
+        last_earlier_barrier = self._last_started_barrier
+        async with self._barrier_lock:
+            if self._last_applied_barrier <= last_earlier_barrier:
+                self._last_started_barrier += 1
+                await self._call_with_retries("kv/deleterange", _BARRIER_REQUEST, dict)
+                self._last_applied_barrier = self._last_started_barrier
+
     async def _apply_once(
-        self,
-        receipt: _Receipt,
-        comparisons: list[dict[str, Any]],
-        operations: list[dict[str, Any]],
-        deadline: float,
+        self, receipt: _Receipt, comparisons: list[dict[str, Any]], operations: list[dict[str, Any]]
     ) -> bool:
         token = os.urandom(12)
         outcomes = {True: token + b"\1", False: token + b"\0"}
@@ -142,7 +155,7 @@ class RecordClient:
                 "success": [{"request_txn": transaction}],
                 "failure": [{"request_range": {"key": receipt.key}}],
             }
-            response = await self._call_with_retries("kv/txn", request, _TransactionResponse, deadline)
+            response = await self._call_with_retries("kv/txn", request, _TransactionResponse)
             if response.succeeded:
                 receipt.revision = response.header.revision
                 return response.responses[0].response_txn.succeeded
@@ -152,20 +165,14 @@ class RecordClient:
                 return outcome == outcomes[True]
             # An earlier process or a commit that timed out wrote the receipt. No attempt of this one applied.
 
-    async def _call_with_retries(
-        self, method: str, request: dict[str, Any], response_type: type[T], deadline: float
-    ) -> T:
+    async def _call_with_retries(self, method: str, request: dict[str, Any], response_type: type[T]) -> T:
         attempt_seconds = FIRST_ATTEMPT_TIMEOUT_SECONDS
         while True:
             incarnation = self._get_incarnation()
-            timeout_seconds = max(0.05, min(attempt_seconds, deadline - time.monotonic()))
             try:
-                response = await self._gateway.call(method, request, response_type, timeout_seconds)
+                response = await self._gateway.call(method, request, response_type, attempt_seconds)
             except UnavailableError as error:
-                if time.monotonic() >= deadline:
-                    raise UnavailableError(
-                        f"no quorum of metadata replicas answered in {OPERATION_TIMEOUT_SECONDS:g} s: {error}"
-                    ) from error
+                logger.debug("retrying: %s", error)
                 if isinstance(error.__cause__, TimeoutError):
                     attempt_seconds *= 1.5  # A slow disk must not fail every attempt.
                 else:
@@ -174,6 +181,17 @@ class RecordClient:
                 # A later process may be a cluster's only voter, whose commits are on one disk.
                 if self._get_incarnation() == incarnation:
                     return response
+
+
+@contextlib.asynccontextmanager
+async def _limit_duration() -> AsyncIterator[None]:
+    try:
+        async with asyncio.timeout(OPERATION_TIMEOUT_SECONDS):
+            yield
+    except TimeoutError as error:
+        raise UnavailableError(
+            f"no quorum of metadata replicas answered in {OPERATION_TIMEOUT_SECONDS:g} s"
+        ) from error
 
 
 def _create_comparison(key: bytes, revision: int) -> dict[str, Any]:

@@ -1,0 +1,94 @@
+"""A process that serves one EtcdStore over HTTP, for the fault tests.
+
+Usage: store_replica.py SETTINGS_FILE HTTP_PORT [--bootstrap]
+"""
+
+import asyncio
+import json
+import logging
+import sys
+from pathlib import Path
+
+import aiohttp
+import msgspec
+from aiohttp import web
+
+from pinch.errors import UnavailableError
+from pinch.metadata.store.replicated import EtcdStore
+from pinch.metadata.store.settings import MemberSettings
+
+
+def create_application(settings, http_port, bootstrap=False, before_join=None):
+    """Return a store and an application that starts it, stops it and connects it to its peers."""
+    connected = asyncio.Event()
+    connected.set()
+
+    async def call_peer(name, path, body):
+        await connected.wait()
+        url = f"http://{get_host(settings, name)}:{http_port}{path}"
+        try:
+            async with aiohttp.request("POST", url, data=body, raise_for_status=True) as response:
+                return await response.read()
+        except aiohttp.ClientError as error:
+            raise UnavailableError(f"{name}: {error}") from error
+
+    store = EtcdStore(settings, call_peer, before_join, bootstrap)
+
+    @web.middleware
+    async def block_peer_requests(request, handler):
+        if not request.path.startswith("/test/"):
+            await connected.wait()
+        return await handler(request)
+
+    async def set_connected(is_connected):
+        connected.set() if is_connected else connected.clear()
+
+    async def commit(expected_revisions, puts):
+        return await store.commit(expected_revisions, {key: value.encode() for key, value in puts.items()})
+
+    operations = {
+        "get": store.get,
+        "get_range": store.get_range,
+        "get_state": store.get_state,
+        "commit": commit,
+        "set_connected": set_connected,
+    }
+
+    async def handle_operation(request):
+        try:
+            result = await operations[request.match_info["operation"]](*await request.json())
+        except UnavailableError as error:
+            return web.Response(status=503, text=str(error))
+        return web.Response(body=msgspec.json.encode(result))
+
+    async def run_store(_):
+        await store.start()
+        yield
+        await store.stop()
+
+    application = web.Application(middlewares=[block_peer_requests])
+    application.add_routes([*store.get_routes(), web.post("/test/{operation}", handle_operation)])
+    application.cleanup_ctx.append(run_store)
+    return store, application
+
+
+def get_host(settings, name):
+    return settings.peer_addresses[name].partition(":")[0]
+
+
+def main():
+    logging.basicConfig(level=logging.DEBUG, format="%(asctime)s %(message)s")
+    content = json.loads(Path(sys.argv[1]).read_text())
+    settings = msgspec.convert(content, MemberSettings, dec_hook=lambda _, value: Path(value))
+    http_port = int(sys.argv[2])
+
+    async def catch_up_pages():
+        if settings.data_directory.with_suffix(".missing-pages").exists():
+            raise UnavailableError("pages are missing")
+
+    _, application = create_application(settings, http_port, "--bootstrap" in sys.argv, catch_up_pages)
+    web.run_app(application, host=get_host(settings, settings.name), port=http_port, access_log=None)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,155 @@
+"""One suite for both stores. With etcd, successive operations go through different replicas."""
+
+import asyncio
+import contextlib
+import itertools
+import shutil
+
+import pytest
+import pytest_asyncio
+from aiohttp import web
+
+from pinch.errors import UsageError
+from pinch.metadata.store.embedded import EmbeddedStore
+from pinch.metadata.store.interface import ABSENT, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS
+from tests.store_cluster import create_settings, wait_until
+from tests.store_replica import create_application, get_host
+
+pytestmark = pytest.mark.asyncio(loop_scope="module")
+
+
+@pytest_asyncio.fixture(scope="module", loop_scope="module", params=["embedded", "etcd"])
+async def replicas(request, tmp_path_factory):
+    # The path is longer than a Unix socket address can be.
+    directory = tmp_path_factory.mktemp("store" * 6) / ("x" * 100)
+    directory.mkdir()
+    async with contextlib.AsyncExitStack() as stack:
+        stack.callback(shutil.rmtree, directory)
+        if request.param == "embedded":
+            stores = [EmbeddedStore(directory)]
+            await stores[0].start()
+            stack.push_async_callback(stores[0].stop)
+        else:
+            stores = []
+            all_settings, http_port = create_settings(directory)
+            for name, settings in all_settings.items():
+                store, application = create_application(settings, http_port, bootstrap=name == "a")
+                runner = web.AppRunner(application)
+                await runner.setup()
+                stack.push_async_callback(runner.cleanup)
+                await web.TCPSite(runner, get_host(settings, name), http_port).start()
+                stores.append(store)
+
+        async def is_serving():
+            return all([(await store.get_state()).phase == "serving" for store in stores])
+
+        await wait_until(is_serving)
+        yield stores
+
+
+class RoundRobinStore:
+    def __init__(self, replicas):
+        self._replicas = itertools.cycle(replicas)
+
+    def __getattr__(self, name):
+        return getattr(next(self._replicas), name)
+
+
+@pytest_asyncio.fixture(loop_scope="module")
+async def store(replicas):
+    store = RoundRobinStore(replicas)
+    yield store
+    await store.commit(deletes=[record.key for record in await store.get_range("")])
+
+
+async def test_missing_key_reads_as_none(store):
+    await store.commit(puts={"ab": b"1"})
+    assert [await store.get(key) for key in ["", "a", "abc"]] == [None] * 3
+    assert await store.get_range("b") == []
+
+
+@pytest.mark.parametrize("value", [b"", bytes(range(256))], ids=["empty", "binary"])
+async def test_value_round_trips(store, value):
+    assert await store.commit(puts={"données/\0": value})
+    record = await store.get("données/\0")
+    assert (record.key, record.value) == ("données/\0", value)
+
+
+async def test_range_returns_exactly_the_prefix_in_byte_order(store):
+    keys = ["a", "a/", "a/10", "a/9", "a/\uffff", "a/\U0010ffff", "a0", "b"]
+    await store.commit(puts=dict.fromkeys(reversed(keys), b""))
+    assert [record.key for record in await store.get_range("a/")] == keys[1:6]
+    assert [record.key for record in await store.get_range("")] == keys
+
+
+async def test_create_succeeds_only_if_absent(store):
+    assert await store.commit({"key": ABSENT}, {"key": b"first"})
+    assert not await store.commit({"key": ABSENT}, {"key": b"second"})
+    assert (await store.get("key")).value == b"first"
+
+
+async def test_one_stale_revision_rejects_the_whole_transaction(store):
+    await store.commit(puts={"a": b"1", "b": b"1"})
+    revision = (await store.get("a")).revision
+    assert await store.commit({"b": revision}, {"b": b"1"})
+    before = await store.get_range("")
+    assert not await store.commit({"a": revision, "b": revision}, {"c": b"1"}, ["a"])
+    assert await store.get_range("") == before
+    assert await store.commit({record.key: record.revision for record in before}, {"c": b"1"}, ["a"])
+    assert [record.key for record in await store.get_range("")] == ["b", "c"]
+
+
+async def test_recreated_key_has_a_greater_revision(store):
+    await store.commit(puts={"key": b"1"})
+    revision = (await store.get("key")).revision
+    assert await store.commit(deletes=["key", "missing"])
+    assert not await store.commit({"key": revision})
+    assert await store.commit({"key": ABSENT}, {"key": b"1"})
+    assert (await store.get("key")).revision > revision
+
+
+async def test_concurrent_increments_each_apply_once(store):
+    await store.commit(puts={"counter": b"0"})
+
+    async def increment_counter():
+        while True:
+            record = await store.get("counter")
+            if await store.commit({"counter": record.revision}, {"counter": b"%d" % (int(record.value) + 1)}):
+                return int(record.value)
+
+    assert sorted(await asyncio.gather(*(increment_counter() for _ in range(12)))) == list(range(12))
+
+
+async def test_concurrent_reads_see_their_own_writes(store):
+    async def write_and_read(key):
+        await store.commit(puts={key: key.encode()})
+        return (await store.get(key)).value.decode()
+
+    keys = [str(index) for index in range(210)]
+    assert await asyncio.gather(*map(write_and_read, keys)) == keys
+
+
+async def test_transaction_at_the_limits_is_accepted(store):
+    value = bytes(MAX_TRANSACTION_BYTES // MAX_TRANSACTION_KEYS - 4)
+    assert await store.commit(puts={f"{index:04}": value for index in range(MAX_TRANSACTION_KEYS)})
+    assert len(await store.get_range("")) == MAX_TRANSACTION_KEYS
+
+
+async def test_range_may_exceed_the_default_grpc_message_size(store):
+    for index in range(5):
+        await store.commit(puts={str(index): bytes(1_000_000)})
+    assert sum(len(record.value) for record in await store.get_range("")) == 5_000_000
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        ({"puts": {"key": bytes(MAX_TRANSACTION_BYTES)}}, "limits"),
+        ({"deletes": [str(index) for index in range(MAX_TRANSACTION_KEYS + 1)]}, "limits"),
+        ({"puts": {"": b""}}, "empty key"),
+        ({"puts": {"key": b""}, "deletes": ["key"]}, "both puts and deletes"),
+    ],
+)
+async def test_invalid_transaction_is_a_usage_error(store, arguments, message):
+    with pytest.raises(UsageError, match=message):
+        await store.commit(**arguments)
