@@ -1,0 +1,1 @@
+"""Benchmarks of Pinch and its peers. README.md in this directory describes the method."""

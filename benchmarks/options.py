@@ -1,0 +1,102 @@
+"""The command line of benchmarks.run."""
+
+import argparse
+import os
+import re
+import shutil
+import sys
+from pathlib import Path
+
+from benchmarks.emulated_link import PROFILES
+from benchmarks.mix import MIB, select_runs
+from benchmarks.systems import LOCAL, PEERS, PINCH_SYSTEMS
+
+DEFAULT_DIRECTORY = Path(__file__).parent.parent / "build" / "benchmark"
+SYSTEM_GROUPS = {"pinch": PINCH_SYSTEMS, "peers": PEERS}
+ALL_SYSTEMS = (LOCAL, *PINCH_SYSTEMS, *PEERS)
+
+
+def parse_size(text: str) -> int:
+    if not (match := re.fullmatch(r"([1-9][0-9]*)(MiB|GiB)", text)):
+        raise argparse.ArgumentTypeError(f"expected a size such as 128MiB or 2GiB, got {text!r}")
+    return int(match[1]) * (MIB if match[2] == "MiB" else 1024 * MIB)
+
+
+def parse_count(text: str) -> int:
+    if not text.isdigit() or int(text) < 1:
+        raise argparse.ArgumentTypeError(f"expected a positive integer, got {text!r}")
+    return int(text)
+
+
+def parse_path(text: str) -> Path:
+    return Path(text).resolve()
+
+
+def build_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(
+        "python -m benchmarks.run",
+        description="Run the day's mix on the local copy, Pinch and the peers, and print the slowdowns.",
+        formatter_class=argparse.ArgumentDefaultsHelpFormatter,
+    )
+    add = parser.add_argument
+    systems = [*ALL_SYSTEMS, *SYSTEM_GROUPS]
+    add("--systems", nargs="+", choices=systems, default=list(SYSTEM_GROUPS), help="local always runs")
+    add("--runs", nargs="+", metavar="NAME", help="analyses, kinds or full run names; all if omitted")
+    add("--link", choices=PROFILES, default="wan", help="link profile")
+    add("--budget", type=parse_size, default="128MiB", help="cache budget; lfp_spectra always gets 48MiB")
+    add("--repeats", type=parse_count, default=1, help="passes of the mix on each system, alternating")
+    add("--timeout", type=parse_count, default=180, metavar="SECONDS", help="limit of one run")
+    add(
+        "--reuse",
+        nargs="+",
+        type=parse_path,
+        default=[],
+        metavar="JSON",
+        help="take peers from earlier results",
+    )
+    add("--output", type=parse_path, default=DEFAULT_DIRECTORY / "results.json", help="JSON results")
+    add("--prepare-only", action="store_true", help="generate and publish the dataset, then exit")
+    add("--scale", type=float, default=1.0, help="1 gives 20 GB; 0 gives the smallest dataset")
+    add("--storage-nodes", type=parse_count, default=16, help="size of the Pinch cluster")
+    for name, purpose in (
+        ("data", "the local copy"),
+        ("cluster", "Pinch's nodes"),
+        ("work", "workers' scratch"),
+    ):
+        add(f"--{name}-directory", type=parse_path, default=DEFAULT_DIRECTORY / name, help=f"for {purpose}")
+    add("--pinch", default=str(Path(sys.executable).with_name("pinch")), help="pinch executable")
+    add("--rclone", default="rclone", help="rclone executable, version 1.68 or later")
+    return parser
+
+
+def parse_options(arguments: list[str] | None = None) -> argparse.Namespace:
+    """Parse and validate the options. systems becomes a list of names, and runs a list of Run."""
+    parser = build_parser()
+    options = parser.parse_args(arguments)
+    selected = {LOCAL, *(system for name in options.systems for system in SYSTEM_GROUPS.get(name, (name,)))}
+    options.systems = [system for system in ALL_SYSTEMS if system in selected]
+    if options.prepare_only:
+        options.systems = [system for system in options.systems if system not in PEERS]
+    try:
+        options.runs = select_runs(options.runs)
+    except ValueError as error:
+        parser.error(str(error))
+    for path in options.reuse:
+        if not path.is_file():
+            parser.error(f"--reuse: {path} does not exist")
+    requirements = {
+        options.pinch: PINCH_SYSTEMS,
+        options.rclone: ("rclone",),
+        "nginx": PEERS,
+        **dict.fromkeys(("gcc", "ip", "nsenter"), (*PINCH_SYSTEMS, *PEERS)),
+    }
+    for executable, systems in requirements.items():
+        if set(systems) & set(options.systems) and not shutil.which(executable):
+            parser.error(f"executable {executable} not found; see benchmarks/README.md")
+    # Measured commands run in another working directory.
+    options.pinch, options.rclone = (
+        Path(shutil.which(name) or name).absolute() for name in (options.pinch, options.rclone)
+    )
+    if os.geteuid() != 0:
+        parser.error("network namespaces and cgroups require root")
+    return options

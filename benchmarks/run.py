@@ -1,0 +1,134 @@
+"""Run the day's mix and print the report: python -m benchmarks.run --help."""
+
+import argparse
+import contextlib
+import json
+import os
+import platform
+import signal
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Any
+
+from benchmarks.generate import VERSIONS, generate_dataset, get_version_directory
+from benchmarks.mix import Run
+from benchmarks.options import parse_options
+from benchmarks.report import print_report
+from benchmarks.results import Results
+from benchmarks.systems import LOCAL, PEERS, PINCH_SYSTEMS, System
+from benchmarks.systems.local import LocalCopy
+from benchmarks.systems.origin import ORIGIN_URL, open_origin
+from benchmarks.systems.peers import HandlePeer, RcloneMount
+from benchmarks.systems.pinch_cluster import open_cluster
+from benchmarks.systems.pinch_worker import PinchWorker
+from benchmarks.worker import Job, Status
+from benchmarks.workload import Workload, characterize_run
+
+
+def open_systems(options: argparse.Namespace, stack: contextlib.ExitStack) -> dict[str, System]:
+    systems: dict[str, System] = {LOCAL: LocalCopy()}
+    if names := [name for name in options.systems if name in PINCH_SYSTEMS]:
+        cluster = stack.enter_context(
+            open_cluster(
+                options.pinch,
+                options.cluster_directory,
+                options.storage_nodes,
+                options.link,
+                options.data_directory,
+            )
+        )
+        for name in names:
+            systems[name] = PinchWorker(cluster, name.startswith("mount"), not name.endswith("no-prefetch"))
+    if names := [name for name in options.systems if name in PEERS]:
+        origin = stack.enter_context(
+            open_origin(options.link, options.data_directory, options.work_directory)
+        )
+        for name in names:
+            systems[name] = (
+                RcloneMount(origin, str(options.rclone)) if name == "rclone" else HandlePeer(origin, name)
+            )
+        if "icechunk" in names:
+            # Icechunk is optional, so it is imported only when selected.
+            from benchmarks.systems.icechunk_repository import build_repository
+
+            for version in VERSIONS:
+                source = get_version_directory(options.data_directory, version)
+                build_repository(
+                    origin.icechunk_directory / source.name, source, f"{ORIGIN_URL}/data/{source.name}"
+                )
+    return systems
+
+
+def characterize_runs(options: argparse.Namespace) -> dict[str, Workload]:
+    def characterize(run: Run) -> tuple[str, Workload]:
+        version_directory = get_version_directory(options.data_directory, run.version)
+        return run.name, characterize_run(run, version_directory, run.get_budget_bytes(options.budget))
+
+    with ThreadPoolExecutor(min(8, len(os.sched_getaffinity(0)))) as pool:
+        return dict(pool.map(characterize, options.runs))
+
+
+def describe_conditions(options: argparse.Namespace) -> dict[str, Any]:
+    return {
+        "date": datetime.now(UTC).isoformat(timespec="seconds"),
+        "link": options.link,
+        "budget_bytes": options.budget,
+        "dataset": json.loads((options.data_directory / "dataset.json").read_text()),
+        "storage_nodes": options.storage_nodes,
+        "repeats": options.repeats,
+        "cores": len(os.sched_getaffinity(0)),
+        "kernel": platform.release(),
+        "python": platform.python_version(),
+    }
+
+
+def measure_pass(name: str, system: System, options: argparse.Namespace, results: Results) -> None:
+    """Run the selected runs once, in order, and save the results after each."""
+    system.begin_pass()
+    with tempfile.TemporaryDirectory(dir=options.work_directory) as script_directory:
+        for run in options.runs:
+            job = Job(
+                run=run,
+                workload=results.workloads[run.name],
+                script_path=run.stage_script(Path(script_directory)),
+                version_directory=get_version_directory(options.data_directory, run.version),
+                work_directory=options.work_directory,
+                budget_bytes=run.get_budget_bytes(options.budget),
+                timeout_seconds=options.timeout,
+            )
+            if measurement := system.measure_job(job):
+                measurement.system = name
+                results.measurements.append(measurement)
+                results.save(options.output)
+                outcome = f"{measurement.seconds:6.2f} s  {measurement.status}  {measurement.configuration}"
+                print(f"{name:20}{run.name:30}{outcome}", file=sys.stderr)
+                if measurement.status != Status.OK:
+                    print(measurement.stderr, file=sys.stderr)
+
+
+def main(arguments: list[str] | None = None) -> int:
+    """Return 1 if a run on the local copy or on Pinch failed. A peer's failure is only reported."""
+    options = parse_options(arguments)
+    generate_dataset(options.data_directory, options.scale)
+    options.work_directory.mkdir(parents=True, exist_ok=True)
+    with contextlib.ExitStack() as stack:
+        systems = open_systems(options, stack)
+        if options.prepare_only:
+            return 0
+        results = Results(describe_conditions(options), characterize_runs(options))
+        for path in options.reuse:
+            results.reuse_peers(path, excluded_systems=options.systems)
+        for _ in range(options.repeats):
+            for name, system in systems.items():
+                measure_pass(name, system, options, results)
+    print_report(results)
+    return int(any(item.status != Status.OK and item.system not in PEERS for item in results.measurements))
+
+
+if __name__ == "__main__":
+    # Unwind on SIGTERM too, so that nodes, cgroups and namespaces are removed.
+    signal.signal(signal.SIGTERM, lambda signal_number, _: sys.exit(128 + signal_number))
+    sys.exit(main())

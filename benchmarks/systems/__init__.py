@@ -1,0 +1,20 @@
+"""The systems that the mix runs on."""
+
+from abc import ABC, abstractmethod
+
+from benchmarks.worker import Job, Measurement
+
+LOCAL = "local"
+PINCH_SYSTEMS = ("mount", "mount-no-prefetch", "handles", "handles-no-prefetch")
+MOUNT_PEERS = ("rclone",)
+HANDLE_PEERS = ("fsspec", "remfile", "obstore", "icechunk")
+PEERS = (*MOUNT_PEERS, *HANDLE_PEERS)
+
+
+class System(ABC):
+    def begin_pass(self) -> None:  # noqa: B027
+        """Discard what the system learned in earlier passes of the mix. Most systems keep no state."""
+
+    @abstractmethod
+    def measure_job(self, job: Job) -> Measurement | None:
+        """Return None if the system cannot read the job's format."""

@@ -1,0 +1,68 @@
+"""nginx as the peers' object store, on the cluster side of an emulated link."""
+
+import contextlib
+import subprocess
+import tempfile
+import time
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+from benchmarks.emulated_link import CLUSTER_ADDRESS, Link, create_link
+
+ORIGIN_URL = f"http://{CLUSTER_ADDRESS}:8080"
+CONFIGURATION = """
+daemon off;
+user root;
+worker_processes 4;
+pid nginx.pid;
+events {{ worker_connections 4096; }}
+http {{
+    access_log off;
+    log_not_found off;
+    sendfile on;
+    keepalive_requests 1000000;
+    client_body_temp_path temp; proxy_temp_path temp; fastcgi_temp_path temp;
+    uwsgi_temp_path temp; scgi_temp_path temp;
+    server {{
+        listen {address};
+        location /data/ {{ alias "{data_directory}/"; autoindex on; }}
+        location /names/ {{ alias "{data_directory}/"; autoindex on; autoindex_format json; }}
+        location /icechunk/ {{ alias "{icechunk_directory}/"; }}
+    }}
+}}
+"""
+
+
+@dataclass(frozen=True)
+class Origin:
+    link: Link
+    icechunk_directory: Path
+
+
+@contextlib.contextmanager
+def open_origin(profile: str, data_directory: Path, work_directory: Path) -> Iterator[Origin]:
+    with (
+        create_link(profile, limit_by="flow") as link,
+        tempfile.TemporaryDirectory(dir=work_directory) as directory,
+    ):
+        origin = Origin(link, Path(directory) / "icechunk")
+        configuration_path = Path(directory) / "nginx.conf"
+        configuration_path.write_text(
+            CONFIGURATION.format(
+                address=ORIGIN_URL.removeprefix("http://"),
+                data_directory=data_directory,
+                icechunk_directory=origin.icechunk_directory,
+            )
+        )
+        command = [*link.cluster_prefix, "nginx", "-p", directory, "-c", str(configuration_path)]
+        with subprocess.Popen(command) as server:
+            try:
+                # nginx writes its pid file after it has bound its sockets.
+                while not (Path(directory) / "nginx.pid").exists():
+                    if server.poll() is not None:
+                        raise SystemExit(f"nginx exited with status {server.returncode}")
+                    time.sleep(0.01)
+                yield origin
+            finally:
+                server.terminate()
