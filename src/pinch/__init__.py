@@ -1,1 +1,38 @@
 """Run unmodified analyses on workers far smaller than their datasets."""
+
+from typing import TYPE_CHECKING
+
+from pinch.errors import (
+    AdmissionError,
+    AuthorizationError,
+    ChunkUnavailableError,
+    NotFoundError,
+    PinchError,
+    UnavailableError,
+    UsageError,
+)
+
+if TYPE_CHECKING:
+    from pinch.client.dataset import Dataset
+    from pinch.client.dataset import open_dataset as open
+
+__all__ = [
+    "AdmissionError",
+    "AuthorizationError",
+    "ChunkUnavailableError",
+    "Dataset",
+    "NotFoundError",
+    "PinchError",
+    "UnavailableError",
+    "UsageError",
+    "open",
+]
+
+
+def __getattr__(name: str) -> object:
+    # Every process of Pinch imports this package, and most need no handles.
+    if name not in ("Dataset", "open"):
+        raise AttributeError(f"module 'pinch' has no attribute {name!r}")
+    from pinch.client.dataset import Dataset, open_dataset
+
+    return Dataset if name == "Dataset" else open_dataset

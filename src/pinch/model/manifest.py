@@ -76,6 +76,13 @@ class Page(msgspec.Struct, array_like=True, dict=True):
         return len(self.entries) + self.child_offsets[-1]
 
 
+class PageMissingError(Exception):
+    """Raised by a page source that does not block. Repeat the query once the page is loaded."""
+
+    def __init__(self, chunk: ChunkReference) -> None:
+        self.chunk = chunk
+
+
 class File(NamedTuple):
     """A manifest entry with its path (relative, without a leading slash; the root is empty) and ordinal."""
 
@@ -203,10 +210,17 @@ def split_items(
 
 
 class Manifest:
-    """Queries on one version. `get_page` may block, or raise if the page is not loaded yet."""
+    """Queries on one version. `get_page` may block, or raise PageMissingError."""
 
-    def __init__(self, root: PageReference, get_page: Callable[[ChunkReference], Page]) -> None:
+    def __init__(
+        self,
+        root: PageReference,
+        get_page: Callable[[ChunkReference], Page],
+        on_error: Callable[[FormatError], None] | None = None,
+    ) -> None:
+        """`on_error` sees each inconsistency before it is raised."""
         self.root = root
+        self._on_error = on_error
         self._get_page = get_page
 
     def find_file(self, path: bytes) -> File | None:
@@ -243,7 +257,7 @@ class Manifest:
             digests = segment.content
         digest = digests[index * DIGEST_BYTES : (index + 1) * DIGEST_BYTES]
         if len(digest) != DIGEST_BYTES:
-            raise FormatError(f"manifest has no digest for chunk {chunk_index} of {file.path!r}")
+            raise self._create_error(f"manifest has no digest for chunk {chunk_index} of {file.path!r}")
         return ChunkReference(digest, min(CHUNK_BYTES, file.entry.size - chunk_index * CHUNK_BYTES))
 
     def iterate_chunks(self, file: File) -> Iterator[ChunkReference]:
@@ -260,7 +274,9 @@ class Manifest:
     def _load_page(self, reference: PageReference, level: int) -> Page:
         page = self._get_page(reference.chunk)
         if level >= MAX_LEVEL or page.item_count != reference.item_count:
-            raise FormatError(f"manifest page {reference.chunk.digest.hex()} does not match its parent")
+            raise self._create_error(
+                f"manifest page {reference.chunk.digest.hex()} does not match its parent"
+            )
         return page
 
     def _search(self, key: bytes) -> tuple[int, Entry | None]:
@@ -286,7 +302,15 @@ class Manifest:
             page = self._load_page(page.children[index], level)
         return page, ordinal
 
-    @staticmethod
-    def _create_file(ordinal: int, key: bytes, entry: Entry) -> File:
-        validate_entry(key, entry)
+    def _create_error(self, message: str) -> FormatError:
+        error = FormatError(message)
+        if self._on_error is not None:
+            self._on_error(error)
+        return error
+
+    def _create_file(self, ordinal: int, key: bytes, entry: Entry) -> File:
+        try:
+            validate_entry(key, entry)
+        except FormatError as error:
+            raise self._create_error(str(error)) from None
         return File(ordinal, parse_entry_key(key), entry)

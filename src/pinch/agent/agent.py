@@ -1,0 +1,255 @@
+"""The agent: one run's opened versions, cache and record, and the dispatch of its readers' requests."""
+
+import asyncio
+import functools
+import os
+import socket
+import ssl
+from collections.abc import Coroutine
+
+from pinch.agent.disk import DiskTier
+from pinch.agent.driver import Driver
+from pinch.agent.fetcher import Fetcher
+from pinch.agent.metadata_client import MetadataClient
+from pinch.agent.reads import ReadTracker
+from pinch.agent.record import RunRecord
+from pinch.agent.report import create_report
+from pinch.agent.server import Reader, ReaderServer
+from pinch.agent.session import Services, Session
+from pinch.agent.settings import (
+    MAX_DEFAULT_BUDGET_BYTES,
+    AgentSettings,
+    get_cache_directory,
+    get_memory_limit,
+)
+from pinch.errors import PinchError, UnavailableError, UsageError
+from pinch.ipc import messages
+from pinch.ipc.arena import ArenaWriter
+from pinch.ipc.messages import Done, Failure, Request
+from pinch.model.access import MAX_OPEN_VERSION_COUNT, ORDINAL_BITS, ORDINAL_MASK
+from pinch.model.manifest import PageMissingError
+from pinch.model.names import parse_reference
+from pinch.model.protocol import Admission, AdmissionRequest
+from pinch.scheduler.budget import divide_budget
+from pinch.scheduler.limit import check_earlier_runs, resolve_max_fetch
+from pinch.scheduler.scheduler import Scheduler
+from pinch.transport.tls import create_client_context
+
+ADMISSION_TIMEOUT_SECONDS = 20
+MIN_POLL_SECONDS = 0.002
+MAX_POLL_SECONDS = 0.05
+INTERRUPT_GRACE_SECONDS = 1
+
+
+class Agent:
+    def __init__(self, settings: AgentSettings, listener: socket.socket) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._sessions: list[Session] = []
+        self._open_lock = asyncio.Lock()
+        self._pinned_references: dict[tuple[str, str], Session] = {}
+        self._is_step_scheduled = False
+        self._is_finished = False
+        self._poll_seconds = MIN_POLL_SECONDS
+        self._page_requests: set[tuple[Reader, int]] = set()
+        memory_limit = get_memory_limit()
+        budget_bytes = settings.budget_bytes
+        if budget_bytes is None:
+            budget_bytes = min(memory_limit // 2, MAX_DEFAULT_BUDGET_BYTES)
+        budget = divide_budget(budget_bytes, memory_limit // 4)
+        try:
+            tls_context = create_client_context(settings.config.ca_certificate)
+        except (ssl.SSLError, ValueError, TypeError) as error:
+            raise UsageError(f"the client configuration has an invalid ca_certificate: {error}") from None
+        self._arena = ArenaWriter(budget.memory_slot_count)
+        disk = (
+            DiskTier(get_cache_directory(), budget.disk_slot_count, self._arena)
+            if budget.disk_slot_count
+            else None
+        )
+        scheduler = Scheduler(budget)
+        self._services = Services(
+            settings,
+            budget,
+            scheduler,
+            Fetcher(tls_context, settings.stall_timeout, scheduler.record_latency),
+            MetadataClient(settings.config.metadata_addresses, tls_context),
+            RunRecord(self._announce_failure),
+            self._schedule_step,
+            self._start_task,
+        )
+        address = listener.getsockname()[1:].decode()
+        self._reads = ReadTracker(self._services, self._sessions, f"pinch limit {address} 100%")
+        self._driver = Driver(self._services, self._sessions, self._arena, disk, self._reads.reply)
+        self._server = ReaderServer(
+            listener, budget, self._arena.descriptor, self._handle_request, self._remove_reader
+        )
+        self._poll_logs()
+
+    async def close(self, exit_status: int) -> None:
+        """Store the traces and end the registrations, once."""
+        if not self._is_finished:
+            self._is_finished = True
+            is_complete = exit_status == 0 and self._services.record.failure is None
+            self._services.record.fail(UnavailableError("the run has ended, so no more data can be read"))
+            await asyncio.gather(*(session.close(is_complete) for session in self._sessions))
+
+    def _start_task(self, coroutine: Coroutine[None, None, None]) -> asyncio.Task[None]:
+        task = self._loop.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._end_task)
+        return task
+
+    def _end_task(self, task: asyncio.Task[None]) -> None:
+        self._tasks.remove(task)
+        if not task.cancelled():
+            task.result()  # An unexpected exception reaches the loop's handler, which ends the agent.
+
+    def _schedule_step(self) -> None:
+        if not self._is_step_scheduled:
+            self._is_step_scheduled = True
+            self._loop.call_soon(self._step)
+
+    def _step(self) -> None:
+        self._is_step_scheduled = False
+        self._driver.step()
+
+    def _consume_logs(self) -> bool:
+        records = self._server.consume_records()
+        if records:
+            self._reads.add_hits(records)
+            self._schedule_step()
+        return bool(records)
+
+    def _poll_logs(self) -> None:
+        is_active = self._consume_logs()
+        self._reads.check_misses()
+        # Slow down gradually, so that a reader with pauses is still followed closely.
+        self._poll_seconds = (
+            MIN_POLL_SECONDS if is_active else min(self._poll_seconds * 1.02, MAX_POLL_SECONDS)
+        )
+        self._loop.call_later(self._poll_seconds, self._poll_logs)
+
+    def _announce_failure(self, error: PinchError) -> None:
+        self._arena.failure_flag[0] = 1
+        self._reads.fail_misses(Failure.from_error(error))
+        for reader, request_id in list(self._page_requests):
+            self._end_page_request(reader, request_id, Failure.from_error(error))
+
+    def _remove_reader(self, reader: Reader) -> None:
+        self._consume_logs()
+        self._reads.release_reader(reader)
+        for key in [key for key in self._page_requests if key[0] is reader]:
+            self._end_page_request(*key, Done())
+        self._schedule_step()
+
+    def _handle_request(self, reader: Reader, request_id: int, request: Request) -> None:
+        self._consume_logs()
+        self._poll_seconds = MIN_POLL_SECONDS
+        match request:
+            case messages.Demand():
+                self._reads.add_miss(reader, request_id, request)
+            case messages.Release():
+                self._reads.release_miss(reader, request_id)
+            case messages.Read():
+                self._reads.add_hits(
+                    [(request.time, request.file_id, request.offset, request.length, request.stream)]
+                )
+            case messages.GetPage():
+                self._page_requests.add((reader, request_id))
+                self._services.record.start_stall()
+                self._send_page(reader, request_id, request)
+            case messages.Hint():
+                self._add_hints(request)
+            case messages.Interrupt():
+                self._services.fetcher.expire_awaited_transfers(INTERRUPT_GRACE_SECONDS)
+                self._reads.expire_blocked_misses()
+            case _:
+                self._start_task(self._answer_request(reader, request_id, request))
+        self._schedule_step()
+
+    def _send_page(self, reader: Reader, request_id: int, request: messages.GetPage) -> None:
+        pages = self._sessions[request.file_id_base >> ORDINAL_BITS].pages
+        if (failure := self._services.record.failure) is not None:
+            self._end_page_request(reader, request_id, Failure.from_error(failure))
+            return
+        try:
+            self._end_page_request(reader, request_id, messages.PageData(pages.get_data(request.chunk)))
+        except PageMissingError:
+            retry = functools.partial(self._send_page, reader, request_id, request)
+            pages.call_after_load(request.chunk, retry, lambda: (reader, request_id) in self._page_requests)
+
+    def _end_page_request(self, reader: Reader, request_id: int, reply: messages.Reply) -> None:
+        if (reader, request_id) in self._page_requests:
+            self._page_requests.remove((reader, request_id))
+            self._services.record.end_stall()
+            reader.send(request_id, reply)
+
+    def _add_hints(self, hint: messages.Hint) -> None:
+        predictor = self._sessions[hint.extents[0][0] >> ORDINAL_BITS].predictors.hints
+        hints = [(file_id & ORDINAL_MASK, offset, length) for file_id, offset, length in hint.extents]
+        if hint.is_certain:
+            predictor.add_read(hints)
+        elif self._services.settings.is_prefetch_enabled:
+            predictor.add_hints(hints)
+
+    async def _answer_request(self, reader: Reader, request_id: int, request: Request) -> None:
+        services = self._services
+        reply: messages.Reply = Done()
+        try:
+            if isinstance(request, messages.Finish):
+                reply = messages.Finished(create_report(services, self._sessions, request.exit_status))
+                await self.close(request.exit_status)
+            elif isinstance(request, messages.ReportFailure):
+                services.record.fail(request.failure.create_error())
+            elif services.record.failure is not None:
+                raise services.record.failure
+            elif isinstance(request, messages.OpenVersion):
+                async with self._open_lock:
+                    session = await self._open_version(*parse_reference(request.reference))
+                reply = messages.OpenedVersion(session.file_id_base, session.version)
+            elif isinstance(request, messages.SetLimit):
+                for session in self._sessions:
+                    session.max_fetch_bytes = resolve_max_fetch(request.max_fetch, session.version.size, 0)
+        except PinchError as error:
+            reply = Failure.from_error(error)
+        reader.send(request_id, reply)
+
+    async def _open_version(self, name: str, version: str) -> Session:
+        if session := self._pinned_references.get((name, version)):
+            return session
+        services = self._services
+        pinned = self._pinned_references.get((name, ""))
+        if pinned is not None and version.isdigit():
+            raise create_version_error(pinned, name, version)
+        if len(self._sessions) == MAX_OPEN_VERSION_COUNT:
+            raise UsageError(f"a run can open at most {MAX_OPEN_VERSION_COUNT} datasets")
+        run_id = os.urandom(16).hex()
+        query = services.settings.trace_query
+        request = AdmissionRequest(name, version, run_id, query)
+        token = services.settings.config.token
+        admission = await services.metadata.call(
+            "POST", "/v1/runs", token, request, Admission, ADMISSION_TIMEOUT_SECONDS
+        )
+        session = Session(services, admission, run_id, len(self._sessions) << ORDINAL_BITS)
+        if pinned is not None:
+            await session.end_registration()
+            if session.version.number != pinned.version.number:
+                raise create_version_error(pinned, name, version)
+            self._pinned_references[name, version] = pinned
+            return pinned
+        try:
+            check_earlier_runs(admission.traces, query, session.version.number, session.max_fetch_bytes)
+        except PinchError:
+            await session.end_registration()
+            raise
+        self._sessions.append(session)
+        for alias in (version, "", str(session.version.number)):
+            self._pinned_references[name, alias] = session
+        session.start(admission)
+        self._schedule_step()
+        return session
+
+
+def create_version_error(pinned: Session, name: str, version: str) -> UsageError:
+    return UsageError(f"this run has pinned {pinned.version.label}, so it cannot open {name}@{version}")

@@ -1,0 +1,164 @@
+"""Executes the scheduler's instructions on the network and the two tiers, and reports the results."""
+
+import asyncio
+import functools
+import os
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
+
+from pinch.agent.disk import DiskTier
+from pinch.agent.session import Services, Session
+from pinch.agent.transfer import Transfer
+from pinch.ipc.arena import ArenaWriter
+from pinch.ipc.messages import MissingChunk
+from pinch.model.access import BLOCK_INDEX_BITS, BLOCK_INDEX_MASK, ORDINAL_BITS, ORDINAL_MASK
+from pinch.model.digest import BLOCKS_PER_CHUNK, Buffer, ChunkReference
+from pinch.model.manifest import File, PageMissingError
+from pinch.scheduler.instructions import Fetch, Load, Reply, Spill
+
+# A fetch is cut into transfers of at most these sizes, so that both replicas of a chunk share it.
+DEMAND_TRANSFER_BLOCKS = 8
+PREFETCH_TRANSFER_BLOCKS = 16
+MAX_DISK_BATCH_BLOCKS = 32
+DISK_THREAD_COUNT = 4
+
+DiskInstruction = TypeVar("DiskInstruction", Load, Spill)
+
+
+def locate_block(session: Session, key: int) -> tuple[File, int, ChunkReference]:
+    """Return a block's file, chunk index and chunk."""
+    file = session.get_file(key >> BLOCK_INDEX_BITS & ORDINAL_MASK)
+    chunk_index = (key & BLOCK_INDEX_MASK) // BLOCKS_PER_CHUNK
+    return file, chunk_index, session.manifest.get_chunk(file, chunk_index)
+
+
+def describe_block(session: Session, key: int, errors: dict[str, str]) -> MissingChunk:
+    return describe_location(session, locate_block(session, key), errors)
+
+
+def describe_location(
+    session: Session, location: tuple[File, int, ChunkReference], errors: dict[str, str]
+) -> MissingChunk:
+    file, chunk_index, chunk = location
+    path = os.fsdecode(file.path).encode(errors="backslashreplace").decode()
+    return MissingChunk(session.version.label, path, chunk_index, chunk.digest.hex(), dict(errors))
+
+
+class BlockReceiver:
+    """Stores the verified blocks of one Fetch in their reserved slots."""
+
+    def __init__(self, driver: "Driver", session: Session, fetch: Fetch) -> None:
+        self.location = locate_block(session, fetch.first_key)
+        self._driver = driver
+        self._session = session
+        self._slots = fetch.slots
+        self._first_index = fetch.first_key % BLOCKS_PER_CHUNK
+        self._chunk_key = fetch.first_key - self._first_index
+
+    def receive_block(self, block_index: int, block: Buffer, digest: bytes) -> None:
+        key, services = self._chunk_key + block_index, self._driver.services
+        self._driver.arena.write_block(self._slots[block_index - self._first_index], key, block, digest)
+        services.record.bytes_fetched += len(block)
+        services.scheduler.complete_block(key, len(block))
+        services.schedule_step()
+
+    def is_awaited(self, block_index: int) -> bool:
+        return self._driver.services.scheduler.is_awaited(self._chunk_key + block_index)
+
+    def abandon_block(self, block_index: int) -> None:
+        self._driver.services.scheduler.fail_block(self._chunk_key + block_index)
+        self._driver.services.schedule_step()
+
+    def report_stall(self, errors: dict[str, str], is_final: bool) -> None:
+        self._driver.services.record.report_stall(
+            describe_location(self._session, self.location, errors), is_final
+        )
+
+
+class Driver:
+    def __init__(
+        self,
+        services: Services,
+        sessions: list[Session],
+        arena: ArenaWriter,
+        disk: DiskTier | None,
+        on_reply: Callable[[int], None],
+    ) -> None:
+        self.services = services
+        self.arena = arena
+        self._sessions = sessions
+        self._disk = disk
+        self._on_reply = on_reply
+        self._loop = asyncio.get_running_loop()
+        self._disk_threads = ThreadPoolExecutor(DISK_THREAD_COUNT)
+
+    def step(self) -> None:
+        scheduler = self.services.scheduler
+        scheduler.is_prefetch_enabled = self.services.record.failure is None and all(
+            session.fetched_blocks.size < session.max_fetch_bytes for session in self._sessions
+        )
+        loads, spills = [], []
+        for instruction in scheduler.take_instructions():
+            if isinstance(instruction, Reply):
+                self._on_reply(instruction.request_id)
+            elif isinstance(instruction, Fetch):
+                for slot in instruction.slots:
+                    self.arena.invalidate_slot(slot)
+                self._start_fetch(instruction)
+            elif isinstance(instruction, Load):
+                self.arena.invalidate_slot(instruction.slot)
+                loads.append(instruction)
+            else:
+                spills.append(instruction)
+        if self._disk is not None:
+            for load_batch in group_adjacent(loads):
+                self.services.start_task(self._load_blocks(self._disk, load_batch))
+            for spill_batch in group_adjacent(spills):
+                self.services.start_task(self._spill_blocks(self._disk, spill_batch))
+
+    def _start_fetch(self, fetch: Fetch) -> None:
+        session = self._sessions[fetch.first_key >> BLOCK_INDEX_BITS >> ORDINAL_BITS]
+        keys = range(fetch.first_key, fetch.first_key + len(fetch.slots))
+        try:
+            receiver = BlockReceiver(self, session, fetch)
+        except PageMissingError as error:
+            session.pages.call_after_load(
+                error.chunk,
+                functools.partial(self._start_fetch, fetch),
+                lambda: any(map(self.services.scheduler.is_awaited, keys)),
+            )
+            return
+        file, _, chunk = receiver.location
+        session.fetched_blocks.add_blocks(keys, file.entry.size)
+        max_blocks = DEMAND_TRANSFER_BLOCKS if fetch.is_demand else PREFETCH_TRANSFER_BLOCKS
+        transfer_count = -(-len(keys) // max_blocks)
+        size = -(-len(keys) // max(transfer_count, 1 + fetch.is_demand))
+        for start in range(0, len(keys), size):
+            indexes = {key % BLOCKS_PER_CHUNK for key in keys[start : start + size]}
+            self.services.fetcher.start_transfer(Transfer(session, chunk, indexes, receiver, fetch.is_demand))
+
+    async def _load_blocks(self, disk: DiskTier, loads: list[Load]) -> None:
+        await self._loop.run_in_executor(self._disk_threads, disk.read_blocks, loads)
+        for load in loads:
+            self.services.scheduler.complete_load(load.key, disk.publish_block(load))
+        self.services.schedule_step()
+
+    async def _spill_blocks(self, disk: DiskTier, spills: list[Spill]) -> None:
+        is_written = await self._loop.run_in_executor(self._disk_threads, disk.write_blocks, spills)
+        for spill in spills:
+            self.services.scheduler.complete_spill(spill.key, is_written)
+        self.services.schedule_step()
+
+
+def group_adjacent(instructions: list[DiskInstruction]) -> Iterator[list[DiskInstruction]]:
+    batch: list[DiskInstruction] = []
+    for instruction in sorted(instructions, key=lambda instruction: instruction.disk_slot):
+        if batch and (
+            instruction.disk_slot != batch[-1].disk_slot + 1 or len(batch) == MAX_DISK_BATCH_BLOCKS
+        ):
+            yield batch
+            batch = []
+        batch.append(instruction)
+    if batch:
+        yield batch

@@ -1,0 +1,174 @@
+"""Turns the readers' hits and misses into scheduler events, in order, and enforces --max-fetch."""
+
+import functools
+import itertools
+import time
+from collections import deque
+from dataclasses import dataclass
+
+from pinch.agent.driver import describe_block
+from pinch.agent.record import print_notice
+from pinch.agent.server import Reader
+from pinch.agent.session import Services, Session
+from pinch.ipc.access_log import Record
+from pinch.ipc.messages import Demand, Done, Failure
+from pinch.model.access import ORDINAL_BITS, ORDINAL_MASK, Access, get_block_keys
+from pinch.model.manifest import PageMissingError
+from pinch.model.names import format_size
+
+# A reader that is paused after its reply must not hold slots that others need.
+PIN_LEASE_SECONDS = 2
+MAX_DEFERRED_RECORD_COUNT = 4096
+
+
+@dataclass(slots=True, eq=False)
+class Miss:
+    reader: Reader
+    request_id: int
+    demand: Demand
+    scheduler_id: int | None = None  # Set while the scheduler has the request.
+    reply_time: float | None = None
+    limit_deadline: float | None = None  # Set while --max-fetch blocks it.
+    is_released: bool = False
+
+
+class ReadTracker:
+    def __init__(self, services: Services, sessions: list[Session], raise_command: str) -> None:
+        self._services = services
+        self._sessions = sessions
+        self._raise_command = raise_command
+        self._misses: dict[tuple[Reader, int], Miss] = {}
+        self._scheduled_misses: dict[int, Miss] = {}
+        self._scheduler_ids = itertools.count()
+        self._deferred_records: deque[Record] = deque(maxlen=MAX_DEFERRED_RECORD_COUNT)
+        self._last_keys = range(0)
+
+    @property
+    def has_misses(self) -> bool:
+        return bool(self._misses)
+
+    def add_hits(self, records: list[Record]) -> None:
+        record = self._services.record
+        record.read_count += len(records)
+        record.bytes_read += sum(item[3] for item in records)
+        pending = self._deferred_records
+        for item in records:
+            if len(pending) == pending.maxlen:
+                self._observe_hits()
+            pending.append(item)
+        self._observe_hits()
+
+    def add_miss(self, reader: Reader, request_id: int, demand: Demand) -> None:
+        record = self._services.record
+        if record.failure is not None:
+            reader.send(request_id, Failure.from_error(record.failure))
+            return
+        if not demand.is_retry:
+            record.read_count += 1
+            record.miss_count += 1
+            record.bytes_read += demand.length
+        record.start_stall()
+        miss = self._misses[reader, request_id] = Miss(reader, request_id, demand)
+        self._admit_miss(miss)
+
+    def reply(self, scheduler_id: int) -> None:
+        if miss := self._scheduled_misses.get(scheduler_id):
+            miss.reply_time = time.monotonic()
+            miss.reader.send(miss.request_id, Done())
+            self._services.record.end_stall()
+
+    def release_miss(self, reader: Reader, request_id: int) -> None:
+        miss = self._misses.pop((reader, request_id), None)
+        if miss is None:
+            return
+        miss.is_released = True
+        if miss.reply_time is None:
+            self._services.record.end_stall()
+        if miss.scheduler_id is not None:
+            del self._scheduled_misses[miss.scheduler_id]
+            self._services.scheduler.release_request(miss.scheduler_id)
+
+    def release_reader(self, reader: Reader) -> None:
+        for key in [key for key in self._misses if key[0] is reader]:
+            self.release_miss(*key)
+
+    def fail_misses(self, failure: Failure) -> None:
+        for miss in list(self._misses.values()):
+            if miss.reply_time is None:
+                miss.reader.send(miss.request_id, failure)
+                self.release_miss(miss.reader, miss.request_id)
+
+    def expire_blocked_misses(self) -> None:
+        for miss in self._misses.values():
+            if miss.limit_deadline is not None:
+                miss.limit_deadline = 0
+
+    def check_misses(self) -> None:
+        """Take back old pins, and retry or fail the misses that --max-fetch blocks."""
+        now = time.monotonic()
+        for miss in list(self._misses.values()):
+            if miss.reply_time is not None and now - miss.reply_time > PIN_LEASE_SECONDS:
+                self.release_miss(miss.reader, miss.request_id)
+                self._services.schedule_step()
+            elif miss.limit_deadline is not None:
+                self._admit_miss(miss)
+
+    def _observe_hits(self) -> None:
+        pending = self._deferred_records
+        while pending:
+            try:
+                self._observe_read(*pending[0])
+            except PageMissingError:
+                return
+            pending.popleft()
+
+    def _observe_read(self, wall_time: float, file_id: int, offset: int, length: int, stream: int) -> None:
+        keys = get_block_keys(file_id, offset, length)
+        if keys == self._last_keys:
+            return
+        session = self._sessions[file_id >> ORDINAL_BITS]
+        file = session.get_file(file_id & ORDINAL_MASK)
+        self._last_keys = keys
+        session.read_blocks.add_blocks(keys, file.entry.size)
+        compute_time = self._services.record.get_compute_seconds(wall_time)
+        session.predictors.observe(Access(stream, file, offset, length, compute_time))
+        session.traces.note_file(file.path)
+
+    def _admit_miss(self, miss: Miss) -> None:
+        if miss.is_released:
+            return
+        demand = miss.demand
+        session = self._sessions[demand.file_id >> ORDINAL_BITS]
+        keys = get_block_keys(demand.file_id, demand.offset, demand.length)
+        try:
+            file = session.get_file(demand.file_id & ORDINAL_MASK)
+            new_bytes = session.read_blocks.count_new_bytes(keys, file.entry.size)
+            if new_bytes and session.read_blocks.size + new_bytes > session.max_fetch_bytes:
+                session.blocked_bytes = session.read_blocks.size + new_bytes
+                self._block_miss(miss, session, keys)
+                return
+        except PageMissingError as error:
+            miss.limit_deadline = None
+            retry = functools.partial(self._admit_miss, miss)
+            session.pages.call_after_load(error.chunk, retry, lambda: not miss.is_released)
+            return
+        miss.limit_deadline = None
+        self._observe_read(demand.time, demand.file_id, demand.offset, demand.length, demand.stream)
+        miss.scheduler_id = next(self._scheduler_ids)
+        self._scheduled_misses[miss.scheduler_id] = miss
+        self._services.scheduler.request_blocks(miss.scheduler_id, keys)
+        self._services.schedule_step()
+
+    def _block_miss(self, miss: Miss, session: Session, keys: range) -> None:
+        chunk = describe_block(session, keys[-1], {})
+        limit = f"the --max-fetch limit of {format_size(session.max_fetch_bytes)}"
+        if miss.limit_deadline is None:
+            timeout = self._services.settings.stall_timeout
+            if not any(other.limit_deadline is not None for other in self._misses.values()):
+                print_notice(
+                    f"reads of {session.version.label} have reached {limit} and are stalled. "
+                    f"To raise it, run within {timeout:g} s: {self._raise_command}"
+                )
+            miss.limit_deadline = time.monotonic() + timeout
+        elif time.monotonic() > miss.limit_deadline:
+            self._services.record.fail_chunk(chunk, f"was not fetched, because the run reached {limit}")

@@ -1,0 +1,36 @@
+"""Builds the run's final record."""
+
+import time
+
+from pinch.agent.session import Services, Session
+from pinch.ipc.messages import Failure, PredictorReport, Report
+
+
+def create_report(services: Services, sessions: list[Session], exit_status: int) -> Report:
+    record, scheduler = services.record, services.scheduler
+    version = sessions[0].version if sessions else None
+    report = Report(
+        version=version.label if version else None,
+        manifest_digest=version.manifest_digest if version else None,
+        version_bytes=sum(session.version.size for session in sessions),
+        status="failed" if exit_status else "succeeded",
+        exit_status=exit_status,
+        missing_chunks=record.missing_chunks,
+        read_count=record.read_count,
+        miss_count=record.miss_count,
+        bytes_read=record.bytes_read,
+        bytes_fetched=record.bytes_fetched,
+        distinct_bytes_read=sum(session.read_blocks.size for session in sessions),
+        distinct_bytes_fetched=sum(session.fetched_blocks.size for session in sessions),
+        unused_prefetch_bytes=scheduler.unused_prefetch_bytes,
+        stall_seconds=record.get_stall_seconds(time.monotonic()),
+        cache_budget_bytes=services.budget.total_bytes,
+        peak_cache_bytes=services.budget.get_used_bytes(scheduler.cache.peak_slot_count),
+        predictors={
+            source: PredictorReport(statistics.prefetched_blocks, statistics.used_blocks)
+            for source, statistics in scheduler.statistics.items()
+        },
+    )
+    if record.failure is not None:
+        report.mark_unavailable(Failure.from_error(record.failure).text)
+    return report

@@ -1,0 +1,133 @@
+"""One version that the run has opened: its authority, manifest, limit, traces and predictors."""
+
+import asyncio
+import contextlib
+import functools
+import random
+import time
+from collections.abc import Callable, Coroutine
+from dataclasses import dataclass
+
+from pinch.agent.fetcher import Fetcher
+from pinch.agent.metadata_client import MetadataClient
+from pinch.agent.pages import PageStore
+from pinch.agent.record import RunRecord
+from pinch.agent.settings import AgentSettings
+from pinch.agent.trace_exchange import TraceExchange
+from pinch.errors import FormatError, PinchError
+from pinch.model.manifest import File, Manifest
+from pinch.model.placement import ClusterMap
+from pinch.model.protocol import RENEWAL_INTERVAL_SECONDS, Admission, Renewal
+from pinch.predictors.base import Context
+from pinch.predictors.ensemble import Ensemble
+from pinch.scheduler.budget import Budget
+from pinch.scheduler.limit import BlockSet, resolve_max_fetch
+from pinch.scheduler.scheduler import Scheduler
+
+FILE_CACHE_SIZE = 256
+MAP_REFRESH_SECONDS = 2
+BACKGROUND_TIMEOUT_SECONDS = 10
+
+
+@dataclass
+class Services:
+    """The parts of the agent that all sessions share."""
+
+    settings: AgentSettings
+    budget: Budget
+    scheduler: Scheduler
+    fetcher: Fetcher
+    metadata: MetadataClient
+    record: RunRecord
+    schedule_step: Callable[[], None]
+    start_task: Callable[[Coroutine[None, None, None]], asyncio.Task[None]]
+
+
+class Session:
+    def __init__(self, services: Services, admission: Admission, run_id: str, file_id_base: int) -> None:
+        settings = services.settings
+        self.version = admission.version
+        self.dataset_id = self.version.dataset_id
+        self.capability = admission.capability
+        self.cluster_map = admission.cluster_map
+        self.file_id_base = file_id_base
+        self.max_fetch_bytes = resolve_max_fetch(
+            settings.max_fetch, self.version.size, services.budget.total_bytes
+        )
+        self.read_blocks = BlockSet()
+        self.fetched_blocks = BlockSet()
+        self.blocked_bytes = 0  # The distinct bytes that the run would have read but for the limit.
+        self._services = services
+        self._run_target = f"/v1/runs/{self.dataset_id}/{run_id}"
+        self._next_refresh_time = 0.0
+        self.pages = PageStore(
+            admission,
+            self,
+            services.fetcher,
+            services.record,
+            services.metadata.addresses,
+            services.budget.page_bytes,
+            services.schedule_step,
+        )
+        self.manifest = Manifest(self.version.root, self.pages.get_page)
+        self.get_file = functools.lru_cache(FILE_CACHE_SIZE)(self._get_file)
+        self.traces = TraceExchange(self, services, run_id)
+        context = Context(self.manifest, self.traces.library, services.scheduler, file_id_base)
+        self.predictors = Ensemble(context, settings.is_prefetch_enabled)
+
+    @property
+    def distinct_bytes(self) -> int:
+        return max(self.read_blocks.size, self.blocked_bytes)
+
+    def start(self, admission: Admission) -> None:
+        services = self._services
+        services.start_task(self._renew_registration())
+        services.fetcher.open_connections(self.cluster_map)
+        if not services.settings.is_prefetch_enabled:
+            return
+        self.traces.library.add_summaries(admission.traces)
+        self.pages.preload_children(self.version.root.chunk)
+        query = services.settings.trace_query
+        if query and (best := next(iter(self.traces.library.summaries.values()), None)):
+            is_same_command = best.query.command_key == query.command_key
+            self.predictors.replay.start_trace(best, is_same_command)
+
+    def refresh_map(self) -> None:
+        if time.monotonic() >= self._next_refresh_time:
+            self._next_refresh_time = time.monotonic() + MAP_REFRESH_SECONDS * random.uniform(0.5, 1)
+            self._services.start_task(self._fetch_map())
+
+    async def close(self, is_complete: bool) -> None:
+        await asyncio.gather(self.traces.upload_last_segment(is_complete), self.end_registration())
+
+    async def end_registration(self) -> None:
+        with contextlib.suppress(PinchError):
+            await self._services.metadata.request("DELETE", self._run_target, self.capability, None, 1.5)
+
+    def _get_file(self, ordinal: int) -> File:
+        file = self.manifest.get_file(ordinal)
+        if file is None:
+            raise FormatError(f"{self.version.label} has no file with ordinal {ordinal}")
+        return file
+
+    async def _fetch_map(self) -> None:
+        with contextlib.suppress(PinchError):
+            cluster_map = await self._services.metadata.call(
+                "GET", "/v1/map", self.capability, None, ClusterMap, BACKGROUND_TIMEOUT_SECONDS
+            )
+            if cluster_map.epoch >= self.cluster_map.epoch:
+                self.cluster_map = cluster_map
+
+    async def _renew_registration(self) -> None:
+        while True:
+            await asyncio.sleep(RENEWAL_INTERVAL_SECONDS * random.uniform(0.8, 1))
+            with contextlib.suppress(PinchError):
+                renewal = await self._services.metadata.call(
+                    "POST",
+                    f"{self._run_target}/renew",
+                    self.capability,
+                    None,
+                    Renewal,
+                    BACKGROUND_TIMEOUT_SECONDS,
+                )
+                self.capability = renewal.capability

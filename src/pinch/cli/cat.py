@@ -1,0 +1,24 @@
+"""`pinch cat`."""
+
+import os
+
+import click
+
+from pinch.cli.paths import open_location
+from pinch.errors import UsageError
+from pinch.model.digest import CHUNK_BYTES
+
+
+@click.command()
+@click.argument("location", metavar="NAME[@VERSION][/PATH]")
+@click.argument("path", default="")
+def command(location: str, path: str) -> None:
+    """Write a file of a version to standard output."""
+    output = click.get_binary_stream("stdout")
+    with open_location(location, path) as (dataset, file):
+        if file.is_directory:
+            raise UsageError(f"{os.fsdecode(file.path)!r} is a directory in {dataset.version}")
+        dataset.reader.send_hints([(file, 0, file.entry.size)], is_certain=True)
+        for offset in range(0, file.entry.size, CHUNK_BYTES):
+            output.write(dataset.reader.read(file, offset, CHUNK_BYTES))
+        output.flush()

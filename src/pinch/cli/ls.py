@@ -1,0 +1,27 @@
+"""`pinch ls`."""
+
+import stat
+import time
+
+import click
+
+from pinch.cli.paths import open_location
+
+
+@click.command()
+@click.argument("location", metavar="NAME[@VERSION][/PATH]")
+@click.argument("path", default="")
+@click.option("-l", "--long", "is_long", is_flag=True, help="Also show mode, size and modification time.")
+@click.option("-R", "--recursive", is_flag=True, help="List everything below the directory.")
+def command(location: str, path: str, is_long: bool, recursive: bool) -> None:
+    """List a directory of a version. Names of directories end in a slash."""
+    output = click.get_binary_stream("stdout")
+    with open_location(location, path) as (dataset, target):
+        files = dataset.iterate_descendants(target) if recursive else dataset.iterate_children(target)
+        prefix = target.path if target.is_directory else b""
+        for file in files if target.is_directory else [target]:
+            if is_long:
+                modified = time.strftime("%Y-%m-%d %H:%M", time.localtime(file.entry.mtime_ns // 10**9))
+                output.write(f"{stat.filemode(file.entry.mode)} {file.entry.size:>14} {modified} ".encode())
+            output.write(file.path.removeprefix(prefix).lstrip(b"/") + b"/" * file.is_directory + b"\n")
+        output.flush()

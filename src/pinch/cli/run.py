@@ -1,0 +1,86 @@
+"""`pinch run`."""
+
+import gc
+import os
+import sys
+from typing import BinaryIO
+
+import click
+import msgspec
+
+from pinch.agent.identity import create_trace_query
+from pinch.agent.settings import DEFAULT_STALL_TIMEOUT_SECONDS, AgentSettings
+from pinch.config import load_client_config
+from pinch.errors import PinchError, UsageError
+from pinch.ipc.messages import Failure, Report
+from pinch.launcher.run import DATA_PLACEHOLDER, launch_run
+from pinch.model.names import parse_reference, parse_size
+from pinch.scheduler.limit import resolve_max_fetch
+
+
+@click.command()
+@click.argument("reference", metavar="NAME[@VERSION]")
+@click.argument("analysis", metavar="-- COMMAND...", nargs=-1, required=True, type=click.UNPROCESSED)
+@click.option(
+    "--cache-budget",
+    metavar="SIZE",
+    help="Limit on memory and scratch disk for the cache. [default: half of the memory limit, at most 2GiB]",
+)
+@click.option(
+    "--max-fetch",
+    metavar="SIZE|PERCENT",
+    help="Limit on the distinct data that the analysis reads. [default: 50%, and at least the budget]",
+)
+@click.option(
+    "--stall-timeout",
+    metavar="SECONDS",
+    type=click.FloatRange(0, min_open=True),
+    default=DEFAULT_STALL_TIMEOUT_SECONDS,
+    show_default=True,
+    help="How long a read may wait before the run fails.",
+)
+@click.option("--no-prefetch", is_flag=True, help="Fetch on demand only.")
+@click.option("--no-mount", is_flag=True, help="Do not mount; the analysis reads through pinch.open.")
+@click.option("--report", "report_file", type=click.File("wb", lazy=False), help="Write a JSON report here.")
+def command(
+    reference: str,
+    analysis: tuple[str, ...],
+    cache_budget: str | None,
+    max_fetch: str | None,
+    stall_timeout: float,
+    no_prefetch: bool,
+    no_mount: bool,
+    report_file: BinaryIO | None,
+) -> None:
+    """Run COMMAND against one version of a dataset.
+
+    {data} in an argument, and $PINCH_DATA, are the mounted version. The exit status is COMMAND's own, 69 if
+    data was unavailable, or 75 if the run was refused.
+    """
+    try:
+        parse_reference(reference)
+        resolve_max_fetch(max_fetch, 0, 0)
+        if no_mount and any(DATA_PLACEHOLDER in word for word in analysis):
+            raise UsageError(f"{DATA_PLACEHOLDER} needs the mount: remove --no-mount")
+        budget_bytes = None if cache_budget is None else parse_size(cache_budget)
+        query = create_trace_query(list(analysis))
+        settings = AgentSettings(
+            load_client_config(), query, budget_bytes, max_fetch, stall_timeout, not no_prefetch
+        )
+        gc.freeze()
+        report = launch_run(settings, reference, list(analysis), not no_mount)
+    except PinchError as error:
+        write_report(
+            Report(exit_status=error.exit_status, failure=Failure.from_error(error).text), report_file
+        )
+        raise
+    click.echo(report.format_summary(), err=True)
+    write_report(report, report_file)
+    sys.stderr.flush()
+    os._exit(report.exit_status)  # Finalizing the interpreter would add to every run's time.
+
+
+def write_report(report: Report, file: BinaryIO | None) -> None:
+    if file is not None:
+        file.write(msgspec.json.format(msgspec.json.encode(report)) + b"\n")
+        file.flush()

@@ -1,0 +1,115 @@
+"""Finds this process's agent: the launcher's or the parent's, or else a new one that this process owns."""
+
+import atexit
+import os
+import subprocess
+import sys
+import threading
+
+import msgspec
+
+from pinch.agent.identity import create_trace_query
+from pinch.agent.settings import AgentSettings
+from pinch.client.reader import AgentClient, VersionReader
+from pinch.config import load_client_config
+from pinch.errors import UsageError
+from pinch.ipc.channel import AgentLostError, finish_agent
+from pinch.ipc.messages import AGENT_ADDRESS_VARIABLE, create_listener
+
+
+class Attachment:
+    def __init__(self) -> None:
+        self.lock = threading.RLock()
+        self.client: AgentClient | None = None
+        self.readers: dict[str, VersionReader] = {}
+
+    def reset_lock(self) -> None:
+        self.lock = threading.RLock()
+
+
+_attachment = Attachment()
+os.register_at_fork(after_in_child=_attachment.reset_lock)
+
+
+def get_reader(
+    reference: str,
+    budget_bytes: int | None = None,
+    max_fetch: str | None = None,
+    stall_timeout: float | None = None,
+) -> VersionReader:
+    """The options apply if this call starts the agent. An agent that is already running keeps its own."""
+    with _attachment.lock:
+        if _attachment.client is None:
+            options = {"budget_bytes": budget_bytes, "max_fetch": max_fetch, "stall_timeout": stall_timeout}
+            _attachment.client = connect_to_agent() or start_agent(options)
+        if reference not in _attachment.readers:
+            _attachment.readers[reference] = VersionReader(_attachment.client, reference)
+        _attachment.client.check_run()
+        return _attachment.readers[reference]
+
+
+def restore_reader(label: str, manifest_digest: str) -> VersionReader:
+    """Reopen the version of a pickled handle, possibly on another machine."""
+    reader = get_reader(label)
+    if reader.version.manifest_digest != manifest_digest:
+        raise UsageError(
+            f"{label} has the manifest digest {reader.version.manifest_digest} in this cluster, "
+            f"but the handle was opened on {manifest_digest}"
+        )
+    return reader
+
+
+def connect_to_agent() -> AgentClient | None:
+    if address := os.environ.get(AGENT_ADDRESS_VARIABLE):
+        try:
+            return AgentClient(address)
+        except AgentLostError:
+            # Outside a launcher, this process may have outlived the one that owned the agent.
+            if "PINCH_VERSION" in os.environ:
+                raise
+    return None
+
+
+def start_agent(options: dict[str, int | float | str | None]) -> AgentClient:
+    settings = msgspec.structs.replace(
+        AgentSettings(load_client_config(), create_trace_query(sys.orig_argv)),
+        **{name: value for name, value in options.items() if value is not None},
+    )
+    listener, address = create_listener()
+    with listener:
+        process = subprocess.Popen(
+            [sys.executable, "-P", "-m", "pinch.agent.process", str(listener.fileno())],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.DEVNULL,
+            pass_fds=[listener.fileno()],
+            start_new_session=True,
+            bufsize=0,
+        )
+    assert process.stdin is not None
+    try:
+        process.stdin.write(msgspec.json.encode(settings) + b"\n")
+        client = AgentClient(address)
+    except BaseException:
+        process.stdin.close()
+        process.wait()
+        raise
+    # Child processes share the agent, and so its budget, its versions and its failure record.
+    os.environ[AGENT_ADDRESS_VARIABLE] = address
+    atexit.register(finish_run, address, process, os.getpid())
+    return client
+
+
+def finish_run(address: str, process: "subprocess.Popen[bytes]", owner_pid: int) -> None:
+    """End the process with status 69 if a read failed, whatever the analysis did with the exception."""
+    if os.getpid() != owner_pid:
+        return
+    exit_status = int(hasattr(sys, "last_value"))
+    report = finish_agent(address, exit_status)
+    assert process.stdin is not None
+    process.stdin.close()
+    if report.version is not None or report.failure is not None:
+        print(report.format_summary(), file=sys.stderr)
+    if report.failure is not None:
+        sys.stdout.flush()
+        sys.stderr.flush()
+        os._exit(report.exit_status)

@@ -1,0 +1,95 @@
+"""A read-only binary file object."""
+
+import errno
+import io
+import operator
+import os
+from typing import TYPE_CHECKING, Any
+
+from pinch.client.reader import VersionReader
+from pinch.model.digest import BLOCK_BYTES
+from pinch.model.manifest import File
+
+if TYPE_CHECKING:
+    from _typeshed import WriteableBuffer
+
+LINE_SEARCH_BYTES = 512
+
+
+class LazyFile(io.BufferedIOBase):
+    """A read blocks until its bytes are verified, and is short only at the end of the file.
+
+    The position belongs to the object, so each process has its own after a fork.
+    """
+
+    mode = "rb"
+
+    def __init__(self, reader: VersionReader, file: File, position: int = 0) -> None:
+        self._reader = reader
+        self._file = file
+        self._position = position
+        self.size = file.entry.size
+        self.name = f"pinch://{reader.version.label}/{os.fsdecode(file.path)}"
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return LazyFile, (self._reader, self._file, self._position)
+
+    def __repr__(self) -> str:
+        return f"<LazyFile {self.name}>"
+
+    def __del__(self) -> None:
+        """There is nothing to release, and a failed run must not raise from a finalizer."""
+
+    def readable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return True
+
+    def tell(self) -> int:
+        self._check_open()
+        return self._position
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        self._check_open()
+        if whence not in (os.SEEK_SET, os.SEEK_CUR, os.SEEK_END):
+            raise ValueError(f"invalid whence {whence}")
+        position = operator.index(offset) + (0, self._position, self.size)[whence]
+        if position < 0:
+            raise OSError(errno.EINVAL, f"negative position {position} in {self.name}")
+        self._position = position
+        return position
+
+    def read(self, size: int | None = -1) -> bytes:
+        self._check_open()
+        size = self.size if size is None or size < 0 else operator.index(size)
+        data = self._reader.read(self._file, self._position, size)
+        self._position += len(data)
+        return data
+
+    def read1(self, size: int = -1) -> bytes:
+        return self.read(BLOCK_BYTES if size < 0 else size)
+
+    def readinto(self, buffer: "WriteableBuffer") -> int:
+        self._check_open()
+        view = memoryview(buffer)
+        # A view with no elements cannot be cast.
+        length = self._reader.read_into(self._file, self._position, view.cast("B")) if view.nbytes else 0
+        self._position += length
+        return length
+
+    def peek(self, size: int = 0) -> bytes:
+        """Return some bytes at the position, which lets `readline` avoid reading one byte at a time."""
+        self._check_open()
+        length = min(LINE_SEARCH_BYTES, BLOCK_BYTES - self._position % BLOCK_BYTES)
+        return self._reader.read(self._file, self._position, length)
+
+    def close(self) -> None:
+        """Raises if the run has failed."""
+        if not self.closed:
+            super().close()
+            self._reader.client.check_run()
+
+    def _check_open(self) -> None:
+        if self.closed:
+            raise ValueError(f"I/O operation on the closed file {self.name}")

@@ -1,0 +1,1 @@
+"""What the agent shares with its readers: messages, the memory tier and access logs."""

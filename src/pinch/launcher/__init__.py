@@ -1,0 +1,1 @@
+"""Starts the agent, the mount and the analysis of one run, and cleans up after them."""

@@ -1,0 +1,47 @@
+"""Runs the analysis as it is, with the launcher's standard streams, and passes signals on to it."""
+
+import ctypes
+import os
+import signal
+import subprocess
+from collections.abc import Callable
+
+from pinch.agent.signals import JOB_SIGNALS
+from pinch.errors import PinchError
+
+PR_SET_PDEATHSIG = 1
+SI_KERNEL = 0x80
+
+
+class CommandError(PinchError):
+    exit_status = 127
+
+
+def run_analysis(command: list[str], environment: dict[str, str], on_interrupt: Callable[[], None]) -> int:
+    """Return the exit status, which is 128 plus the signal's number if a signal ended the analysis."""
+    prctl = ctypes.CDLL(None).prctl
+    awaited_signals = {signal.SIGCHLD, *JOB_SIGNALS}
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+    original_mask = signal.pthread_sigmask(signal.SIG_BLOCK, awaited_signals)
+    launcher_pid = os.getpid()
+
+    def prepare_process() -> None:
+        # Without the launcher, nothing could report a failed read that the analysis swallows.
+        prctl(PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
+        if os.getppid() != launcher_pid:
+            os._exit(1)
+        signal.pthread_sigmask(signal.SIG_SETMASK, original_mask)
+
+    try:
+        process = subprocess.Popen(command, env=environment, close_fds=False, preexec_fn=prepare_process)
+    except OSError as error:
+        raise CommandError(f"cannot run {command[0]!r}: {error.strerror}") from None
+    while (status := process.poll()) is None:
+        received = signal.sigwaitinfo(awaited_signals)
+        if received.si_signo == signal.SIGCHLD:
+            continue
+        if received.si_code != SI_KERNEL:  # A terminal has signalled the analysis too.
+            process.send_signal(received.si_signo)
+        if received.si_signo in (signal.SIGINT, signal.SIGTERM):
+            on_interrupt()
+    return status if status >= 0 else 128 - status

@@ -1,0 +1,83 @@
+"""The launcher's helper processes. Forking shares the launcher's memory and saves an interpreter start."""
+
+import os
+import traceback
+from collections.abc import Callable
+
+from pinch.agent.settings import AgentSettings
+from pinch.agent.signals import ignore_job_signals
+from pinch.errors import PinchError
+from pinch.ipc.messages import create_listener
+
+BUFFERED_MOUNT_VARIABLE = "PINCH_BUFFERED_MOUNT"
+
+
+class Child:
+    """A process in its own session, so that it outlives a killed job and cleans up.
+
+    `main` gets a descriptor that becomes readable when the launcher calls `stop` or dies.
+    """
+
+    def __init__(self, main: Callable[[int], None], kept_descriptor: int) -> None:
+        owner_descriptor, self._pipe = os.pipe()
+        self.pid = os.fork()
+        if self.pid:
+            os.close(owner_descriptor)
+            return
+        exit_status = os.EX_SOFTWARE
+        try:
+            os.setsid()
+            ignore_job_signals()
+            null_descriptor = os.open(os.devnull, os.O_RDWR)
+            for descriptor in (0, 1):
+                os.dup2(null_descriptor, descriptor)
+            low, high = sorted((owner_descriptor, kept_descriptor))
+            for start, stop in ((3, low), (low + 1, high), (high + 1, os.sysconf("SC_OPEN_MAX"))):
+                os.closerange(start, stop)
+            main(owner_descriptor)
+            exit_status = 0
+        except PinchError:  # The launcher gets the same error from the agent, and reports it.
+            pass
+        except BaseException:
+            traceback.print_exc()
+        finally:
+            os._exit(exit_status)
+
+    def stop(self) -> int:
+        """Return the exit status."""
+        os.close(self._pipe)
+        return os.waitstatus_to_exitcode(os.waitpid(self.pid, 0)[1])
+
+
+def start_agent(settings: AgentSettings) -> tuple[Child, str]:
+    """Return the agent's process and address."""
+
+    def main(owner_descriptor: int) -> None:
+        from pinch.agent.process import run_agent
+
+        run_agent(settings, listener, owner_descriptor)
+
+    listener, address = create_listener()
+    with listener:
+        return Child(main, listener.fileno()), address
+
+
+def start_mount(agent_address: str, reference: str) -> tuple[Child, str]:
+    """Return the mount server's process and the mount point."""
+    from pinch.mount.mountpoint import create_mount, remove_mount
+
+    def main(owner_descriptor: int) -> None:
+        from pinch.mount.server import FuseServer
+
+        try:
+            allows_direct_io = not os.environ.get(BUFFERED_MOUNT_VARIABLE)
+            FuseServer(descriptor, agent_address, reference, allows_direct_io).start_thread()
+            os.read(owner_descriptor, 1)
+        finally:
+            remove_mount(directory)
+
+    directory, descriptor = create_mount()
+    try:
+        return Child(main, descriptor), directory
+    finally:
+        os.close(descriptor)

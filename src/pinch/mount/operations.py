@@ -1,0 +1,157 @@
+"""A read-only file system over one version. A node ID is the file's manifest ordinal plus 1."""
+
+import functools
+import itertools
+import mmap
+import os
+import stat
+from collections.abc import Callable
+
+from pinch.client.reader import VersionReader
+from pinch.model.digest import BLOCK_BYTES
+from pinch.model.manifest import File
+from pinch.mount import kernel
+from pinch.mount.kernel import Opcode
+
+MAX_READ_BYTES = 1 << 20
+READAHEAD_BYTES = 128 << 10
+LIFETIME_SECONDS = 1 << 30  # A version never changes.
+FILE_CACHE_SIZE = 1024
+MAX_NAME_BYTES = 255
+
+Operation = Callable[[int, memoryview, int], bytes]  # (node ID, arguments, thread ID) -> reply
+
+
+class Operations:
+    """The kernel handles flock and POSIX locks."""
+
+    def __init__(self, reader: VersionReader, allows_direct_io: bool) -> None:
+        self._reader = reader
+        self._allows_direct_io = allows_direct_io
+        self._open_flags = kernel.FOPEN_KEEP_CACHE | kernel.FOPEN_NOFLUSH
+        self._user_id, self._group_id = os.getuid(), os.getgid()
+        self._get_file = functools.lru_cache(FILE_CACHE_SIZE)(self._find_node)
+        self.table: dict[int, Operation] = {
+            Opcode.INIT: self._initialize,
+            Opcode.LOOKUP: self._look_up,
+            Opcode.GETATTR: self._get_attributes,
+            Opcode.OPEN: self._open_file,
+            Opcode.READ: self._read_file,
+            Opcode.OPENDIR: self._open_directory,
+            Opcode.READDIR: self._read_directory,
+            Opcode.STATFS: self._get_statistics,
+            Opcode.RELEASE: self._release,
+            Opcode.RELEASEDIR: self._release,
+            Opcode.DESTROY: self._release,
+        }
+
+    def _find_node(self, node_id: int) -> File:
+        file = self._reader.manifest.get_file(node_id - 1)
+        assert file is not None
+        return file
+
+    def _initialize(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        _, minor, max_readahead, offered = kernel.INIT_IN.unpack_from(arguments)
+        if offered & kernel.FUSE_INIT_EXT:
+            offered |= kernel.INIT_FLAGS2.unpack_from(arguments, kernel.INIT_IN.size)[0] << 32
+        flags = (
+            kernel.FUSE_ASYNC_READ
+            | kernel.FUSE_PARALLEL_DIROPS
+            | kernel.FUSE_MAX_PAGES
+            | kernel.FUSE_INIT_EXT
+        )
+        # Direct I/O keeps a second copy of the data out of the page cache and shows every read as it is.
+        # Before Linux 6.6 it rules out shared mappings, so those kernels get buffered reads.
+        if self._allows_direct_io and offered & kernel.FUSE_DIRECT_IO_ALLOW_MMAP:
+            flags |= kernel.FUSE_DIRECT_IO_ALLOW_MMAP
+            self._open_flags |= kernel.FOPEN_DIRECT_IO
+        flags &= offered
+        return kernel.INIT_OUT.pack(
+            kernel.MAJOR_VERSION,
+            min(minor, kernel.MINOR_VERSION),
+            min(max_readahead, READAHEAD_BYTES),
+            flags & 0xFFFFFFFF,
+            64,
+            48,
+            mmap.PAGESIZE,
+            1,
+            MAX_READ_BYTES // mmap.PAGESIZE,
+            0,
+            flags >> 32,
+        )
+
+    def _pack_attributes(self, file: File) -> bytes:
+        size = file.entry.size
+        seconds, nanoseconds = divmod(file.entry.mtime_ns, 10**9)
+        return kernel.ATTRIBUTES.pack(
+            file.ordinal + 1,
+            size,
+            -(-size // 512),
+            *(seconds,) * 3,
+            *(nanoseconds,) * 3,
+            file.entry.mode,
+            1,
+            self._user_id,
+            self._group_id,
+            0,
+            mmap.PAGESIZE,  # Buffered readers size their reads by it.
+            0,
+        )
+
+    def _look_up(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        self._reader.client.check_run()
+        directory, name = self._get_file(node_id).path, bytes(arguments[:-1])
+        file = self._reader.manifest.find_file(b"%b/%b" % (directory, name) if directory else name)
+        if file is None:  # Node ID 0 lets the kernel cache the absence.
+            return kernel.ENTRY_OUT.pack(0, 0, LIFETIME_SECONDS, 0) + bytes(kernel.ATTRIBUTES.size)
+        return kernel.ENTRY_OUT.pack(
+            file.ordinal + 1, 0, LIFETIME_SECONDS, LIFETIME_SECONDS
+        ) + self._pack_attributes(file)
+
+    def _get_attributes(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        self._reader.client.check_run()
+        return kernel.ATTRIBUTES_OUT.pack(LIFETIME_SECONDS) + self._pack_attributes(self._get_file(node_id))
+
+    def _open_file(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        self._reader.client.check_run()
+        return kernel.OPEN_OUT.pack(0, self._open_flags)
+
+    def _read_file(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        _, offset, size = kernel.READ_IN.unpack_from(arguments)
+        return self._reader.read(self._get_file(node_id), offset, size, thread_id)
+
+    def _open_directory(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        return kernel.OPEN_OUT.pack(0, 0)
+
+    def _read_directory(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        self._reader.client.check_run()
+        _, offset, size = kernel.READ_IN.unpack_from(arguments)
+        manifest, path = self._reader.manifest, self._get_file(node_id).path
+        parent = manifest.find_file(path.rpartition(b"/")[0])
+        assert parent is not None
+        special = [(node_id, b".", stat.S_IFDIR), (parent.ordinal + 1, b"..", stat.S_IFDIR)][offset:]
+        children = (
+            (file.ordinal + 1, file.path.rpartition(b"/")[2], file.entry.mode)
+            for file in manifest.iterate_files(manifest.get_child_ordinals(path)[max(offset - 2, 0) :])
+        )
+        reply = bytearray()
+        for next_offset, (inode, name, mode) in enumerate(itertools.chain(special, children), offset + 1):
+            record = (
+                kernel.DIRECTORY_ENTRY.pack(inode, next_offset, len(name), mode >> 12)
+                + name
+                + bytes(-len(name) % 8)
+            )
+            if len(reply) + len(record) > size:
+                break
+            reply += record
+        return bytes(reply)
+
+    def _get_statistics(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        version = self._reader.version
+        block_count = -(-version.size // BLOCK_BYTES)
+        return kernel.STATFS_OUT.pack(
+            block_count, 0, 0, version.file_count, 0, BLOCK_BYTES, MAX_NAME_BYTES, BLOCK_BYTES
+        )
+
+    def _release(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        return b""

@@ -1,0 +1,118 @@
+"""The traces that predictors can see: this run's, and a bounded window on those of similar runs."""
+
+from collections import OrderedDict
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
+
+from pinch.model.access import Access
+from pinch.model.protocol import TraceSummary
+from pinch.model.trace import Segment
+
+MAX_TRACE_COUNT = 6
+MIN_SEGMENT_COUNT = 2
+INITIAL_SEGMENT_COUNT = 4
+
+
+class Position(NamedTuple):
+    run_id: str
+    segment_index: int
+    access_index: int
+
+
+class TraceLibrary:
+    def __init__(
+        self,
+        run_id: str,
+        capacity_bytes: int,
+        request_segment: Callable[[str, int], None],
+        store_segment: Callable[[Segment], None],
+    ) -> None:
+        """`request_segment(run_id, index)` must lead to `add_segment`. `store_segment` gets full segments."""
+        self.run_id = run_id
+        self.summaries: dict[str, TraceSummary] = {}  # Other runs, most similar first.
+        self.open_segment = Segment()
+        self.closed_segment_count = 0
+        self._capacity_bytes = capacity_bytes
+        self._request_segment = request_segment
+        self._store_segment = store_segment
+        self._segments: OrderedDict[tuple[str, int], Segment] = OrderedDict()
+        self._requested: set[tuple[str, int]] = set()
+        self._lost: set[tuple[str, int]] = set()
+        self._last_time = 0.0
+
+    def record_access(self, access: Access) -> None:
+        self.open_segment.append(access, max(access.time - self._last_time, 0))
+        self._last_time = max(access.time, self._last_time)
+        if self.open_segment.is_full:
+            segment, self.open_segment = self.open_segment, Segment()
+            self.add_segment(self.run_id, self.closed_segment_count, segment)
+            self.closed_segment_count += 1
+            self._store_segment(segment)
+
+    def add_summaries(self, summaries: list[TraceSummary]) -> None:
+        for summary in summaries:
+            is_new = summary.run_id not in self.summaries and summary.run_id != self.run_id
+            if is_new and summary.segment_count and len(self.summaries) < MAX_TRACE_COUNT:
+                segment_count = 1 if self.summaries else INITIAL_SEGMENT_COUNT
+                self.summaries[summary.run_id] = summary
+                for index in range(min(segment_count, summary.segment_count)):
+                    self.get_segment(summary.run_id, index)
+
+    def add_segment(self, run_id: str, index: int, segment: Segment | None) -> None:
+        """None means that the segment is unavailable, and ends the trace there."""
+        self._requested.discard((run_id, index))
+        if segment is None:
+            self._lost.add((run_id, index))
+            return
+        self._segments[run_id, index] = segment
+        while (
+            len(self._segments) > MIN_SEGMENT_COUNT
+            and sum(other.memory_bytes for other in self._segments.values()) > self._capacity_bytes
+        ):
+            self._segments.popitem(last=False)
+
+    def get_segment(self, run_id: str, index: int) -> Segment | None:
+        """Return a segment if it is loaded; otherwise request it."""
+        key = (run_id, index)
+        if key == (self.run_id, self.closed_segment_count):
+            return self.open_segment
+        if key in self._segments:
+            self._segments.move_to_end(key)
+            return self._segments[key]
+        if key not in self._requested and self._has_segment(run_id, index):
+            self._requested.add(key)
+            self._request_segment(run_id, index)
+        return None
+
+    def get_loaded_segments(self) -> list[tuple[str, int, Segment]]:
+        """Return (run ID, index, segment): other runs by similarity, then this run, newest segment first."""
+        ranks = {run_id: rank for rank, run_id in enumerate([*self.summaries, self.run_id])}
+        segments = [(*key, segment) for key, segment in self._segments.items()]
+        segments.append((self.run_id, self.closed_segment_count, self.open_segment))
+        return sorted(
+            segments, key=lambda item: (ranks[item[0]], -item[1] if item[0] == self.run_id else item[1])
+        )
+
+    def iterate_accesses(self, position: Position) -> Iterator[tuple[Segment, int] | None]:
+        """Yield (segment, index) from `position` on, and None while the next access is not known yet."""
+        run_id, segment_index, access_index = position
+        while self._has_segment(run_id, segment_index):
+            segment = self.get_segment(run_id, segment_index)
+            if segment is None:
+                yield None
+                continue
+            self.get_segment(run_id, segment_index + 1)
+            while access_index < len(segment) or segment is self.open_segment:
+                if access_index < len(segment):
+                    yield segment, access_index
+                    access_index += 1
+                else:
+                    yield None
+            segment_index += 1
+            access_index = 0
+
+    def _has_segment(self, run_id: str, index: int) -> bool:
+        count = (
+            self.closed_segment_count + 1 if run_id == self.run_id else self.summaries[run_id].segment_count
+        )
+        return index < count and (run_id, index) not in self._lost

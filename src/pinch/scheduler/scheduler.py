@@ -1,0 +1,322 @@
+"""The state machine that owns prefetch and eviction. It does no I/O and reads no clock.
+
+A driver reports events by calling methods, then executes what `take_instructions` returns.
+
+Each plan pins a contiguous window of its next entries, so a prefetched block cannot be evicted before the
+reader uses or passes it, and every possible victim is needed later than every incoming block. Windows
+leave a reserve of slots, so demand requests always make progress.
+"""
+
+from collections import deque
+from dataclasses import dataclass
+
+from pinch.scheduler.budget import Budget
+from pinch.scheduler.cache import Cache
+from pinch.scheduler.instructions import Fetch, Instruction, Reply
+from pinch.scheduler.plan import Plan, Prediction, RecentBlocks
+
+MAX_PLAN_COUNT = 32
+MAX_IDLE_ACCESS_COUNT = 64
+MAX_EXHAUSTIVE_IDLE_ACCESS_COUNT = 256
+PAUSE_IDLE_ACCESS_COUNT = 8
+MATCH_SLACK_BLOCKS = 128
+MAX_IN_FLIGHT_BLOCKS = 400
+BATCH_BLOCKS = 16
+LEAD_LATENCY_MULTIPLE = 3
+
+
+@dataclass(slots=True)
+class SourceStatistics:
+    """How one predictor has done."""
+
+    prefetched_blocks: int = 0
+    used_blocks: int = 0
+    accuracy: float = 1.0  # Of the initial windows of its last few plans, prefetched or not.
+
+
+@dataclass(slots=True)
+class Request:
+    keys: range
+    missing_count: int = 0
+    is_started: bool = False
+
+
+class Scheduler:
+    def __init__(self, budget: Budget) -> None:
+        self.cache = Cache(budget, self._get_next_use)
+        self.plans: list[Plan] = []
+        self.statistics: dict[str, SourceStatistics] = {}
+        self.is_prefetch_enabled = True
+        self.access_index = 0
+        self.latency_seconds = 0.02
+        self.unused_prefetch_bytes = 0
+        slot_count = budget.memory_slot_count
+        self._budget = budget
+        self._recent_count = min(32, slot_count // 8)
+        self._recent = RecentBlocks(self._recent_count)
+        self._demand_reserve = budget.max_request_blocks + self._recent_count
+        self._block_clock = 0
+        self._streams: deque[int] = deque(maxlen=64)
+        self._requests: dict[int, Request] = {}
+        self._queued_request_ids: deque[int] = deque()
+        self._waiters: dict[int, list[int]] = {}
+        self._unread_sources: dict[int, SourceStatistics] = {}
+        self._unread_sizes: dict[int, int] = {}
+
+    def start_plan(self, prediction: Prediction, file_id_base: int) -> Plan:
+        plan = Plan(prediction, file_id_base, self._recent_count, self._block_clock, self.access_index)
+        statistics = self.statistics.setdefault(prediction.source, SourceStatistics())
+        if statistics.accuracy * (1 + prediction.waste_penalty) < 1:
+            plan.credit = 0  # The plan is still followed, and earns credit if it is right.
+        if len(self.plans) >= MAX_PLAN_COUNT:
+            self.cancel_plan(
+                min(self.plans, key=lambda other: (other.prediction.is_persistent, other.last_access_index))
+            )
+        self.plans.append(plan)
+        self.plans.sort(key=lambda other: other.prediction.priority)
+        self._extend_plan(plan)
+        return plan
+
+    def cancel_plan(self, plan: Plan) -> None:
+        if not plan.is_active:
+            return
+        plan.is_active = False
+        self.plans.remove(plan)
+        if initial_count := min(plan.prediction.initial_blocks, plan.end):
+            statistics = self.statistics[plan.prediction.source]
+            statistics.accuracy += (min(plan.confirmed_count / initial_count, 1) - statistics.accuracy) / 4
+        self._unpin_window(plan)
+        if plan.prediction.is_exhaustive:
+            for key in plan.first_positions:
+                self.cache.update_next_use(key)
+
+    def observe_read(self, stream: int, keys: range, time: float) -> list[Plan] | None:
+        """Follow a hit or a miss. Return the plans that predicted it, or None if it repeats a recent one."""
+        new_keys = [key for key in keys if key not in self._recent.keys]
+        if not new_keys:
+            return None
+        self.access_index += 1
+        self._block_clock += len(new_keys)
+        self._streams.append(stream)
+        displaced_keys = []
+        for key in new_keys:
+            self._record_read(key)
+            self.cache.pin(key)
+            if (displaced := self._recent.add(key)) is not None:
+                displaced_keys.append(displaced)
+        matched_plans = self._match_plans(new_keys, time)
+        for key in displaced_keys:
+            self.cache.unpin(key)
+        return matched_plans
+
+    def request_blocks(self, request_id: int, keys: range) -> None:
+        """Queue a demand for at most `budget.max_request_blocks` blocks. A Reply follows."""
+        self._requests[request_id] = Request(keys)
+        self._queued_request_ids.append(request_id)
+
+    def release_request(self, request_id: int) -> None:
+        """Unpin the blocks of a request, answered or not."""
+        request = self._requests.pop(request_id)
+        if not request.is_started:
+            self._queued_request_ids.remove(request_id)
+            return
+        for key in request.keys:
+            self.cache.unpin(key)
+            if request.missing_count and request_id in self._waiters.get(key, ()):
+                self._waiters[key].remove(request_id)
+
+    def is_awaited(self, key: int) -> bool:
+        return bool(self._waiters.get(key))
+
+    def record_latency(self, seconds: float) -> None:
+        """Report the time from sending a fetch to its last block."""
+        self.latency_seconds += (min(seconds, 1) - self.latency_seconds) / 16
+
+    def complete_block(self, key: int, fetched_bytes: int) -> None:
+        self.cache.complete_transfer(key)
+        if fetched_bytes and key in self.cache.unread:
+            self.unused_prefetch_bytes += fetched_bytes
+            self._unread_sizes[key] = fetched_bytes
+        for request_id in self._waiters.pop(key, ()):
+            request = self._requests[request_id]
+            request.missing_count -= 1
+            if not request.missing_count:
+                self.cache.instructions.append(Reply(request_id))
+
+    def fail_block(self, key: int) -> None:
+        """Give up a transfer, unless a request waits for it: that is fetched again as a demand."""
+        if self.is_awaited(key):
+            self.cache.instructions.append(Fetch(key, [self.cache.slots[key]], True))
+        else:
+            self._waiters.pop(key, None)
+            self.cache.abort_transfer(key)
+
+    def complete_load(self, key: int, is_verified: bool) -> None:
+        self.cache.release_loaded_slot(key)
+        if is_verified:
+            self.complete_block(key, 0)
+        else:
+            self.fail_block(key)
+
+    def complete_spill(self, key: int, is_written: bool) -> None:
+        self.cache.complete_spill(key, is_written)
+
+    def take_instructions(self) -> list[Instruction]:
+        self._start_requests()
+        for plan in list(self.plans):
+            if plan.is_active:
+                self._advance_plan(plan)
+        # Under a trusted plan, a block without a predicted use is not read again soon.
+        is_future_known = any(
+            plan.is_trusted
+            and plan.prediction.knows_reuse
+            and plan.last_access_index >= self.access_index - PAUSE_IDLE_ACCESS_COUNT
+            for plan in self.plans
+        )
+        self.cache.spill_victims(keeps_unpredicted=not is_future_known)
+        if len(self._unread_sources) > 2 * len(self.cache.unread) + 64:
+            for table in (self._unread_sources, self._unread_sizes):
+                for key in table.keys() - self.cache.unread:
+                    del table[key]
+        instructions, self.cache.instructions = self.cache.instructions, []
+        return instructions
+
+    def _record_read(self, key: int) -> None:
+        if key in self.cache.unread:
+            self.unused_prefetch_bytes -= self._unread_sizes.pop(key, 0)
+            self._unread_sources.pop(key).used_blocks += 1
+        self.cache.record_read(key)
+
+    def _match_plans(self, keys: list[int], time: float) -> list[Plan]:
+        matched_plans = []
+        for plan in self.plans:
+            confirmed = plan.match_keys(keys, time, MATCH_SLACK_BLOCKS)
+            if not confirmed:
+                continue
+            matched_plans.append(plan)
+            plan.last_access_index = self.access_index
+            plan.is_paused = False
+            plan.credit = min(plan.credit, self._budget.memory_slot_count + 64)
+            stream_count = len(set(self._streams))
+            expired = plan.expire_entries(16 * stream_count if stream_count > 1 else 0)
+            # An entry for a block that has been read and is still cached costs nothing.
+            plan.record_waste(
+                sum(key in self.cache.unread or key not in self.cache.slots for key, _ in expired)
+            )
+            for key, was_pinned in confirmed + expired:
+                if was_pinned:
+                    self.cache.unpin(key)
+                elif plan.prediction.is_exhaustive:
+                    self.cache.update_next_use(key)
+            if plan.end - plan.head < 2 * MATCH_SLACK_BLOCKS:
+                self._extend_plan(plan)
+            if plan.is_trusted:
+                break
+        return matched_plans
+
+    def _start_requests(self) -> None:
+        cache = self.cache
+        while self._queued_request_ids:
+            request_id = self._queued_request_ids[0]
+            request = self._requests[request_id]
+            if cache.count_required_slots(request.keys) > cache.available_count:
+                if len(self._requests) > len(self._queued_request_ids) or cache.in_flight or cache.spilling:
+                    return
+                # Nothing in progress will free a slot, so the windows give way.
+                for plan in self.plans:
+                    self._unpin_window(plan)
+            self._queued_request_ids.popleft()
+            request.is_started = True
+            for key in request.keys:
+                cache.pin(key)
+            for key in request.keys:
+                if key not in cache.slots:
+                    cache.start_transfer(key, is_demand=True)
+                if key in cache.in_flight:
+                    request.missing_count += 1
+                    self._waiters.setdefault(key, []).append(request_id)
+            if not request.missing_count:
+                cache.instructions.append(Reply(request_id))
+
+    def _extend_plan(self, plan: Plan) -> None:
+        length = int(plan.credit) + 3 * MATCH_SLACK_BLOCKS
+        if plan.prediction.is_exhaustive:
+            # Reuse beyond 8 times the capacity saves too little to plan for.
+            capacity = self._budget.memory_slot_count + self._budget.disk_slot_count
+            share = self._budget.plan_entry_count // sum(
+                other.prediction.is_exhaustive for other in self.plans
+            )
+            length = max(length, min(16 * plan.confirmed_count, 8 * capacity, share))
+        if plan.head + length - plan.end >= BATCH_BLOCKS:
+            for key in plan.extend(min(plan.head + length, plan.end + 1024)):
+                if plan.prediction.is_exhaustive:
+                    self.cache.update_next_use(key)
+
+    def _advance_plan(self, plan: Plan) -> None:
+        prediction = plan.prediction
+        idle_limit = MAX_EXHAUSTIVE_IDLE_ACCESS_COUNT if prediction.is_exhaustive else MAX_IDLE_ACCESS_COUNT
+        is_idle = self.access_index - plan.last_access_index > idle_limit and not prediction.is_persistent
+        if is_idle or (plan.is_exhausted and plan.head == plan.end):
+            self.cancel_plan(plan)
+            return
+        self._extend_plan(plan)
+        if self.is_prefetch_enabled and not self._queued_request_ids and not plan.is_paused:
+            self._fill_window(plan)
+
+    def _fill_window(self, plan: Plan) -> None:
+        cache = self.cache
+        required_count = plan.get_required_blocks(LEAD_LATENCY_MULTIPLE * self.latency_seconds + 0.01)
+        limit = min(plan.credit, required_count)
+        if plan.is_trusted:
+            # Prefetch beyond the reader's pace absorbs bursts, but takes only slots that hold nothing useful.
+            spare_count = len(cache.free_slots) + cache.evictable.unpredicted_count - 2 * self._demand_reserve
+            limit = max(limit, min(plan.credit, plan.pinned_count + spare_count))
+        room = min(
+            limit - plan.pinned_count,
+            MAX_IN_FLIGHT_BLOCKS - len(cache.in_flight),
+        )
+        if room > cache.available_count - self._demand_reserve and plan.pinned_count < required_count:
+            self._pause_idle_plans(plan)
+        room = min(room, cache.available_count - self._demand_reserve)
+        # Waiting for a batch lets adjacent blocks share a request.
+        if room < max(1, min(BATCH_BLOCKS, plan.pinned_count // 4)):
+            return
+        statistics = self.statistics[plan.prediction.source]
+        for _ in range(int(room)):
+            key = plan.peek_key()
+            if key is None:
+                return
+            if key not in cache.slots:
+                is_disk_behind = (
+                    cache.spilling and not cache.free_slots and not cache.evictable.unpredicted_count
+                )
+                if is_disk_behind and plan.pinned_count > required_count / 2:
+                    return
+                if key not in cache.disk_slots:
+                    statistics.prefetched_blocks += 1
+                    self._unread_sources[key] = statistics
+                    self._unread_sizes.pop(key, None)
+                cache.start_transfer(key, is_demand=False)
+            cache.pin(key)
+            plan.pin_entry()
+
+    def _pause_idle_plans(self, starved_plan: Plan) -> None:
+        for plan in self.plans:
+            if (
+                plan.pinned_count
+                and starved_plan.last_access_index - plan.last_access_index > PAUSE_IDLE_ACCESS_COUNT
+            ):
+                plan.is_paused = True
+                self._unpin_window(plan)
+
+    def _unpin_window(self, plan: Plan) -> None:
+        for key in plan.unpin_entries():
+            self.cache.unpin(key)
+
+    def _get_next_use(self, key: int) -> int | None:
+        next_use = None
+        for plan in self.plans:
+            if plan.prediction.is_exhaustive and (position := plan.first_positions.get(key)) is not None:
+                use = plan.origin + position
+                next_use = use if next_use is None else min(next_use, use)
+        return next_use
