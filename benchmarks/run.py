@@ -20,7 +20,7 @@ from benchmarks.report import print_report
 from benchmarks.results import Results
 from benchmarks.systems import LOCAL, PEERS, PINCH_SYSTEMS, System
 from benchmarks.systems.local import LocalCopy
-from benchmarks.systems.origin import ORIGIN_URL, open_origin
+from benchmarks.systems.origin import open_origin
 from benchmarks.systems.peers import HandlePeer, RcloneMount
 from benchmarks.systems.pinch_cluster import open_cluster
 from benchmarks.systems.pinch_worker import PinchWorker
@@ -56,9 +56,7 @@ def open_systems(options: argparse.Namespace, stack: contextlib.ExitStack) -> di
 
             for version in VERSIONS:
                 source = get_version_directory(options.data_directory, version)
-                build_repository(
-                    origin.icechunk_directory / source.name, source, f"{ORIGIN_URL}/data/{source.name}"
-                )
+                build_repository(origin.icechunk_directory / source.name, source)
     return systems
 
 

@@ -7,6 +7,9 @@ import icechunk
 import numpy as np
 import zarr
 
+from benchmarks.peer_handles import DATA_BUCKET_URL
+from benchmarks.systems.origin import ORIGIN_URL
+
 ABSENT_CHUNK = 2**64 - 1
 CHECKSUM_BYTES = 4
 
@@ -30,12 +33,15 @@ def list_references(array: zarr.Array, directory: Path, url: str) -> Iterator[ic
             yield icechunk.VirtualChunkSpec(chunk_index, location, *extents[tuple(inner_index)].tolist())
 
 
-def build_repository(repository_directory: Path, version_directory: Path, version_url: str) -> None:
+def build_repository(repository_directory: Path, version_directory: Path) -> None:
     icechunk.set_logs_filter("error")
-    config = icechunk.RepositoryConfig.default()
-    config.set_virtual_chunk_container(
-        icechunk.VirtualChunkContainer(f"{version_url}/", icechunk.http_store())
+    # Icechunk's HTTP store requires TLS, so the references address the origin as an S3 bucket.
+    bucket = icechunk.s3_store(
+        region="local", endpoint_url=ORIGIN_URL, allow_http=True, force_path_style=True
     )
+    version_url = f"{DATA_BUCKET_URL}{version_directory.name}"
+    config = icechunk.RepositoryConfig.default()
+    config.set_virtual_chunk_container(icechunk.VirtualChunkContainer(DATA_BUCKET_URL, bucket))
     repository = icechunk.Repository.create(
         icechunk.local_filesystem_storage(str(repository_directory)), config
     )
@@ -52,7 +58,7 @@ def build_repository(repository_directory: Path, version_directory: Path, versio
             compressors=source.compressors,
             attributes=source.attrs.asdict(),
         )
-        session.store.set_virtual_refs(
-            path, list(list_references(source, directory, f"{version_url}/{path}"))
-        )
+        references = list(list_references(source, directory, f"{version_url}/{path}"))
+        if rejected := session.store.set_virtual_refs(path, references):
+            raise RuntimeError(f"Icechunk rejected {len(rejected)} of {len(references)} references of {path}")
     session.commit("Reference the Zarr arrays")

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from benchmarks.emulated_link import CLUSTER_ADDRESS, Link, create_link
 
-ORIGIN_URL = f"http://{CLUSTER_ADDRESS}:8080"
+ORIGIN_URL = f"http://{CLUSTER_ADDRESS}"
 CONFIGURATION = """
 daemon off;
 user root;
@@ -25,7 +25,7 @@ http {{
     client_body_temp_path temp; proxy_temp_path temp; fastcgi_temp_path temp;
     uwsgi_temp_path temp; scgi_temp_path temp;
     server {{
-        listen {address};
+        listen {address}:80;
         location /data/ {{ alias "{data_directory}/"; autoindex on; }}
         location /names/ {{ alias "{data_directory}/"; autoindex on; autoindex_format json; }}
         location /icechunk/ {{ alias "{icechunk_directory}/"; }}
@@ -50,7 +50,7 @@ def open_origin(profile: str, data_directory: Path, work_directory: Path) -> Ite
         configuration_path = Path(directory) / "nginx.conf"
         configuration_path.write_text(
             CONFIGURATION.format(
-                address=ORIGIN_URL.removeprefix("http://"),
+                address=CLUSTER_ADDRESS,
                 data_directory=data_directory,
                 icechunk_directory=origin.icechunk_directory,
             )

@@ -35,11 +35,11 @@ FILE_CONFIGURATIONS = {
     },
 }
 ZARR_CONFIGURATIONS = {
-    "fsspec": {"defaults": {}},
-    "obstore": {"defaults": {}},
+    "fsspec": {"CacheStore": {"uses_cache": True}, "defaults": {}},
+    "obstore": {"CacheStore": {"uses_cache": True}, "defaults": {}},
     "icechunk": {
-        "chunk cache, split requests": {"uses_cache": True, "request_bytes": 256 * 1024},
-        "chunk cache": {"uses_cache": True},
+        "CacheStore, split requests": {"uses_cache": True, "request_bytes": 256 * 1024},
+        "split requests": {"request_bytes": 256 * 1024},
         "defaults": {},
     },
 }
@@ -128,8 +128,7 @@ class HandlePeer(Peer):
             "peer": self.name,
             "origin_url": ORIGIN_URL,
             "version": job.run.version,
-            # These caches are in the analysis's heap. Half of the budget leaves room for their copies.
-            "cache_bytes": job.budget_bytes // 2,
+            "budget_bytes": job.budget_bytes,
             "options": configuration,
         }
         location = f"python://benchmarks.peer_handles:create_handles?{json.dumps(argument)}"
