@@ -19,7 +19,7 @@ from pinch.model.manifest import File, Manifest
 from pinch.model.placement import ClusterMap
 from pinch.model.protocol import RENEWAL_INTERVAL_SECONDS, Admission, Renewal
 from pinch.predictors.base import Context
-from pinch.predictors.ensemble import Ensemble
+from pinch.predictors.ensemble import PREDICTOR_NAMES, Ensemble
 from pinch.scheduler.budget import Budget
 from pinch.scheduler.limit import BlockSet, resolve_max_fetch
 from pinch.scheduler.scheduler import Scheduler
@@ -73,7 +73,7 @@ class Session:
         self.get_file = functools.lru_cache(FILE_CACHE_SIZE)(self._get_file)
         self.traces = TraceExchange(self, services, run_id)
         context = Context(self.manifest, self.traces.library, services.scheduler, file_id_base)
-        self.predictors = Ensemble(context, settings.is_prefetch_enabled)
+        self.predictors = Ensemble(context, PREDICTOR_NAMES if settings.is_prefetch_enabled else ())
 
     @property
     def distinct_bytes(self) -> int:
@@ -90,7 +90,7 @@ class Session:
         query = services.settings.trace_query
         if query and (best := next(iter(self.traces.library.summaries.values()), None)):
             is_same_command = best.query.command_key == query.command_key
-            self.predictors.replay.start_trace(best, is_same_command)
+            self.predictors.start_trace(best, is_same_command)
 
     def refresh_map(self) -> None:
         if time.monotonic() >= self._next_refresh_time:

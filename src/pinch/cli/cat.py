@@ -1,6 +1,7 @@
 """`pinch cat`."""
 
 import os
+import sys
 
 import click
 
@@ -14,7 +15,7 @@ from pinch.model.digest import CHUNK_BYTES
 @click.argument("path", default="")
 def command(location: str, path: str) -> None:
     """Write a file of a version to standard output."""
-    output = click.get_binary_stream("stdout")
+    output = sys.stdout.buffer
     with open_location(location, path) as (dataset, file):
         if file.is_directory:
             raise UsageError(f"{os.fsdecode(file.path)!r} is a directory in {dataset.version}")

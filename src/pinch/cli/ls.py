@@ -1,6 +1,7 @@
 """`pinch ls`."""
 
 import stat
+import sys
 import time
 
 import click
@@ -15,7 +16,7 @@ from pinch.cli.paths import open_location
 @click.option("-R", "--recursive", is_flag=True, help="List everything below the directory.")
 def command(location: str, path: str, is_long: bool, recursive: bool) -> None:
     """List a directory of a version. Names of directories end in a slash."""
-    output = click.get_binary_stream("stdout")
+    output = sys.stdout.buffer
     with open_location(location, path) as (dataset, target):
         files = dataset.iterate_descendants(target) if recursive else dataset.iterate_children(target)
         prefix = target.path if target.is_directory else b""

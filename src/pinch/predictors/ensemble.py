@@ -1,17 +1,28 @@
 """Feeds each read to the scheduler, the predictors and the trace."""
 
+from collections.abc import Sequence
+
 from pinch.model.access import Access, get_block_keys
+from pinch.model.protocol import TraceSummary
 from pinch.predictors.base import Context, Predictor
 from pinch.predictors.hint import HintPredictor
 from pinch.predictors.replay import ReplayPredictor
 
+PREDICTOR_NAMES = ("replay",)
+
 
 class Ensemble:
-    def __init__(self, context: Context, is_enabled: bool) -> None:
+    def __init__(self, context: Context, predictor_names: Sequence[str]) -> None:
         self._context = context
         self.hints = HintPredictor(context)
-        self.replay = ReplayPredictor(context)
-        self._predictors: list[Predictor] = [self.replay] if is_enabled else []
+        self._replay = ReplayPredictor(context)
+        predictors: dict[str, Predictor] = {"replay": self._replay}
+        self._predictors = [predictors[name] for name in predictor_names]
+
+    def start_trace(self, summary: TraceSummary, is_same_command: bool) -> None:
+        """Follow the best matching trace from its start."""
+        if self._replay in self._predictors:
+            self._replay.start_trace(summary, is_same_command)
 
     def observe(self, access: Access) -> None:
         context = self._context

@@ -1,0 +1,1 @@
+"""Replays traces through the production scheduler and predictors over a modelled link."""

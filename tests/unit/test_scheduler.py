@@ -1,0 +1,201 @@
+import random
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from pinch.errors import AdmissionError
+from pinch.model.access import Access, get_block_keys
+from pinch.model.digest import BLOCK_BYTES
+from pinch.predictors.base import Context
+from pinch.predictors.ensemble import PREDICTOR_NAMES, Ensemble
+from pinch.predictors.traces import TraceLibrary
+from pinch.scheduler.budget import MIN_BUDGET_BYTES, SLOT_OVERHEAD_BYTES, divide_budget
+from pinch.scheduler.instructions import Fetch, Load, Reply, Spill
+from pinch.scheduler.scheduler import Scheduler
+from pinch.simulator.baselines import LruSimulation, count_belady_misses, get_read_keys
+from pinch.simulator.link import PROFILES
+from pinch.simulator.simulation import Simulation
+from pinch.simulator.workload import Read, create_manifest
+
+MIB = 1 << 20
+WAN = PROFILES["wan"]
+MANIFEST = create_manifest({b"data": 64 << 30})
+
+
+@given(st.integers(MIN_BUDGET_BYTES, 1 << 42), st.integers(0, 1 << 38))
+@settings(derandomize=True)
+def test_budget_parts_fit_the_budget(total_bytes, memory_bytes):
+    budget = divide_budget(total_bytes, memory_bytes)
+    slot_count = budget.memory_slot_count + budget.disk_slot_count
+    used_memory = (
+        budget.metadata_bytes + budget.memory_slot_count * BLOCK_BYTES + slot_count * SLOT_OVERHEAD_BYTES
+    )
+    assert budget.get_used_bytes(slot_count) <= total_bytes
+    assert used_memory <= max(memory_bytes, MIN_BUDGET_BYTES)
+    assert budget.max_request_blocks >= 2
+
+
+def test_too_small_budget_is_refused():
+    with pytest.raises(AdmissionError, match="at least 4 MiB"):
+        divide_budget(MIN_BUDGET_BYTES - 1, 1 << 30)
+
+
+class RandomDriver:
+    """Completes and fails instructions in random order, and models the content of every slot."""
+
+    def __init__(self, budget, generator):
+        self.scheduler = Scheduler(budget)
+        self.generator = generator
+        self.memory = [None] * budget.memory_slot_count
+        self.disk = [None] * budget.disk_slot_count
+        self.pending = []
+        self.requests = {}
+        self.answered = set()
+
+    def step(self):
+        for instruction in self.scheduler.take_instructions():
+            if isinstance(instruction, Reply):
+                if instruction.request_id in self.requests:
+                    self.answered.add(instruction.request_id)
+            elif isinstance(instruction, Fetch):
+                self.pending += [
+                    Fetch(instruction.first_key + i, [s], False) for i, s in enumerate(instruction.slots)
+                ]
+                for slot in instruction.slots:
+                    self.memory[slot] = None
+            else:
+                self.pending.append(instruction)
+                if isinstance(instruction, Load):
+                    self.memory[instruction.slot] = None
+        written_slots = [item.slots[0] if isinstance(item, Fetch) else item.slot for item in self.pending]
+        assert len(written_slots) == len(set(written_slots))
+        for request_id in self.answered:
+            for key in self.requests[request_id]:
+                assert self.memory[self.scheduler.cache.slots[key]] == key
+
+    def complete_instruction(self):
+        instruction = self.pending.pop(self.generator.randrange(len(self.pending)))
+        is_success = self.generator.random() > 0.1
+        if isinstance(instruction, Fetch):
+            if is_success:
+                self.memory[instruction.slots[0]] = instruction.first_key
+                self.scheduler.complete_block(instruction.first_key, BLOCK_BYTES)
+            else:
+                self.scheduler.fail_block(instruction.first_key)
+        elif isinstance(instruction, Spill):
+            self.disk[instruction.disk_slot] = self.memory[instruction.slot] if is_success else None
+            self.scheduler.complete_spill(instruction.key, is_success)
+        else:
+            if is_success:
+                self.memory[instruction.slot] = self.disk[instruction.disk_slot]
+            self.scheduler.complete_load(instruction.key, is_success)
+
+    def release(self, request_id):
+        del self.requests[request_id]
+        self.answered.discard(request_id)
+        self.scheduler.release_request(request_id)
+
+
+@given(st.integers(0, 1 << 32), st.sampled_from([(4, 4), (8, 4), (12, 8), (32, 32)]), st.integers(1, 12))
+@settings(derandomize=True, max_examples=40, deadline=None)
+def test_every_request_gets_its_blocks_within_the_slots(seed, sizes, reader_count):
+    generator = random.Random(seed)
+    budget = divide_budget(sizes[0] * MIB, sizes[1] * MIB)
+    driver = RandomDriver(budget, generator)
+    scheduler, file = driver.scheduler, MANIFEST.find_file(b"data")
+    library = TraceLibrary("0" * 32, budget.trace_bytes, None, None)
+    ensemble = Ensemble(Context(MANIFEST, library, scheduler, 0), PREDICTOR_NAMES)
+    max_bytes = (budget.max_request_blocks - 1) * BLOCK_BYTES
+    loop = [
+        (generator.randrange(64 * MIB), generator.randint(1, max_bytes))
+        for _ in range(generator.randint(1, 40))
+    ]
+    ensemble.hints.add_hints(
+        [(file.ordinal, offset, length) for offset, length in generator.choices(loop, k=20)]
+    )
+    for request_id in range(150):
+        offset, length = loop[request_id % len(loop)] if generator.random() < 0.9 else generator.choice(loop)
+        ensemble.observe(Access(request_id % reader_count, file, offset, length, request_id / 1000))
+        driver.requests[request_id] = get_block_keys(file.ordinal, offset, length)
+        scheduler.request_blocks(request_id, driver.requests[request_id])
+        if generator.random() < 0.05:
+            driver.release(generator.choice(list(driver.requests)))
+        driver.step()
+        while len(driver.requests) >= reader_count or (request_id == 149 and driver.requests):
+            assert driver.pending or driver.answered, "deadlock"
+            if driver.answered and (not driver.pending or generator.random() < 0.3):
+                driver.release(generator.choice(sorted(driver.answered)))
+            else:
+                for _ in range(min(len(driver.pending), 8)):
+                    driver.complete_instruction()
+            driver.step()
+            cache = scheduler.cache
+            assert sorted([*cache.slots.values(), *cache.free_slots]) == list(range(budget.memory_slot_count))
+
+
+def create_scattered_reads(seed, total_bytes, length=MIB, bytes_per_second=200e6):
+    indexes = random.Random(seed).sample(range((64 << 30) // length), total_bytes // length)
+    return [Read(b"data", index * length, length, length / bytes_per_second) for index in indexes]
+
+
+def simulate_rerun(reads, budget, earlier_reads=None):
+    first = Simulation(MANIFEST, budget, WAN, predictor_names=()).run(earlier_reads or reads)
+    return Simulation(MANIFEST, budget, WAN, [first], is_same_command=True).run(reads)
+
+
+@pytest.mark.parametrize("multiple, pass_count", [(2, 3), (10, 2), (50, 1)])
+def test_recorded_sequence_fetches_nearly_as_little_as_belady(multiple, pass_count):
+    budget = divide_budget(48 * MIB, 48 * MIB)
+    reads = create_scattered_reads(1, multiple * budget.total_bytes) * pass_count
+    result = simulate_rerun(reads, budget)
+    keys = [key for keys in get_read_keys(MANIFEST, reads) for key in keys]
+    assert result.fetched_blocks <= 1.2 * count_belady_misses(keys, budget.total_bytes // BLOCK_BYTES)
+    assert result.unused_blocks <= 0.02 * result.fetched_blocks
+    assert result.stall_seconds < 0.1 * result.compute_seconds + 0.3
+
+
+@pytest.mark.parametrize("budget_mib", [4, 16, 64])
+def test_prefetched_blocks_evict_each_other_only_under_unpaced_replay(budget_mib):
+    budget = divide_budget(budget_mib * MIB, budget_mib * MIB)
+    reads = create_scattered_reads(2, 10 * budget.total_bytes, 4 * BLOCK_BYTES, 50e6)
+    unpaced = LruSimulation(MANIFEST, budget.memory_slot_count, WAN).run(reads, is_replayed=True)
+    result = simulate_rerun(reads, budget)
+    assert unpaced.fetched_blocks > 1.5 * result.distinct_blocks
+    assert result.fetched_blocks == result.distinct_blocks
+    assert result.stall_seconds < unpaced.stall_seconds / 3
+
+
+@pytest.mark.parametrize("kind", ["wrong", "truncated", "shuffled"])
+def test_bad_trace_costs_little(kind):
+    budget = divide_budget(128 * MIB, 64 * MIB)
+    reads = create_scattered_reads(3, 600 * MIB)
+    earlier_reads = {
+        "wrong": create_scattered_reads(4, 600 * MIB),
+        "truncated": reads[:200],
+        "shuffled": random.Random(5).sample(reads, len(reads)),
+    }[kind]
+    without_trace = Simulation(MANIFEST, budget, WAN).run(reads)
+    result = simulate_rerun(reads, budget, earlier_reads)
+    assert result.fetched_blocks <= 1.2 * without_trace.fetched_blocks
+    assert result.stall_seconds <= 1.1 * without_trace.stall_seconds
+
+
+def test_replay_realigns_after_inserted_and_removed_steps():
+    budget = divide_budget(128 * MIB, 64 * MIB)
+    earlier_reads = create_scattered_reads(6, 900 * MIB)
+    reads = (
+        earlier_reads[:200]
+        + create_scattered_reads(7, 10 * MIB)
+        + earlier_reads[200:400]
+        + earlier_reads[700:]
+    )
+    assert simulate_rerun(reads, budget, earlier_reads).miss_count < 30
+
+
+def test_scan_does_not_flush_the_hot_set():
+    budget = divide_budget(64 * MIB, 32 * MIB)
+    hot_reads = create_scattered_reads(8, 16 * MIB)
+    reads = hot_reads * 2 + create_scattered_reads(9, 256 * MIB) + hot_reads
+    result = Simulation(MANIFEST, budget, WAN, predictor_names=()).run(reads)
+    assert result.fetched_blocks == result.distinct_blocks
