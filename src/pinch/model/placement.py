@@ -1,22 +1,32 @@
-"""The cluster map: which storage nodes hold a chunk."""
+"""The cluster map: what a worker needs to find a chunk. `ownership.Placement` is its source."""
+
+import struct
 
 import msgspec
+
+OWNER_PAIR = struct.Struct("<HH")
 
 
 class StorageNode(msgspec.Struct, frozen=True, array_like=True):
     name: str
     address: str  # host:port
-    failure_domain: str
 
 
 class ClusterMap(msgspec.Struct):
     epoch: int
     nodes: list[StorageNode]
-    groups: list[list[int]]  # For each placement group, indexes into `nodes`.
-
-    def get_group_index(self, digest: bytes) -> int:
-        return int.from_bytes(digest[:4]) * len(self.groups) >> 32
+    owners: bytes  # For each placement group, an OWNER_PAIR of indexes into `nodes`.
+    overrides: dict[int, list[int]] = {}  # The read order of groups that are migrating or have a dead owner.
 
     def get_read_nodes(self, digest: bytes) -> list[StorageNode]:
-        """Return every node that may hold the chunk. The first two are the preferred sources."""
-        return [self.nodes[index] for index in self.groups[self.get_group_index(digest)]]
+        """Return every node that may hold the chunk, dead nodes last. The first two are preferred."""
+        group_index = get_group_index(digest, len(self.owners) // OWNER_PAIR.size)
+        indexes = self.overrides.get(group_index) or dict.fromkeys(
+            OWNER_PAIR.unpack_from(self.owners, group_index * OWNER_PAIR.size)
+        )
+        return [self.nodes[index] for index in indexes]
+
+
+def get_group_index(digest: bytes, group_count: int) -> int:
+    """Groups are equal ranges of digests, so doubling group_count splits each group in two."""
+    return int.from_bytes(digest[:4]) * group_count >> 32

@@ -1,0 +1,47 @@
+"""`pinch versions`."""
+
+import time
+
+import click
+
+from pinch.cli.tables import print_json, print_table
+from pinch.cluster.administration import call_cluster, fetch_datasets, fetch_versions, parse_dataset_name
+from pinch.model.names import format_size
+
+
+@click.command()
+@click.argument("name", required=False)
+@click.option("--json", "as_json", is_flag=True, help="Print a JSON array.")
+def command(name: str | None, as_json: bool) -> None:
+    """List the versions of the dataset NAME, or of every dataset that the token grants."""
+    if name is None:
+        versions = [version for versions in call_cluster(fetch_datasets).values() for version in versions]
+    else:
+        versions = call_cluster(lambda metadata: fetch_versions(metadata, parse_dataset_name(name)))
+    if as_json:
+        print_json(
+            [
+                {
+                    "version": version.label,
+                    "published_at": version.published_at,
+                    "size": version.size,
+                    "file_count": version.file_count,
+                    "manifest_digest": version.manifest_digest,
+                }
+                for version in versions
+            ]
+        )
+        return
+    print_table(
+        ("VERSION", "PUBLISHED", "SIZE", "FILES", "MANIFEST DIGEST"),
+        (
+            (
+                version.label,
+                time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(version.published_at)),
+                format_size(version.size),
+                version.file_count,
+                version.manifest_digest,
+            )
+            for version in versions
+        ),
+    )

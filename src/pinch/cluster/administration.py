@@ -1,0 +1,58 @@
+"""An administrator's requests to a running cluster."""
+
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+import uvloop
+
+from pinch.config import ClientConfig, load_client_config
+from pinch.errors import UnavailableError, UsageError
+from pinch.model.messages import ClusterStatus, ReplicaStatus
+from pinch.model.names import parse_reference
+from pinch.model.protocol import Version
+from pinch.transport.client import HttpClient, MetadataClient, connect_cluster, decode_message
+
+REPLICA_PROBE_TIMEOUT_SECONDS = 2
+
+T = TypeVar("T")
+
+
+def parse_dataset_name(text: str) -> str:
+    name, version = parse_reference(text)
+    if version:
+        raise UsageError(f"invalid dataset name {text!r}: expected a name without @VERSION")
+    return name
+
+
+def call_cluster(function: Callable[[MetadataClient], Awaitable[T]], config: ClientConfig | None = None) -> T:
+    """Run `function` on a new event loop, connected to the cluster of `config` or $PINCH_CONFIG."""
+    client_config = config or load_client_config()
+
+    async def call_function() -> T:
+        async with connect_cluster(client_config) as metadata:
+            return await function(metadata)
+
+    return uvloop.run(call_function())
+
+
+async def fetch_status(metadata: MetadataClient, retry_seconds: float = 5) -> ClusterStatus:
+    body = await metadata.send_request("GET", "/v1/status", retry_seconds=retry_seconds)
+    return decode_message(body, ClusterStatus)
+
+
+async def fetch_datasets(metadata: MetadataClient) -> dict[str, list[Version]]:
+    return decode_message(await metadata.send_request("GET", "/v1/datasets"), dict[str, list[Version]])
+
+
+async def fetch_versions(metadata: MetadataClient, name: str) -> list[Version]:
+    return decode_message(await metadata.send_request("GET", f"/v1/datasets/{name}/versions"), list[Version])
+
+
+async def probe_replica(http: HttpClient, name: str, address: str) -> ReplicaStatus:
+    try:
+        body = await http.send_request(
+            address, "GET", "/v1/replica/state", timeout_seconds=REPLICA_PROBE_TIMEOUT_SECONDS
+        )
+    except UnavailableError as error:
+        return ReplicaStatus(name, address, "unreachable", detail=str(error))
+    return decode_message(body, ReplicaStatus)

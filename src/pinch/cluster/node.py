@@ -1,0 +1,61 @@
+"""Runs one node in the foreground until SIGTERM or SIGINT."""
+
+import asyncio
+import contextlib
+import gc
+import logging
+import resource
+import signal
+from collections.abc import Callable, Coroutine
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import uvloop
+
+from pinch.cluster.files import lock_directory, sync_directory, write_private_file
+from pinch.cluster.settings import NodeSettings
+from pinch.errors import UsageError
+
+DATA_FORMAT_VERSION = 1
+DISK_THREAD_COUNT = 32
+
+
+def claim_data_directory(settings: NodeSettings, data_directory: Path) -> None:
+    """Refuse the data of another node, cluster or format version."""
+    path = data_directory / "identity.json"
+    identity = {"format_version": DATA_FORMAT_VERSION, "cluster": settings.public_key, "name": settings.name}
+    expected = msgspec.json.encode(identity)
+    if not path.exists():
+        write_private_file(path, expected)
+        sync_directory(data_directory.parent)
+    elif (actual := path.read_bytes()) != expected:
+        raise UsageError(
+            f"{data_directory} belongs to another node, cluster or format version: "
+            f"{path.name} has {actual.decode(errors='replace')}, expected {expected.decode()}"
+        )
+
+
+def run_node(
+    settings: NodeSettings, data_directory: Path, serve: Callable[[], Coroutine[Any, Any, None]]
+) -> None:
+    async def serve_until_signal() -> None:
+        loop = asyncio.get_running_loop()
+        loop.set_default_executor(ThreadPoolExecutor(DISK_THREAD_COUNT, "disk"))
+        task = asyncio.create_task(serve())
+        for signal_number in (signal.SIGTERM, signal.SIGINT):
+            loop.add_signal_handler(signal_number, lambda: task.cancelling() or task.cancel())
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+
+    logging.basicConfig(level=logging.INFO, format=f"%(asctime)s %(levelname)s {settings.name} %(message)s")
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    gc.freeze()
+    try:
+        with lock_directory(data_directory):
+            claim_data_directory(settings, data_directory)
+            uvloop.run(serve_until_signal())
+    except OSError as error:
+        raise UsageError(f"cannot run {settings.name}: {error}") from None

@@ -1,0 +1,94 @@
+"""A cluster directory: the cluster's credentials, and a configuration directory for each node.
+
+credentials.json   the CA's key and the token signing key
+client.toml        a client configuration with an administrator's token
+nodes/NAME/        everything that the node NAME needs
+"""
+
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from pinch.cluster.files import write_private_file
+from pinch.cluster.settings import SETTINGS_FILE_NAME, NodeRole, NodeSettings, Replica, Tuning
+from pinch.config import ClientConfig
+from pinch.errors import UsageError
+from pinch.transport.addresses import parse_address
+from pinch.transport.certificates import Credentials, create_certificate_authority, issue_node_certificate
+from pinch.transport.tokens import Claims, TokenSigner, create_signing_key
+
+CREDENTIALS_FILE_NAME = "credentials.json"
+CLIENT_CONFIG_FILE_NAME = "client.toml"
+
+
+class ClusterCredentials(msgspec.Struct, frozen=True):
+    format_version: Literal[1]
+    authority: Credentials
+    signing_key: str
+    replicas: list[Replica]
+    tuning: Tuning  # For nodes that are added later.
+
+    def create_client_config(self, claims: Claims) -> ClientConfig:
+        token = TokenSigner(self.signing_key).sign_claims(claims)
+        return ClientConfig(
+            [replica.address for replica in self.replicas], token, self.authority.certificate_pem
+        )
+
+    def create_admin_config(self) -> ClientConfig:
+        return self.create_client_config(Claims("admin", subject="admin"))
+
+
+def create_cluster_directory(directory: Path, replicas: list[Replica], tuning: Tuning) -> ClusterCredentials:
+    if (directory / CREDENTIALS_FILE_NAME).exists():
+        raise UsageError(f"{directory} already holds a cluster")
+    credentials = ClusterCredentials(
+        1, create_certificate_authority(), create_signing_key(), replicas, tuning
+    )
+    for replica in replicas:
+        write_node_directory(directory, credentials, replica.name, "metadata", replica.address)
+    write_private_file(
+        directory / CLIENT_CONFIG_FILE_NAME, msgspec.toml.encode(credentials.create_admin_config())
+    )
+    write_private_file(directory / CREDENTIALS_FILE_NAME, msgspec.json.encode(credentials))
+    return credentials
+
+
+def load_credentials(directory: Path) -> ClusterCredentials:
+    try:
+        return msgspec.json.decode((directory / CREDENTIALS_FILE_NAME).read_bytes(), type=ClusterCredentials)
+    except (OSError, ValueError) as error:
+        raise UsageError(f"{directory} is not a cluster directory: {error}") from None
+
+
+def get_node_directory(directory: Path, name: str) -> Path:
+    return directory / "nodes" / name
+
+
+def write_node_directory(
+    directory: Path, credentials: ClusterCredentials, name: str, role: NodeRole, address: str
+) -> Path:
+    certificate = issue_node_certificate(credentials.authority, parse_address(address)[0], role)
+    signer = TokenSigner(credentials.signing_key)
+    settings = NodeSettings(
+        format_version=1,
+        name=name,
+        role=role,
+        address=address,
+        public_key=signer.public_key,
+        signing_key=credentials.signing_key if role == "metadata" else None,
+        token=signer.sign_claims(Claims("admin" if role == "metadata" else "node", subject=name)),
+        replicas=credentials.replicas,
+        tuning=credentials.tuning,
+    )
+    node_directory = get_node_directory(directory, name)
+    node_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    files = msgspec.structs.replace(settings, directory=str(node_directory))
+    for path, content in (
+        (files.ca_certificate_file, credentials.authority.certificate_pem.encode()),
+        (files.certificate_file, certificate.certificate_pem.encode()),
+        (files.key_file, certificate.key_pem.encode()),
+        (node_directory / SETTINGS_FILE_NAME, msgspec.toml.encode(settings)),
+    ):
+        write_private_file(path, content)
+    return node_directory

@@ -1,0 +1,141 @@
+"""Failure detection. Every replica probes every storage node, and any of them may change the placement.
+
+A wrong verdict costs repair traffic, never data, so the replicas need no leader.
+"""
+
+import asyncio
+import logging
+import time
+
+from msgspec.structs import replace
+
+from pinch.cluster.settings import Tuning
+from pinch.errors import PinchError
+from pinch.metadata.catalog import Catalog
+from pinch.model.balancing import update_placement
+from pinch.model.messages import Heartbeat
+from pinch.model.ownership import Member, Placement
+from pinch.storage.epoch import EpochFence
+from pinch.transport.client import HttpClient, decode_message
+from pinch.transport.tasks import capture_error, gather_all, repeat_forever
+
+MIN_FAILED_PROBE_COUNT = 3  # A replica that was itself paused sees one failure, however long it took.
+MAX_PROBES_PER_SECOND = 500
+START_GRACE_FACTOR = 3
+MIN_PROBE_TIMEOUT_SECONDS = 2
+MAX_PROBE_TIMEOUT_SECONDS = 5
+
+logger = logging.getLogger(__name__)
+
+
+def count_reconciled_owners(placement: Placement, group_index: int, heartbeats: dict[str, Heartbeat]) -> int:
+    return sum(
+        heartbeat.reconciled_groups.get(group_index) == owner_epoch
+        for index, owner_epoch in placement.groups[group_index].owners.items()
+        if (heartbeat := heartbeats.get(placement.members[index].name))
+    )
+
+
+class Monitor:
+    def __init__(
+        self, catalog: Catalog, fence: EpochFence, http: HttpClient, peer_addresses: list[str], tuning: Tuning
+    ) -> None:
+        self.heartbeats: dict[str, Heartbeat] = {}  # Of the nodes that answered the last probe.
+        self._catalog = catalog
+        self._fence = fence
+        self._http = http
+        self._peer_addresses = peer_addresses
+        self._timeout_seconds = tuning.failure_timeout_seconds
+        self._probe_timeout_seconds = min(
+            max(self._timeout_seconds / 4, MIN_PROBE_TIMEOUT_SECONDS), MAX_PROBE_TIMEOUT_SECONDS
+        )
+        self._failures: dict[str, tuple[float, int]] = {}  # Name -> (deadline, consecutive failed probes).
+        self._seen_names: set[str] = set()
+
+    async def run(self) -> None:
+        await repeat_forever(self._check_nodes, min(self._timeout_seconds / 10, 1))
+
+    async def probe_nodes(self, placement: Placement) -> dict[str, Heartbeat]:
+        """A node answers only once it has reached placement.epoch."""
+
+        async def probe_node(member: Member) -> Heartbeat | None:
+            body = await self._http.send_request(
+                member.address,
+                "GET",
+                "/v1/heartbeat",
+                query={"epoch": placement.epoch},
+                timeout_seconds=self._probe_timeout_seconds + len(placement.members) / MAX_PROBES_PER_SECOND,
+            )
+            heartbeat = decode_message(body, Heartbeat)
+            return heartbeat if heartbeat.name == member.name else None
+
+        results = await gather_all(capture_error(probe_node(member)) for member in placement.members)
+        return {result.name: result for result in results if isinstance(result, Heartbeat)}
+
+    async def _check_nodes(self) -> None:
+        try:
+            placement = await self._fence.refresh_placement()
+        except PinchError:
+            self.heartbeats = {}
+            self._failures.clear()  # Without a quorum, nodes cannot reach the current epoch.
+            raise
+        started_at = time.monotonic()
+        self.heartbeats = await self.probe_nodes(placement)
+        dead_names = self._record_failures(placement, started_at)
+        if dead_names:
+            dead_names -= await self._fetch_names_seen_by_peers()
+        members = [
+            replace(
+                member,
+                is_live=member.name in self.heartbeats or (member.is_live and member.name not in dead_names),
+            )
+            for member in placement.members
+        ]
+        settled_groups = {
+            index
+            for index, group in enumerate(placement.groups)
+            if group.sources
+            and count_reconciled_owners(placement, index, self.heartbeats) == len(group.owners)
+        }
+        if members != placement.members or settled_groups:
+            await self._catalog.change_placement(
+                lambda current: (
+                    update_placement(current, members, settled_groups)
+                    if current.epoch == placement.epoch
+                    else None
+                )
+            )
+            for member in set(members).difference(placement.members):
+                logger.warning("%s is %s", member.name, "live" if member.is_live else "dead")
+        await asyncio.sleep(started_at + len(members) / MAX_PROBES_PER_SECOND - time.monotonic())
+
+    def _record_failures(self, placement: Placement, probed_at: float) -> set[str]:
+        """Return the names of the live members that have been silent for the failure timeout."""
+        self._seen_names.update(self.heartbeats)
+        failures = {}
+        for member in placement.members:
+            if member.is_live and member.name not in self.heartbeats:
+                factor = 1 if member.name in self._seen_names else START_GRACE_FACTOR
+                deadline, count = self._failures.get(
+                    member.name, (probed_at + factor * self._timeout_seconds, 0)
+                )
+                failures[member.name] = (deadline, count + 1)
+        self._failures = failures
+        return {
+            name
+            for name, (deadline, count) in failures.items()
+            if count >= MIN_FAILED_PROBE_COUNT and time.monotonic() >= deadline
+        }
+
+    async def _fetch_names_seen_by_peers(self) -> set[str]:
+        results = await gather_all(
+            capture_error(
+                self._http.send_request(
+                    address, "GET", "/v1/replica/nodes", timeout_seconds=self._probe_timeout_seconds
+                )
+            )
+            for address in self._peer_addresses
+        )
+        return {
+            name for body in results if isinstance(body, bytes) for name in decode_message(body, list[str])
+        }

@@ -1,0 +1,115 @@
+"""A metadata replica."""
+
+import logging
+from functools import partial
+from pathlib import Path
+
+from pinch.cluster.settings import NodeSettings
+from pinch.errors import PinchError, UnavailableError, UsageError
+from pinch.metadata.catalog import Catalog
+from pinch.metadata.cluster_endpoints import ClusterEndpoints
+from pinch.metadata.dataset_endpoints import DatasetEndpoints
+from pinch.metadata.manifests import ManifestStore
+from pinch.metadata.monitor import Monitor
+from pinch.metadata.run_endpoints import RunEndpoints
+from pinch.metadata.store.embedded import EmbeddedStore
+from pinch.metadata.store.interface import KeyValueStore
+from pinch.metadata.store.replicated import EtcdStore
+from pinch.metadata.store.settings import JoinHook, MemberSettings
+from pinch.metadata.trace_endpoints import TraceEndpoints
+from pinch.metadata.trace_store import TraceStore
+from pinch.storage.chunk_store import ChunkStore
+from pinch.storage.endpoints import ChunkEndpoints
+from pinch.storage.epoch import EpochFence
+from pinch.storage.read_protocol import ReadProtocol
+from pinch.storage.reader import ChunkReader, RangeRequest
+from pinch.transport.addresses import parse_address
+from pinch.transport.client import HttpClient, connect_cluster
+from pinch.transport.server import serve_routes
+from pinch.transport.tasks import gather_all, repeat_forever
+from pinch.transport.tokens import TokenSigner, TokenVerifier
+
+MANIFEST_CHECK_INTERVAL_SECONDS = 2
+RUN_EXPIRY_INTERVAL_SECONDS = 3600
+
+logger = logging.getLogger(__name__)
+
+
+def create_store(
+    settings: NodeSettings, directory: Path, http: HttpClient, before_join: JoinHook, bootstrap: bool
+) -> KeyValueStore:
+    etcd_addresses = {
+        replica.name: replica.etcd_address for replica in settings.replicas if replica.etcd_address
+    }
+    if not etcd_addresses:
+        if len(settings.replicas) != 1:
+            raise UsageError("every replica needs an etcd_address, unless there is only one")
+        return EmbeddedStore(directory)
+    addresses = {replica.name: replica.address for replica in settings.replicas}
+    member_settings = MemberSettings(
+        name=settings.name,
+        data_directory=directory,
+        cluster_id=settings.public_key,
+        peer_addresses=etcd_addresses,
+        ca_certificate_file=settings.ca_certificate_file,
+        certificate_file=settings.certificate_file,
+        key_file=settings.key_file,
+        listen_host=parse_address(settings.listen_address)[0] if settings.listen_address else None,
+    )
+    return EtcdStore(
+        member_settings,
+        lambda name, path, body: http.send_request(addresses[name], "POST", path, body),
+        before_join,
+        bootstrap,
+    )
+
+
+def create_missing_error(request: RangeRequest) -> PinchError:
+    """A replica cannot know that a page is absent, since a version needs only a majority."""
+    return UnavailableError("the replica has not copied the page")
+
+
+async def serve_metadata(settings: NodeSettings, data_directory: Path, bootstrap: bool) -> None:
+    """Serve until cancelled."""
+    if settings.signing_key is None:
+        raise UsageError(f"the configuration of {settings.name} has no signing_key")
+    signer = TokenSigner(settings.signing_key)
+    verifier = TokenVerifier(settings.public_key)
+    peer_addresses = [replica.address for replica in settings.replicas if replica.name != settings.name]
+    async with connect_cluster(settings.create_client_config()) as metadata:
+        http = metadata.http
+        store = create_store(
+            settings, data_directory / "store", http, lambda: manifests.copy_peer_pages(), bootstrap
+        )
+        catalog = Catalog(store)
+        fence = EpochFence(catalog.read_placement)
+        pages = ChunkStore(data_directory)
+        manifests: ManifestStore = ManifestStore(pages, fence, http, peer_addresses, settings.tuning)
+        traces = TraceStore(data_directory / "traces", settings.tuning)
+        monitor = Monitor(catalog, fence, http, peer_addresses, settings.tuning)
+        reader = ChunkReader(pages, verifier, create_missing_error)
+        run_endpoints = RunEndpoints(catalog, fence, manifests, traces, signer)
+        trace_endpoints = TraceEndpoints(traces, http, peer_addresses)
+        routes = [
+            *run_endpoints.get_routes(),
+            *trace_endpoints.get_routes(),
+            *ChunkEndpoints(pages, reader, fence).get_routes(),
+            *DatasetEndpoints(catalog, manifests, signer, http, metadata.addresses).get_routes(),
+            *ClusterEndpoints(settings, store, catalog, fence, monitor, signer, http).get_routes(),
+        ]
+        async with serve_routes(settings, verifier, routes, partial(ReadProtocol, reader)):
+            await store.start()
+            try:
+                logger.info("serving %s on %s", data_directory, settings.address)
+                await gather_all(
+                    [
+                        monitor.run(),
+                        trace_endpoints.run(),
+                        repeat_forever(
+                            partial(manifests.verify_versions, catalog), MANIFEST_CHECK_INTERVAL_SECONDS
+                        ),
+                        repeat_forever(run_endpoints.expire_runs, RUN_EXPIRY_INTERVAL_SECONDS),
+                    ]
+                )
+            finally:
+                await store.stop()

@@ -1,0 +1,248 @@
+"""One replica's traces, in SQLite. They are soft state: never synced, and discarded if damaged."""
+
+import asyncio
+import logging
+import shutil
+import sqlite3
+import time
+import uuid
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+
+from pinch.cluster.settings import Tuning
+from pinch.errors import UnavailableError
+from pinch.model.messages import TraceChange, TraceChanges, TraceCursor
+from pinch.model.protocol import MAX_TRACE_MATCH_COUNT, TraceQuery, TraceSummary
+
+FORMAT_VERSION = 1
+CANDIDATES_PER_KEY = 16
+CHANGES_PER_PAGE = 256
+BYTES_PER_POSTING = 200
+BYTES_PER_SEGMENT_ROW = 100
+
+_SCHEMA = f"""
+PRAGMA auto_vacuum = FULL;
+BEGIN;
+CREATE TABLE state (store_id TEXT, sequence INTEGER, size INTEGER);
+CREATE TABLE traces (
+    id INTEGER PRIMARY KEY, dataset_id TEXT, run_id TEXT, summary BLOB, updated_at REAL,
+    sequence INTEGER, size INTEGER, UNIQUE (dataset_id, run_id));
+CREATE INDEX traces_by_sequence ON traces (sequence);
+CREATE INDEX traces_by_age ON traces (updated_at);
+CREATE TABLE segments (trace_id INTEGER, segment_index INTEGER, data BLOB, UNIQUE (trace_id, segment_index));
+CREATE TABLE postings (
+    key BLOB, is_complete INTEGER, updated_at REAL, trace_id INTEGER,
+    PRIMARY KEY (key, is_complete, updated_at, trace_id)) WITHOUT ROWID;
+CREATE INDEX postings_by_trace ON postings (trace_id);
+INSERT INTO state VALUES (hex(randomblob(16)), 0, 0);
+PRAGMA user_version = {FORMAT_VERSION};
+COMMIT;
+"""
+
+T = TypeVar("T")
+
+logger = logging.getLogger(__name__)
+
+
+def get_posting_keys(dataset_id: str, query: TraceQuery) -> Iterator[bytes]:
+    """Two queries share a posting key only if they match."""
+    prefix = uuid.UUID(dataset_id).bytes
+    program = bytes([len(query.program_key)]) + query.program_key
+    yield prefix + b"c" + query.command_key
+    yield prefix + b"p" + program
+    yield from (prefix + b"a" + program + key for key in set(query.argument_keys))
+    yield from (prefix + b"f" + key for key in set(query.file_keys))
+
+
+def rank_trace(query: TraceQuery, summary: TraceSummary) -> tuple[bool, bool, float, int, bool]:
+    arguments, other_arguments = set(query.argument_keys), set(summary.query.argument_keys)
+    union_size = len(arguments | other_arguments)
+    return (
+        summary.query.command_key == query.command_key,
+        summary.query.program_key == query.program_key,
+        len(arguments & other_arguments) / union_size if union_size else 1.0,
+        len(set(query.file_keys).intersection(summary.query.file_keys)),
+        summary.is_complete,
+    )
+
+
+class TraceStore:
+    def __init__(self, directory: Path, tuning: Tuning) -> None:
+        self._directory = directory
+        self._tuning = tuning
+        self._connection: sqlite3.Connection | None = None
+        self._executor = ThreadPoolExecutor(1, "traces")
+
+    async def put_trace(
+        self, dataset_id: str, summary: TraceSummary, updated_at: float, segments: dict[int, bytes]
+    ) -> bool:
+        """Merge the trace into the store, and return whether that changed it. Uploads may be reordered."""
+
+        def put(database: sqlite3.Connection) -> bool:
+            row = database.execute(
+                "SELECT id, summary, updated_at, size FROM traces WHERE dataset_id = ? AND run_id = ?",
+                (dataset_id, summary.run_id),
+            ).fetchone()
+            if row is None:
+                insert = "INSERT INTO traces (dataset_id, run_id) VALUES (?, ?)"
+                trace_id, size, is_newer = (
+                    database.execute(insert, (dataset_id, summary.run_id)).lastrowid,
+                    0,
+                    True,
+                )
+            else:
+                trace_id, size = row[0], row[3]
+                stored = msgspec.msgpack.decode(row[1], type=TraceSummary)
+                is_newer = _get_progress(summary, updated_at) > _get_progress(stored, row[2])
+            added_bytes = 0
+            for index, data in segments.items():
+                cursor = database.execute(
+                    "INSERT OR IGNORE INTO segments VALUES (?, ?, ?)", (trace_id, index, data)
+                )
+                added_bytes += cursor.rowcount * (len(data) + BYTES_PER_SEGMENT_ROW)
+            if not (is_newer or added_bytes):
+                return False
+            if is_newer:
+                postings = [
+                    (key, summary.is_complete, updated_at, trace_id)
+                    for key in get_posting_keys(dataset_id, summary.query)
+                ]
+                removed_count = database.execute(
+                    "DELETE FROM postings WHERE trace_id = ?", (trace_id,)
+                ).rowcount
+                database.executemany("INSERT INTO postings VALUES (?, ?, ?, ?)", postings)
+                added_bytes += (len(postings) - removed_count) * BYTES_PER_POSTING
+                database.execute(
+                    "UPDATE traces SET summary = ?, updated_at = ? WHERE id = ?",
+                    (msgspec.msgpack.encode(summary), updated_at, trace_id),
+                )
+            database.execute("UPDATE state SET sequence = sequence + 1, size = size + ?", (added_bytes,))
+            database.execute(
+                "UPDATE traces SET sequence = (SELECT sequence FROM state), size = ? WHERE id = ?",
+                (size + added_bytes, trace_id),
+            )
+            self._enforce_retention(database)
+            return True
+
+        return await self._run_transaction(put)
+
+    async def get_segment(self, dataset_id: str, run_id: str, index: int) -> bytes | None:
+        query = (
+            "SELECT data FROM traces JOIN segments ON trace_id = id "
+            "WHERE dataset_id = ? AND run_id = ? AND segment_index = ?"
+        )
+        row = await self._run_transaction(
+            lambda database: database.execute(query, (dataset_id, run_id, index)).fetchone()
+        )
+        return row[0] if row else None
+
+    async def list_segment_indexes(self, dataset_id: str, run_id: str) -> list[int]:
+        return await self._run_transaction(
+            lambda database: _select_segment_indexes(database, dataset_id, run_id)
+        )
+
+    async def search_traces(self, dataset_id: str, query: TraceQuery) -> list[TraceSummary]:
+        """Rank the best CANDIDATES_PER_KEY traces of each key, so the cost does not grow with the store."""
+
+        def search(database: sqlite3.Connection) -> list[TraceSummary]:
+            select = (
+                "SELECT trace_id FROM postings WHERE key = ? "
+                "ORDER BY is_complete DESC, updated_at DESC LIMIT ?"
+            )
+            trace_ids = {
+                trace_id
+                for key in get_posting_keys(dataset_id, query)
+                for (trace_id,) in database.execute(select, (key, CANDIDATES_PER_KEY))
+            }
+            rows = database.execute(
+                f"SELECT summary FROM traces WHERE id IN ({','.join(map(str, trace_ids))}) "
+                "ORDER BY updated_at DESC"
+            )
+            summaries = [msgspec.msgpack.decode(data, type=TraceSummary) for (data,) in rows]
+            summaries.sort(key=lambda summary: rank_trace(query, summary), reverse=True)
+            return summaries[:MAX_TRACE_MATCH_COUNT]
+
+        return await self._run_transaction(search)
+
+    async def list_changes(self, cursor: TraceCursor) -> TraceChanges:
+        def select_changes(database: sqlite3.Connection) -> TraceChanges:
+            store_id, last_sequence = database.execute("SELECT store_id, sequence FROM state").fetchone()
+            sequence = (
+                cursor.sequence if cursor.store_id == store_id and cursor.sequence <= last_sequence else 0
+            )
+            rows = database.execute(
+                "SELECT dataset_id, run_id, summary, updated_at, sequence FROM traces "
+                "WHERE sequence > ? ORDER BY sequence LIMIT ?",
+                (sequence, CHANGES_PER_PAGE),
+            ).fetchall()
+            changes = [
+                TraceChange(
+                    dataset_id,
+                    msgspec.msgpack.decode(summary, type=TraceSummary),
+                    updated_at,
+                    _select_segment_indexes(database, dataset_id, run_id),
+                )
+                for dataset_id, run_id, summary, updated_at, _ in rows
+            ]
+            return TraceChanges(TraceCursor(store_id, rows[-1][-1] if rows else sequence), changes)
+
+        return await self._run_transaction(select_changes)
+
+    async def enforce_retention(self) -> None:
+        await self._run_transaction(self._enforce_retention)
+
+    def _enforce_retention(self, database: sqlite3.Connection) -> None:
+        expired_before = time.time() - self._tuning.trace_retention_seconds
+        select = (
+            "SELECT id, updated_at, traces.size, state.size FROM traces, state ORDER BY updated_at LIMIT 1"
+        )
+        while row := database.execute(select).fetchone():
+            trace_id, updated_at, size, total_size = row
+            if updated_at >= expired_before and total_size <= self._tuning.trace_retention_bytes:
+                return
+            database.execute("DELETE FROM segments WHERE trace_id = ?", (trace_id,))
+            database.execute("DELETE FROM postings WHERE trace_id = ?", (trace_id,))
+            database.execute("DELETE FROM traces WHERE id = ?", (trace_id,))
+            database.execute("UPDATE state SET size = size - ?", (size,))
+
+    async def _run_transaction(self, function: Callable[[sqlite3.Connection], T]) -> T:
+        def run() -> T:
+            try:
+                with self._open_database() as database:
+                    return function(database)
+            except (sqlite3.DatabaseError, msgspec.DecodeError) as error:
+                if not isinstance(error, sqlite3.OperationalError):  # That type is a full or failing disk.
+                    logger.error("discarding the damaged trace store: %s", error)
+                    if self._connection is not None:
+                        self._connection.close()
+                    self._connection = None
+                    shutil.rmtree(self._directory, ignore_errors=True)
+                raise UnavailableError(f"the trace store failed: {error}") from None
+
+        return await asyncio.get_running_loop().run_in_executor(self._executor, run)
+
+    def _open_database(self) -> sqlite3.Connection:
+        if self._connection is None:
+            self._directory.mkdir(exist_ok=True)
+            connection = sqlite3.connect(self._directory / f"traces-{FORMAT_VERSION}.sqlite")
+            connection.executescript("PRAGMA synchronous = OFF; PRAGMA locking_mode = EXCLUSIVE;")
+            if connection.execute("PRAGMA user_version").fetchone() == (0,):
+                connection.executescript(_SCHEMA)
+            connection.execute("PRAGMA journal_mode = WAL")
+            self._connection = connection
+        return self._connection
+
+
+def _get_progress(summary: TraceSummary, updated_at: float) -> tuple[int, bool, float]:
+    return summary.segment_count, summary.is_complete, updated_at
+
+
+def _select_segment_indexes(database: sqlite3.Connection, dataset_id: str, run_id: str) -> list[int]:
+    query = (
+        "SELECT segment_index FROM traces JOIN segments ON trace_id = id WHERE dataset_id = ? AND run_id = ?"
+    )
+    return [index for (index,) in database.execute(query, (dataset_id, run_id))]

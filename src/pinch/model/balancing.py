@@ -1,0 +1,172 @@
+"""Computes the next placement. The result depends only on the arguments."""
+
+import heapq
+import random
+from collections import Counter
+from collections.abc import Collection, Iterable
+
+from msgspec.structs import replace
+
+from pinch.model.ownership import (
+    MAX_GROUP_COUNT,
+    MIN_GROUP_COUNT,
+    REPLICA_COUNT,
+    Group,
+    Member,
+    Placement,
+)
+
+MIN_GROUPS_PER_NODE = 8
+
+
+class _LoadTable:
+    """Counts each node's groups, and selects the least loaded candidate."""
+
+    def __init__(
+        self, members: list[Member], candidates: list[int], assignments: Iterable[Iterable[int]], seed: int
+    ) -> None:
+        self.loads = Counter(index for assignment in assignments for index in assignment)
+        self._members = members
+        # Random ties give each node many different partners, so that its repair runs in parallel.
+        self._random = random.Random(seed)
+        self._heap = sorted((self.loads[index], self._random.random(), index) for index in candidates)
+
+    def is_compatible(self, index: int, partners: Iterable[int]) -> bool:
+        domain = self._members[index].failure_domain
+        return all(self._members[partner].failure_domain != domain for partner in partners)
+
+    def assign_node(self, partners: Collection[int], load_limit: float = float("inf")) -> int | None:
+        """Add a group to the least loaded node below load_limit outside the partners' failure domains."""
+        skipped = []
+        selected = None
+        while self._heap and self._heap[0][0] < load_limit and selected is None:
+            load, tie_breaker, index = heapq.heappop(self._heap)
+            if self.is_compatible(index, partners):
+                selected = index
+                self.loads[index] += 1
+                load, tie_breaker = self.loads[index], self._random.random()
+            skipped.append((load, tie_breaker, index))
+        for item in skipped:
+            heapq.heappush(self._heap, item)
+        return selected
+
+
+def count_failure_domains(members: Iterable[Member]) -> int:
+    """Count the failure domains that accept groups."""
+    return len({member.failure_domain for member in members if not member.is_draining})
+
+
+def update_placement(
+    placement: Placement, members: list[Member], settled_groups: Collection[int] = ()
+) -> Placement:
+    """Return the next epoch's placement.
+
+    `members` extends placement.members, with any states changed. The settled_groups, whose owners have both
+    reconciled, lose their sources.
+    """
+    epoch = placement.epoch + 1
+    groups = [
+        replace(group, sources=()) if index in settled_groups else group
+        for index, group in enumerate(placement.groups)
+    ]
+    if count_failure_domains(members) < REPLICA_COUNT:
+        return Placement(epoch, members, groups)
+    groups = groups or [Group((), {})] * MIN_GROUP_COUNT
+    while len(groups) < min(MIN_GROUPS_PER_NODE * len(members), MAX_GROUP_COUNT):
+        # Group indexes change, so the new epoch invalidates every report about the old ones.
+        groups = [
+            replace(group, owners=dict.fromkeys(group.owners, epoch)) for group in groups for _ in range(2)
+        ]
+    homes = _assign_homes(members, groups, epoch)
+    owners = _assign_owners(members, groups, homes, epoch)
+    return Placement(
+        epoch,
+        members,
+        [
+            Group(
+                tuple(new_homes),
+                {index: group.owners.get(index, epoch) for index in new_owners},
+                tuple(index for index in group.holders if index not in new_owners),
+            )
+            for group, new_homes, new_owners in zip(groups, homes, owners, strict=True)
+        ],
+    )
+
+
+def remove_member(placement: Placement, removed_index: int) -> Placement:
+    """Return the next epoch's placement without this member, which must be neither a home nor an owner."""
+
+    def renumber(indexes: Iterable[int]) -> tuple[int, ...]:
+        return tuple(index - (index > removed_index) for index in indexes if index != removed_index)
+
+    return Placement(
+        placement.epoch + 1,
+        [member for index, member in enumerate(placement.members) if index != removed_index],
+        [
+            Group(
+                renumber(group.homes),
+                dict(zip(renumber(group.owners), group.owners.values(), strict=True)),
+                renumber(group.sources),
+            )
+            for group in placement.groups
+        ],
+    )
+
+
+def _assign_homes(members: list[Member], groups: list[Group], seed: int) -> list[list[int]]:
+    """Spread groups evenly over the members that are not draining, moving as few as possible."""
+    candidates = [index for index, member in enumerate(members) if not member.is_draining]
+    homes = [[index for index in group.homes if not members[index].is_draining] for group in groups]
+    table = _LoadTable(members, candidates, homes, seed)
+    for assignment in homes:
+        while len(assignment) < REPLICA_COUNT and (index := table.assign_node(assignment)) is not None:
+            assignment.append(index)
+    slots = [(assignment, slot) for assignment in homes for slot in range(REPLICA_COUNT)]
+    random.Random(seed).shuffle(slots)
+    floor_load = len(slots) // len(candidates)
+    # Each pass moves groups from nodes above the first load to nodes below the second.
+    for donor_load, load_limit in (
+        (floor_load + 1, floor_load),
+        (floor_load, floor_load),
+        (floor_load + 1, floor_load + 1),
+    ):
+        for assignment, slot in slots:
+            donor = assignment[slot]
+            if table.loads[donor] > donor_load:
+                index = table.assign_node([assignment[1 - slot]], load_limit)
+                if index is not None:
+                    table.loads[donor] -= 1
+                    assignment[slot] = index
+    return homes
+
+
+def _assign_owners(
+    members: list[Member], groups: list[Group], homes: list[list[int]], seed: int
+) -> list[list[int]]:
+    """Replace each dead home with a substitute. A node that returns gets its own groups back."""
+    candidates = [index for index, member in enumerate(members) if member.is_live and not member.is_draining]
+    live_members = [members[index] for index in candidates]
+    # When most nodes are dead, the cause is usually the network, and the rest cannot hold all the data.
+    can_substitute = count_failure_domains(live_members) >= REPLICA_COUNT and 2 * len(candidates) >= sum(
+        not member.is_draining for member in members
+    )
+    table = _LoadTable(members, [], [], seed)
+    owners = []
+    for group, group_homes in zip(groups, homes, strict=True):
+        assignment: list[int] = []
+        preferences = [
+            index
+            for index in (*group_homes, *group.holders)
+            if members[index].is_live and not members[index].is_draining
+        ]
+        for index in preferences if can_substitute else (*preferences, *group_homes):
+            if len(assignment) < REPLICA_COUNT and table.is_compatible(index, assignment):
+                assignment.append(index)
+        owners.append(assignment)
+    # Counting only substitutions spreads the repair traffic evenly.
+    substitutes = (set(assignment) - set(pair) for assignment, pair in zip(owners, homes, strict=True))
+    table = _LoadTable(members, candidates, substitutes, seed)
+    for assignment in owners:
+        while len(assignment) < REPLICA_COUNT and (selected := table.assign_node(assignment)) is not None:
+            assignment.append(selected)
+    return owners

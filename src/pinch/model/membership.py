@@ -1,0 +1,47 @@
+"""An administrator's changes to the set of storage nodes. Each returns None if it is already applied."""
+
+from msgspec.structs import replace
+
+from pinch.errors import NotFoundError, UsageError
+from pinch.model.balancing import count_failure_domains, remove_member, update_placement
+from pinch.model.ownership import MAX_NODE_COUNT, REPLICA_COUNT, Member, Placement
+
+
+def add_nodes(placement: Placement, new_members: list[Member]) -> Placement | None:
+    members = {member.name: member for member in placement.members}
+    for member in new_members:
+        existing = members.setdefault(member.name, member)
+        if (existing.address, existing.failure_domain) != (member.address, member.failure_domain):
+            raise UsageError(f"the node {member.name} already exists, at {existing.address}")
+    if len({member.address for member in members.values()}) != len(members):
+        raise UsageError("another storage node has the same address")
+    if len(members) > MAX_NODE_COUNT:
+        raise UsageError(f"a cluster may have at most {MAX_NODE_COUNT} storage nodes")
+    return (
+        update_placement(placement, list(members.values())) if len(members) > len(placement.members) else None
+    )
+
+
+def set_draining(placement: Placement, name: str, is_draining: bool) -> Placement | None:
+    if name not in placement.member_indexes:
+        raise NotFoundError(f"the storage node {name!r} does not exist")
+    members = [
+        replace(member, is_draining=is_draining) if member.name == name else member
+        for member in placement.members
+    ]
+    if placement.groups and count_failure_domains(members) < REPLICA_COUNT:
+        raise UsageError(
+            f"without {name}, fewer than {REPLICA_COUNT} failure domains remain: add a node first"
+        )
+    return update_placement(placement, members) if members != placement.members else None
+
+
+def remove_node(placement: Placement, name: str, force: bool) -> Placement | None:
+    if (index := placement.member_indexes.get(name)) is None:
+        return None
+    if not force and any(index in group.holders for group in placement.groups):
+        raise UsageError(
+            f"{name} may hold chunks that have no other 2 replicas: drain it first, "
+            "or pass --force if its disk is lost for good"
+        )
+    return remove_member(set_draining(placement, name, True) or placement, index)

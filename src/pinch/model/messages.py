@@ -1,0 +1,138 @@
+"""Messages among publishers, administrators and nodes. docs/formats.md lists their endpoints."""
+
+from typing import Annotated, Literal
+
+import msgspec
+
+from pinch.model.digest import CHUNK_BYTES, ChunkReference
+from pinch.model.manifest import PageReference
+from pinch.model.ownership import MAX_GROUP_COUNT, Name, Placement
+from pinch.model.protocol import Count, Identifier, TraceSummary, Version
+
+MAX_BATCH_BYTES = 2 * CHUNK_BYTES
+MAX_BATCH_CHUNK_COUNT = 512
+MAX_REFERENCE_COUNT = 8192
+
+Role = Literal["read", "publish", "admin", "node"]
+NodeState = Literal["live", "reconciling", "unreachable", "dead", "draining", "drained"]
+References = Annotated[list[ChunkReference], msgspec.Meta(max_length=MAX_REFERENCE_COUNT)]
+
+
+class Chunk(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    reference: ChunkReference
+    data: memoryview
+
+
+Chunks = Annotated[list[Chunk], msgspec.Meta(max_length=MAX_BATCH_CHUNK_COUNT)]
+
+
+class InventoryRequest(msgspec.Struct, frozen=True):
+    """Selects one of group_count equal ranges of digests, in one dataset or in all."""
+
+    group_index: Count = 0
+    group_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_GROUP_COUNT)] = 1
+    dataset_id: Identifier | None = None
+
+
+class Inventory(msgspec.Struct, frozen=True):
+    chunks: dict[Identifier, list[ChunkReference]]  # By dataset ID.
+    is_reconciled: bool = False  # The node is an owner and has every committed chunk of the group.
+    is_intact: bool = False  # The node has every chunk of the group that it ever acknowledged.
+
+
+class Heartbeat(msgspec.Struct, frozen=True):
+    """A storage node's answer to a probe. Group indexes refer to the placement of `epoch`."""
+
+    name: str
+    epoch: int
+    reconciled_groups: dict[int, int]  # Group index -> the node's value in `Group.owners` at the time.
+    damaged_groups: list[int]  # Groups in which the node may have lost chunks that it acknowledged.
+    free_bytes: int
+    quarantined_chunk_count: int
+    error: str
+
+
+class ReplicaStatus(msgspec.Struct, frozen=True):
+    name: str
+    address: str
+    phase: str  # A StoreState phase, or "unreachable".
+    is_leader: bool = False
+    detail: str = ""
+
+
+class NodeStatus(msgspec.Struct, frozen=True):
+    name: str
+    address: str
+    failure_domain: str
+    state: NodeState
+    group_count: int
+    reconciled_group_count: int
+    free_bytes: int | None
+    quarantined_chunk_count: int
+    error: str
+
+
+class ClusterStatus(msgspec.Struct, frozen=True):
+    is_healthy: bool
+    epoch: int
+    group_count: int
+    under_replicated_group_count: int
+    migrating_group_count: int
+    metadata_replicas: list[ReplicaStatus]
+    storage_nodes: list[NodeStatus]
+
+
+class PublishRegistration(msgspec.Struct, frozen=True):
+    dataset_id: Identifier
+    capability: str
+    placement: Placement
+    collection_epoch: int
+    first_number: int  # An equal version with this number or a later one is this publish's own result.
+
+
+class CommitRequest(msgspec.Struct, frozen=True):
+    root: PageReference
+    size: Count
+    file_count: Count
+    epoch: Count  # Every chunk was confirmed on both of its owners in this epoch's placement.
+    collection_epoch: Count
+    first_number: Count
+
+
+class CommitResult(msgspec.Struct, frozen=True):
+    version: Version
+    is_new: bool
+
+
+class Collection(msgspec.Struct, frozen=True):
+    """Permits deleting, in placement.epoch only, the dataset's chunks that `versions` do not reference."""
+
+    dataset_id: Identifier
+    versions: list[Version]
+    placement: Placement
+
+
+class TokenRequest(msgspec.Struct, frozen=True):
+    role: Role
+    dataset_names: Annotated[list[Name], msgspec.Meta(max_length=32)] | None  # None grants every dataset.
+    subject: Annotated[str, msgspec.Meta(max_length=64)]
+    lifetime_seconds: Annotated[int, msgspec.Meta(ge=1, le=1 << 32)] | None
+
+
+class TraceCursor(msgspec.Struct, frozen=True):
+    """A position in one replica's sequence of trace changes. store_id changes when its traces are deleted."""
+
+    store_id: str = ""
+    sequence: Count = 0
+
+
+class TraceChange(msgspec.Struct, frozen=True):
+    dataset_id: Identifier
+    summary: TraceSummary
+    updated_at: float  # Unix time.
+    segment_indexes: list[int]
+
+
+class TraceChanges(msgspec.Struct, frozen=True):
+    cursor: TraceCursor
+    changes: list[TraceChange]

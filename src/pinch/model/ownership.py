@@ -1,0 +1,72 @@
+"""The placement: the cluster's record of which storage nodes own, and may still hold, each group."""
+
+from functools import cached_property
+from typing import Annotated
+
+import msgspec
+
+from pinch.model.names import NAME_PATTERN
+from pinch.model.placement import OWNER_PAIR, ClusterMap, StorageNode, get_group_index
+
+REPLICA_COUNT = 2
+MIN_GROUP_COUNT = 256
+MAX_GROUP_COUNT = 16384
+MAX_NODE_COUNT = 2048
+
+Name = Annotated[str, msgspec.Meta(pattern=rf"^{NAME_PATTERN}\Z")]
+Address = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9.:_\[\]-]{1,255}:[0-9]{1,5}\Z")]
+
+
+class Member(msgspec.Struct, frozen=True, array_like=True):
+    """A storage node."""
+
+    name: Name
+    address: Address
+    failure_domain: Name
+    is_live: bool = False
+    is_draining: bool = False
+
+
+class Group(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A placement group. Nodes are indexes into `Placement.members`."""
+
+    homes: tuple[int, ...]
+    """The owners when no node is dead."""
+    owners: dict[int, int]
+    """Each node that receives the group's writes -> the epoch since which it has done so without a gap."""
+    sources: tuple[int, ...] = ()
+    """Former owners, which keep their chunks until both owners have reconciled."""
+
+    @property
+    def holders(self) -> tuple[int, ...]:
+        return (*self.owners, *self.sources)
+
+
+class Placement(msgspec.Struct, frozen=True, dict=True):
+    epoch: int = 0
+    members: list[Member] = []
+    groups: list[Group] = []  # Empty until members span two failure domains.
+    format_version: int = 1
+
+    @cached_property
+    def member_indexes(self) -> dict[str, int]:
+        return {member.name: index for index, member in enumerate(self.members)}
+
+    @cached_property
+    def cluster_map(self) -> ClusterMap:
+        overrides = {}
+        for group_index, group in enumerate(self.groups):
+            if group.sources or not all(self.members[index].is_live for index in group.owners):
+                older, newer = sorted(group.owners, key=group.owners.__getitem__)
+                overrides[group_index] = sorted(
+                    (older, *group.sources, newer), key=lambda index: not self.members[index].is_live
+                )
+        return ClusterMap(
+            self.epoch,
+            [StorageNode(member.name, member.address) for member in self.members],
+            b"".join(OWNER_PAIR.pack(*group.owners) for group in self.groups),
+            overrides,
+        )
+
+    def get_group(self, digest: bytes) -> Group:
+        return self.groups[get_group_index(digest, len(self.groups))]

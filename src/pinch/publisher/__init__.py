@@ -1,0 +1,1 @@
+"""Publishes a directory tree as a new version."""

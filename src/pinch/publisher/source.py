@@ -1,0 +1,108 @@
+"""Scans and reads the source tree, and detects changes to it."""
+
+import errno
+import os
+import stat
+from typing import NamedTuple
+
+from pinch.errors import UsageError
+from pinch.model.digest import CHUNK_BYTES
+from pinch.model.manifest import MAX_FILE_BYTES, MAX_PATH_BYTES
+
+
+class SourceError(UsageError):
+    def __init__(self, message: str) -> None:
+        super().__init__(message.encode(errors="backslashreplace").decode())
+
+
+class SourceFile(NamedTuple):
+    """A file or directory. Any write to it changes ctime_ns, which a user cannot set."""
+
+    path: bytes  # Relative to the root, which is empty.
+    mode: int
+    size: int
+    mtime_ns: int
+    ctime_ns: int
+    inode: int
+
+    @property
+    def is_directory(self) -> bool:
+        return stat.S_ISDIR(self.mode)
+
+
+def create_source_error(root: bytes, path: bytes, problem: str) -> SourceError:
+    return SourceError(f"cannot publish {os.fsdecode(os.path.join(root, path) if path else root)}: {problem}")
+
+
+def scan_tree(root: bytes) -> list[SourceFile]:
+    """Return the root and everything below it, following symlinks, in an order that depends on names only."""
+    files = []
+    stack: list[tuple[bytes, tuple[tuple[int, int], ...]]] = [(b"", ())]
+    while stack:
+        path, ancestors = stack.pop()
+        full_path = os.path.join(root, path) if path else root
+        try:
+            status = os.stat(full_path)
+            names = (
+                sorted(os.listdir(full_path), reverse=True)
+                if stat.S_ISDIR(status.st_mode) or not path
+                else None
+            )
+        except OSError as error:
+            problem = str(error.strerror)
+            if os.path.islink(full_path) and error.errno in (errno.ENOENT, errno.ELOOP):
+                problem = f"it is a {'dangling' if error.errno == errno.ENOENT else 'cyclic'} symlink"
+            raise create_source_error(root, path, problem) from None
+        if len(path) > MAX_PATH_BYTES or status.st_size > MAX_FILE_BYTES:
+            raise create_source_error(
+                root, path, f"the limits are {MAX_PATH_BYTES} bytes of path and {MAX_FILE_BYTES} of data"
+            )
+        if names is not None:
+            identity = (status.st_dev, status.st_ino)
+            if identity in ancestors:
+                raise create_source_error(
+                    root, path, "it is a cyclic symlink to a directory that contains it"
+                )
+            ancestors = (*ancestors, identity)
+            prefix = path + b"/" if path else b""
+            stack.extend((prefix + name, ancestors) for name in names)
+        elif not stat.S_ISREG(status.st_mode):
+            raise create_source_error(root, path, "it is a special file (a socket, device or named pipe)")
+        files.append(_describe_file(path, status))
+    return files
+
+
+def verify_tree(root: bytes, files: list[SourceFile]) -> None:
+    """Raise SourceError unless the tree still equals `files`."""
+    current_files = scan_tree(root)
+    if current_files != files:
+        changed = max(
+            set(files).symmetric_difference(current_files),
+            key=lambda file: (not file.is_directory, file.path),
+        )
+        raise create_source_error(root, changed.path, "it changed during the publish")
+
+
+def read_chunk(root: bytes, file: SourceFile, chunk_index: int) -> bytes:
+    offset = chunk_index * CHUNK_BYTES
+    size = min(CHUNK_BYTES, file.size - offset)
+    try:
+        # O_NONBLOCK has no effect on a file, and prevents a hang if it was replaced with a named pipe.
+        descriptor = os.open(root + b"/" + file.path, os.O_RDONLY | os.O_NONBLOCK)
+        try:
+            data = os.pread(descriptor, size, offset)
+            while len(data) < size and (rest := os.pread(descriptor, size - len(data), offset + len(data))):
+                data += rest
+            status = os.fstat(descriptor)
+        finally:
+            os.close(descriptor)
+    except OSError as error:
+        raise create_source_error(root, file.path, str(error.strerror)) from None
+    if len(data) != size or _describe_file(file.path, status) != file:
+        raise create_source_error(root, file.path, "it changed during the publish")
+    return data
+
+
+def _describe_file(path: bytes, status: os.stat_result) -> SourceFile:
+    size = 0 if stat.S_ISDIR(status.st_mode) else status.st_size
+    return SourceFile(path, status.st_mode, size, status.st_mtime_ns, status.st_ctime_ns, status.st_ino)

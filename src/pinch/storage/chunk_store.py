@@ -1,0 +1,211 @@
+"""Chunk files on one disk. Every method blocks, and is safe to call from several threads.
+
+A chunk is `chunks/DATASET_ID/XX/DIGEST_HEX`, where XX is the digest's first byte: a header, the block
+table, then the data. A file gets its name only after its content is durable.
+"""
+
+import contextlib
+import errno
+import logging
+import os
+import re
+import shutil
+import struct
+import uuid
+from collections.abc import Callable, Iterable
+from pathlib import Path
+
+from pinch.cluster.files import sync_directory
+from pinch.errors import UsageError
+from pinch.model.digest import (
+    CHUNK_BYTES,
+    DIGEST_BYTES,
+    ChunkReference,
+    count_blocks,
+    hash_block_table,
+    hash_blocks,
+)
+from pinch.model.messages import Chunk, InventoryRequest
+from pinch.model.placement import get_group_index
+
+HEADER = struct.Struct("<4sI")  # MAGIC and the size of the data.
+MAGIC = b"PCH1"
+
+_DATASET_ID_PATTERN = re.compile("[0-9a-f]{32}")
+_DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
+
+logger = logging.getLogger(__name__)
+
+
+def get_file_size(size: int) -> int:
+    return HEADER.size + count_blocks(size) * DIGEST_BYTES + size
+
+
+def get_data_size(file_size: int) -> int:
+    """Invert get_file_size. The result for a damaged file is arbitrary, but is a valid chunk size."""
+    block_count = -(-(file_size - HEADER.size) // (get_file_size(1 << 16) - HEADER.size))
+    return min(max(file_size - HEADER.size - block_count * DIGEST_BYTES, 1), CHUNK_BYTES)
+
+
+class ChunkStore:
+    def __init__(self, data_directory: Path) -> None:
+        self.data_directory = data_directory
+        self.root = str(data_directory / "chunks")
+        self.on_quarantine: Callable[[bytes], object] = lambda digest: None
+        self._incoming_directory = data_directory / "incoming"
+        self._quarantine_directory = data_directory / "quarantine"
+        shutil.rmtree(self._incoming_directory, ignore_errors=True)
+        for directory in (Path(self.root), self._incoming_directory, self._quarantine_directory):
+            directory.mkdir(exist_ok=True)
+        sync_directory(data_directory)
+        self._durable_directories: set[str] = set()
+        self.refresh_statistics()
+
+    def refresh_statistics(self) -> None:
+        self.quarantined_names = set(os.listdir(self._quarantine_directory))
+        self.free_bytes = shutil.disk_usage(self.root).free
+
+    def get_path(self, dataset_id: str, digest_hex: str) -> str:
+        return f"{self.root}/{dataset_id}/{digest_hex[:2]}/{digest_hex}"
+
+    def write_chunks(self, dataset_id: str, chunks: Iterable[Chunk]) -> None:
+        """Verify the chunks and make them durable."""
+        paths: dict[str, str] = {}
+        try:
+            for chunk in chunks:
+                temporary_path = f"{self._incoming_directory}/{uuid.uuid4().hex}"
+                paths[temporary_path] = self.get_path(dataset_id, chunk.reference.digest.hex())
+                _write_chunk_file(temporary_path, chunk)
+            for temporary_path in paths:
+                _sync_file(temporary_path)
+            directories = {os.path.dirname(path) for path in paths.values()}
+            for directory in directories - self._durable_directories:
+                os.makedirs(directory, exist_ok=True)
+            for temporary_path, path in paths.items():
+                os.rename(temporary_path, path)
+        except BaseException:
+            for temporary_path in paths:
+                Path(temporary_path).unlink(missing_ok=True)
+            raise
+        self._sync_directories(directories)
+        self._clear_quarantine(dataset_id, map(os.path.basename, paths.values()))
+
+    def confirm_chunks(self, dataset_id: str, references: Iterable[ChunkReference]) -> list[ChunkReference]:
+        """Return the references that are missing. All the others are durable."""
+        missing = []
+        directories = set()
+        for reference in references:
+            path = self.get_path(dataset_id, reference.digest.hex())
+            try:
+                is_present = os.stat(path).st_size == get_file_size(reference.size)
+            except FileNotFoundError:
+                is_present = False
+            if is_present:
+                directories.add(os.path.dirname(path))
+            else:
+                missing.append(reference)
+        # The writer may be between its rename and its directory sync, or may have crashed there.
+        self._sync_directories(directories)
+        return missing
+
+    def read_chunk(self, dataset_id: str, digest: bytes) -> Chunk | None:
+        """Return the verified chunk, or None if it is missing or damaged. A damaged file is quarantined."""
+        try:
+            with open(self.get_path(dataset_id, digest.hex()), "rb", buffering=0) as file:
+                content = memoryview(file.read(get_file_size(CHUNK_BYTES) + 1))
+        except FileNotFoundError:
+            return None
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            content = memoryview(b"")
+        size = get_data_size(len(content))
+        data = content[-size:]
+        block_table = hash_blocks(data)
+        if (
+            content[:-size] == HEADER.pack(MAGIC, size) + block_table
+            and hash_block_table(size, block_table) == digest
+        ):
+            return Chunk(ChunkReference(digest, size), data)
+        self._quarantine_chunk(dataset_id, digest)
+        return None
+
+    def delete_chunks(self, dataset_id: str, references: Iterable[ChunkReference]) -> None:
+        names = [reference.digest.hex() for reference in references]
+        for name in names:
+            with contextlib.suppress(FileNotFoundError):
+                os.unlink(self.get_path(dataset_id, name))
+        self._clear_quarantine(dataset_id, names)
+
+    def list_chunks(self, request: InventoryRequest) -> dict[str, list[ChunkReference]]:
+        """Return the selected chunks by dataset ID."""
+        start, stop = (256 * (request.group_index + offset) for offset in (0, 1))
+        first_bytes = range(start // request.group_count, min(-(-stop // request.group_count), 256))
+        chunks: dict[str, list[ChunkReference]] = {}
+        for dataset_id in [request.dataset_id] if request.dataset_id else self._list_dataset_ids():
+            for first_byte in first_bytes:
+                for reference in _list_directory(f"{self.root}/{dataset_id}/{first_byte:02x}"):
+                    if get_group_index(reference.digest, request.group_count) == request.group_index:
+                        chunks.setdefault(dataset_id, []).append(reference)
+        return chunks
+
+    def list_first_bytes(self) -> set[int]:
+        """Return a superset of the first bytes of all stored digests."""
+        return {
+            int(name, 16)
+            for dataset_id in self._list_dataset_ids()
+            for name in os.listdir(f"{self.root}/{dataset_id}")
+            if re.fullmatch("[0-9a-f]{2}", name)
+        }
+
+    def _list_dataset_ids(self) -> list[str]:
+        return [name for name in os.listdir(self.root) if _DATASET_ID_PATTERN.fullmatch(name)]
+
+    def _sync_directories(self, directories: set[str]) -> None:
+        new_directories = directories - self._durable_directories
+        ancestors = {self.root, *map(os.path.dirname, new_directories)} if new_directories else set()
+        for directory in directories | ancestors:
+            sync_directory(directory)
+        self._durable_directories.update(new_directories)
+
+    def _quarantine_chunk(self, dataset_id: str, digest: bytes) -> None:
+        name = f"{dataset_id}-{digest.hex()}"
+        with contextlib.suppress(FileNotFoundError):
+            os.rename(self.get_path(dataset_id, digest.hex()), self._quarantine_directory / name)
+            self.quarantined_names.add(name)
+            logger.error("quarantined the damaged chunk %s of dataset %s", digest.hex(), dataset_id)
+            self.on_quarantine(digest)
+
+    def _clear_quarantine(self, dataset_id: str, digest_names: Iterable[str]) -> None:
+        for name in self.quarantined_names & {f"{dataset_id}-{name}" for name in digest_names}:
+            (self._quarantine_directory / name).unlink(missing_ok=True)
+            self.quarantined_names.discard(name)
+
+
+def _write_chunk_file(path: str, chunk: Chunk) -> None:
+    size = len(chunk.data)
+    block_table = hash_blocks(chunk.data)
+    if chunk.reference != ChunkReference(hash_block_table(size, block_table), size):
+        raise UsageError(f"the data of chunk {chunk.reference.digest.hex()} does not match its digest")
+    with open(path, "xb") as file:
+        file.write(HEADER.pack(MAGIC, size) + block_table)
+        file.write(chunk.data)
+
+
+def _sync_file(path: str) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def _list_directory(path: str) -> list[ChunkReference]:
+    references = []
+    with contextlib.suppress(FileNotFoundError), os.scandir(path) as entries:
+        for entry in entries:
+            if _DIGEST_PATTERN.fullmatch(entry.name):
+                with contextlib.suppress(FileNotFoundError):
+                    size = get_data_size(entry.stat().st_size)
+                    references.append(ChunkReference(bytes.fromhex(entry.name), size))
+    return references

@@ -1,0 +1,204 @@
+"""The fast path for pipelined chunk requests.
+
+Every connection starts here. The first request that is not a chunk GET in canonical form moves the
+connection to aiohttp, which serves every endpoint, this one included.
+"""
+
+import asyncio
+import re
+import socket
+from functools import lru_cache, partial
+from http import HTTPStatus
+from typing import cast
+
+from pinch.errors import PinchError
+from pinch.storage.reader import BlockRange, ChunkReader, FileIO, RangeRequest
+from pinch.transport.server import ProtocolFactory
+from pinch.transport.status import get_error_status
+
+MAX_HEAD_BYTES = 16 << 10
+MAX_QUEUED_REQUEST_BYTES = 256 << 10
+WRITE_BYTES = 256 << 10
+BYTES_PER_TURN = 1 << 20
+FIRST_REQUEST_TIMEOUT_SECONDS = 3600
+STALLED_CLIENT_TIMEOUT_MILLISECONDS = 120_000
+
+_REQUEST_LINE = re.compile(
+    rb"GET /v1/chunks/([0-9a-f]{32})/([0-9a-f]{64})"
+    rb"\?first=(\d{1,2})&count=(\d{1,2})&epoch=(\d{1,18})(&prefetch=1)? HTTP/1\.1\r\n"
+)
+_SIMPLE_HEADERS = {"accept", "accept-encoding", "authorization", "host", "user-agent"}
+
+
+@lru_cache(maxsize=4096)
+def _parse_authorization(header_lines: bytes) -> str | None:
+    """Return the Authorization value, or None if any header could change how the request is handled."""
+    headers = {}
+    for line in header_lines.decode("latin-1").split("\r\n"):
+        name, _, value = line.partition(":")
+        headers[name.lower()] = value.strip()
+    if headers.get("content-length") == "0":
+        del headers["content-length"]
+    return headers.get("authorization") if headers.keys() <= _SIMPLE_HEADERS else None
+
+
+class ReadProtocol(asyncio.Protocol):
+    def __init__(self, reader: ChunkReader, create_fallback: ProtocolFactory) -> None:
+        self._reader = reader
+        self._create_fallback = create_fallback
+        self._input = bytearray()
+        self._request: RangeRequest | None = None  # The request being answered.
+        self._range: BlockRange | None = None  # Set once the response's head has been read.
+        self._is_counted = False
+        self._is_waiting = False  # For a thread, or for the next turn of the event loop.
+        self._is_writing_paused = False
+        self._is_reading_paused = False
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._transport.set_write_buffer_limits(high=WRITE_BYTES // 4)
+        # The kernel closes the connection of a client that is gone or has stopped reading.
+        connection = transport.get_extra_info("socket")
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 300)
+        connection.setsockopt(
+            socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, STALLED_CLIENT_TIMEOUT_MILLISECONDS
+        )
+        self._first_request_timer = asyncio.get_running_loop().call_later(
+            FIRST_REQUEST_TIMEOUT_SECONDS, self._transport.abort
+        )
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._first_request_timer.cancel()
+        self._range = None
+        self._set_counted(False)
+
+    def data_received(self, data: bytes) -> None:
+        self._input += data
+        self._serve_requests()
+
+    def pause_writing(self) -> None:
+        self._is_writing_paused = True
+
+    def resume_writing(self) -> None:
+        self._is_writing_paused = False
+        if not self._is_waiting:
+            self._yield_turn()
+
+    def _serve_requests(self) -> None:
+        sent_bytes = 0
+        while not (self._is_waiting or self._is_writing_paused or self._transport.is_closing()):
+            if sent_bytes >= BYTES_PER_TURN:
+                self._yield_turn()
+                break
+            if self._request is None:
+                end = self._input.find(b"\r\n\r\n", 0, MAX_HEAD_BYTES)
+                if end < 0 and len(self._input) < MAX_HEAD_BYTES:
+                    break
+                match = _REQUEST_LINE.match(self._input)
+                authorization = (
+                    match and end > 0 and _parse_authorization(bytes(self._input[match.end() : end]))
+                )
+                if not (match and authorization):
+                    self._switch_to_fallback()
+                    return
+                dataset_id, digest_hex, first, count, epoch, prefetch = match.groups()
+                self._request = RangeRequest(
+                    dataset_id.decode(),
+                    digest_hex.decode(),
+                    int(first),
+                    int(count),
+                    int(epoch),
+                    bool(prefetch),
+                )
+                del self._input[: end + 4]
+            else:
+                authorization = None
+            try:
+                if authorization:
+                    self._reader.admit_request(authorization, self._request)
+                    self._first_request_timer.cancel()
+                sent_bytes += self._send_data(
+                    *self._read_data(self._reader.cached_io, self._request, self._range)
+                )
+            except BlockingIOError:
+                self._is_waiting = True
+                read_data = partial(self._read_data, self._reader.blocking_io, self._request, self._range)
+                self._reader.run_in_thread(read_data).add_done_callback(self._finish_blocking_read)
+            except (OSError, PinchError) as error:
+                self._send_error(error)
+        self._set_counted(self._request is not None and not self._transport.is_closing())
+        self._set_reading_paused(len(self._input) > MAX_QUEUED_REQUEST_BYTES)
+
+    def _read_data(
+        self, io: FileIO, request: RangeRequest, block_range: BlockRange | None
+    ) -> tuple[BlockRange, bytearray]:
+        prefix = b""
+        if block_range is None:
+            block_range = self._reader.open_range(io, request)
+            length = len(block_range.block_table) + block_range.remaining_bytes
+            prefix = b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%b" % (length, block_range.block_table)
+        return block_range, block_range.read_data(io, prefix, WRITE_BYTES)
+
+    def _send_data(self, block_range: BlockRange, data: bytearray) -> int:
+        if block_range.remaining_bytes:
+            self._range = block_range
+        else:
+            self._request = self._range = None
+        self._transport.write(data)
+        return len(data)
+
+    def _send_error(self, error: OSError | PinchError) -> None:
+        assert self._request is not None
+        if isinstance(error, OSError):
+            error = self._reader.convert_error(self._request, error)
+        if self._range is not None:
+            self._transport.abort()  # The head promised more bytes.
+            return
+        self._request = None
+        status = HTTPStatus(get_error_status(error))
+        body = str(error).encode()
+        self._transport.write(
+            b"HTTP/1.1 %d %b\r\nContent-Length: %d\r\n\r\n%b"
+            % (status, status.phrase.encode(), len(body), body)
+        )
+
+    def _finish_blocking_read(self, future: "asyncio.Future[tuple[BlockRange, bytearray]]") -> None:
+        error = future.exception()
+        if self._transport.is_closing():
+            return
+        if isinstance(error, OSError | PinchError):
+            self._send_error(error)
+        else:
+            self._send_data(*future.result())
+        self._resume_serving()
+
+    def _yield_turn(self) -> None:
+        self._is_waiting = True
+        asyncio.get_running_loop().call_soon(self._resume_serving)
+
+    def _resume_serving(self) -> None:
+        self._is_waiting = False
+        self._serve_requests()
+
+    def _set_counted(self, is_counted: bool) -> None:
+        self._reader.active_response_count += is_counted - self._is_counted
+        self._is_counted = is_counted
+
+    def _set_reading_paused(self, is_paused: bool) -> None:
+        if is_paused != self._is_reading_paused and not self._transport.is_closing():
+            self._is_reading_paused = is_paused
+            if is_paused:
+                self._transport.pause_reading()
+            else:
+                self._transport.resume_reading()
+
+    def _switch_to_fallback(self) -> None:
+        self._first_request_timer.cancel()
+        self._set_counted(False)
+        self._set_reading_paused(False)
+        self._is_waiting = True
+        fallback = self._create_fallback()
+        self._transport.set_protocol(fallback)
+        fallback.connection_made(self._transport)
+        fallback.data_received(bytes(self._input))

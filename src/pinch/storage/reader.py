@@ -1,0 +1,113 @@
+"""Answers block range requests from chunk files. The bytes are not rehashed: workers verify them."""
+
+import asyncio
+import errno
+import os
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple, TypeVar
+
+from pinch.errors import PinchError, UnavailableError, UsageError
+from pinch.model.digest import BLOCK_BYTES, count_blocks
+from pinch.storage.cached_io import BlockingIO, CachedIO
+from pinch.storage.chunk_store import HEADER, MAGIC, ChunkStore, get_data_size, get_file_size
+from pinch.transport.tokens import TokenVerifier
+
+READ_THREAD_COUNT = 32
+MAX_ACTIVE_RESPONSES = 1024
+MAX_ACTIVE_RESPONSES_FOR_PREFETCH = 256
+
+T = TypeVar("T")
+FileIO = CachedIO | BlockingIO
+
+
+class RangeRequest(NamedTuple):
+    dataset_id: str
+    digest_hex: str
+    first_block: int
+    block_count: int
+    epoch: int
+    is_prefetch: bool
+
+
+class BlockRange:
+    """An open chunk file and the part of it that remains to be sent."""
+
+    __slots__ = ("block_table", "descriptor", "offset", "remaining_bytes")
+
+    def __init__(self, io: FileIO, path: str, request: RangeRequest) -> None:
+        self.descriptor = -1
+        self.descriptor = io.open_file(path)
+        file_size = os.fstat(self.descriptor).st_size
+        size = get_data_size(file_size)
+        if get_file_size(size) != file_size:
+            raise OSError(errno.EIO, "the chunk file has an invalid size")
+        header = memoryview(bytearray(file_size - size))
+        io.read_into(self.descriptor, header, 0)
+        if HEADER.unpack_from(header) != (MAGIC, size):
+            raise OSError(errno.EIO, "the chunk file has an invalid header")
+        if request.block_count < 1 or request.first_block + request.block_count > count_blocks(size):
+            raise UsageError(
+                f"first={request.first_block} and count={request.block_count} are outside the "
+                f"{count_blocks(size)} blocks of chunk {request.digest_hex}"
+            )
+        start = request.first_block * BLOCK_BYTES
+        self.block_table = bytes(header[HEADER.size :])
+        self.offset = len(header) + start
+        self.remaining_bytes = min(request.block_count * BLOCK_BYTES, size - start)
+
+    def __del__(self) -> None:
+        # A thread may still be reading when the connection closes, so the last reference closes the file.
+        if self.descriptor >= 0:
+            os.close(self.descriptor)
+
+    def read_data(self, io: FileIO, prefix: bytes, max_bytes: int) -> bytearray:
+        """Return `prefix` followed by the next max_bytes of data."""
+        size = min(self.remaining_bytes, max_bytes)
+        buffer = bytearray(len(prefix) + size)
+        buffer[: len(prefix)] = prefix
+        io.read_into(self.descriptor, memoryview(buffer)[len(prefix) :], self.offset)
+        self.offset += size
+        self.remaining_bytes -= size
+        return buffer
+
+
+class ChunkReader:
+    """The state that all connections of a node share."""
+
+    def __init__(
+        self,
+        store: ChunkStore,
+        verifier: TokenVerifier,
+        create_missing_error: Callable[[RangeRequest], PinchError],
+    ) -> None:
+        self.cached_io = CachedIO(store.data_directory)
+        self.blocking_io = BlockingIO()
+        self.active_response_count = 0  # Responses that are waiting for the disk or for their client.
+        self._store = store
+        self._verifier = verifier
+        self._create_missing_error = create_missing_error
+        # Separate from the default executor, so that reads never queue behind fsync.
+        self._executor = ThreadPoolExecutor(READ_THREAD_COUNT, "read")
+
+    def admit_request(self, authorization: str, request: RangeRequest) -> None:
+        self._verifier.verify_header(authorization).require_dataset_id("read", request.dataset_id)
+        limit = MAX_ACTIVE_RESPONSES_FOR_PREFETCH if request.is_prefetch else MAX_ACTIVE_RESPONSES
+        if self.active_response_count >= limit:
+            raise UnavailableError(f"the node is busy: {self.active_response_count} responses are waiting")
+
+    def open_range(self, io: FileIO, request: RangeRequest) -> BlockRange:
+        return BlockRange(io, self._store.get_path(request.dataset_id, request.digest_hex), request)
+
+    def run_in_thread(self, function: Callable[[], T]) -> "asyncio.Future[T]":
+        return asyncio.get_running_loop().run_in_executor(self._executor, function)
+
+    def convert_error(self, request: RangeRequest, error: OSError) -> PinchError:
+        if isinstance(error, FileNotFoundError):
+            return self._create_missing_error(request)
+        if error.errno == errno.EIO:
+            # Verification quarantines the file, which starts its repair.
+            self._executor.submit(
+                self._store.read_chunk, request.dataset_id, bytes.fromhex(request.digest_hex)
+            )
+        return UnavailableError(f"cannot read chunk {request.digest_hex}: {error.strerror}")

@@ -1,0 +1,77 @@
+"""A storage node."""
+
+import asyncio
+import logging
+from functools import partial
+from pathlib import Path
+
+from aiohttp import web
+
+from pinch.cluster.settings import NodeSettings
+from pinch.errors import UnavailableError
+from pinch.model.messages import Heartbeat
+from pinch.storage.chunk_store import ChunkStore
+from pinch.storage.client import fetch_placement
+from pinch.storage.endpoints import ChunkEndpoints
+from pinch.storage.epoch import EpochFence
+from pinch.storage.read_protocol import ReadProtocol
+from pinch.storage.reader import ChunkReader
+from pinch.storage.reconciler import Reconciler
+from pinch.storage.scrubber import run_scrub_pass
+from pinch.transport.client import connect_cluster
+from pinch.transport.server import create_response, get_claims, get_integer_parameter, serve_routes
+from pinch.transport.tasks import gather_all, repeat_forever
+from pinch.transport.tokens import TokenVerifier
+
+STATISTICS_INTERVAL_SECONDS = 5
+
+logger = logging.getLogger(__name__)
+
+
+async def serve_storage(settings: NodeSettings, data_directory: Path) -> None:
+    """Serve until cancelled. Stored chunks are served at once, even if no metadata replica answers."""
+    store = ChunkStore(data_directory)
+    verifier = TokenVerifier(settings.public_key)
+    async with connect_cluster(settings.create_client_config()) as metadata:
+        fence = EpochFence(partial(fetch_placement, metadata))
+        reconciler = Reconciler(settings, store, fence, metadata.http)
+        reader = ChunkReader(store, verifier, reconciler.create_missing_error)
+        endpoints = ChunkEndpoints(store, reader, fence, reconciler.describe_group)
+
+        async def get_heartbeat(request: web.Request) -> web.Response:
+            get_claims(request).require_role("node")
+            await fence.reach_epoch(get_integer_parameter(request, "epoch"))
+            return create_response(
+                Heartbeat(
+                    settings.name,
+                    fence.placement.epoch,
+                    reconciler.reconciled_groups,
+                    sorted(reconciler.damaged_groups),
+                    store.free_bytes,
+                    len(store.quarantined_names),
+                    reconciler.error,
+                )
+            )
+
+        async def get_cluster_map(request: web.Request) -> web.Response:
+            if not fence.placement.groups:
+                raise UnavailableError(f"{settings.name} has not received a cluster map")
+            return create_response(fence.placement.cluster_map)
+
+        routes = [
+            *endpoints.get_routes(),
+            *endpoints.get_upload_routes(),
+            web.get("/v1/heartbeat", get_heartbeat),
+            web.get("/v1/map", get_cluster_map),
+        ]
+        async with serve_routes(settings, verifier, routes, partial(ReadProtocol, reader)):
+            logger.info("serving %s on %s", data_directory, settings.address)
+            await gather_all(
+                [
+                    reconciler.run(),
+                    repeat_forever(partial(run_scrub_pass, store, settings.tuning), 1),
+                    repeat_forever(
+                        partial(asyncio.to_thread, store.refresh_statistics), STATISTICS_INTERVAL_SECONDS
+                    ),
+                ]
+            )

@@ -1,0 +1,164 @@
+"""The aiohttp server that every node runs: authentication, error responses and request limits."""
+
+import asyncio
+import errno
+from collections.abc import AsyncIterator, Callable, Iterable
+from contextlib import asynccontextmanager
+from typing import Any, TypeVar
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from pinch.cluster.settings import NodeSettings
+from pinch.errors import PinchError, UnavailableError, UsageError
+from pinch.model.names import NAME_PATTERN
+from pinch.transport.addresses import parse_address
+from pinch.transport.client import decode_message
+from pinch.transport.status import DiskError, get_error_status
+from pinch.transport.tls import create_server_context, requires_tls
+from pinch.transport.tokens import Claims, TokenVerifier
+
+DATASET_ID = "{dataset_id:[0-9a-f]{32}}"
+RUN_ID = "{run_id:[0-9a-f]{32}}"
+NAME = f"{{name:{NAME_PATTERN}}}"
+DEFAULT_MAX_BODY_BYTES = 64 << 10
+MAX_BUFFERED_BODY_BYTES = 256 << 20
+MAX_ACTIVE_REQUEST_COUNT = 4096
+BODY_TIMEOUT_SECONDS = 120
+KEEPALIVE_SECONDS = 3600
+
+T = TypeVar("T")
+ProtocolFactory = Callable[[], asyncio.Protocol]
+
+
+def get_claims(request: web.Request) -> Claims:
+    return request.app[_VERIFIER].verify_header(request.headers.get("Authorization", ""))
+
+
+def get_integer_parameter(request: web.Request, name: str, default: int | None = None) -> int:
+    text = request.query.get(name, str(default))
+    if not (text.isascii() and text.isdigit() and len(text) <= 18):
+        raise UsageError(f"the query parameter {name!r} must be a non-negative integer")
+    return int(text)
+
+
+async def read_message(
+    request: web.Request, message_type: type[T], max_bytes: int = DEFAULT_MAX_BODY_BYTES
+) -> T:
+    """Decode the body. Call this after authorizing, so that a refused request is never buffered."""
+    size = request.content_length
+    if size is None or size > max_bytes:
+        raise UsageError(f"the request needs a Content-Length of at most {max_bytes}; got {size}")
+    request.app[_LOAD].reserve_body(request, size)
+    try:
+        async with asyncio.timeout(BODY_TIMEOUT_SECONDS):
+            body = await request.content.read()
+    except (TimeoutError, ConnectionError, web.RequestPayloadError):
+        raise UnavailableError("the request's body did not arrive") from None
+    return decode_message(body, message_type)
+
+
+def create_response(message: Any = None) -> web.Response:
+    return web.Response(body=msgspec.msgpack.encode(message), content_type="application/msgpack")
+
+
+def convert_disk_error(node_name: str, error: OSError) -> PinchError:
+    if error.errno in (errno.ENOSPC, errno.EDQUOT):
+        return DiskError(f"the disk of {node_name} is full: free space on it, or add a node")
+    if error.errno in (errno.EIO, errno.EROFS):
+        return DiskError(f"the disk of {node_name} is failing: {error}")
+    return UnavailableError(f"{node_name}: {error}")
+
+
+class _Load:
+    """Bounds the requests in progress and the memory of their bodies."""
+
+    def __init__(self) -> None:
+        self.request_count = 0
+        self._body_sizes: dict[int, int] = {}
+        self._buffered_bytes = 0
+
+    def reserve_body(self, request: web.Request, size: int) -> None:
+        # Small bodies are bounded by MAX_ACTIVE_REQUEST_COUNT, so uploads cannot crowd them out.
+        if size > DEFAULT_MAX_BODY_BYTES:
+            if self._buffered_bytes + size > MAX_BUFFERED_BODY_BYTES:
+                raise UnavailableError("the node is busy: too many uploads are in progress")
+            self._body_sizes[id(request)] = size
+            self._buffered_bytes += size
+
+    def release_body(self, request: web.Request) -> None:
+        self._buffered_bytes -= self._body_sizes.pop(id(request), 0)
+
+
+_VERIFIER = web.AppKey("verifier", TokenVerifier)
+_LOAD = web.AppKey("load", _Load)
+
+
+def _create_application(node_name: str, verifier: TokenVerifier) -> web.Application:
+    load = _Load()
+
+    @web.middleware
+    async def handle_request(request: web.Request, handler: Handler) -> web.StreamResponse:
+        load.request_count += 1
+        try:
+            get_claims(request)
+            if load.request_count > MAX_ACTIVE_REQUEST_COUNT:
+                raise UnavailableError(f"{node_name} is busy: too many requests are in progress")
+            try:
+                return await handler(request)
+            except OSError as error:
+                raise convert_disk_error(node_name, error) from error
+        except PinchError as error:
+            return web.Response(status=get_error_status(error), body=str(error).encode(errors="replace"))
+        finally:
+            load.request_count -= 1
+            load.release_body(request)
+
+    application = web.Application(middlewares=[handle_request])
+    application[_VERIFIER] = verifier
+    application[_LOAD] = load
+    return application
+
+
+@asynccontextmanager
+async def serve_routes(
+    settings: NodeSettings,
+    verifier: TokenVerifier,
+    routes: Iterable[web.RouteDef],
+    create_protocol: Callable[[ProtocolFactory], asyncio.Protocol],
+) -> AsyncIterator[None]:
+    """Listen on the node's address. create_protocol receives the factory of aiohttp's protocol."""
+    application = _create_application(settings.name, verifier)
+    application.add_routes(routes)
+    runner = web.AppRunner(
+        application,
+        access_log=None,
+        keepalive_timeout=KEEPALIVE_SECONDS,
+        shutdown_timeout=0.1,
+        auto_decompress=False,
+    )
+    await runner.setup()
+    http_server = runner.server
+    assert http_server is not None
+    listen_address = settings.listen_address or settings.address
+    host, port = parse_address(listen_address)
+    uses_tls = requires_tls(parse_address(settings.address)[0])
+    if requires_tls(host) and not uses_tls:
+        raise UsageError(f"listen_address {listen_address} must be a loopback address, as address is")
+    try:
+        listener = await asyncio.get_running_loop().create_server(
+            lambda: create_protocol(http_server),
+            host,
+            port,
+            ssl=create_server_context(settings.certificate_file, settings.key_file) if uses_tls else None,
+            backlog=4096,
+            reuse_address=True,
+        )
+    except OSError as error:
+        raise UsageError(f"cannot listen on {listen_address}: {error}") from None
+    try:
+        yield
+    finally:
+        listener.close()
+        await runner.cleanup()

@@ -1,0 +1,105 @@
+"""Tokens and capabilities: JSON Web Tokens signed with Ed25519.
+
+Only metadata replicas hold the signing key. Every node verifies offline with the public key.
+"""
+
+import time
+from functools import lru_cache
+
+import jwt
+import msgspec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from jwt.algorithms import OKPAlgorithm
+
+from pinch.errors import AuthorizationError
+from pinch.model.messages import Role
+from pinch.transport.status import ForbiddenError
+
+CAPABILITY_LIFETIME_SECONDS = 30 * 86400
+VERIFICATION_CACHE_SIZE = 8192
+
+_GRANTED_ROLES: dict[Role, tuple[Role, ...]] = {
+    "read": ("read",),
+    "publish": ("read", "publish"),
+    "node": ("node",),
+    "admin": ("read", "publish", "node", "admin"),
+}
+
+
+class Claims(msgspec.Struct, frozen=True, omit_defaults=True):
+    """A user's token names datasets. A capability has a dataset ID, and a run ID if a run holds it."""
+
+    role: Role = msgspec.field(name="r")
+    dataset_names: list[str] | None = msgspec.field(name="n", default=None)  # None grants every dataset.
+    dataset_id: str | None = msgspec.field(name="d", default=None)
+    run_id: str | None = msgspec.field(name="u", default=None)
+    subject: str = msgspec.field(name="sub", default="")
+    expires_at: int | None = msgspec.field(name="exp", default=None)  # Unix time.
+
+    def require_role(self, role: Role) -> None:
+        if role not in _GRANTED_ROLES[self.role]:
+            raise ForbiddenError(f"the token has the role {self.role!r}; this operation needs {role!r}")
+
+    def grants_dataset_name(self, dataset_name: str) -> bool:
+        return self.dataset_id is None and (self.dataset_names is None or dataset_name in self.dataset_names)
+
+    def require_dataset_name(self, role: Role, dataset_name: str) -> None:
+        self.require_role(role)
+        if not self.grants_dataset_name(dataset_name):
+            raise ForbiddenError(f"the token does not grant access to the dataset {dataset_name!r}")
+
+    def require_dataset_id(self, role: Role, dataset_id: str) -> None:
+        """Require a capability for dataset_id, or a node's or administrator's token."""
+        if self.role not in ("node", "admin"):
+            self.require_role(role)
+            if self.dataset_id != dataset_id:
+                raise ForbiddenError(f"the token is not a capability for the dataset ID {dataset_id}")
+
+    def require_run(self, dataset_id: str, run_id: str) -> None:
+        if self.role != "admin" and (self.dataset_id, self.run_id) != (dataset_id, run_id):
+            raise ForbiddenError(f"the token is not the capability of the run {run_id}")
+
+
+class TokenSigner:
+    def __init__(self, signing_key: str) -> None:
+        key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(signing_key))
+        self.public_key = key.public_key().public_bytes_raw().hex()
+        self._key = _convert_key(key)
+
+    def sign_claims(self, claims: Claims) -> str:
+        return jwt.encode(msgspec.to_builtins(claims), self._key, "EdDSA", headers={"typ": None})
+
+    def create_capability(self, role: Role, dataset_id: str, run_id: str | None = None) -> str:
+        expires_at = int(time.time()) + CAPABILITY_LIFETIME_SECONDS
+        return self.sign_claims(Claims(role, dataset_id=dataset_id, run_id=run_id, expires_at=expires_at))
+
+
+class TokenVerifier:
+    def __init__(self, public_key: str) -> None:
+        self._key = _convert_key(Ed25519PublicKey.from_public_bytes(bytes.fromhex(public_key)))
+        self._get_claims = lru_cache(VERIFICATION_CACHE_SIZE)(self._decode_header)
+
+    def verify_header(self, authorization: str) -> Claims:
+        """Return the claims of an Authorization header's value."""
+        claims = self._get_claims(authorization)
+        if claims.expires_at is not None and claims.expires_at < time.time():
+            raise AuthorizationError("the token has expired")
+        return claims
+
+    def _decode_header(self, authorization: str) -> Claims:
+        scheme, _, token = authorization.partition(" ")
+        if scheme.lower() != "bearer":
+            raise AuthorizationError("the request has no bearer token")
+        try:
+            payload = jwt.decode(token, self._key, ["EdDSA"], options={"verify_exp": False})
+            return msgspec.convert(payload, Claims)
+        except (jwt.PyJWTError, ValueError):
+            raise AuthorizationError("the token is not valid for this cluster") from None
+
+
+def _convert_key(key: Ed25519PrivateKey | Ed25519PublicKey) -> jwt.PyJWK:
+    return jwt.PyJWK.from_json(OKPAlgorithm.to_jwk(key))
+
+
+def create_signing_key() -> str:
+    return Ed25519PrivateKey.generate().private_bytes_raw().hex()

@@ -1,0 +1,34 @@
+"""Shared fixtures."""
+
+import contextlib
+import itertools
+import shutil
+
+import pytest
+
+pytest.register_assert_rewrite("tests.support")
+
+from tests.support.cluster import Cluster  # noqa: E402
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory):
+    """One cluster for all tests of an xdist worker. Publish under new names, and inject no faults."""
+    with Cluster(tmp_path_factory.mktemp("cluster")) as shared_cluster:
+        yield shared_cluster
+    shutil.rmtree(shared_cluster.directory)
+
+
+@pytest.fixture
+def create_cluster(tmp_path):
+    """A function that takes Cluster's options and starts a cluster for this test alone."""
+    indexes = itertools.count()
+    with contextlib.ExitStack() as stack:
+
+        def start_private_cluster(*arguments, **options):
+            directory = tmp_path / f"cluster-{next(indexes)}"
+            for name in ("data", "sources"):
+                stack.callback(shutil.rmtree, directory / name, ignore_errors=True)
+            return stack.enter_context(Cluster(directory, *arguments, **options))
+
+        yield start_private_cluster

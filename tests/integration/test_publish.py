@@ -1,0 +1,167 @@
+"""Publishing, through the library and the command."""
+
+import json
+import os
+import socket
+import stat
+
+import pytest
+
+from pinch.errors import UsageError
+from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES
+from pinch.model.manifest import MAX_INLINE_BYTES
+from pinch.publisher import batches
+from pinch.publisher.publish import publish_directory
+from tests.support.cluster import create_dataset_name
+from tests.support.trees import create_random_bytes, create_random_files, write_tree
+from tests.support.wire import Run, call_metadata
+
+
+def assert_not_published(cluster, name):
+    assert call_metadata(cluster.config, "GET", f"/v1/datasets/{name}/versions")[0] == 404
+    # Garbage collection is refused while a publish is registered.
+    assert call_metadata(cluster.config, "POST", f"/v1/datasets/{name}/collections")[0] in (200, 404)
+
+
+def test_version_equals_its_source(cluster, tmp_path):
+    sizes = [0, 1, MAX_INLINE_BYTES, MAX_INLINE_BYTES + 1, BLOCK_BYTES, CHUNK_BYTES, 2 * CHUNK_BYTES + 1]
+    files = {f"sizes/{size}": create_random_bytes(size, size) for size in sizes}
+    files |= {"café au lait/a b": b"x", os.fsdecode(b"\xff\xfe"): b"y", "zeros": bytes(2 * CHUNK_BYTES)}
+    write_tree(tmp_path, {**files, "empty": None})
+    (tmp_path / "file-link").symlink_to("sizes/1")
+    (tmp_path / "directory-link").symlink_to("café au lait")
+    (tmp_path / "zeros").chmod(0o751)
+    os.utime(tmp_path / "zeros", ns=(0, 1234567890123456789))
+    files |= {"file-link": files["sizes/1"], "directory-link/a b": b"x"}
+
+    version = cluster.publish_directory(tmp_path)
+
+    assert (version.number, version.file_count) == (1, len(files))
+    assert version.size == sum(map(len, files.values()))
+    with Run(cluster.config, version.label) as run:
+        assert run.read_files() == files
+        assert run.manifest.find_file(b"empty").is_directory
+        entry = run.manifest.find_file(b"zeros").entry
+        assert (stat.S_IMODE(entry.mode), entry.mtime_ns) == (0o751, 1234567890123456789)
+        for chunk in run.list_chunks():
+            holders = (
+                cluster.find_chunk_files(version.dataset_id, chunk.digest).keys() - cluster.metadata_names
+            )
+            assert holders == {node.name for node in run.cluster_map.get_read_nodes(chunk.digest)}
+            assert len(holders) == 2
+
+
+def test_several_processes_publish_many_small_files(cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr(batches, "BATCH_PIECE_COUNT", 100)
+    files = create_random_files(300, 3000, 1) | {f"inline/{index}": b"%1000d" % index for index in range(300)}
+    version = cluster.publish_directory(write_tree(tmp_path, files), process_count=2)
+    assert cluster.read_files(version.label) == files
+
+
+def test_second_version_uploads_only_changed_chunks(cluster, tmp_path):
+    name = create_dataset_name()
+    data = create_random_bytes(3 * CHUNK_BYTES, 2)
+    publish_directory(cluster.config, write_tree(tmp_path, {"a": data}), name)
+    result = publish_directory(cluster.config, write_tree(tmp_path, {"a": b"!" + data[1:]}), name)
+    assert result.version.number == 2
+    assert CHUNK_BYTES < result.uploaded_bytes < CHUNK_BYTES + BLOCK_BYTES
+    assert cluster.read_files(f"{name}@1") == {"a": data}
+    assert cluster.read_files(name) == {"a": b"!" + data[1:]}
+
+
+def test_unchanged_tree_creates_no_version_but_an_earlier_tree_does(cluster, tmp_path):
+    name = create_dataset_name()
+    first, second = (write_tree(tmp_path / text, {"a": text.encode()}) for text in ("first", "second"))
+    numbers = [cluster.publish_directory(source, name).number for source in (first, first, second, first)]
+    assert numbers == [1, 1, 2, 3]
+
+
+def test_commands_print_the_version(cluster, tmp_path):
+    name = create_dataset_name()
+    assert cluster.run_pinch("publish", write_tree(tmp_path, {"a": b"abc"}), name).stdout == f"{name}@1\n"
+    (version,) = json.loads(cluster.run_pinch("versions", name, "--json").stdout)
+    assert (version["version"], version["size"], version["file_count"]) == (f"{name}@1", 3, 1)
+    assert version["manifest_digest"] in cluster.run_pinch("versions").stdout
+
+
+def bind_socket(path):
+    with socket.socket(socket.AF_UNIX) as listener:
+        listener.bind(path.name)
+
+
+@pytest.mark.parametrize(
+    ("create_entry", "message"),
+    [
+        (lambda path: path.symlink_to("nowhere"), "dangling symlink"),
+        (lambda path: path.symlink_to(path.name), "cyclic symlink"),
+        (lambda path: path.symlink_to("."), "cyclic symlink"),
+        (os.mkfifo, "special file"),
+        (bind_socket, "special file"),
+    ],
+)
+def test_unpublishable_entry_is_named(cluster, tmp_path, monkeypatch, create_entry, message):
+    monkeypatch.chdir(tmp_path)
+    name = create_dataset_name()
+    create_entry(tmp_path / "entry")
+    with pytest.raises(UsageError, match=f"{tmp_path}/entry: it is a {message}"):
+        cluster.publish_directory(tmp_path, name)
+    assert_not_published(cluster, name)
+
+
+def test_unreadable_file_is_named(cluster, tmp_path, monkeypatch):
+    name = create_dataset_name()
+    write_tree(tmp_path, {"secret": b"abc"})
+    open_file = os.open
+
+    def refuse_secret(path, *arguments):  # File modes do not restrict root.
+        if os.fsencode(path).endswith(b"/secret"):
+            raise PermissionError(13, "Permission denied")
+        return open_file(path, *arguments)
+
+    monkeypatch.setattr(os, "open", refuse_secret)
+    with pytest.raises(UsageError, match="secret: Permission denied"):
+        cluster.publish_directory(tmp_path, name)
+    assert_not_published(cluster, name)
+
+
+@pytest.mark.parametrize("step", ["uploading", "saving the manifest"])
+@pytest.mark.parametrize("change", ["rewrite", "truncate", "delete", "add"])
+def test_changing_source_is_refused(cluster, tmp_path, step, change):
+    name = create_dataset_name()
+    path = write_tree(tmp_path, {"data": bytes(10000)}) / "data"
+    original = path.stat()
+    pending = [change]
+
+    def change_source(current_step, done_bytes, total_bytes):
+        if current_step == step and pending:
+            pending.clear()
+            if change == "rewrite":
+                path.write_bytes(b"\1" * 10000)
+                os.utime(path, ns=(original.st_atime_ns, original.st_mtime_ns))
+            elif change == "truncate":
+                os.truncate(path, 5000)
+            elif change == "delete":
+                path.unlink()
+            else:
+                path.with_name("data-2").touch()
+
+    with pytest.raises(UsageError, match=r"/data(-2)?: (it changed during the publish|No such file)"):
+        cluster.publish_directory(tmp_path, name, report_progress=change_source)
+    assert_not_published(cluster, name)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        (["publish", "/nonexistent-directory", "study"], "No such file or directory"),
+        (["publish", __file__, "study"], "Not a directory"),
+        (["publish", ".", "a/b"], "invalid dataset reference"),
+        (["publish", ".", "study@2"], "without @VERSION"),
+        (["versions", "unknown"], "does not exist"),
+    ],
+)
+def test_bad_input_gets_one_message(cluster, arguments, message):
+    result = cluster.run_pinch(*arguments, check=False)
+    assert (result.returncode, result.stdout) == (2, "")
+    assert message in result.stderr
+    assert result.stderr.count("\n") == 1
