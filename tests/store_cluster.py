@@ -106,6 +106,9 @@ class StoreCluster:
             proxy.close()
         for _, writer in list(self._proxied_connections):
             writer.close()
+        async with asyncio.timeout(60):
+            while self._proxied_connections:
+                await asyncio.sleep(0.01)
         for name in NAMES:
             self.erase_disk(name)
             shutil.rmtree(self.directory / f"{name}.backup", ignore_errors=True)

@@ -33,8 +33,8 @@ logger = logging.getLogger(__name__)
 
 class EtcdExitedError(UnavailableError):
     def __init__(self, exit_status: int, reason: str) -> None:
-        super().__init__(f"etcd exited with status {exit_status}: {reason}")
         self.was_killed = exit_status in (-signal.SIGKILL, -signal.SIGTERM)
+        super().__init__(f"etcd exited with status {exit_status}: {'killed' if self.was_killed else reason}")
 
 
 def find_etcd() -> str:

@@ -32,7 +32,7 @@ MAX_CONCURRENT_COMMITS = 64
 _INTERNAL_PREFIX = b"\xff"  # Outside every range that get_key_range returns.
 _BARRIER_REQUEST = {"key": _INTERNAL_PREFIX}  # Deletes a key that never exists.
 _VALUE_HEADER_BYTES = 5
-_VERIFICATION_PAGE_SIZE = 256
+_VERIFICATION_PAGE_SIZE = 8192  # For each page, etcd walks the index of all remaining keys.
 
 T = TypeVar("T")
 
