@@ -9,7 +9,7 @@ from pathlib import Path
 
 from benchmarks.emulated_link import PROFILES
 from benchmarks.mix import MIB, select_runs
-from benchmarks.systems import LOCAL, PEERS, PINCH_SYSTEMS
+from benchmarks.systems import LOCAL, MOUNT_PEERS, PEERS, PINCH_SYSTEMS
 
 DEFAULT_DIRECTORY = Path(__file__).parent.parent / "build" / "benchmark"
 SYSTEM_GROUPS = {"pinch": PINCH_SYSTEMS, "peers": PEERS}
@@ -86,7 +86,7 @@ def parse_options(arguments: list[str] | None = None) -> argparse.Namespace:
             parser.error(f"--reuse: {path} does not exist")
     requirements = {
         options.pinch: PINCH_SYSTEMS,
-        options.rclone: ("rclone",),
+        options.rclone: MOUNT_PEERS,
         "nginx": PEERS,
         **dict.fromkeys(("gcc", "ip", "nsenter"), (*PINCH_SYSTEMS, *PEERS)),
     }

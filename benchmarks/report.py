@@ -5,10 +5,11 @@ from pathlib import Path
 
 from benchmarks.mix import MIB
 from benchmarks.results import Results, load_results
-from benchmarks.systems import HANDLE_PEERS, LOCAL, PEERS, PINCH_SYSTEMS
+from benchmarks.systems import HANDLE_PEERS, LOCAL, PEERS, PEERS_WITHIN_BUDGET, PINCH_SYSTEMS
 from benchmarks.worker import Measurement, Status
 
 Row = dict[str, str]
+BEST_PEER_GROUPS = {"best peer within budget": PEERS_WITHIN_BUDGET, "best peer": PEERS}
 
 
 def print_table(title: str, rows: list[Row]) -> None:
@@ -60,8 +61,9 @@ def build_pinch_row(results: Results, measurement: Measurement) -> Row:
     row["link MB"] = f"{measurement.link_bytes / 1e6:.0f}"
     row["cache MiB"] = f"{measurement.peak_cache_bytes / MIB:.0f}"
     row |= format_memory(measurement)
-    if peer := results.get_best(PEERS, measurement.run):
-        row["best peer"] = f"{format_slowdown(results, peer)} {peer.system}"
+    for column, peers in BEST_PEER_GROUPS.items():
+        if peer := results.get_best(peers, measurement.run):
+            row[column] = f"{format_slowdown(results, peer)} {peer.system}"
     return row
 
 
@@ -81,7 +83,7 @@ def build_peer_row(results: Results, best: Measurement) -> Row:
 
 def build_summary_rows(results: Results) -> list[Row]:
     groups = {system: (system,) for system in results.get_systems()}
-    groups |= {"best handle peer per run": HANDLE_PEERS, "best peer per run": PEERS}
+    groups |= {"best handle peer": HANDLE_PEERS} | BEST_PEER_GROUPS
     return [
         {
             "system": name,
@@ -96,7 +98,7 @@ def build_summary_rows(results: Results) -> list[Row]:
 
 
 def format_headline(results: Results) -> str:
-    groups = {f"Pinch {system}": (system,) for system in PINCH_SYSTEMS} | {"best peer per run": PEERS}
+    groups = {f"Pinch {system}": (system,) for system in PINCH_SYSTEMS} | BEST_PEER_GROUPS
     figures = [
         f"{name} {summary['total']:.2f}x local"
         + (f" ({summary['run_count']} runs only)" if summary["run_count"] < len(results.workloads) else "")

@@ -18,7 +18,7 @@ from benchmarks.mix import Run
 from benchmarks.options import parse_options
 from benchmarks.report import print_report
 from benchmarks.results import Results
-from benchmarks.systems import LOCAL, PEERS, PINCH_SYSTEMS, System
+from benchmarks.systems import LOCAL, MOUNT_PEERS, PEERS, PINCH_SYSTEMS, System
 from benchmarks.systems.local import LocalCopy
 from benchmarks.systems.origin import open_origin
 from benchmarks.systems.peers import HandlePeer, RcloneMount
@@ -48,7 +48,9 @@ def open_systems(options: argparse.Namespace, stack: contextlib.ExitStack) -> di
         )
         for name in names:
             systems[name] = (
-                RcloneMount(origin, str(options.rclone)) if name == "rclone" else HandlePeer(origin, name)
+                RcloneMount(origin, name, str(options.rclone))
+                if name in MOUNT_PEERS
+                else HandlePeer(origin, name)
             )
         if "icechunk" in names:
             # Icechunk is optional, so it is imported only when selected.

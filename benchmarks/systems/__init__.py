@@ -6,9 +6,10 @@ from benchmarks.worker import Job, Measurement
 
 LOCAL = "local"
 PINCH_SYSTEMS = ("mount", "mount-no-prefetch", "handles", "handles-no-prefetch")
-MOUNT_PEERS = ("rclone",)
+MOUNT_PEERS = ("rclone", "rclone-cache")
 HANDLE_PEERS = ("fsspec", "remfile", "obstore", "icechunk")
 PEERS = (*MOUNT_PEERS, *HANDLE_PEERS)
+PEERS_WITHIN_BUDGET = ("rclone", *HANDLE_PEERS)
 
 
 class System(ABC):

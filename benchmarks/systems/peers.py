@@ -14,12 +14,18 @@ from benchmarks.systems.local import warm_page_cache
 from benchmarks.systems.origin import ORIGIN_URL, Origin
 from benchmarks.worker import Job, Measurement, Status, create_scratch_directory, measure_command
 
+# rclone's disk cache grows past its limit, so it is a peer of its own.
 RCLONE_CONFIGURATIONS = {
-    "4M x 8 streams": "--buffer-size 0 --vfs-read-chunk-size 4M --vfs-read-chunk-streams 8",
-    "512k": "--buffer-size 0 --vfs-read-chunk-size 512k",
-    "disk cache": "--vfs-cache-mode full --buffer-size 0 --vfs-read-chunk-size 1M",
-    "disk cache, 4M x 8 streams": "--vfs-cache-mode full --vfs-read-chunk-size 4M --vfs-read-chunk-streams 8",
-    "defaults": "",
+    "rclone": {
+        "4M x 8 streams": "--buffer-size 0 --vfs-read-chunk-size 4M --vfs-read-chunk-streams 8",
+        "512k": "--buffer-size 0 --vfs-read-chunk-size 512k",
+        "defaults": "",
+    },
+    "rclone-cache": {
+        "4M x 8 streams": "--vfs-cache-mode full --vfs-read-chunk-size 4M --vfs-read-chunk-streams 8",
+        "1M x 8 streams": "--vfs-cache-mode full --vfs-read-chunk-size 1M --vfs-read-chunk-streams 8",
+        "1M": "--vfs-cache-mode full --vfs-read-chunk-size 1M --buffer-size 0",
+    },
 }
 # Peer -> configuration name -> keyword arguments of its class in peer_handles.py.
 FILE_CONFIGURATIONS = {
@@ -46,8 +52,9 @@ ZARR_CONFIGURATIONS = {
 
 
 class Peer(System):
-    def __init__(self, origin: Origin) -> None:
+    def __init__(self, origin: Origin, name: str) -> None:
         self.origin = origin
+        self.name = name
         self.previous_winners: dict[str, str] = {}
 
     @abstractmethod
@@ -82,12 +89,12 @@ class Peer(System):
 
 
 class RcloneMount(Peer):
-    def __init__(self, origin: Origin, executable: str) -> None:
-        super().__init__(origin)
+    def __init__(self, origin: Origin, name: str, executable: str) -> None:
+        super().__init__(origin, name)
         self.executable = executable
 
     def get_configurations(self, job: Job) -> dict[str, str]:
-        return RCLONE_CONFIGURATIONS
+        return RCLONE_CONFIGURATIONS[self.name]
 
     def measure_configuration(self, job: Job, configuration: str, scratch_directory: Path) -> Measurement:
         mount_point, cache_directory = scratch_directory / "mount", scratch_directory / "cache"
@@ -113,10 +120,6 @@ class RcloneMount(Peer):
 
 
 class HandlePeer(Peer):
-    def __init__(self, origin: Origin, name: str) -> None:
-        super().__init__(origin)
-        self.name = name
-
     def get_configurations(self, job: Job) -> dict[str, dict[str, Any]]:
         configurations = ZARR_CONFIGURATIONS if job.run.analysis in ZARR_ANALYSES else FILE_CONFIGURATIONS
         return configurations.get(self.name, {})
