@@ -1,0 +1,85 @@
+"""Runs Python code as an analysis."""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+import textwrap
+import weakref
+from dataclasses import dataclass
+from pathlib import Path
+
+import psutil
+
+from tests.support.cluster import PINCH_COMMAND
+from tests.support.waiting import TIMEOUT_SECONDS
+
+
+@dataclass
+class Outcome:
+    exit_status: int
+    stdout: str
+    stderr: str
+    report: dict
+
+
+class Analysis:
+    """A script under `pinch run`, with private temporary and cache directories."""
+
+    def __init__(
+        self, cluster, reference, code, directory, options=(), arguments=(), prefix=(), variables=None
+    ):
+        self.directory = Path(directory)
+        # Below tmp_path, the paths of multiprocessing's sockets would be too long.
+        self.temporary_directory = Path(tempfile.mkdtemp(prefix="pinch-test-"))
+        weakref.finalize(self, shutil.rmtree, self.temporary_directory, ignore_errors=True)
+        self.report_file = self.directory / "report.json"
+        script = write_script(self.directory, code)
+        command = [*prefix, *PINCH_COMMAND, "run", reference, "--report", self.report_file, *options, "--"]
+        environment = cluster.environment | dict.fromkeys(
+            ("TMPDIR", "PINCH_CACHE_DIR"), str(self.temporary_directory)
+        )
+        self.process = subprocess.Popen(
+            list(map(str, [*command, sys.executable, script, *arguments])),
+            env=environment | (variables or {}),
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            text=True,
+            start_new_session=True,
+        )
+
+    def get_children(self):
+        """Return the agent, the mount server (if any) and the analysis, in that order."""
+        children = Path(f"/proc/{self.process.pid}/task/{self.process.pid}/children").read_text()
+        return [psutil.Process(int(pid)) for pid in children.split()]
+
+    def list_leftovers(self):
+        return [path for path in os.listdir(self.temporary_directory) if not path.startswith("pymp")]
+
+    def finish(self, expected_status=0, text=""):
+        try:
+            stdout, stderr = self.process.communicate(text, timeout=2 * TIMEOUT_SECONDS)
+        finally:
+            self.process.kill()
+        assert self.process.returncode == expected_status, stderr
+        assert not self.list_leftovers()
+        return Outcome(
+            self.process.returncode, stdout, stderr, json.loads(self.report_file.read_text() or "{}")
+        )
+
+
+def write_script(directory, code):
+    script = Path(directory, "analysis.py")
+    script.write_text(textwrap.dedent(code))
+    return script
+
+
+def run_script(cluster, code, directory, *arguments):
+    """Run a script without a launcher."""
+    command = [sys.executable, write_script(directory, code), *map(str, arguments)]
+    return subprocess.run(
+        command, env=cluster.environment, capture_output=True, text=True, timeout=2 * TIMEOUT_SECONDS
+    )
