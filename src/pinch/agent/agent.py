@@ -72,7 +72,7 @@ class Agent:
             settings,
             budget,
             scheduler,
-            Fetcher(tls_context, settings.stall_timeout, scheduler.record_latency),
+            Fetcher(tls_context, settings.stall_timeout, scheduler.record_transfer),
             MetadataClient(settings.config.metadata_addresses, tls_context),
             RunRecord(self._announce_failure),
             self._schedule_step,

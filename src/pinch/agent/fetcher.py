@@ -38,11 +38,14 @@ class Fetcher:
     """A round tries each source of a chunk once. Hedges and further rounds share one token bucket."""
 
     def __init__(
-        self, tls_context: ssl.SSLContext, stall_timeout: float, on_latency: Callable[[float], None]
+        self,
+        tls_context: ssl.SSLContext,
+        stall_timeout: float,
+        on_transfer: Callable[[int, float, float], None],
     ) -> None:
         self._tls_context = tls_context
         self._stall_timeout = stall_timeout
-        self._on_latency = on_latency
+        self._on_transfer = on_transfer
         self._loop = asyncio.get_running_loop()
         self._nodes: dict[str, Node] = {}
         self._transfers: dict[Transfer, None] = {}
@@ -136,7 +139,7 @@ class Fetcher:
             if not transfer.round_count and len(transfer.tried_addresses) == 1:
                 latency = time.monotonic() - transfer.start_time
                 self._latency_seconds += (latency - self._latency_seconds) / 16
-                self._on_latency(latency)
+                self._on_transfer(attempt.block_count, transfer.start_time, transfer.start_time + latency)
         else:
             transfer.errors[attempt.name] = attempt.error
             transfer.has_transient_error |= attempt.is_transient

@@ -1,12 +1,13 @@
 """The interface that predictors share."""
 
 from collections.abc import Callable, Generator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from enum import IntEnum, auto
 from typing import Protocol, TypeVar
 
-from pinch.model.access import Access
+from pinch.model.access import Access, get_block_keys
 from pinch.model.manifest import Manifest, PageMissingError
+from pinch.predictors.runs import RunTracker
 from pinch.predictors.traces import TraceLibrary
 from pinch.scheduler.plan import Plan, Prediction
 from pinch.scheduler.scheduler import Scheduler
@@ -19,6 +20,11 @@ class Priority(IntEnum):
     HINT = auto()
     REPLAY = auto()
     READ = auto()
+    INDEX = auto()
+    STRIDE = auto()
+    TRANSFER = auto()
+    SEQUENTIAL = auto()
+    REGION = auto()
 
 
 @dataclass
@@ -29,9 +35,16 @@ class Context:
     traces: TraceLibrary
     scheduler: Scheduler
     file_id_base: int
+    runs: RunTracker = field(default_factory=RunTracker)
 
     def start_plan(self, prediction: Prediction) -> Plan:
         return self.scheduler.start_plan(prediction, self.file_id_base)
+
+    def is_absent(self, access: Access) -> bool:
+        """Whether the read needs a block that is neither cached nor on its way."""
+        cache = self.scheduler.cache
+        keys = get_block_keys(self.file_id_base + access.file.ordinal, access.offset, access.length)
+        return any(key not in cache.slots and key not in cache.disk_slots for key in keys)
 
 
 class Predictor(Protocol):
@@ -41,7 +54,10 @@ class Predictor(Protocol):
 
 def is_covered(matched_plans: list[Plan], priority: Priority) -> bool:
     """Whether a trusted plan that precedes `priority` predicted the read."""
-    return any(plan.is_trusted and plan.prediction.priority < priority for plan in matched_plans)
+    return any(
+        plan.is_trusted and plan.has_explained_read and plan.prediction.priority < priority
+        for plan in matched_plans
+    )
 
 
 def wait_for_pages(query: Callable[[Argument], Result], argument: Argument) -> Generator[None, None, Result]:

@@ -6,9 +6,13 @@ from pinch.model.access import Access, get_block_keys
 from pinch.model.protocol import TraceSummary
 from pinch.predictors.base import Context, Predictor
 from pinch.predictors.hint import HintPredictor
+from pinch.predictors.region import RegionPredictor
 from pinch.predictors.replay import ReplayPredictor
+from pinch.predictors.sequential import SequentialPredictor
+from pinch.predictors.stride import StridePredictor
+from pinch.predictors.transfer import TransferPredictor
 
-PREDICTOR_NAMES = ("replay",)
+PREDICTOR_NAMES = ("replay", "stride", "transfer", "sequential", "region")
 
 
 class Ensemble:
@@ -16,7 +20,13 @@ class Ensemble:
         self._context = context
         self.hints = HintPredictor(context)
         self._replay = ReplayPredictor(context)
-        predictors: dict[str, Predictor] = {"replay": self._replay}
+        predictors: dict[str, Predictor] = {
+            "replay": self._replay,
+            "stride": StridePredictor(context),
+            "transfer": TransferPredictor(context),
+            "sequential": SequentialPredictor(context),
+            "region": RegionPredictor(context),
+        }
         self._predictors = [predictors[name] for name in predictor_names]
 
     def start_trace(self, summary: TraceSummary, is_same_command: bool) -> None:
@@ -30,6 +40,7 @@ class Ensemble:
         matched_plans = context.scheduler.observe_read(access.stream, keys, access.time)
         if matched_plans is None:
             return
+        context.runs.add_access(access)
         for predictor in self._predictors:
             predictor.observe(access, matched_plans)
         context.traces.record_access(access)

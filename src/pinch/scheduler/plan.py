@@ -25,6 +25,8 @@ class Prediction:
     knows_reuse: bool = False  # A block that the extents do not name again is not worth writing to disk.
     is_persistent: bool = False  # Keep it however long the reader does something else.
     min_reorder_count: int = 3  # An entry expires after this many accesses have matched later entries.
+    min_window_blocks: int = 0  # Prefetch this far, credit permitting, however slow the reader is.
+    credit_per_access: float = 0  # The blocks that may be wasted to avoid one miss.
     waste_penalty: float = 3  # The credit that an expired entry costs.
 
 
@@ -63,6 +65,8 @@ class Plan:
         self.head = self.frontier = self.end = 0
         self.pinned_count = 0
         self.confirmed_count = 0
+        self.wasted_count = 0
+        self.has_explained_read = False  # Its last match named every block that was not cached already.
         self.matched_access_count = 0
         self.accuracy = 1.0  # Over the last few hundred entries.
         self.first_positions: dict[int, int] = {}
@@ -90,7 +94,8 @@ class Plan:
         """Return how many blocks the reader consumes in `lead_seconds`, at its pace without stalls."""
         if self._pace_seconds <= 0:
             return math.inf
-        return self._pace_blocks / self._pace_seconds * lead_seconds + 2 * self._last_match_blocks + 4
+        blocks = self._pace_blocks / self._pace_seconds * lead_seconds + 2 * self._last_match_blocks + 4
+        return max(blocks, self.prediction.min_window_blocks)
 
     def extend(self, end: int) -> list[int]:
         """Buffer entries up to position `end`, and return the keys that had no entry before."""
@@ -182,11 +187,13 @@ class Plan:
     def record_waste(self, block_count: int) -> None:
         self.credit = max(0, self.credit - self.prediction.waste_penalty * block_count)
         self.accuracy *= 0.99**block_count
+        self._pace_blocks += block_count
+        self.wasted_count += block_count
 
     def _record_progress(self, block_count: int, time: float) -> None:
         self.confirmed_count += block_count
         self.matched_access_count += 1
-        self.credit += CREDIT_PER_CONFIRMED_BLOCK * block_count
+        self.credit += CREDIT_PER_CONFIRMED_BLOCK * block_count + self.prediction.credit_per_access
         self.accuracy = 1 - (1 - self.accuracy) * 0.99**block_count
         if self._last_match_time is not None:
             # A pause counts as one window at most, so that the pace is that of the bursts between pauses.

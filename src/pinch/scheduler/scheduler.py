@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from pinch.scheduler.budget import Budget
 from pinch.scheduler.cache import Cache
 from pinch.scheduler.instructions import Fetch, Instruction, Reply
+from pinch.scheduler.link import LinkEstimate
 from pinch.scheduler.plan import Plan, Prediction, RecentBlocks
 
 MAX_PLAN_COUNT = 32
@@ -20,8 +21,9 @@ MAX_IDLE_ACCESS_COUNT = 64
 MAX_EXHAUSTIVE_IDLE_ACCESS_COUNT = 256
 PAUSE_IDLE_ACCESS_COUNT = 8
 MATCH_SLACK_BLOCKS = 128
-MAX_IN_FLIGHT_BLOCKS = 400
 BATCH_BLOCKS = 16
+MIN_EXCLUSIVE_COVERAGE = 0.9
+MIN_SOURCE_ACCURACY = 0.4
 LEAD_LATENCY_MULTIPLE = 3
 
 
@@ -48,7 +50,8 @@ class Scheduler:
         self.statistics: dict[str, SourceStatistics] = {}
         self.is_prefetch_enabled = True
         self.access_index = 0
-        self.latency_seconds = 0.02
+        self.coverage = 1.0  # The share of recent reads of uncached blocks that a trusted plan explained.
+        self.link = LinkEstimate()
         self.unused_prefetch_bytes = 0
         slot_count = budget.memory_slot_count
         self._budget = budget
@@ -66,7 +69,7 @@ class Scheduler:
     def start_plan(self, prediction: Prediction, file_id_base: int) -> Plan:
         plan = Plan(prediction, file_id_base, self._recent_count, self._block_clock, self.access_index)
         statistics = self.statistics.setdefault(prediction.source, SourceStatistics())
-        if statistics.accuracy * (1 + prediction.waste_penalty) < 1:
+        if statistics.accuracy < MIN_SOURCE_ACCURACY:
             plan.credit = 0  # The plan is still followed, and earns credit if it is right.
         if len(self.plans) >= MAX_PLAN_COUNT:
             self.cancel_plan(
@@ -84,7 +87,10 @@ class Scheduler:
         self.plans.remove(plan)
         if initial_count := min(plan.prediction.initial_blocks, plan.end):
             statistics = self.statistics[plan.prediction.source]
-            statistics.accuracy += (min(plan.confirmed_count / initial_count, 1) - statistics.accuracy) / 4
+            value = plan.confirmed_count + plan.matched_access_count * plan.prediction.credit_per_access
+            statistics.accuracy += (
+                value / max(initial_count, value + plan.wasted_count) - statistics.accuracy
+            ) / 4
         self._unpin_window(plan)
         if plan.prediction.is_exhaustive:
             for key in plan.first_positions:
@@ -98,13 +104,22 @@ class Scheduler:
         self.access_index += 1
         self._block_clock += len(new_keys)
         self._streams.append(stream)
+        cache = self.cache
+        uncached_keys = {
+            key
+            for key in new_keys
+            if key in cache.unread or not (key in cache.slots or key in cache.disk_slots)
+        }
         displaced_keys = []
         for key in new_keys:
             self._record_read(key)
             self.cache.pin(key)
             if (displaced := self._recent.add(key)) is not None:
                 displaced_keys.append(displaced)
-        matched_plans = self._match_plans(new_keys, time)
+        matched_plans = self._match_plans(new_keys, uncached_keys, time)
+        if uncached_keys:
+            is_explained = any(plan.is_trusted and plan.has_explained_read for plan in matched_plans)
+            self.coverage += (is_explained - self.coverage) / 32
         for key in displaced_keys:
             self.cache.unpin(key)
         return matched_plans
@@ -128,9 +143,8 @@ class Scheduler:
     def is_awaited(self, key: int) -> bool:
         return bool(self._waiters.get(key))
 
-    def record_latency(self, seconds: float) -> None:
-        """Report the time from sending a fetch to its last block."""
-        self.latency_seconds += (min(seconds, 1) - self.latency_seconds) / 16
+    def record_transfer(self, block_count: int, start_time: float, now: float) -> None:
+        self.link.record_transfer(block_count, start_time, now, len(self.cache.in_flight))
 
     def complete_block(self, key: int, fetched_bytes: int) -> None:
         self.cache.complete_transfer(key)
@@ -187,7 +201,7 @@ class Scheduler:
             self._unread_sources.pop(key).used_blocks += 1
         self.cache.record_read(key)
 
-    def _match_plans(self, keys: list[int], time: float) -> list[Plan]:
+    def _match_plans(self, keys: list[int], uncached_keys: set[int], time: float) -> list[Plan]:
         matched_plans = []
         for plan in self.plans:
             confirmed = plan.match_keys(keys, time, MATCH_SLACK_BLOCKS)
@@ -196,6 +210,7 @@ class Scheduler:
             matched_plans.append(plan)
             plan.last_access_index = self.access_index
             plan.is_paused = False
+            plan.has_explained_read = uncached_keys <= {key for key, _ in confirmed}
             plan.credit = min(plan.credit, self._budget.memory_slot_count + 64)
             stream_count = len(set(self._streams))
             expired = plan.expire_entries(16 * stream_count if stream_count > 1 else 0)
@@ -210,7 +225,8 @@ class Scheduler:
                     self.cache.update_next_use(key)
             if plan.end - plan.head < 2 * MATCH_SLACK_BLOCKS:
                 self._extend_plan(plan)
-            if plan.is_trusted:
+            # While trusted plans explain nearly every read, the others see none and expire.
+            if plan.is_trusted and plan.has_explained_read and self.coverage > MIN_EXCLUSIVE_COVERAGE:
                 break
         return matched_plans
 
@@ -265,7 +281,7 @@ class Scheduler:
 
     def _fill_window(self, plan: Plan) -> None:
         cache = self.cache
-        required_count = plan.get_required_blocks(LEAD_LATENCY_MULTIPLE * self.latency_seconds + 0.01)
+        required_count = plan.get_required_blocks(LEAD_LATENCY_MULTIPLE * self.link.latency_seconds + 0.01)
         limit = min(plan.credit, required_count)
         if plan.is_trusted:
             # Prefetch beyond the reader's pace absorbs bursts, but takes only slots that hold nothing useful.
@@ -273,7 +289,7 @@ class Scheduler:
             limit = max(limit, min(plan.credit, plan.pinned_count + spare_count))
         room = min(
             limit - plan.pinned_count,
-            MAX_IN_FLIGHT_BLOCKS - len(cache.in_flight),
+            self.link.max_in_flight_blocks - len(cache.in_flight),
         )
         if room > cache.available_count - self._demand_reserve and plan.pinned_count < required_count:
             self._pause_idle_plans(plan)

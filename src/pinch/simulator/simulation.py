@@ -136,7 +136,9 @@ class Simulation:
                 for key in range(instruction.first_key, instruction.first_key + len(instruction.slots)):
                     arrival = self._link.send_block(key, self._now)
                     self._schedule(arrival, partial(scheduler.complete_block, key, BLOCK_BYTES))
-                self._schedule(arrival, partial(scheduler.record_latency, arrival - self._now))
+                self._schedule(
+                    arrival, partial(scheduler.record_transfer, len(instruction.slots), self._now, arrival)
+                )
             elif isinstance(instruction, Load):
                 self._schedule(
                     self._now + DISK_LATENCY_SECONDS, partial(scheduler.complete_load, instruction.key, True)

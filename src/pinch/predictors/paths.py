@@ -1,0 +1,131 @@
+"""Analogies between paths: which files are of one kind, and what comes next in a loop over them."""
+
+import functools
+import re
+from typing import NamedTuple
+
+from pinch.model.manifest import File, Manifest
+
+DIGITS = re.compile(rb"(\d+)")
+MAX_SEARCHED_CHILD_COUNT = 256
+MAX_NUMBER_DIGITS = 18
+
+
+@functools.lru_cache(256)
+def get_kind(path: bytes) -> bytes:
+    """Return the path with its numbers masked. Files of one kind tend to be read in one way."""
+    return DIGITS.sub(b"#", path)
+
+
+def is_analogous(first: bytes, second: bytes) -> bool:
+    """Whether two paths differ only in numbers, or in one name (such as a subject's) wherever it occurs."""
+    if get_kind(first) == get_kind(second):
+        return True
+    if first.count(b"/") != second.count(b"/") or get_extension(first) != get_extension(second):
+        return False
+    substitution = find_substitution(first, second)
+    return substitution is not None and get_kind(substitution.apply(first)) == get_kind(second)
+
+
+def get_extension(path: bytes) -> bytes:
+    return get_kind(path.rpartition(b"/")[2].partition(b".")[2])
+
+
+def join_path(directory: bytes, name: bytes) -> bytes:
+    return b"%b/%b" % (directory, name) if directory else name
+
+
+class Substitution(NamedTuple):
+    """Replaces one child of a directory by another, also where its name recurs in the names below it."""
+
+    directory: bytes
+    old: bytes
+    new: bytes
+
+    def covers(self, path: bytes) -> bool:
+        prefix = join_path(self.directory, self.old)
+        return path == prefix or path.startswith(prefix + b"/")
+
+    def apply(self, path: bytes) -> bytes:
+        if not self.covers(path):
+            return path
+        rest = path[len(join_path(self.directory, self.old)) :]
+        # A bare number, such as a Zarr chunk coordinate, recurs only by chance.
+        return join_path(self.directory, self.new) + (
+            rest if self.old.isdigit() else rest.replace(self.old, self.new)
+        )
+
+
+def find_substitution(old_path: bytes, new_path: bytes) -> Substitution | None:
+    """Return the substitution of the first component in which the paths differ."""
+    old_names, new_names = old_path.split(b"/"), new_path.split(b"/")
+    for index, (old, new) in enumerate(zip(old_names, new_names, strict=False)):
+        if old != new:
+            return Substitution(b"/".join(old_names[:index]), old, new)
+    return None
+
+
+def find_analogue(manifest: Manifest, path: bytes) -> File | None:
+    """Return the file at `path`. A missing name below the first stands for its only sibling of that kind."""
+    if file := manifest.find_file(path):
+        return file
+    file = manifest.get_file(0)
+    for depth, name in enumerate(path.split(b"/")):
+        assert file is not None
+        directory = file.path
+        file = manifest.find_file(join_path(directory, name))
+        if file is None:
+            ordinals = manifest.get_child_ordinals(directory)
+            if not depth or len(ordinals) > MAX_SEARCHED_CHILD_COUNT:
+                return None
+            kind = get_kind(join_path(directory, name))
+            siblings = [other for other in manifest.iterate_files(ordinals) if get_kind(other.path) == kind]
+            if len(siblings) != 1:
+                return None
+            file = siblings[0]
+    return file
+
+
+def find_next_name(manifest: Manifest, step: Substitution) -> bytes | None:
+    """Continue `old`, `new` to a third sibling: by their numbers if it exists, otherwise in listing order."""
+    old, new = (manifest.find_file(join_path(step.directory, name)) for name in (step.old, step.new))
+    if old is None or new is None:
+        return None
+    name = continue_numbers(step.old, step.new)
+    if name is not None and manifest.find_file(join_path(step.directory, name)):
+        return name
+    if new.ordinal != old.ordinal + 1:
+        return None
+    following = manifest.get_file(new.ordinal + 1)
+    if following is None or following.is_directory != new.is_directory:
+        return None
+    directory, _, name = following.path.rpartition(b"/")
+    # Among unpadded numbers, listing order is not the order of the loop.
+    is_numbered = step.new.isdigit() and not step.new.startswith(b"0")
+    return name if directory == step.directory and not is_numbered else None
+
+
+def shift_path(manifest: Manifest, step: Substitution, path: bytes) -> bytes:
+    """Apply `step`, and move the other siblings of its kind as far: 1, 2, 3 become 4, 5, 6 under 1 -> 4."""
+    other = find_substitution(join_path(step.directory, step.old), path)
+    if other is None or other.directory != step.directory or get_kind(other.new) != get_kind(step.old):
+        return step.apply(path)
+    old, new, sibling = (
+        manifest.find_file(join_path(step.directory, name)) for name in (step.old, step.new, other.new)
+    )
+    shifted = (
+        manifest.get_file(sibling.ordinal + new.ordinal - old.ordinal) if old and new and sibling else None
+    )
+    name = shifted.path.rpartition(b"/")[2] if shifted else other.new
+    return Substitution(step.directory, other.new, name).apply(path)
+
+
+def continue_numbers(old: bytes, new: bytes) -> bytes | None:
+    old_parts, parts = DIGITS.split(old), DIGITS.split(new)
+    if old_parts[::2] != parts[::2] or any(len(part) > MAX_NUMBER_DIGITS for part in parts[1::2]):
+        return None
+    for index in range(1, len(parts), 2):
+        number = 2 * int(parts[index]) - int(old_parts[index])
+        width = len(parts[index]) if len(parts[index]) == len(old_parts[index]) else 1
+        parts[index] = b"%0*d" % (width, number)
+    return b"".join(parts)

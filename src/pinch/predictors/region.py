@@ -1,0 +1,112 @@
+"""Widens the fetch where misses are dense and have no order that another predictor can follow.
+
+A round trip costs as much link time as several chunks, so a chunk that is missed repeatedly is fetched
+whole, and consecutive such chunks start a stream that continues into the next files of a loop.
+"""
+
+from collections import OrderedDict
+from collections.abc import Iterator
+
+from pinch.model.access import Access, Extent
+from pinch.model.digest import BLOCK_BYTES, BLOCKS_PER_CHUNK, CHUNK_BYTES, count_blocks, count_chunks
+from pinch.model.manifest import File
+from pinch.predictors.base import Context, Priority, wait_for_pages
+from pinch.predictors.lru import touch_entry
+from pinch.predictors.paths import Substitution, find_next_name, find_substitution, get_kind
+from pinch.scheduler.plan import Plan, Prediction
+
+RECENT_CHUNK_COUNT = 48
+MAX_KIND_COUNT = 64
+# With fewer than two runs a chunk, a stream would fetch more than a cache of whole chunks does.
+MAX_BLOCKS_PER_RUN = BLOCKS_PER_CHUNK // 2
+STREAM_INITIAL_BLOCKS = 3 * BLOCKS_PER_CHUNK
+STREAM_REORDER_COUNT = 8
+
+
+class RegionPredictor:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        # (ordinal, chunk index) -> [runs that started in it, those of them that nothing predicted]
+        self._chunks: OrderedDict[tuple[int, int], list[int]] = OrderedDict()
+        self._files: OrderedDict[bytes, list[File]] = OrderedDict()  # The last files of each kind.
+
+    def observe(self, access: Access, matched_plans: list[Plan]) -> None:
+        context, file, index = self._context, access.file, access.offset // CHUNK_BYTES
+        files = touch_entry(self._files, get_kind(file.path), list, MAX_KIND_COUNT)
+        if file not in files:
+            files[:] = [*files[-2:], file]
+        counts = touch_entry(self._chunks, (file.ordinal, index), lambda: [0, 0], RECENT_CHUNK_COUNT)
+        if context.runs.current.access_count > 1:
+            return
+        counts[0] += 1
+        if not context.is_absent(access):
+            return
+        counts[1] += 1
+        value = min(context.scheduler.link.round_trip_blocks, MAX_BLOCKS_PER_RUN)
+        if any(plan.prediction.source == "stream" for plan in matched_plans) or not self._start_stream(
+            access, files, value
+        ):
+            self._start_fill(file, index, counts[1], value)
+
+    def _start_stream(self, access: Access, files: list[File], value: float) -> bool:
+        """Return whether a stream now prefetches."""
+        file, offset, index = access.file, access.offset, access.offset // CHUNK_BYTES
+        previous = files[-2] if len(files) > 1 and files[-1] == file else None
+        if previous and self._is_file_dense(previous, value):
+            if file.entry.size - offset <= BLOCK_BYTES:  # The reader starts with an index at the end.
+                offset = 0
+        elif index < 2 or not self._is_dense(file, range(index - 2, index), value):
+            return False
+        step = find_substitution(previous.path, file.path) if previous else None
+        extents = self._iterate_stream(file, offset, step)
+        return (
+            self._start_plan("stream", extents, STREAM_INITIAL_BLOCKS, STREAM_REORDER_COUNT, value).credit > 0
+        )
+
+    def _start_fill(self, file: File, index: int, miss_count: int, value: float) -> None:
+        blocks = min(count_blocks(file.entry.size - index * CHUNK_BYTES), BLOCKS_PER_CHUNK)
+        # Expect as many more runs as this chunk has had, or as the other recent chunks had after their first.
+        mean_run_count = sum(counts[0] for counts in self._chunks.values()) / (len(self._chunks) + 2)
+        if max(miss_count if miss_count > 1 else 0, mean_run_count - 1) * value >= blocks:
+            extents = iter([(file, index * CHUNK_BYTES, CHUNK_BYTES)])
+            self._start_plan("fill", extents, BLOCKS_PER_CHUNK, BLOCKS_PER_CHUNK, value)
+
+    def _start_plan(
+        self, source: str, extents: Iterator[Extent | None], blocks: int, reorder_count: int, value: float
+    ) -> Plan:
+        return self._context.start_plan(
+            Prediction(
+                source,
+                Priority.REGION,
+                extents,
+                blocks,
+                min_reorder_count=reorder_count,
+                min_window_blocks=BLOCKS_PER_CHUNK,
+                credit_per_access=value,
+                waste_penalty=1,
+            )
+        )
+
+    def _is_dense(self, file: File, indexes: range, value: float) -> bool:
+        """Whether each of these chunks was read recently, in enough runs to pay for fetching it whole."""
+        counts = [self._chunks.get((file.ordinal, index)) for index in indexes]
+        run_count = sum(count[0] for count in counts if count)
+        blocks = count_blocks(min(indexes.stop * CHUNK_BYTES, file.entry.size) - indexes.start * CHUNK_BYTES)
+        return all(counts) and run_count > 2 and run_count * value >= blocks
+
+    def _is_file_dense(self, file: File, value: float) -> bool:
+        chunk_count = count_chunks(file.entry.size)
+        return self._is_dense(file, range(max(chunk_count - 8, 0), chunk_count), value)
+
+    def _iterate_stream(self, file: File, offset: int, step: Substitution | None) -> Iterator[Extent | None]:
+        manifest = self._context.manifest
+        yield file, offset, file.entry.size
+        while step and (
+            name := (yield from wait_for_pages(lambda step: find_next_name(manifest, step), step))
+        ):
+            step = Substitution(step.directory, step.new, name)
+            following = yield from wait_for_pages(manifest.find_file, step.apply(file.path))
+            if following is None:
+                return
+            file = following
+            yield file, 0, file.entry.size

@@ -1,0 +1,76 @@
+"""Groups reads into runs of adjacent blocks.
+
+The kernel cuts one large read into 1 MiB requests and one mapped window into several faults, so a run,
+not a request, is what the analysis asked for.
+"""
+
+from collections import OrderedDict, deque
+from dataclasses import dataclass, field
+
+from pinch.model.access import Access
+from pinch.model.digest import BLOCK_SHIFT
+from pinch.model.manifest import File
+from pinch.predictors.lru import touch_entry
+from pinch.predictors.paths import get_kind
+from pinch.scheduler.plan import Plan
+
+MAX_FILE_COUNT = 128
+MAX_KIND_COUNT = 64
+RUNS_PER_FILE = 48
+RUNS_PER_KIND = 16
+MIN_OPEN_RUN_COUNT = 3
+
+
+@dataclass(slots=True, eq=False)
+class Run:
+    file: File
+    stream: int
+    start: int
+    end: int
+    access_count: int = 1
+    plan: Plan | None = None  # Predicts the rest of the run.
+
+    @property
+    def length(self) -> int:
+        return self.end - self.start
+
+
+@dataclass(slots=True)
+class FileHistory:
+    runs: deque[Run] = field(default_factory=lambda: deque(maxlen=RUNS_PER_FILE))
+    open_runs: list[Run] = field(default_factory=list)  # Most recently extended first.
+
+
+class RunTracker:
+    def __init__(self) -> None:
+        self.current: Run  # The run of the last read.
+        self._files: OrderedDict[int, FileHistory] = OrderedDict()
+        self._kinds: OrderedDict[bytes, deque[Run]] = OrderedDict()
+
+    def get_file_runs(self, file: File) -> deque[Run]:
+        return self._files[file.ordinal].runs
+
+    def get_kind_runs(self, file: File) -> deque[Run]:
+        """Return the last runs in files of this kind."""
+        return self._kinds.get(get_kind(file.path), deque())
+
+    def add_access(self, access: Access) -> None:
+        file, end = access.file, access.offset + access.length
+        history = touch_entry(self._files, file.ordinal, FileHistory, MAX_FILE_COUNT)
+        first_block = access.offset >> BLOCK_SHIFT
+        for run in history.open_runs:
+            if run.start < access.offset and 0 <= first_block - ((run.end - 1) >> BLOCK_SHIFT) <= 1:
+                run.end = max(run.end, end)
+                run.access_count += 1
+                history.open_runs.remove(run)
+                break
+        else:
+            run = Run(file, access.stream, access.offset, end)
+            history.runs.append(run)
+            touch_entry(
+                self._kinds, get_kind(file.path), lambda: deque(maxlen=RUNS_PER_KIND), MAX_KIND_COUNT
+            ).append(run)
+            stream_count = len({other.stream for other in history.runs})
+            del history.open_runs[max(MIN_OPEN_RUN_COUNT, 2 * stream_count) :]
+        history.open_runs.insert(0, run)
+        self.current = run

@@ -1,0 +1,60 @@
+"""Predicts the rest of a run: the length of earlier runs, or the rest of the file once it exceeds them."""
+
+from pinch.model.access import Access
+from pinch.model.digest import BLOCK_BYTES, BLOCK_SHIFT, CHUNK_BYTES, count_blocks
+from pinch.predictors.base import Context, Priority
+from pinch.predictors.runs import Run
+from pinch.scheduler.plan import Plan, Prediction
+
+MIN_PROBABILITY = 0.3
+MAX_INITIAL_BLOCKS = 256
+MIN_READAHEAD_BLOCKS = 4
+# A request of about this size through the mount is usually the first piece of a larger read.
+SPLIT_READ_BYTES = (1 << 20) - 4096
+
+
+class SequentialPredictor:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+
+    def observe(self, access: Access, matched_plans: list[Plan]) -> None:
+        run = self._context.runs.current
+        if run.end >= run.file.entry.size or any(
+            plan.credit and plan.has_explained_read and plan.prediction.priority < Priority.SEQUENTIAL
+            for plan in matched_plans
+        ):
+            return
+        if run.plan is not None and run.plan.is_active and run.plan.head < run.plan.end:
+            return
+        # A run over a whole file predicts the whole of the next, whatever its size.
+        earlier = [other for other in self._context.runs.get_kind_runs(run.file) if other is not run]
+        remaining = run.file.entry.size - run.start
+        lengths = [
+            remaining if other.start == 0 and other.end == other.file.entry.size else other.length
+            for other in earlier
+        ]
+        comparable = [length for length in lengths if 1.5 * length >= run.length]
+        longer = [length for length in comparable if length > run.length + BLOCK_BYTES // 16]
+        if len(longer) >= MIN_PROBABILITY * len(comparable) > 0:
+            # Too short a guess costs a round trip, too long a guess only some link time.
+            longer.sort()
+            length = (
+                min(longer[len(longer) * 3 // 4], longer[(len(longer) - 1) // 2] + CHUNK_BYTES // 2)
+                - run.length
+            )
+            self._start_plan("extent", run, length, min(count_blocks(length) + 1, MAX_INITIAL_BLOCKS))
+        elif not comparable and (run.access_count > 1 or access.length >= SPLIT_READ_BYTES):
+            blocks = min(max(count_blocks(run.length), MIN_READAHEAD_BLOCKS), MAX_INITIAL_BLOCKS)
+            is_small_file = run.start == 0 and remaining <= 2 * CHUNK_BYTES
+            self._start_plan(
+                "readahead", run, remaining, count_blocks(remaining) if is_small_file else blocks
+            )
+
+    def _start_plan(self, source: str, run: Run, length: int, initial_blocks: int) -> None:
+        start = ((run.end - 1 >> BLOCK_SHIFT) + 1) << BLOCK_SHIFT
+        if start < run.end + length:
+            extents = iter([(run.file, start, run.end + length - start)])
+            prediction = Prediction(
+                source, Priority.SEQUENTIAL, extents, initial_blocks, min_window_blocks=initial_blocks
+            )
+            run.plan = self._context.start_plan(prediction)

@@ -1,0 +1,177 @@
+"""Replays the reads of one subject, session or file on another.
+
+The template is the previous iteration of a loop in this run, or another run's trace. Headers, trailers and
+files that are read whole transfer almost always, and the other offsets only if the data does not choose
+them, so the two are separate plans that earn their windows separately.
+"""
+
+import functools
+from collections import OrderedDict
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
+
+from pinch.model.access import Access, Extent
+from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES
+from pinch.model.manifest import File
+from pinch.model.trace import Segment
+from pinch.predictors.base import Context, Priority, is_covered, wait_for_pages
+from pinch.predictors.lru import touch_entry
+from pinch.predictors.paths import (
+    Substitution,
+    find_analogue,
+    find_next_name,
+    find_substitution,
+    is_analogous,
+    join_path,
+    shift_path,
+)
+from pinch.scheduler.plan import Plan, Prediction
+
+MAX_FILE_COUNT = 512
+SEARCHED_PATH_COUNT = 128
+MAX_STRUCTURE_READ_BYTES = 4 * BLOCK_BYTES
+MAX_STRUCTURE_DISTANCE_BYTES = CHUNK_BYTES // 4
+MAX_WHOLE_FILE_BYTES = 4 * CHUNK_BYTES
+STRUCTURE_BLOCKS = 96
+BODY_BLOCKS = 16
+STRUCTURE_REORDER_COUNT = 12
+MAX_PERSISTENT_DEPTH = 3
+OFFSETS_SUFFIX = "-offsets"
+
+
+class TemplateRead(NamedTuple):
+    path: bytes
+    file_size: int
+    offset: int
+    length: int
+
+    @property
+    def is_structural(self) -> bool:
+        distance = min(self.offset, self.file_size - self.offset)
+        is_edge = self.length <= MAX_STRUCTURE_READ_BYTES and distance <= MAX_STRUCTURE_DISTANCE_BYTES
+        return is_edge or self.length == self.file_size
+
+    def map_to_file(self, file: File) -> Extent:
+        size = file.entry.size
+        if self.length == self.file_size:
+            return file, 0, min(size, 4 * self.length)
+        if self.file_size - self.offset < min(self.offset, MAX_STRUCTURE_DISTANCE_BYTES):
+            return file, size - (self.file_size - self.offset), self.length
+        return file, self.offset, self.length
+
+
+def read_template(segment: Segment, start: int) -> list[TemplateRead]:
+    """Return the reads from index `start` on, with the pieces of a small file that is read whole merged."""
+    reads: list[TemplateRead] = []
+    prefixes: dict[bytes, tuple[list[int], int]] = {}  # Path -> the reads from offset 0 on, and their end.
+    for index in range(start, len(segment)):
+        path_index = segment.path_indexes[index]
+        read = TemplateRead(
+            segment.paths[path_index],
+            segment.file_sizes[path_index],
+            segment.offsets[index],
+            segment.lengths[index],
+        )
+        reads.append(read)
+        indexes, end = prefixes.get(read.path, ([], 0))
+        if read.offset <= end + BLOCK_BYTES and read.file_size <= MAX_WHOLE_FILE_BYTES:
+            indexes.append(len(reads) - 1)
+            prefixes[read.path] = indexes, max(end, read.offset + read.length)
+    for path, (indexes, end) in prefixes.items():
+        size = reads[indexes[0]].file_size
+        if end + BLOCK_BYTES > size and (end >= size or len(indexes) > 1):
+            for index in indexes:
+                reads[index] = TemplateRead(path, size, 0, size if index == indexes[0] else 0)
+    return [read for read in reads if read.length]
+
+
+class TransferPredictor:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._seen_ordinals: OrderedDict[int, None] = OrderedDict()
+        self._plans: dict[tuple[str, int], Plan] = {}  # By source and the depth of the loop.
+
+    def observe(self, access: Access, matched_plans: list[Plan]) -> None:
+        is_seen = access.file.ordinal in self._seen_ordinals
+        touch_entry(self._seen_ordinals, access.file.ordinal, lambda: None, MAX_FILE_COUNT)
+        if is_seen or is_covered(matched_plans, Priority.INDEX):
+            return
+        sources = {plan.prediction.source.removesuffix(OFFSETS_SUFFIX) for plan in matched_plans}
+        if sources.isdisjoint(("iteration", "loop")):
+            self._follow_loop(access.file)
+        if sources.isdisjoint(("iteration", "loop", "transfer")):
+            self._follow_other_run(access.file)
+
+    def _follow_loop(self, file: File) -> None:
+        """Find the last analogous file of this run, and repeat the reads of its subtree."""
+        segment = self._context.traces.open_segment
+        recent_paths = (path for path in reversed(segment.paths[-SEARCHED_PATH_COUNT:]) if path != file.path)
+        previous_path = next((path for path in recent_paths if is_analogous(path, file.path)), None)
+        step = find_substitution(previous_path, file.path) if previous_path else None
+        if step is None:
+            return
+        first_index = next(index for index, path in enumerate(segment.paths) if step.covers(path))
+        reads = read_template(segment, segment.path_indexes.index(first_index))
+        template = [read for read in reads if step.covers(read.path)]
+        depth = join_path(step.directory, step.old).count(b"/")
+        # That this iteration resembles the last is far more certain than which one comes next.
+        self._start_plans("iteration", depth, template, functools.partial(self._iterate_template, step.apply))
+        self._start_plans("loop", depth, template, functools.partial(self._iterate_loop, step))
+
+    def _follow_other_run(self, file: File) -> None:
+        traces = self._context.traces
+        for run_id, segment_index, segment in traces.get_loaded_segments():
+            # A trace that has the same file is replay's to follow.
+            if run_id == traces.run_id or segment_index or file.path in segment.index_by_path:
+                continue
+            for path_index, path in enumerate(segment.paths[:SEARCHED_PATH_COUNT]):
+                if is_analogous(path, file.path) and (step := find_substitution(path, file.path)):
+                    template = read_template(segment, segment.path_indexes.index(path_index))
+                    substitute = functools.partial(shift_path, self._context.manifest, step)
+                    self._start_plans(
+                        "transfer", 0, template, functools.partial(self._iterate_template, substitute)
+                    )
+                    return
+
+    def _start_plans(
+        self,
+        source: str,
+        depth: int,
+        template: list[TemplateRead],
+        iterate: Callable[[list[TemplateRead]], Iterator[Extent | None]],
+    ) -> None:
+        if structure := [read for read in template if read.is_structural]:
+            prediction = Prediction(
+                source, Priority.TRANSFER, iterate(structure), STRUCTURE_BLOCKS, waste_penalty=1
+            )
+            prediction.is_persistent = source != "iteration" and depth < MAX_PERSISTENT_DEPTH
+            prediction.min_reorder_count = STRUCTURE_REORDER_COUNT
+            prediction.min_window_blocks = STRUCTURE_BLOCKS
+            self._replace_plan(prediction, depth)
+        if body := [read for read in template if not read.is_structural]:
+            self._replace_plan(
+                Prediction(source + OFFSETS_SUFFIX, Priority.TRANSFER, iterate(body), BODY_BLOCKS), depth
+            )
+
+    def _replace_plan(self, prediction: Prediction, depth: int) -> None:
+        if previous := self._plans.get((prediction.source, depth)):
+            self._context.scheduler.cancel_plan(previous)
+        self._plans[prediction.source, depth] = self._context.start_plan(prediction)
+
+    def _iterate_loop(self, step: Substitution, template: list[TemplateRead]) -> Iterator[Extent | None]:
+        find_name = functools.partial(find_next_name, self._context.manifest)
+        current = step
+        while name := (yield from wait_for_pages(find_name, current)):
+            current = Substitution(step.directory, current.new, name)
+            yield from self._iterate_template(step._replace(new=name).apply, template)
+
+    def _iterate_template(
+        self, substitute: Callable[[bytes], bytes], template: list[TemplateRead]
+    ) -> Iterator[Extent | None]:
+        find_file = functools.lru_cache(64)(
+            lambda path: find_analogue(self._context.manifest, substitute(path))
+        )
+        for read in template:
+            file = yield from wait_for_pages(find_file, read.path)
+            # Yielding for an absent file too bounds the work of one step.
+            yield read.map_to_file(file) if file else None

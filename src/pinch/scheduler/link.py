@@ -1,0 +1,49 @@
+"""Estimates of the link, from the transfers that it has completed."""
+
+from collections import deque
+
+from pinch.model.digest import BLOCK_BYTES
+
+INITIAL_BLOCKS_PER_SECOND = 500e6 / BLOCK_BYTES
+MIN_IN_FLIGHT_BLOCKS = 128
+MAX_IN_FLIGHT_BLOCKS = 512
+SAMPLE_SECONDS = 0.1
+# With less in flight, the delivery rate shows the reader's pace and not the link's.
+SATURATING_BLOCKS = 96
+
+
+class LinkEstimate:
+    def __init__(self) -> None:
+        self.latency_seconds = 0.02  # Mean time from a request to its last block, including queues.
+        self.round_trip_seconds = 0.02
+        self.blocks_per_second = INITIAL_BLOCKS_PER_SECOND
+        self._has_transfer = False
+        self._rates = deque([INITIAL_BLOCKS_PER_SECOND], maxlen=8)
+        self._sample_start: float | None = None
+        self._sample_blocks = 0
+
+    @property
+    def round_trip_blocks(self) -> float:
+        """The blocks that the link delivers in one round trip: what avoiding one miss is worth."""
+        return self.round_trip_seconds * self.blocks_per_second
+
+    @property
+    def max_in_flight_blocks(self) -> int:
+        """Enough to fill the link, and little enough that a demand does not queue for long."""
+        return int(min(max(3 * self.round_trip_blocks, MIN_IN_FLIGHT_BLOCKS), MAX_IN_FLIGHT_BLOCKS))
+
+    def record_transfer(self, block_count: int, start_time: float, now: float, in_flight_count: int) -> None:
+        latency = min(now - start_time, 1)
+        self.latency_seconds += (latency - self.latency_seconds) / 16
+        self.round_trip_seconds = min(self.round_trip_seconds, latency) if self._has_transfer else latency
+        self._has_transfer = True
+        if in_flight_count < SATURATING_BLOCKS:
+            self._sample_start = None
+        elif self._sample_start is None:
+            self._sample_start, self._sample_blocks = now, 0
+        else:
+            self._sample_blocks += block_count
+            if now - self._sample_start >= SAMPLE_SECONDS:
+                self._rates.append(self._sample_blocks / (now - self._sample_start))
+                self.blocks_per_second = max(self._rates)
+                self._sample_start, self._sample_blocks = now, 0
