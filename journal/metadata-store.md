@@ -102,3 +102,6 @@ Not tested: loss of unsynced data (SIGKILL keeps the page cache), a full disk, a
   records from 7.8 s to 5.2 s, and the recovery from 14.9 s to 9.5 s.
 - Reading the empty key returned etcd's whole key space, since the range end `\0` means "all keys". The contract
   suite found it.
+- With 4 test workers and 4 busy loops on 2 cores, the test harness failed in two ways, once each. Its partition
+  proxy listed sockets on its own event loop, which stalled the surviving members' link too; that now runs in a
+  thread. And it took a zombie etcd for exited while other threads still held the port.

@@ -78,7 +78,12 @@ def wait_for_status(process, status):
     """Wait until process has status or has exited."""
     deadline = time.monotonic() + 60
     with contextlib.suppress(psutil.NoSuchProcess):
-        while process.status() not in (status, psutil.STATUS_ZOMBIE):
+        while True:
+            if (actual_status := process.status()) == psutil.STATUS_ZOMBIE:
+                if process.num_threads() == 1:  # Its sockets stay open until the other threads have exited.
+                    return
+            elif actual_status == status:
+                return
             assert time.monotonic() < deadline, f"{process} did not reach status {status}"
             time.sleep(0.005)
 
@@ -100,6 +105,7 @@ class StoreCluster:
         return self
 
     async def __aexit__(self, *_):
+        self._isolated_name = None
         self.kill(*self._processes)
         await self._session.close()
         for proxy in self._proxies:
@@ -153,7 +159,7 @@ class StoreCluster:
     async def isolate(self, name):
         """Drop all traffic between the member and its peers. Clients still reach it. Needs proxies."""
         self._isolated_name = name
-        self._mark_isolated_connections()
+        await self._mark_isolated_connections()
         await self.call(name, "set_connected", False)
 
     async def reconnect(self):
@@ -232,8 +238,11 @@ class StoreCluster:
 
             connection, writer.is_dropping = (settings.name, writer), False
             self._proxied_connections.add(connection)
-            if self._isolated_name:
-                self._mark_isolated_connections()
+            if self._isolated_name == settings.name:
+                writer.is_dropping = True
+            elif self._isolated_name:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    await self._mark_isolated_connections()
             with contextlib.suppress(OSError), contextlib.closing(writer):
                 etcd_reader, etcd_writer = await asyncio.open_connection(settings.listen_host, port)
                 await asyncio.gather(forward(reader, etcd_writer), forward(etcd_reader, writer))
@@ -241,9 +250,14 @@ class StoreCluster:
 
         self._proxies.append(await asyncio.start_server(handle_connection, host, port))
 
-    def _mark_isolated_connections(self):
-        processes = self.get_processes(self._isolated_name)[1:]
-        addresses = {tuple(item.laddr) for process in processes for item in process.net_connections("tcp4")}
+    async def _mark_isolated_connections(self):
+        def get_addresses(processes):
+            return {tuple(item.laddr) for process in processes for item in process.net_connections("tcp4")}
+
+        # Listing sockets takes long on a busy machine, and must not block the other members' proxies.
+        addresses = await asyncio.to_thread(get_addresses, self.get_processes(self._isolated_name)[1:])
+        if self._isolated_name is None:
+            return
         for name, writer in self._proxied_connections:
             if name == self._isolated_name or writer.get_extra_info("peername") in addresses:
                 writer.is_dropping = True
