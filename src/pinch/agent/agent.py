@@ -1,6 +1,7 @@
 """The agent: one run's opened versions, cache and record, and the dispatch of its readers' requests."""
 
 import asyncio
+import contextlib
 import functools
 import os
 import socket
@@ -10,6 +11,7 @@ from collections.abc import Coroutine
 from pinch.agent.disk import DiskTier
 from pinch.agent.driver import Driver
 from pinch.agent.fetcher import Fetcher
+from pinch.agent.inference import InferenceHost
 from pinch.agent.metadata_client import MetadataClient
 from pinch.agent.reads import ReadTracker
 from pinch.agent.record import RunRecord
@@ -155,6 +157,12 @@ class Agent:
                 self._reads.add_hits(
                     [(request.time, request.file_id, request.offset, request.length, request.stream)]
                 )
+            case messages.InlineRead():
+                session = self._sessions[request.file_id >> ORDINAL_BITS]
+                with contextlib.suppress(PageMissingError):
+                    session.predictors.index.observe_inline_file(
+                        session.get_file(request.file_id & ORDINAL_MASK)
+                    )
             case messages.GetPage():
                 self._page_requests.add((reader, request_id))
                 self._services.record.start_stall()
@@ -246,6 +254,7 @@ class Agent:
         self._sessions.append(session)
         for alias in (version, "", str(session.version.number)):
             self._pinned_references[name, alias] = session
+        session.predictors.index.on_reads = InferenceHost(session, services, self._arena).announce_reads
         session.start(admission)
         self._schedule_step()
         return session

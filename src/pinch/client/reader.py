@@ -22,6 +22,7 @@ from pinch.ipc.messages import (
     GetFailure,
     GetPage,
     Hint,
+    InlineRead,
     OpenedVersion,
     OpenVersion,
     PageData,
@@ -154,7 +155,7 @@ class VersionReader:
         if length <= 0:
             return b""
         if file.is_inline:
-            return file.entry.content[offset : offset + length]
+            return self._read_inline_file(file, offset, length)
         if length <= client.max_piece_bytes:
             return client.read_piece(self._file_id_base + file.ordinal, offset, length, join_pieces, stream)
         # BytesIO hands over its buffer without a copy, so a large read needs its memory once.
@@ -182,7 +183,7 @@ class VersionReader:
         if length <= 0:
             return 0
         if file.is_inline:
-            destination[:length] = file.entry.content[offset : offset + length]
+            destination[:length] = self._read_inline_file(file, offset, length)
             return length
         piece_bytes = client.max_piece_bytes
         if length > piece_bytes:
@@ -198,6 +199,11 @@ class VersionReader:
         ranges = ((self._file_id_base + file.ordinal, offset, length) for file, offset, length in extents)
         while batch := list(islice(ranges, HINT_BATCH_SIZE)):
             self.client.get_thread_state().channel.send(Hint(batch, is_certain))
+
+    def _read_inline_file(self, file: File, offset: int, length: int) -> bytes:
+        if offset == 0:
+            self.client.get_thread_state().channel.send(InlineRead(self._file_id_base + file.ordinal))
+        return file.entry.content[offset : offset + length]
 
     def _fetch_page(self, chunk: ChunkReference) -> Page:
         channel = self.client.get_thread_state().channel

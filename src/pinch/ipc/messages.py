@@ -63,6 +63,12 @@ class Demand(Read):
     is_retry: bool
 
 
+class InlineRead(Message):
+    """Notifies of a read of a file whose content is in the manifest, since it may be an index."""
+
+    file_id: int
+
+
 class Release(Message):
     """Notifies that the Demand with this request ID is finished or abandoned."""
 
@@ -175,6 +181,7 @@ Request = (
     | GetPage
     | Read
     | Demand
+    | InlineRead
     | Release
     | Hint
     | SetLimit

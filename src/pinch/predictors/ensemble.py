@@ -6,22 +6,25 @@ from pinch.model.access import Access, get_block_keys
 from pinch.model.protocol import TraceSummary
 from pinch.predictors.base import Context, Predictor
 from pinch.predictors.hint import HintPredictor
+from pinch.predictors.index import IndexPredictor
 from pinch.predictors.region import RegionPredictor
 from pinch.predictors.replay import ReplayPredictor
 from pinch.predictors.sequential import SequentialPredictor
 from pinch.predictors.stride import StridePredictor
 from pinch.predictors.transfer import TransferPredictor
 
-PREDICTOR_NAMES = ("replay", "stride", "transfer", "sequential", "region")
+PREDICTOR_NAMES = ("replay", "index", "stride", "transfer", "sequential", "region")
 
 
 class Ensemble:
     def __init__(self, context: Context, predictor_names: Sequence[str]) -> None:
         self._context = context
         self.hints = HintPredictor(context)
+        self.index = IndexPredictor(context)
         self._replay = ReplayPredictor(context)
         predictors: dict[str, Predictor] = {
             "replay": self._replay,
+            "index": self.index,
             "stride": StridePredictor(context),
             "transfer": TransferPredictor(context),
             "sequential": SequentialPredictor(context),
@@ -39,6 +42,7 @@ class Ensemble:
         keys = get_block_keys(context.file_id_base + access.file.ordinal, access.offset, access.length)
         matched_plans = context.scheduler.observe_read(access.stream, keys, access.time)
         if matched_plans is None:
+            self.index.observe_repeat(access)
             return
         context.runs.add_access(access)
         for predictor in self._predictors:

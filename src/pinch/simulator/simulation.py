@@ -85,6 +85,8 @@ class Simulation:
             result.compute_seconds += read.gap_seconds
             self._advance_until(self._now + read.gap_seconds)
             file = self._manifest.find_file(read.path)
+            if file is not None and file.is_inline:
+                self.ensemble.index.observe_inline_file(file)
             if file is None or file.is_inline or read.offset >= file.entry.size:
                 continue
             length = min(read.length, file.entry.size - read.offset)

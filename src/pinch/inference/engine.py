@@ -1,0 +1,202 @@
+"""Consumes reads, decides when to fit each target again, and produces forecasts."""
+
+import contextlib
+import itertools
+from collections import OrderedDict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from pinch.inference.catalog import Catalog
+from pinch.inference.columns import PageCache
+from pinch.inference.model import Model
+from pinch.inference.projection import Projection, project_model
+from pinch.inference.protocol import MAX_FORECAST_EXTENTS, Forecast
+from pinch.inference.search import Search, is_acceptable, is_conclusive
+from pinch.inference.selections import choose_best
+from pinch.inference.source import Extent, Read, Source
+from pinch.inference.targets import Target
+from pinch.inference.transfer import find_substitution, iterate_successors, transfer_model
+from pinch.inference.update import create_model
+from pinch.inference.visits import History
+
+MAX_TRACK_COUNT = 16
+MAX_MODEL_COUNT = 6  # For one target: streams may each follow their own group.
+TRANSFER_SOURCE_COUNT = 3
+MAX_CHECK_INTERVAL = 128  # Visits between two fits of a model that predicts well.
+EAGER_SEARCH_COUNT = 12  # After this many fruitless searches, the interval between them grows.
+ESTABLISHED_BITS = 40
+MAX_FOLLOW_FAILURE_COUNT = 4
+BITS_PER_CONFIDENT_ROW = 2
+MAX_CONFIDENT_ROWS = 48
+MAX_REORDER_COUNT = 128
+SUCCESSOR_VISIT_FRACTION = 1 / 32  # How much of the next subject to fetch on speculation.
+
+
+@dataclass
+class Track:
+    """The state of inference for one target."""
+
+    history: History
+    models: dict[int, Model] = field(default_factory=dict)  # By forecast ID, oldest first.
+    best_bits: float = 0
+    next_check_count: int = 0
+    next_search_count: int = 2
+    failure_count: int = 0
+    successor_extents: list[Extent] | None = None
+
+    @property
+    def model(self) -> Model | None:
+        return next(reversed(self.models.values()), None)
+
+
+class Engine:
+    """Content is untrusted, so an exception in one file's decoder or one target's fit only skips it."""
+
+    def __init__(self, source: Source, ignored_errors: type[Exception] | tuple[()] = Exception) -> None:
+        self._source = source
+        self._ignored_errors = ignored_errors if isinstance(ignored_errors, tuple) else (ignored_errors,)
+        self._catalog = Catalog(source)
+        self._cache = PageCache()
+        self._tracks: OrderedDict[tuple[str, str], Track] = OrderedDict()
+        self._seen_paths: dict[str, None] = {}
+        self._forecast_ids = itertools.count()
+
+    def process_reads(self, reads: list[Read]) -> Iterator[Forecast]:
+        """Yield each forecast as soon as it is ready. A later one may replace it."""
+        paths = {read.path: self._catalog.get_owner_path(read.path) for read in reads}
+        new_paths = [path for path in dict.fromkeys(paths.values()) if path not in self._seen_paths]
+        self._seen_paths = dict.fromkeys([*self._seen_paths, *new_paths][-256:])
+        touched: dict[int, Track] = {}
+        for path, group in itertools.groupby(reads, lambda read: paths[read.path]):
+            with contextlib.suppress(*self._ignored_errors):
+                touched |= self._add_reads(path, list(group))
+        for path in new_paths[-TRANSFER_SOURCE_COUNT:]:
+            with contextlib.suppress(*self._ignored_errors):
+                yield from self._transfer_models(path)
+        for track in reversed(touched.values()):
+            with contextlib.suppress(*self._ignored_errors):
+                yield from self._update_track(track)
+
+    def _get_track(self, target: Target) -> Track:
+        key = (target.path, target.name)
+        if key not in self._tracks:
+            self._tracks[key] = Track(History(target))
+            if len(self._tracks) > MAX_TRACK_COUNT:
+                self._tracks.popitem(last=False)
+        self._tracks.move_to_end(key)
+        self._tracks[key].history.target = target
+        return self._tracks[key]
+
+    def _add_reads(self, path: str, reads: list[Read]) -> dict[int, Track]:
+        decoder = self._catalog.get_decoder(path, reads[0].file_size if path == reads[0].path else None)
+        assert decoder is not None
+        for read in reads:
+            decoder.note_read(read)
+        touched = {}
+        for read in reads:
+            if location := decoder.locate(read):
+                track = self._get_track(location[0])
+                track.history.add_read(read, location[1])
+                touched[id(track)] = track
+        return touched
+
+    def _update_track(self, track: Track) -> Iterator[Forecast]:
+        history = track.history
+        is_surprised = history.take_surprise()
+        count, previous = history.visit_count, track.model
+        if not history.visits or not (is_surprised or (previous and count >= track.next_check_count)):
+            return
+        may_search = count >= track.next_search_count
+        if not may_search and (previous is None or track.failure_count > EAGER_SEARCH_COUNT):
+            return
+        track.failure_count += 1
+        track.next_check_count = count + 4
+        if may_search:
+            track.next_search_count = count + 1 + max(track.failure_count - EAGER_SEARCH_COUNT, 0) ** 2 // 4
+        search = Search(self._catalog, self._cache, history, is_surprised)
+        stream = history.visits[-1].stream
+        previous = next(
+            (model for model in reversed(track.models.values()) if model.stream == stream), previous
+        )
+        best = search.follow_model(previous) if previous else None
+        best = best if is_acceptable(best) else None
+        is_established = (
+            track.best_bits >= ESTABLISHED_BITS and track.failure_count <= MAX_FOLLOW_FAILURE_COUNT
+        )
+        if may_search and not is_established and not is_conclusive(best):
+            best = choose_best([best, search.search_models()])
+        if best is None:
+            return
+        track.failure_count = 0
+        track.best_bits = max(track.best_bits, best.bits)
+        table = search.get_table(best.evidence.page.table_rows)
+        yield from self._issue_forecasts(track, create_model(best, previous, history, table))
+
+    def _transfer_models(self, path: str) -> Iterator[Forecast]:
+        """If `path` is another subject's index or target, start there with a model that worked."""
+        sources = [
+            track for track in reversed(self._tracks.values()) if track.best_bits and track.history.visits
+        ]
+        for track in sources[:TRANSFER_SOURCE_COUNT]:
+            model, target = track.model, track.history.target
+            assert model is not None
+            for old_path in dict.fromkeys([*(column.path for column in model.get_columns()), target.path]):
+                substitution = find_substitution(old_path, path)
+                transferred = transfer_model(self._catalog, self._cache, model, target, substitution)
+                if transferred and not (new_track := self._get_track(transferred[1])).models:
+                    new_track.best_bits = model.evidence_bits
+                    yield from self._issue_forecasts(new_track, transferred[0])
+
+    def _issue_forecasts(self, track: Track, model: Model) -> Iterator[Forecast]:
+        history = track.history
+        projection = project_model(model, history.target, MAX_FORECAST_EXTENTS, MAX_FORECAST_EXTENTS)
+        interval = min(max(history.visit_count // 2, 2), MAX_CHECK_INTERVAL)
+        if not projection.is_complete:
+            interval = min(interval, len(projection.row_ends) // 3 + 1)
+        track.next_check_count = history.visit_count + interval
+        needs_successor = projection.is_complete and history.visit_count > 4 and len(model.labels) < 2
+        if needs_successor and track.successor_extents is None and track.best_bits >= ESTABLISHED_BITS:
+            yield self._create_forecast(track, model, projection)
+            track.successor_extents = self._predict_successor(track, model, len(projection.row_ends))
+        if needs_successor:
+            projection.extents += (track.successor_extents or [])[
+                : MAX_FORECAST_EXTENTS - len(projection.extents)
+            ]
+        yield self._create_forecast(track, model, projection)
+
+    def _predict_successor(self, track: Track, model: Model, remaining_rows: int) -> list[Extent]:
+        """Return the first reads of the next subject, session or file in listing order."""
+        target = track.history.target
+        for substitution in iterate_successors(self._source, target.path):
+            if transferred := transfer_model(self._catalog, self._cache, model, target, substitution):
+                row_count = int((model.next_rank + remaining_rows) * SUCCESSOR_VISIT_FRACTION)
+                row_count = min(max(row_count, 1), MAX_CONFIDENT_ROWS)
+                return project_model(*transferred, MAX_FORECAST_EXTENTS, row_count).extents
+        return []
+
+    def _create_forecast(self, track: Track, model: Model, projection: Projection) -> Forecast:
+        replaced_ids = [key for key, other in track.models.items() if not is_concurrent(other, model)]
+        replaced_ids += [key for key in track.models if key not in replaced_ids][: 1 - MAX_MODEL_COUNT]
+        is_continuation = any(track.models[key].selection == model.selection for key in replaced_ids)
+        for key in replaced_ids:
+            del track.models[key]
+        forecast_id = next(self._forecast_ids)
+        track.models[forecast_id] = model
+        row_count = min(max(int(model.evidence_bits / BITS_PER_CONFIDENT_ROW), 1), MAX_CONFIDENT_ROWS)
+        confident_count = max(projection.row_ends[:row_count], default=0)
+        # The chunks of one row are read in any order.
+        row_extent_count = len(projection.extents) // max(len(projection.row_ends), 1)
+        reorder_count = min(2 * row_extent_count + 2, MAX_REORDER_COUNT)
+        extents = list(projection.extents)
+        return Forecast(
+            forecast_id, replaced_ids, extents, max(confident_count, 1), reorder_count, is_continuation
+        )
+
+
+def is_concurrent(first: Model, second: Model) -> bool:
+    """Whether two streams follow different groups of one index."""
+    return (
+        first.stream != second.stream
+        and first.selection.group_column is second.selection.group_column
+        and first.selection.label != second.selection.label
+    )

@@ -1,0 +1,1 @@
+"""Decoders that find index columns and targets in files. Content is untrusted."""

@@ -1,0 +1,80 @@
+"""Turns the best candidate into a model, with what its predecessor has learned."""
+
+import numpy as np
+
+from pinch.inference.columns import Column
+from pinch.inference.model import Model
+from pinch.inference.relations import refine_relation
+from pinch.inference.selections import Candidate
+from pinch.inference.targets import GridTarget
+from pinch.inference.visits import ALL_AXES, UNCOVERED, History
+from pinch.inference.windows import estimate_box, estimate_window, group_by_run
+
+KEPT_FIRST_SAMPLES = 24
+KEPT_LAST_SAMPLES = 40
+MIN_WINDOW_VISITS = 6  # With fewer, the predecessor's window is the better estimate.
+WINDOW_ROWS = 128
+CROSS_SECTION_VISITS = 4
+
+
+def create_model(
+    candidate: Candidate, previous: Model | None, history: History, table: list[Column]
+) -> Model:
+    evidence, selection, alignment = candidate.evidence, candidate.selection, candidate.alignment
+    relation, page, view, target = evidence.relation, evidence.page, evidence.view, history.target
+    if previous and previous.relation[:3] != relation[:3]:
+        previous = None
+    selected_rows = selection.get_rows(page)
+    rank = int(np.flatnonzero(selected_rows == alignment.rows[-1])[0])
+    rows = alignment.rows
+    if view.cell_size and alignment.explained_count >= view.scored_count // 2:
+        rows = selected_rows[rank :: -selection.step][:WINDOW_ROWS][::-1]
+    samples = previous.samples if previous else []
+    if relation.axis != ALL_AXES:
+        first_rows, _, starts, _ = group_by_run(relation, page, alignment.rows, view)
+        values = page.get_values(relation.columns[0])[first_rows]
+        samples = list((dict(samples) | dict(zip(map(float, values), starts.tolist(), strict=True))).items())
+        del samples[KEPT_FIRST_SAMPLES:-KEPT_LAST_SAMPLES]
+        refined = refine_relation(relation, samples, view, page)
+        if np.mean(view.get_ages(values * float(refined.scale) + refined.offset) != UNCOVERED) > 0.75:
+            relation = refined
+    if previous and alignment.explained_count < min(MIN_WINDOW_VISITS, len(previous.samples)):
+        window = previous.window
+    elif relation.axis == ALL_AXES:
+        assert isinstance(target, GridTarget)
+        window = estimate_box(relation, page, rows, view, target)
+    else:
+        window = estimate_window(relation, page, rows, view, table)
+    relation = relation._replace(lead=window.before[0])
+    model = Model(
+        relation, selection, window, page, rank + selection.step, candidate.bits, view.visits[0].stream
+    )
+    model.samples = samples
+    if view.cell_size and view.axis != ALL_AXES:
+        indexes = {visit.cell[view.axis] for visit in view.visits[:CROSS_SECTION_VISITS]}
+        cells = (visit.cell for visit in history.visits if visit.cell[view.axis] in indexes)
+        model.cross_sections = sorted({(*cell[: view.axis], 0, *cell[view.axis + 1 :]) for cell in cells})
+    if selection.group_column is not None:
+        model.labels = [selection.label]
+        if previous and previous.selection.group_column is selection.group_column:
+            model.labels = [
+                label for label in previous.labels[-64:] if label != selection.label
+            ] + model.labels
+            is_within_limit = page.start == 0 and model.next_rank <= (previous.row_limit or 0)
+            model.row_limit = previous.row_limit if is_within_limit else None
+            if previous.selection.label != selection.label and previous.stream == model.stream:
+                model.row_limit = find_row_limit(previous, candidate) or model.row_limit
+    return model
+
+
+def find_row_limit(previous: Model, candidate: Candidate) -> int | None:
+    """Return how many rows of the previous group were read, if the analysis left it early."""
+    evidence = candidate.evidence
+    if previous.page.start or evidence.page.start:
+        return None
+    step = previous.selection.step
+    rows = previous.selection.get_rows(evidence.page)[previous.next_rank :: step]
+    is_read = evidence.ages[rows] != UNCOVERED
+    # The reader stopped where the surplus of read rows over unread rows is largest.
+    read_count = int(np.concatenate([[0], np.where(is_read, 1, -1).cumsum()]).argmax())
+    return previous.next_rank + read_count * step if len(rows) - read_count > 8 else None

@@ -1,0 +1,176 @@
+"""The recent reads of one target, as intervals along one coordinate."""
+
+import math
+from collections import deque
+from dataclasses import dataclass
+
+import numpy as np
+
+from pinch.inference.columns import Array, get_distinct, get_quantile
+from pinch.inference.source import Read
+from pinch.inference.targets import Cell, GridTarget, LinearTarget
+
+MAX_VISIT_COUNT = 256
+MAX_CELL_COUNT = 1024
+SCORED_VISIT_COUNT = 32
+NEIGHBOR_AGES = 8
+MAX_MINOR_BYTES = 8 << 10
+PAGE_BYTES = 4096
+UNCOVERED = -1
+ALL_AXES = -1  # The axis of a view whose positions number the cells of a grid.
+
+
+@dataclass(slots=True)
+class Visit:
+    """Adjacent reads by one stream, or the reads of one cell."""
+
+    start: int
+    stop: int
+    stream: int
+    is_predicted: bool | None
+    cell: Cell = ()
+
+    def touches(self, start: int, stop: int) -> bool:
+        return start <= self.stop and self.start <= stop
+
+    def merge(self, other: "Visit") -> None:
+        self.start, self.stop = min(self.start, other.start), max(self.stop, other.stop)
+        if not self.is_predicted and other.is_predicted is not None:
+            self.is_predicted = other.is_predicted
+
+
+class View:
+    """Visits by age: the newest has age 0."""
+
+    def __init__(self, visits: list[Visit], axis: int, size: int, row_size: int, cell_size: int) -> None:
+        """`row_size` is the positions per row, or 0 if unknown. `cell_size` is 0 for a LinearTarget."""
+        self.visits = visits
+        self.axis = axis
+        self.size = size
+        self.row_size = row_size
+        self.cell_size = cell_size
+        self.starts = np.array([visit.start for visit in visits], np.float64)
+        self.stops = np.array([visit.stop for visit in visits], np.float64)
+        self._edges = get_distinct(np.concatenate([self.starts, self.stops]))
+        self._ages = np.full(len(self._edges) + 1, UNCOVERED, np.int16)
+        bounds = zip(self._edges.searchsorted(self.starts), self._edges.searchsorted(self.stops), strict=True)
+        for age, (low, high) in reversed(list(enumerate(bounds))):
+            self._ages[low + 1 : high + 1] = age
+        self.scored_count = min(len(visits), SCORED_VISIT_COUNT)
+        starts, stops = self.starts[: self.scored_count], self.stops[: self.scored_count]
+        lengths = stops - starts
+        # Small reads between large ones are metadata, such as a TIFF page's tags.
+        self.is_major = (lengths > MAX_MINOR_BYTES) | (16 * lengths >= get_quantile(lengths, 0.75))
+        self.visit_length = get_quantile(lengths[self.is_major])
+        self.is_paged = not cell_size and not np.any(starts % PAGE_BYTES)
+        self.gain_bits = self._estimate_gain(starts[self.is_major], stops[self.is_major])
+        self._is_neighbor = self._find_neighbors()
+        self.is_joined = self._is_neighbor.any(axis=1)
+        is_same_stream = np.array([visit.stream == visits[0].stream for visit in visits[: self.scored_count]])
+        # The visits that a hypothesis about the newest must explain: other streams may follow other groups.
+        self.is_required = self.is_major & is_same_stream & ~self.is_joined
+
+    def get_ages(self, positions: Array) -> Array:
+        """Return the age of the newest visit that covers each position, or UNCOVERED."""
+        ages: Array = self._ages[self._edges.searchsorted(positions, "right")]
+        return ages
+
+    def get_focus(self, is_surprised: bool) -> Array:
+        """Return the ages at which a hypothesis may end."""
+        count = min(self.scored_count, NEIGHBOR_AGES)
+        is_focus = self.is_major[:count].copy()
+        if is_surprised:
+            is_focus &= [visit.is_predicted is False for visit in self.visits[:count]]
+        is_focus &= is_focus.cumsum() <= 3
+        return np.flatnonzero(is_focus | self._is_neighbor[:count, :count][is_focus].any(axis=0))
+
+    def get_runs(self, positions: Array) -> tuple[Array, Array]:
+        """Return the bounds of the unbroken coverage around each covered position."""
+        gaps = np.flatnonzero(self._ages == UNCOVERED)
+        following = gaps.searchsorted(self._edges.searchsorted(positions, "right")).clip(1, len(gaps) - 1)
+        return self._edges[gaps[following - 1]], self._edges[gaps[following] - 1]
+
+    def _estimate_gain(self, starts: Array, stops: Array) -> float:
+        """Return the entropy of a visit's position, given only how dense the visits are."""
+        order = starts.argsort()
+        gaps = (starts[order][1:] - stops[order][:-1]).clip(0)
+        if not gaps.any():
+            return 0 if len(gaps) else math.log2(1 + min(self.size / self.visit_length, 8))
+        mean_gap = float(gaps.clip(0, 4 * get_quantile(gaps[gaps > 0], 0.7)).mean())
+        return math.log2(1 + math.e * mean_gap / self.visit_length)
+
+    def _find_neighbors(self) -> Array:
+        """Return which pairs of cells may belong to one window, being close in time and adjacent."""
+        ages = np.arange(self.scored_count)
+        if not self.cell_size:
+            return np.zeros((len(ages), len(ages)), bool)
+        cells = np.array([visit.cell for visit in self.visits[: len(ages)]])
+        if self.axis != ALL_AXES:
+            cells = cells[:, [self.axis]]
+        is_adjacent = np.abs(cells[:, None] - cells).max(axis=2) == 1
+        is_neighbor: Array = is_adjacent & (np.abs(ages[:, None] - ages) < NEIGHBOR_AGES)
+        return is_neighbor
+
+
+class History:
+    def __init__(self, target: LinearTarget | GridTarget) -> None:
+        self.target = target
+        self.visit_count = 0
+        self.read_bytes = 0
+        self.visits: deque[Visit] = deque(
+            maxlen=MAX_VISIT_COUNT if isinstance(target, LinearTarget) else MAX_CELL_COUNT
+        )
+        self._new_visits: list[Visit] = []
+
+    def add_read(self, read: Read, position: tuple[int, int] | list[Cell]) -> None:
+        self.read_bytes += read.length
+        if isinstance(position, tuple):
+            self._add_visit(Visit(*position, read.stream, read.is_predicted))
+        else:
+            for cell in position:
+                self._add_visit(Visit(0, 0, read.stream, read.is_predicted, cell))
+
+    def take_surprise(self) -> bool:
+        """Return whether a visit since the last call was wholly unpredicted."""
+        visits, self._new_visits = self._new_visits, []
+        return any(visit.is_predicted is False for visit in visits)
+
+    def get_axes(self) -> list[int]:
+        """Return the axes along which the recent visits differ."""
+        if isinstance(self.target, LinearTarget):
+            return [0]
+        cells = [visit.cell for visit in self.visits]
+        axes = [axis for axis, indexes in enumerate(zip(*cells, strict=True)) if len(set(indexes)) > 1]
+        return [*axes, ALL_AXES] if len(axes) > 1 else axes
+
+    def create_view(self, axis: int) -> View:
+        target = self.target
+        if isinstance(target, LinearTarget):
+            return View(list(reversed(self.visits)), 0, target.size, target.row_bytes, 0)
+        is_flat = axis == ALL_AXES
+        cell_size = 1 if is_flat else target.chunk_shape[axis]
+        strides = [math.prod(target.grid_shape[other + 1 :]) for other in range(len(target.shape))]
+        visits: dict[int, Visit] = {}
+        for visit in reversed(self.visits):
+            index = sum(map(int.__mul__, visit.cell, strides)) if is_flat else visit.cell[axis]
+            if index not in visits:
+                start = index * cell_size
+                visits[index] = Visit(start, start + cell_size, visit.stream, visit.is_predicted, visit.cell)
+                if len(visits) == MAX_VISIT_COUNT:
+                    break
+        size = math.prod(target.grid_shape) if is_flat else target.shape[axis]
+        return View(list(visits.values()), axis, size, 1, cell_size)
+
+    def _add_visit(self, visit: Visit) -> None:
+        is_new = True
+        for age in reversed(range(min(len(self.visits), NEIGHBOR_AGES))):
+            other = self.visits[-1 - age]
+            is_same_reader = other.stream == visit.stream or bool(visit.cell)
+            if is_same_reader and other.cell == visit.cell and other.touches(visit.start, visit.stop):
+                del self.visits[-1 - age]
+                other.merge(visit)
+                visit, is_new = other, False
+        self.visits.append(visit)
+        self.visit_count += is_new
+        if not self._new_visits or self._new_visits[-1] is not visit:
+            self._new_visits.append(visit)

@@ -1,0 +1,127 @@
+"""Queues reads for `pinch.inference`, and turns its forecasts into plans."""
+
+import functools
+from collections import OrderedDict, deque
+from collections.abc import Callable, Iterator
+
+from pinch.inference import source
+from pinch.inference.protocol import HDF5_SUFFIXES, INDEX_SUFFIXES, PATH_ENCODING, Forecast
+from pinch.model.access import Access, Extent
+from pinch.model.digest import CHUNK_BYTES, count_blocks
+from pinch.model.manifest import File
+from pinch.predictors.base import Context, Priority, is_covered, wait_for_pages
+from pinch.predictors.lru import touch_entry
+from pinch.scheduler.plan import Plan, Prediction
+
+MAX_QUEUED_READ_COUNT = 1024
+MAX_INDEX_FILE_COUNT = 32
+MAX_PLAN_COUNT = 8
+MAX_INITIAL_BLOCKS = 256
+DIVERGENCE_JUMP_COUNT = 3  # After this many unexplained jumps in a row, a replay plan is not following.
+CARRIED_CREDIT_ACCURACY = 0.9
+
+
+class IndexPredictor:
+    def __init__(self, context: Context) -> None:
+        # Called when there are reads to take, with whether one of them was not predicted.
+        self.on_reads: Callable[[bool], None] = lambda is_urgent: None
+        self._context = context
+        self._queue: deque[source.Read] = deque(maxlen=MAX_QUEUED_READ_COUNT)
+        self._index_reads: OrderedDict[str, source.Read] = OrderedDict()  # They outlast a full queue.
+        self._has_index = False
+        self._is_useful = False
+        self._jump_count = 0
+        self._plans: dict[int, Plan] = {}
+
+    def observe(self, access: Access, matched_plans: list[Plan]) -> None:
+        is_matched = any(plan.prediction.priority == Priority.INDEX for plan in matched_plans)
+        if is_covered(matched_plans, Priority.INDEX):
+            self._jump_count = 0
+            self._queue_read(access, None)
+            return
+        read = self._queue_read(access, is_matched)
+        if not self._is_useful and self._has_index and self._context.runs.current.access_count == 1:
+            # Zarr's chunks and an HDF5 file's header start at offset 0.
+            self._jump_count += (
+                read.offset > 0 or read.path[-1].isdigit() or read.path.endswith(HDF5_SUFFIXES)
+            )
+            is_replaying = any(
+                plan.is_trusted and plan.prediction.priority < Priority.READ
+                for plan in self._context.scheduler.plans
+            )
+            self._is_useful = self._jump_count >= (DIVERGENCE_JUMP_COUNT if is_replaying else 1)
+        if self._is_useful:
+            self.on_reads(not is_matched)
+
+    def observe_repeat(self, access: Access) -> None:
+        """See a read that touches no new block."""
+        self._queue_read(access, None)
+
+    def observe_inline_file(self, file: File) -> None:
+        """See a read of a file whose content is in the manifest."""
+        self._queue_read(Access(0, file, 0, file.entry.size, 0), None)
+
+    def take_reads(self) -> list[source.Read]:
+        reads = list(self._queue)
+        if len(reads) == MAX_QUEUED_READ_COUNT:
+            reads[:0] = self._index_reads.values()
+        self._queue.clear()
+        self._index_reads.clear()
+        return reads
+
+    def apply_forecast(self, forecast: Forecast) -> None:
+        extents, confident_count = self._skip_read_extents(forecast.extents), forecast.confident_count
+        blocks = sum(count_blocks(min(length, CHUNK_BYTES)) + 1 for _, _, length in extents[:confident_count])
+        prediction = Prediction(
+            "index",
+            Priority.INDEX,
+            self._resolve_extents(extents),
+            min(blocks, MAX_INITIAL_BLOCKS),
+            is_exhaustive=True,
+            min_reorder_count=forecast.reorder_count,
+        )
+        replaced = [self._plans.pop(key) for key in forecast.replaced_ids if key in self._plans]
+        self._plans = {key: plan for key, plan in self._plans.items() if plan.is_active}
+        if len(self._plans) >= MAX_PLAN_COUNT:
+            replaced.append(self._plans.pop(next(iter(self._plans))))
+        plan = self._plans[forecast.forecast_id] = self._context.start_plan(prediction)
+        # Being replaced early says nothing against a forecast, so the source's record does not apply.
+        plan.credit = prediction.initial_blocks
+        for other in replaced:
+            if forecast.is_continuation and other.accuracy > CARRIED_CREDIT_ACCURACY:
+                plan.credit = max(plan.credit, other.credit)
+            self._context.scheduler.cancel_plan(other)
+
+    def _queue_read(self, access: Access, is_predicted: bool | None) -> source.Read:
+        path = access.file.path.decode(PATH_ENCODING)
+        read = source.Read(
+            path, access.file.entry.size, access.offset, access.length, access.stream, is_predicted
+        )
+        self._queue.append(read)
+        if access.offset == 0 and path.lower().endswith(INDEX_SUFFIXES):
+            self._has_index = True
+            touch_entry(self._index_reads, path, lambda: read, MAX_INDEX_FILE_COUNT)
+        return read
+
+    def _skip_read_extents(self, extents: list[source.Extent]) -> list[source.Extent]:
+        """Drop what the analysis has read while the forecast was computed, and mark it as predicted."""
+        head_count = 2 * len(self._queue) + 8
+        head = extents[:head_count]
+        reached_index = 0
+        reads = list(self._queue)
+        for read_index, read in enumerate(reads):
+            for index in range(max(reached_index - 8, 0), min(reached_index + 32, len(head))):
+                path, offset, length = head[index]
+                if path == read.path and offset < read.offset + read.length and read.offset < offset + length:
+                    reads[read_index] = read._replace(is_predicted=True)
+                    reached_index = max(reached_index, index)
+                    break
+        self._queue.clear()
+        self._queue.extend(reads)
+        return extents[reached_index:]
+
+    def _resolve_extents(self, extents: list[source.Extent]) -> Iterator[Extent | None]:
+        find_file = functools.lru_cache(16)(self._context.manifest.find_file)
+        for path, offset, length in extents:
+            if file := (yield from wait_for_pages(find_file, path.encode(PATH_ENCODING, "replace"))):
+                yield file, offset, length
