@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from pinch.agent.transfer import Attempt, Transfer
+from pinch.agent.transfer import Attempt, Transfer, create_chunk_target
 from pinch.model.placement import ClusterMap
 from pinch.transport.connection import Connection
 
@@ -54,11 +54,10 @@ class Fetcher:
         self._latency_seconds = 0.05
         self._is_checking = False
 
-    def open_connections(self, cluster_map: ClusterMap) -> None:
+    def open_connections(self, cluster_map: ClusterMap) -> list[Connection]:
         """Connect to every node of a small cluster while the analysis is still starting."""
-        if len(cluster_map.nodes) <= MAX_IDLE_CONNECTION_COUNT:
-            for node in cluster_map.nodes:
-                self._get_connection(node.address)
+        nodes = cluster_map.nodes if len(cluster_map.nodes) <= MAX_IDLE_CONNECTION_COUNT else []
+        return [self._get_connection(node.address) for node in nodes]
 
     def start_transfer(self, transfer: Transfer) -> None:
         self._transfers[transfer] = None
@@ -120,12 +119,9 @@ class Fetcher:
         transfer.last_send_time = time.monotonic()
         self._get_node(attempt.address).queued_blocks += attempt.block_count
         origin = transfer.origin
-        target = (
-            f"/v1/chunks/{origin.dataset_id}/{transfer.chunk.digest.hex()}?first={attempt.first_index}"
-            f"&count={attempt.block_count}&epoch={origin.cluster_map.epoch}"
+        target = create_chunk_target(
+            origin, transfer.chunk.digest.hex(), attempt.first_index, attempt.block_count, transfer.is_demand
         )
-        if not transfer.is_demand:
-            target += "&prefetch=1"
         self._get_connection(attempt.address).send("GET", target, origin.capability, None, attempt)
         return True
 

@@ -19,6 +19,7 @@ from pinch.model.names import format_size
 # A reader that is paused after its reply must not hold slots that others need.
 PIN_LEASE_SECONDS = 2
 MAX_DEFERRED_RECORD_COUNT = 4096
+MAX_BATCH_RECORD_COUNT = 96
 
 
 @dataclass(slots=True, eq=False)
@@ -51,6 +52,10 @@ class ReadTracker:
         record = self._services.record
         record.read_count += len(records)
         record.bytes_read += sum(item[3] for item in records)
+        if len(records) > MAX_BATCH_RECORD_COUNT:
+            # The reader outruns the predictors. Dropping its repeated reads keeps it from waiting for them.
+            is_repeat = self._services.scheduler.cache.has_read_blocks
+            records = [item for item in records if not is_repeat(get_block_keys(item[1], item[2], item[3]))]
         pending = self._deferred_records
         for item in records:
             if len(pending) == pending.maxlen:

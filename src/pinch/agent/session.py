@@ -14,6 +14,7 @@ from pinch.agent.pages import PageStore
 from pinch.agent.record import RunRecord
 from pinch.agent.settings import AgentSettings
 from pinch.agent.trace_exchange import TraceExchange
+from pinch.agent.warmup import MAX_SHARE_OF_VERSION, warm_connection
 from pinch.errors import FormatError, PinchError
 from pinch.model.manifest import File, Manifest
 from pinch.model.placement import ClusterMap
@@ -82,15 +83,20 @@ class Session:
     def start(self, admission: Admission) -> None:
         services = self._services
         services.start_task(self._renew_registration())
-        services.fetcher.open_connections(self.cluster_map)
+        connections = services.fetcher.open_connections(self.cluster_map)
         if not services.settings.is_prefetch_enabled:
             return
         self.traces.library.add_summaries(admission.traces)
+        is_same_command = False
         self.pages.preload_children(self.version.root.chunk)
         query = services.settings.trace_query
         if query and (best := next(iter(self.traces.library.summaries.values()), None)):
             is_same_command = best.query.command_key == query.command_key
             self.predictors.start_trace(best, is_same_command)
+        # A replayed trace warms the connections with data, and a run without a query reads one file.
+        for connection in connections if query and not is_same_command else []:
+            max_bytes = MAX_SHARE_OF_VERSION * self.version.size / len(connections)
+            services.start_task(warm_connection(connection, self, services.record, max_bytes))
 
     def refresh_map(self) -> None:
         if time.monotonic() >= self._next_refresh_time:

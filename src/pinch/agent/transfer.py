@@ -36,6 +36,15 @@ class Origin(Protocol):
     def refresh_map(self) -> None: ...
 
 
+def create_chunk_target(
+    origin: Origin, digest_hex: str, first_index: int, block_count: int, is_demand: bool
+) -> str:
+    return (
+        f"/v1/chunks/{origin.dataset_id}/{digest_hex}?first={first_index}&count={block_count}"
+        f"&epoch={origin.cluster_map.epoch}{'' if is_demand else '&prefetch=1'}"
+    )
+
+
 class Receiver(Protocol):
     def receive_block(self, block_index: int, block: Buffer, digest: bytes) -> None: ...
 
@@ -87,67 +96,48 @@ class Attempt:
         self._on_end = on_end
         self._index = self.first_index
         self._table = b""
-        self._expected_bytes = count_blocks(transfer.chunk.size) * DIGEST_BYTES
-        self._parts: list[Buffer] = []
-        self._part_bytes = 0
-        self._discarded_bytes = 0
 
-    def start(self, status: int) -> None:
+    def start(self, status: int, length: int) -> int:
+        size = self.transfer.chunk.size
+        table_bytes = count_blocks(size) * DIGEST_BYTES
+        data_bytes = min(self.block_count * BLOCK_BYTES, size - self.first_index * BLOCK_BYTES)
         self.status = status
-        if status != 200:
-            self.error = f"status {status}"
-            self.is_transient = status not in FINAL_STATUSES
+        if status == 200 and length == table_bytes + data_bytes:
+            return table_bytes
+        if length > table_bytes + data_bytes + MAX_ERROR_BYTES:
+            raise ResponseError(f"response has {length} bytes, more than the requested range")
+        self.error = (
+            f"response has {length} bytes, not {table_bytes + data_bytes}"
+            if status == 200
+            else f"status {status}"
+        )
+        self.is_transient = status != 200 and status not in FINAL_STATUSES
+        return BLOCK_BYTES
 
-    def receive(self, data: bytes) -> None:
-        view = memoryview(data)
-        while view and self.error is None and self._expected_bytes:
-            required_bytes = self._expected_bytes - self._part_bytes
-            if len(view) < required_bytes:
-                self._parts.append(view)
-                self._part_bytes += len(view)
-                return
-            unit: Buffer = view[:required_bytes]
-            view = view[required_bytes:]
-            if self._parts:
-                unit = b"".join([*self._parts, unit])
-                self._parts.clear()
-                self._part_bytes = 0
-            self._verify_unit(unit)
-        if view:
-            if self.status != 200 and not self._discarded_bytes:
-                self.error = f"{self.error}: {bytes(view[:200]).decode(errors='replace')}"
-            self._discarded_bytes += len(view)
-            if self._discarded_bytes > self.block_count * BLOCK_BYTES + MAX_ERROR_BYTES:
-                raise ResponseError("response is longer than the requested range")
+    def receive(self, part: memoryview) -> int:
+        transfer, index = self.transfer, self._index
+        if self.error is not None:
+            if self.status != 200 and len(part) < BLOCK_BYTES:
+                self.error += f": {bytes(part[:200]).decode(errors='replace')}"
+        elif not self._table:
+            self._table = bytes(part)
+            if hash_block_table(transfer.chunk.size, part) != transfer.chunk.digest:
+                self.error = "block table does not match the chunk digest"
+        else:
+            self._index += 1
+            if index in transfer.missing_indexes:
+                digest = hash_block(part)
+                if digest == self._table[index * DIGEST_BYTES : (index + 1) * DIGEST_BYTES]:
+                    transfer.missing_indexes.remove(index)
+                    transfer.receiver.receive_block(index, part, digest)
+                else:
+                    self.error = f"block {index} does not match its digest"
+        return BLOCK_BYTES
 
     def finish(self) -> None:
-        if self.error is None and self._expected_bytes:
-            self.error = f"response ends in block {self._index}"
         self._on_end(self)
 
     def fail(self, reason: str) -> None:
         if self.error is None:
             self.error, self.is_transient = reason, True
         self._on_end(self)
-
-    def _verify_unit(self, unit: Buffer) -> None:
-        transfer = self.transfer
-        if not self._table:
-            if hash_block_table(transfer.chunk.size, unit) != transfer.chunk.digest:
-                self.error = "block table does not match the chunk digest"
-                return
-            self._table = bytes(unit)
-        else:
-            index = self._index
-            if index in transfer.missing_indexes:
-                digest = hash_block(unit)
-                if digest != self._table[index * DIGEST_BYTES : (index + 1) * DIGEST_BYTES]:
-                    self.error = f"block {index} does not match its digest"
-                    return
-                transfer.missing_indexes.remove(index)
-                transfer.receiver.receive_block(index, unit, digest)
-            self._index += 1
-        if self._index < self.first_index + self.block_count:
-            self._expected_bytes = min(BLOCK_BYTES, transfer.chunk.size - self._index * BLOCK_BYTES)
-        else:
-            self._expected_bytes = 0

@@ -27,8 +27,8 @@ def get_data_offset(slot_count: int) -> int:
 
 
 def create_seal(key: int, digest: bytes) -> bytes:
-    """Bind a block digest to its key, so that a reader cannot accept another block's bytes and digest."""
-    return (int.from_bytes(digest) ^ key).to_bytes(DIGEST_BYTES)
+    """Join a key and 24 bytes of its block's digest, so that another block's bytes never match."""
+    return key.to_bytes(8) + digest[8:]
 
 
 class Arena:

@@ -10,7 +10,7 @@ Storage nodes, and metadata replicas for manifest pages; the token is a capabili
 
     GET /v1/chunks/DATASET_ID/DIGEST_HEX?first=BLOCK&count=BLOCKS&epoch=EPOCH[&prefetch=1]
         The chunk's whole block table, then the data of the requested blocks. A node that has the chunk
-        serves it whatever the epoch.
+        serves it whatever the epoch. PADDING_DIGEST_HEX gives that many blocks of zeros, without a table.
 
 Metadata replicas; the token is the user's for admission and the capability for the rest:
 
@@ -31,6 +31,7 @@ from pinch.model.manifest import PageReference
 from pinch.model.placement import ClusterMap
 
 RENEWAL_INTERVAL_SECONDS = 300
+PADDING_DIGEST_HEX = "0" * 64
 MAX_TRACE_SEGMENT_BYTES = 1 << 20
 MAX_TRACE_MATCH_COUNT = 4
 

@@ -14,7 +14,7 @@ from pinch.mount import kernel
 from pinch.mount.kernel import Opcode
 
 MAX_READ_BYTES = 1 << 20
-READAHEAD_BYTES = 128 << 10
+READAHEAD_BYTES = 32 << 10
 LIFETIME_SECONDS = 1 << 30  # A version never changes.
 FILE_CACHE_SIZE = 1024
 MAX_NAME_BYTES = 255

@@ -6,6 +6,7 @@ whole, and consecutive such chunks start a stream that continues into the next f
 
 from collections import OrderedDict
 from collections.abc import Iterator
+from dataclasses import dataclass
 
 from pinch.model.access import Access, Extent
 from pinch.model.digest import BLOCK_BYTES, BLOCKS_PER_CHUNK, CHUNK_BYTES, count_blocks, count_chunks
@@ -17,17 +18,25 @@ from pinch.scheduler.plan import Plan, Prediction
 
 RECENT_CHUNK_COUNT = 48
 MAX_KIND_COUNT = 64
+CLOSE_MISS_COUNT = 4
 # With fewer than two runs a chunk, a stream would fetch more than a cache of whole chunks does.
 MAX_BLOCKS_PER_RUN = BLOCKS_PER_CHUNK // 2
 STREAM_INITIAL_BLOCKS = 3 * BLOCKS_PER_CHUNK
 STREAM_REORDER_COUNT = 8
 
 
+@dataclass(slots=True)
+class ChunkHistory:
+    run_count: int = 0
+    miss_count: int = 0  # Misses that followed one another closely.
+    last_miss_index: int = 0
+
+
 class RegionPredictor:
     def __init__(self, context: Context) -> None:
         self._context = context
-        # (ordinal, chunk index) -> [runs that started in it, those of them that nothing predicted]
-        self._chunks: OrderedDict[tuple[int, int], list[int]] = OrderedDict()
+        self._miss_count = 0
+        self._chunks: OrderedDict[tuple[int, int], ChunkHistory] = OrderedDict()  # By ordinal and index.
         self._files: OrderedDict[bytes, list[File]] = OrderedDict()  # The last files of each kind.
 
     def observe(self, access: Access, matched_plans: list[Plan]) -> None:
@@ -35,18 +44,21 @@ class RegionPredictor:
         files = touch_entry(self._files, get_kind(file.path), list, MAX_KIND_COUNT)
         if file not in files:
             files[:] = [*files[-2:], file]
-        counts = touch_entry(self._chunks, (file.ordinal, index), lambda: [0, 0], RECENT_CHUNK_COUNT)
+        chunk = touch_entry(self._chunks, (file.ordinal, index), ChunkHistory, RECENT_CHUNK_COUNT)
         if context.runs.current.access_count > 1:
             return
-        counts[0] += 1
+        chunk.run_count += 1
         if not context.is_absent(access):
             return
-        counts[1] += 1
+        self._miss_count += 1
+        # Among random reads, two in one chunk are common by chance, but not two in quick succession.
+        is_close = self._miss_count - chunk.last_miss_index <= CLOSE_MISS_COUNT
+        chunk.miss_count, chunk.last_miss_index = chunk.miss_count * is_close + 1, self._miss_count
         value = min(context.scheduler.link.round_trip_blocks, MAX_BLOCKS_PER_RUN)
         if any(plan.prediction.source == "stream" for plan in matched_plans) or not self._start_stream(
             access, files, value
         ):
-            self._start_fill(file, index, counts[1], value)
+            self._start_fill(file, index, chunk.miss_count, value)
 
     def _start_stream(self, access: Access, files: list[File], value: float) -> bool:
         """Return whether a stream now prefetches."""
@@ -66,7 +78,7 @@ class RegionPredictor:
     def _start_fill(self, file: File, index: int, miss_count: int, value: float) -> None:
         blocks = min(count_blocks(file.entry.size - index * CHUNK_BYTES), BLOCKS_PER_CHUNK)
         # Expect as many more runs as this chunk has had, or as the other recent chunks had after their first.
-        mean_run_count = sum(counts[0] for counts in self._chunks.values()) / (len(self._chunks) + 2)
+        mean_run_count = sum(chunk.run_count for chunk in self._chunks.values()) / (len(self._chunks) + 2)
         if max(miss_count if miss_count > 1 else 0, mean_run_count - 1) * value >= blocks:
             extents = iter([(file, index * CHUNK_BYTES, CHUNK_BYTES)])
             self._start_plan("fill", extents, BLOCKS_PER_CHUNK, BLOCKS_PER_CHUNK, value)
@@ -89,10 +101,10 @@ class RegionPredictor:
 
     def _is_dense(self, file: File, indexes: range, value: float) -> bool:
         """Whether each of these chunks was read recently, in enough runs to pay for fetching it whole."""
-        counts = [self._chunks.get((file.ordinal, index)) for index in indexes]
-        run_count = sum(count[0] for count in counts if count)
+        chunks = [self._chunks.get((file.ordinal, index)) for index in indexes]
+        run_count = sum(chunk.run_count for chunk in chunks if chunk)
         blocks = count_blocks(min(indexes.stop * CHUNK_BYTES, file.entry.size) - indexes.start * CHUNK_BYTES)
-        return all(counts) and run_count > 2 and run_count * value >= blocks
+        return all(chunks) and run_count > 2 and run_count * value >= blocks
 
     def _is_file_dense(self, file: File, value: float) -> bool:
         chunk_count = count_chunks(file.entry.size)

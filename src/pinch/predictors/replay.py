@@ -41,9 +41,10 @@ class ReplayPredictor:
         )
 
     def observe(self, access: Access, matched_plans: list[Plan]) -> None:
-        if not any(plan in self._plans for plan in matched_plans) and not is_covered(
-            matched_plans, Priority.REPLAY
-        ):
+        is_followed = self._context.scheduler.was_read_cached or any(
+            plan in self._plans for plan in matched_plans
+        )
+        if not is_followed and not is_covered(matched_plans, Priority.REPLAY):
             self._align(access)
         self._history.append((access.file.path, access.offset >> BLOCK_SHIFT))
 

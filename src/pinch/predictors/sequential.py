@@ -19,9 +19,13 @@ class SequentialPredictor:
 
     def observe(self, access: Access, matched_plans: list[Plan]) -> None:
         run = self._context.runs.current
-        if run.end >= run.file.entry.size or any(
-            plan.credit and plan.has_explained_read and plan.prediction.priority < Priority.SEQUENTIAL
-            for plan in matched_plans
+        if (
+            run.end >= run.file.entry.size
+            or self._context.scheduler.was_read_cached
+            or any(
+                plan.credit and plan.has_explained_read and plan.prediction.priority < Priority.SEQUENTIAL
+                for plan in matched_plans
+            )
         ):
             return
         if run.plan is not None and run.plan.is_active and run.plan.head < run.plan.end:

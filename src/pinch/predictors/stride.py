@@ -41,7 +41,11 @@ class StridePredictor:
 
     def observe(self, access: Access, matched_plans: list[Plan]) -> None:
         run = self._context.runs.current
-        if run.access_count > 1 or is_covered(matched_plans, Priority.STRIDE):
+        if (
+            run.access_count > 1
+            or self._context.scheduler.was_read_cached
+            or is_covered(matched_plans, Priority.STRIDE)
+        ):
             return
         if any(plan.prediction.source == "stride" for plan in matched_plans):
             return

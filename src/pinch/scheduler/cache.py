@@ -41,6 +41,10 @@ class Cache:
         """Return how far `available_count` can fall when all of `keys` are pinned and in memory."""
         return sum(key not in self.slots or key not in self._pin_counts for key in keys)
 
+    def has_read_blocks(self, keys: range) -> bool:
+        """Whether all of `keys` are in memory and have been read since they came."""
+        return all(map(self.slots.__contains__, keys)) and self.unread.isdisjoint(keys)
+
     def pin(self, key: int) -> None:
         count = self._pin_counts.get(key, 0)
         self._pin_counts[key] = count + 1

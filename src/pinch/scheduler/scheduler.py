@@ -50,6 +50,7 @@ class Scheduler:
         self.statistics: dict[str, SourceStatistics] = {}
         self.is_prefetch_enabled = True
         self.access_index = 0
+        self.was_read_cached = False  # Every block of the last read had been read before and was kept.
         self.coverage = 1.0  # The share of recent reads of uncached blocks that a trusted plan explained.
         self.link = LinkEstimate()
         self.unused_prefetch_bytes = 0
@@ -110,6 +111,7 @@ class Scheduler:
             for key in new_keys
             if key in cache.unread or not (key in cache.slots or key in cache.disk_slots)
         }
+        self.was_read_cached = not uncached_keys
         displaced_keys = []
         for key in new_keys:
             self._record_read(key)
@@ -255,7 +257,7 @@ class Scheduler:
                 cache.instructions.append(Reply(request_id))
 
     def _extend_plan(self, plan: Plan) -> None:
-        length = int(plan.credit) + 3 * MATCH_SLACK_BLOCKS
+        length = min(int(plan.credit), self._budget.memory_slot_count) + 3 * MATCH_SLACK_BLOCKS
         if plan.prediction.is_exhaustive:
             # Reuse beyond 8 times the capacity saves too little to plan for.
             capacity = self._budget.memory_slot_count + self._budget.disk_slot_count

@@ -8,7 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple, TypeVar
 
 from pinch.errors import PinchError, UnavailableError, UsageError
-from pinch.model.digest import BLOCK_BYTES, count_blocks
+from pinch.model.digest import BLOCK_BYTES, BLOCKS_PER_CHUNK, count_blocks
+from pinch.model.protocol import PADDING_DIGEST_HEX
 from pinch.storage.cached_io import BlockingIO, CachedIO
 from pinch.storage.chunk_store import HEADER, MAGIC, ChunkStore, get_data_size, get_file_size
 from pinch.transport.tokens import TokenVerifier
@@ -66,10 +67,26 @@ class BlockRange:
         size = min(self.remaining_bytes, max_bytes)
         buffer = bytearray(len(prefix) + size)
         buffer[: len(prefix)] = prefix
+        if isinstance(io, BlockingIO) and size < self.remaining_bytes:
+            os.posix_fadvise(self.descriptor, self.offset, self.remaining_bytes, os.POSIX_FADV_WILLNEED)
         io.read_into(self.descriptor, memoryview(buffer)[len(prefix) :], self.offset)
         self.offset += size
         self.remaining_bytes -= size
         return buffer
+
+
+class PaddingRange(BlockRange):
+    """Zeros, with which a worker opens a new connection's congestion window."""
+
+    def __init__(self, request: RangeRequest) -> None:
+        self.descriptor = -1
+        self.block_table = b""
+        self.remaining_bytes = min(request.block_count, BLOCKS_PER_CHUNK) * BLOCK_BYTES
+
+    def read_data(self, io: FileIO, prefix: bytes, max_bytes: int) -> bytearray:
+        size = min(self.remaining_bytes, max_bytes)
+        self.remaining_bytes -= size
+        return bytearray(prefix) + bytes(size)
 
 
 class ChunkReader:
@@ -97,6 +114,8 @@ class ChunkReader:
             raise UnavailableError(f"the node is busy: {self.active_response_count} responses are waiting")
 
     def open_range(self, io: FileIO, request: RangeRequest) -> BlockRange:
+        if request.digest_hex == PADDING_DIGEST_HEX:
+            return PaddingRange(request)
         return BlockRange(io, self._store.get_path(request.dataset_id, request.digest_hex), request)
 
     def run_in_thread(self, function: Callable[[], T]) -> "asyncio.Future[T]":

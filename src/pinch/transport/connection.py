@@ -1,28 +1,43 @@
 """The worker's HTTP/1.1 client: one connection that pipelines requests and streams responses.
 
-Pipelining keeps a single connection to each node busy, and so keeps its congestion window open.
+Pipelining keeps a single connection to each node busy, and so keeps its congestion window open. The socket
+is read directly into one small buffer: asyncio's TLS transport copies each byte three more times and keeps
+over 256 KiB for every connection.
 """
 
 import asyncio
+import errno
+import os
+import socket
 import ssl
 import time
 from collections import deque
-from typing import Protocol, cast
+from typing import Protocol
 
 import httptools
 
 from pinch.transport.tls import requires_tls
 
 MAX_HEAD_BYTES = 16 << 10
+MAX_PART_BYTES = 64 << 10
+# Every read has room for a whole TLS record, so none stays inside OpenSSL, where the event loop misses it.
+TLS_RECORD_BYTES = 16 << 10
+BUFFER_BYTES = MAX_PART_BYTES + 2 * TLS_RECORD_BYTES
+BYTES_PER_EVENT = 512 << 10
+WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 
 
 class ResponseHandler(Protocol):
-    """Gets the status, the body in parts, and exactly one of `finish` and `fail`."""
+    """Gets the head, the body in parts, and exactly one of `finish` and `fail`.
 
-    def start(self, status: int) -> None: ...
+    `start` and `receive` return the size of the next part, at most MAX_PART_BYTES. Only the last part of
+    a body can be shorter. Both may raise ResponseError to close the connection.
+    """
 
-    def receive(self, data: bytes) -> None:
-        """Raise ResponseError to close the connection."""
+    def start(self, status: int, length: int) -> int: ...
+
+    def receive(self, part: memoryview) -> int:
+        """`part` is valid only during the call."""
 
     def finish(self) -> None: ...
 
@@ -33,22 +48,38 @@ class ResponseError(Exception):
     """The connection cannot deliver a valid response."""
 
 
-class Connection(asyncio.Protocol):
+class Head:
+    def __init__(self, data: memoryview) -> None:
+        self.length = 0
+        parser = httptools.HttpResponseParser(self)
+        try:
+            parser.feed_data(data)
+        except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
+            raise ResponseError(f"malformed response: {error}") from None
+        self.status = parser.get_status_code()
+
+    def on_header(self, name: bytes, value: bytes) -> None:
+        if name.lower() == b"content-length":
+            self.length = int(value)
+
+
+class Connection:
     def __init__(self, address: str, tls_context: ssl.SSLContext) -> None:
         self.address = address
         self.handlers: deque[ResponseHandler] = deque()
         self.is_closed = False
+        self.is_connected = False
+        self.connect_seconds = 0.0  # The TCP handshake's round trip.
+        self.received_bytes = 0
         self.last_activity = time.monotonic()
         self._loop = asyncio.get_running_loop()
-        self._transport: asyncio.Transport | None = None
-        self._parser = httptools.HttpResponseParser(self)
-        self._unsent: list[bytes] = []
-        self._unparsed_bytes = 0
+        self._socket: socket.socket | None = None
+        self._unsent = bytearray()
+        self._buffer = bytearray()
+        self._start = self._end = 0  # The received bytes in the buffer that no handler has seen.
+        self._body_bytes = 0  # What remains of the current body. 0 while a head is expected.
+        self._part_bytes = 0
         self._connecting = self._loop.create_task(self._connect(tls_context))
-
-    @property
-    def is_connected(self) -> bool:
-        return self._transport is not None
 
     def send(
         self, method: str, target: str, token: str, body: bytes | None, handler: ResponseHandler
@@ -59,22 +90,23 @@ class Connection(asyncio.Protocol):
         if not self.handlers:
             self.last_activity = time.monotonic()
         self.handlers.append(handler)
-        if not self._unsent:
-            self._loop.call_soon(self.flush)
-        self._unsent.append(f"{head}\r\n".encode() + (body or b""))
+        if not self._unsent and self.is_connected:
+            self._loop.call_soon(self._write, False)
+        self._unsent += f"{head}\r\n".encode() + (body or b"")
 
-    def flush(self) -> None:
-        if self._transport is not None and self._unsent and not self._transport.is_closing():
-            self._transport.write(b"".join(self._unsent))
-            self._unsent.clear()
+    async def wait_until_settled(self) -> None:
+        """Wait until the connection is established or closed."""
+        await asyncio.wait([self._connecting])
 
     def close(self, reason: str) -> None:
         if self.is_closed:
             return
-        self.is_closed = True
+        self.is_closed, self.is_connected = True, False
         self._connecting.cancel()
-        if self._transport is not None:
-            self._transport.abort()
+        if self._socket is not None:
+            self._loop.remove_reader(self._socket.fileno())
+            self._loop.remove_writer(self._socket.fileno())
+            self._socket.close()
         while self.handlers:
             self.handlers.popleft().fail(reason)
 
@@ -82,50 +114,123 @@ class Connection(asyncio.Protocol):
         host, _, port = self.address.rpartition(":")
         host = host.strip("[]")
         try:
-            context = tls_context if requires_tls(host) else None
-            await self._loop.create_connection(lambda: self, host, int(port), ssl=context)
+            self._socket = await self._open_socket(host, int(port))
+            if requires_tls(host):
+                self._socket = tls_context.wrap_socket(
+                    self._socket, server_hostname=host, do_handshake_on_connect=False
+                )
+                await self._complete_handshake(self._socket)
         except (OSError, ValueError, OverflowError) as error:
             self.close(describe_error(error))
-
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        self._transport = cast(asyncio.Transport, transport)
+            return
+        self.is_connected = True
         self.last_activity = time.monotonic()
-        self.flush()
+        self._loop.add_reader(self._socket.fileno(), self._read, self._socket)
+        self._write(False)
 
-    def connection_lost(self, exc: Exception | None) -> None:
-        self.close(describe_error(exc) if exc else "connection closed")
+    async def _open_socket(self, host: str, port: int) -> socket.socket:
+        failure = OSError(f"{host} has no address")
+        for family, kind, protocol, _, address in await self._loop.getaddrinfo(
+            host, port, type=socket.SOCK_STREAM
+        ):
+            self._socket = connection = socket.socket(family, kind, protocol)
+            connection.setblocking(False)
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            if (error_number := connection.connect_ex(address)) == errno.EINPROGRESS:
+                start_time = time.monotonic()
+                await self._wait_for_socket(connection, is_writing=True)
+                self.connect_seconds = time.monotonic() - start_time
+                error_number = connection.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
+            if not error_number:
+                return connection
+            failure = OSError(error_number, os.strerror(error_number))
+            self._socket = None
+            connection.close()
+        raise failure
 
-    def data_received(self, data: bytes) -> None:
-        self.last_activity = time.monotonic()
-        self._unparsed_bytes += len(data)
+    async def _complete_handshake(self, connection: ssl.SSLSocket) -> None:
+        while True:
+            self.last_activity = time.monotonic()
+            try:
+                connection.do_handshake()
+                return
+            except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as error:
+                await self._wait_for_socket(connection, isinstance(error, ssl.SSLWantWriteError))
+
+    async def _wait_for_socket(self, connection: socket.socket, is_writing: bool) -> None:
+        loop, is_ready = self._loop, asyncio.Event()
+        (loop.add_writer if is_writing else loop.add_reader)(connection.fileno(), is_ready.set)
+        await is_ready.wait()
+        (loop.remove_writer if is_writing else loop.remove_reader)(connection.fileno())
+
+    def _write(self, is_waiting: bool) -> None:
+        if not self.is_connected:
+            return
+        assert self._socket is not None
         try:
-            self._parser.feed_data(data)
-        except httptools.HttpParserCallbackError as error:
-            if not isinstance(error.__context__, ResponseError):
-                raise
-            self.close(str(error.__context__))
-        except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
-            self.close(f"malformed response: {error}")
-        if self._unparsed_bytes > MAX_HEAD_BYTES:
-            self.close(f"response head exceeds {MAX_HEAD_BYTES} bytes")
+            while self._unsent:
+                del self._unsent[: self._socket.send(self._unsent)]
+        except WOULD_BLOCK:
+            self._loop.add_writer(self._socket.fileno(), self._write, True)
+        except OSError as error:
+            self.close(describe_error(error))
+        else:
+            if is_waiting:
+                self._loop.remove_writer(self._socket.fileno())
 
-    def on_headers_complete(self) -> None:
-        self._get_handler().start(self._parser.get_status_code())
-
-    def on_body(self, body: bytes) -> None:
-        self._unparsed_bytes = 0
-        self._get_handler().receive(body)
-
-    def on_message_complete(self) -> None:
-        self._unparsed_bytes = 0
-        handler = self._get_handler()
-        self.handlers.popleft()
-        handler.finish()
-
-    def _get_handler(self) -> ResponseHandler:
+    def _read(self, connection: socket.socket) -> None:
+        self.last_activity = time.monotonic()
+        if not self._buffer:
+            self._buffer = bytearray(BUFFER_BYTES)
+        view = memoryview(self._buffer)
+        total_bytes = 0
+        try:
+            while total_bytes < BYTES_PER_EVENT:
+                count = connection.recv_into(view[self._end :])
+                if not count:
+                    raise ResponseError("connection closed")
+                total_bytes += count
+                self._end += count
+                if self._end - self._start >= self._part_bytes:
+                    self._consume_buffer(view)
+                    if not self.handlers:
+                        break
+        except WOULD_BLOCK:
+            pass
+        except (OSError, ResponseError) as error:
+            self.close(describe_error(error))
+        self.received_bytes += total_bytes
         if not self.handlers:
-            raise ResponseError("response without a request")
-        return self.handlers[0]
+            self._buffer = bytearray()
+
+    def _consume_buffer(self, view: memoryview) -> None:
+        start, end = self._start, self._end
+        while start < end:
+            if not self.handlers:
+                raise ResponseError("response without a request")
+            if self._body_bytes:
+                if end - start < self._part_bytes:
+                    break
+                stop = start + self._part_bytes
+                self._body_bytes -= self._part_bytes
+                part_bytes = self.handlers[0].receive(view[start:stop])
+            else:
+                stop = self._buffer.find(b"\r\n\r\n", start, end) + 4
+                if stop < 4:
+                    if end - start > MAX_HEAD_BYTES:
+                        raise ResponseError(f"response head exceeds {MAX_HEAD_BYTES} bytes")
+                    break
+                head = Head(view[start:stop])
+                self._body_bytes = head.length
+                part_bytes = self.handlers[0].start(head.status, head.length)
+            start = stop
+            self._part_bytes = min(part_bytes, self._body_bytes)
+            if not self._body_bytes:
+                self.handlers.popleft().finish()
+        if start == end or start + (self._part_bytes or MAX_HEAD_BYTES) + TLS_RECORD_BYTES > BUFFER_BYTES:
+            view[: end - start] = view[start:end]
+            start, end = 0, end - start
+        self._start, self._end = start, end
 
 
 class BufferedResponse:
@@ -137,13 +242,15 @@ class BufferedResponse:
         self._status = 0
         self._body = bytearray()
 
-    def start(self, status: int) -> None:
+    def start(self, status: int, length: int) -> int:
+        if length > self._max_bytes:
+            raise ResponseError(f"response has {length} bytes; the limit is {self._max_bytes}")
         self._status = status
+        return MAX_PART_BYTES
 
-    def receive(self, data: bytes) -> None:
-        self._body += data
-        if len(self._body) > self._max_bytes:
-            raise ResponseError(f"response exceeds {self._max_bytes} bytes")
+    def receive(self, part: memoryview) -> int:
+        self._body += part
+        return MAX_PART_BYTES
 
     def finish(self) -> None:
         if not self.future.done():
@@ -152,6 +259,11 @@ class BufferedResponse:
     def fail(self, reason: str) -> None:
         if not self.future.done():
             self.future.set_exception(ResponseError(reason))
+
+
+class DiscardedResponse(BufferedResponse):
+    def receive(self, part: memoryview) -> int:
+        return MAX_PART_BYTES
 
 
 def describe_error(error: Exception) -> str:
