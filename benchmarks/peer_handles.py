@@ -45,7 +45,7 @@ class FsspecHandles(HttpHandles):
     def open(self, path: str):
         import fsspec
 
-        options = dict(self.options)
+        options = {key: self.options[key] for key in ("cache_type", "block_size") if key in self.options}
         if options.get("cache_type") in ("blockcache", "background"):
             # Closed files keep their blocks until a garbage collection, so larger caches run out of memory.
             options["cache_options"] = {"maxblocks": min(4, self.budget_bytes // 2 // options["block_size"])}
