@@ -16,14 +16,10 @@ from pinch.agent.metadata_client import MetadataClient
 from pinch.agent.reads import ReadTracker
 from pinch.agent.record import RunRecord
 from pinch.agent.report import create_report
+from pinch.agent.resources import get_cache_directory, get_memory_limit
 from pinch.agent.server import Reader, ReaderServer
 from pinch.agent.session import Services, Session
-from pinch.agent.settings import (
-    MAX_DEFAULT_BUDGET_BYTES,
-    AgentSettings,
-    get_cache_directory,
-    get_memory_limit,
-)
+from pinch.agent.settings import MAX_DEFAULT_BUDGET_BYTES, AgentSettings
 from pinch.errors import PinchError, UnavailableError, UsageError
 from pinch.ipc import messages
 from pinch.ipc.arena import ArenaWriter

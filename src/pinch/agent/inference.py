@@ -18,8 +18,8 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from pinch.agent.resources import get_memory_headroom
 from pinch.agent.session import Services, Session
-from pinch.agent.settings import get_memory_headroom
 from pinch.errors import PinchError
 from pinch.inference import source
 from pinch.inference.protocol import FRAME_HEADER, MAX_MESSAGE_BYTES, MAX_READ_BYTES, PATH_ENCODING, Forecast

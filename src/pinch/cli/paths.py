@@ -3,7 +3,8 @@
 import contextlib
 from collections.abc import Iterator
 
-from pinch.agent.settings import AgentSettings, get_memory_limit
+from pinch.agent.resources import get_memory_limit
+from pinch.agent.settings import AgentSettings
 from pinch.client.dataset import Dataset
 from pinch.client.reader import AgentClient, VersionReader
 from pinch.config import load_client_config

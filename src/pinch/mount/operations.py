@@ -14,6 +14,7 @@ from pinch.mount import kernel
 from pinch.mount.kernel import Opcode
 
 MAX_READ_BYTES = 1 << 20
+# What a page fault reads around itself. The predictors, not the kernel, hide the network's latency.
 READAHEAD_BYTES = 32 << 10
 LIFETIME_SECONDS = 1 << 30  # A version never changes.
 FILE_CACHE_SIZE = 1024

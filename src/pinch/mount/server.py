@@ -15,6 +15,7 @@ from pinch.client.reader import AgentClient, VersionReader
 from pinch.errors import PinchError
 from pinch.mount import kernel
 from pinch.mount.operations import Operations
+from pinch.mount.polling import RequestPoller
 
 MAX_THREAD_COUNT = 128
 REQUEST_BUFFER_BYTES = 16 << 10
@@ -32,6 +33,7 @@ class ThreadState(threading.local):
 class FuseServer:
     def __init__(self, descriptor: int, agent_address: str, reference: str, allows_direct_io: bool) -> None:
         self._descriptor = descriptor
+        self._poller = RequestPoller(descriptor)
         self._state = ThreadState()
         self._lead = threading.Lock()
         self._idle_threads = threading.Semaphore(0)
@@ -58,6 +60,7 @@ class FuseServer:
             self._lead.acquire()
             state.is_leader = True
             while state.is_leader:
+                self._poller.wait_for_request()
                 try:
                     length = os.readv(self._descriptor, [buffer])
                 except OSError as error:

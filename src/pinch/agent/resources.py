@@ -1,0 +1,59 @@
+"""What the machine and the process's cgroups allow."""
+
+import contextlib
+import os
+from collections.abc import Iterator
+from pathlib import Path
+
+
+def get_cache_directory() -> Path:
+    return Path(os.environ.get("PINCH_CACHE_DIR") or "/var/tmp")
+
+
+def iterate_limits(controller: str, v1_name: str, v2_name: str) -> Iterator[tuple[Path, int]]:
+    """Yield the directory and limit of each cgroup that limits this process, ancestors included."""
+    for line in Path("/proc/self/cgroup").read_text().splitlines():
+        _, controllers, path = line.split(":", 2)
+        if controllers and controller not in controllers.split(","):
+            continue
+        root, name = (f"/sys/fs/cgroup/{controller}", v1_name) if controllers else ("/sys/fs/cgroup", v2_name)
+        for group in (Path(path), *Path(path).parents):
+            try:
+                limit = int(Path(f"{root}{group}", name).read_text().split()[0])
+            except (OSError, ValueError):  # The group is not visible, or its limit is "max".
+                continue
+            if limit >= 0:
+                yield Path(f"{root}{group}"), limit
+
+
+def iterate_memory_limits() -> Iterator[tuple[Path, int]]:
+    return iterate_limits("memory", "memory.limit_in_bytes", "memory.max")
+
+
+def get_physical_memory() -> int:
+    return os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
+
+
+def get_memory_limit() -> int:
+    return min([get_physical_memory(), *(limit for _, limit in iterate_memory_limits())])
+
+
+def get_memory_headroom() -> int:
+    """Return how much more unreclaimable memory the tightest cgroup allows."""
+    headroom = physical_memory = get_physical_memory()
+    for directory, limit in iterate_memory_limits():
+        if limit < physical_memory:
+            with contextlib.suppress(OSError, ValueError):
+                counters = dict(map(str.split, (directory / "memory.stat").read_text().splitlines()))
+                names = ("total_rss", "total_shmem") if "total_rss" in counters else ("anon", "shmem")
+                headroom = min(headroom, limit - sum(int(counters.get(name, 0)) for name in names))
+    return headroom
+
+
+def count_usable_cpus() -> float:
+    """Return the CPUs in the affinity mask, or fewer under a cgroup's quota."""
+    counts: list[float] = [len(os.sched_getaffinity(0))]
+    for directory, quota in iterate_limits("cpu", "cpu.cfs_quota_us", "cpu.max"):
+        path = directory / "cpu.max" if (directory / "cpu.max").exists() else directory / "cpu.cfs_period_us"
+        counts.append(quota / int(path.read_text().split()[-1]))
+    return min(counts)
