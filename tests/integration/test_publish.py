@@ -1,6 +1,7 @@
 """Publishing, through the library and the command."""
 
 import json
+import multiprocessing
 import os
 import socket
 import stat
@@ -56,6 +57,22 @@ def test_several_processes_publish_many_small_files(cluster, tmp_path, monkeypat
     files = create_random_files(300, 3000, 1) | {f"inline/{index}": b"%1000d" % index for index in range(300)}
     version = cluster.publish_directory(write_tree(tmp_path, files), process_count=2)
     assert cluster.read_files(version.label) == files
+
+
+def test_error_in_an_upload_process_is_reported_alone(cluster, tmp_path, monkeypatch, capfd):
+    monkeypatch.setattr(batches, "BATCH_PIECE_COUNT", 5)
+    name = create_dataset_name()
+    write_tree(tmp_path, create_random_files(200, 3000, 1))
+
+    def delete_file(step, done_bytes, total_bytes):
+        if step == "uploading":
+            (tmp_path / "file-00020").unlink(missing_ok=True)
+
+    with pytest.raises(UsageError, match="file-00020: No such file"):
+        cluster.publish_directory(tmp_path, name, process_count=2, report_progress=delete_file)
+    assert multiprocessing.active_children() == []
+    assert capfd.readouterr().err == ""
+    assert_not_published(cluster, name)
 
 
 def test_second_version_uploads_only_changed_chunks(cluster, tmp_path):

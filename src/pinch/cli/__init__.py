@@ -10,12 +10,17 @@ from pinch.errors import PinchError
 COMMAND_NAMES = [
     "cat",
     "cluster",
+    "delete",
     "demo",
+    "gc",
+    "limit",
     "ls",
     "metadata",
+    "node",
     "publish",
     "run",
     "storage",
+    "token",
     "versions",
 ]
 

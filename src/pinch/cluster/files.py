@@ -9,8 +9,9 @@ from pathlib import Path
 from pinch.errors import UsageError
 
 
-def sync_directory(path: str | Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+def sync_path(path: str | Path) -> None:
+    """Make a file's content or a directory's entries durable."""
+    descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)
     finally:
@@ -25,7 +26,7 @@ def write_private_file(path: Path, data: bytes) -> None:
         file.flush()
         os.fsync(file.fileno())
     temporary_path.replace(path)
-    sync_directory(path.parent)
+    sync_path(path.parent)
 
 
 @contextmanager

@@ -14,7 +14,7 @@ from typing import Any
 import msgspec
 import uvloop
 
-from pinch.cluster.files import lock_directory, sync_directory, write_private_file
+from pinch.cluster.files import lock_directory, sync_path, write_private_file
 from pinch.cluster.settings import NodeSettings
 from pinch.errors import UsageError
 
@@ -29,7 +29,7 @@ def claim_data_directory(settings: NodeSettings, data_directory: Path) -> None:
     expected = msgspec.json.encode(identity)
     if not path.exists():
         write_private_file(path, expected)
-        sync_directory(data_directory.parent)
+        sync_path(data_directory.parent)
     elif (actual := path.read_bytes()) != expected:
         raise UsageError(
             f"{data_directory} belongs to another node, cluster or format version: "

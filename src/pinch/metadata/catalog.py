@@ -6,7 +6,7 @@ also rewrites its `datasets/` record, whose revision therefore validates a whole
 
 import time
 import uuid
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Awaitable, Callable, Collection, Mapping
 from typing import Literal, NamedTuple, TypeVar
 
 import msgspec
@@ -184,10 +184,14 @@ class Catalog:
             ):
                 return
 
-    async def commit_version(self, name: str, request: CommitRequest) -> CommitResult:
-        """The manifest must already be durable on a majority of the replicas."""
+    async def commit_version(
+        self, name: str, request: CommitRequest, replicate_manifest: Callable[[str], Awaitable[None]]
+    ) -> CommitResult:
+        """replicate_manifest receives the dataset ID, and makes the manifest durable on a majority."""
         while True:
             dataset = await self.load_dataset(name)
+            if dataset.revision == ABSENT:
+                raise NotFoundError(f"no publish of {name!r} was registered")
             first_number = min(request.first_number, max(dataset.versions, default=0))
             for number, existing in reversed(dataset.versions.items()):
                 if number >= first_number and existing.version.root == request.root:
@@ -197,6 +201,7 @@ class Catalog:
             placement_revision, placement = await self._load_placement()
             if placement.epoch != request.epoch:
                 raise StaleEpochError(f"epoch {request.epoch} is stale; the latest is {placement.epoch}")
+            await replicate_manifest(dataset.record.dataset_id)
             number = dataset.record.next_number
             version = Version(
                 name,

@@ -1,14 +1,13 @@
 """Publishing, listing and deleting versions, and the start of garbage collection."""
 
 import asyncio
+from functools import partial
 
 from aiohttp import web
 
-from pinch.errors import NotFoundError, PinchError, UnavailableError
+from pinch.errors import PinchError, UnavailableError
 from pinch.metadata.catalog import Catalog
 from pinch.metadata.manifests import ManifestStore
-from pinch.metadata.store.interface import ABSENT
-from pinch.model.digest import ChunkReference
 from pinch.model.messages import CommitRequest, PublishRegistration, Role
 from pinch.transport.client import HttpClient
 from pinch.transport.server import (
@@ -95,13 +94,10 @@ class DatasetEndpoints:
     async def _commit_version(self, request: web.Request) -> web.Response:
         name = _authorize_dataset(request, "publish")
         commit = await read_message(request, CommitRequest)
-        dataset = await self._catalog.load_dataset(name)
-        if dataset.revision == ABSENT:
-            raise NotFoundError(f"no publish of {name!r} was registered")
-        await self._replicate_manifest(dataset.record.dataset_id, commit)
-        return create_response(await self._catalog.commit_version(name, commit))
+        replicate_manifest = partial(self._replicate_manifest, commit)
+        return create_response(await self._catalog.commit_version(name, commit, replicate_manifest))
 
-    async def _replicate_manifest(self, dataset_id: str, commit: CommitRequest) -> None:
+    async def _replicate_manifest(self, commit: CommitRequest, dataset_id: str) -> None:
         """Return once a majority of the replicas each hold the whole manifest. The rest keep copying."""
         tasks = [
             asyncio.create_task(
@@ -110,8 +106,7 @@ class DatasetEndpoints:
                         address,
                         "POST",
                         f"/v1/replica/manifests/{dataset_id}",
-                        commit.root.chunk,
-                        query={"epoch": commit.epoch},
+                        commit,
                         timeout_seconds=MANIFEST_COPY_TIMEOUT_SECONDS,
                     )
                 )
@@ -135,9 +130,8 @@ class DatasetEndpoints:
 
     async def _store_manifest(self, request: web.Request) -> web.Response:
         get_claims(request).require_role("admin")
-        root = await read_message(request, ChunkReference)
-        epoch = get_integer_parameter(request, "epoch")
-        await self._manifests.store_manifest(request.match_info["dataset_id"], root, epoch)
+        commit = await read_message(request, CommitRequest)
+        await self._manifests.store_manifest(request.match_info["dataset_id"], commit)
         return create_response()
 
     async def _delete_version(self, request: web.Request) -> web.Response:

@@ -4,24 +4,27 @@ import asyncio
 import contextlib
 import time
 from collections.abc import Sequence
+from operator import attrgetter
 
 from pinch.cluster.settings import Tuning
 from pinch.errors import FormatError, PinchError, UnavailableError
 from pinch.metadata.catalog import Catalog
 from pinch.model.digest import ChunkReference
 from pinch.model.manifest import MAX_PAGE_BYTES, decode_page
-from pinch.model.messages import Inventory, InventoryRequest
+from pinch.model.messages import CommitRequest, Inventory, InventoryRequest
 from pinch.storage.chunk_store import ChunkStore
-from pinch.storage.client import ChunkClient, group_by_owner, split_into_batches
+from pinch.storage.client import ChunkClient, split_into_batches
 from pinch.storage.epoch import EpochFence
 from pinch.storage.replication import pull_missing_chunks
-from pinch.transport.client import HttpClient
-from pinch.transport.tasks import capture_error, gather_all
+from pinch.transport.client import ConnectionFailedError, HttpClient
+from pinch.transport.tasks import capture_error, gather_all, run_for_each, wait_for_event
 
 FETCH_TIMEOUT_SECONDS = 30
 HEDGE_DELAY_SECONDS = 1
 INVENTORY_TIMEOUT_SECONDS = 10
 CATCH_UP_SLICE_COUNT = 16
+COPY_CONCURRENCY = 3
+COPY_RETENTION_SECONDS = 60
 
 
 class ManifestStore:
@@ -50,18 +53,30 @@ class ManifestStore:
             self._root_pages[dataset_id, root] = (await self._load_pages(dataset_id, [root]))[root]
         return self._root_pages[dataset_id, root]
 
-    async def store_manifest(self, dataset_id: str, root: ChunkReference, epoch: int) -> None:
-        """Make every page durable here, after any garbage collection from before `epoch` is fenced off."""
-        await self._fence.reach_epoch(epoch)
-        key = (dataset_id, root, epoch)
+    async def store_manifest(self, dataset_id: str, commit: CommitRequest) -> None:
+        """Make every page durable here, after fencing off the last garbage collection.
+
+        A recent copy is not repeated, so a commit that loses a race with an epoch change retries quickly.
+        """
+        await self._fence.reach_epoch(commit.epoch)
+        key = (dataset_id, commit.root.chunk, commit.collection_epoch)
+
+        async def copy_manifest() -> PinchError | None:
+            retention_seconds = 0
+            try:
+                error = await capture_error(self._copy_tree(dataset_id, commit.root.chunk, set()))
+                retention_seconds = 0 if error else COPY_RETENTION_SECONDS
+                return error
+            finally:
+                asyncio.get_running_loop().call_later(retention_seconds, self._copies.pop, key)
+
         if key not in self._copies:
-            self._copies[key] = asyncio.create_task(capture_error(self._copy_tree(dataset_id, root, set())))
-            self._copies[key].add_done_callback(lambda _: self._copies.pop(key))
+            self._copies[key] = asyncio.create_task(copy_manifest())
         if error := await asyncio.shield(self._copies[key]):
             raise error
 
     async def copy_peer_pages(self) -> None:
-        """Copy every page of every peer that answers. Needs no quorum, so it can precede a join."""
+        """Copy every page of every running peer. Needs no quorum, so it can precede a join."""
         peers = [ChunkClient(self._http, address) for address in self._peer_addresses]
         for index in range(CATCH_UP_SLICE_COUNT):
             selection = InventoryRequest(index, CATCH_UP_SLICE_COUNT)
@@ -74,8 +89,11 @@ class ManifestStore:
                 for peer, result in zip(peers, results, strict=True)
                 if isinstance(result, Inventory)
             }
-            if not inventories:
-                raise UnavailableError(f"no peer lists its manifest pages: {results[0]}")
+            for result in results:
+                if isinstance(result, PinchError) and not (
+                    inventories and isinstance(result, ConnectionFailedError)
+                ):
+                    raise UnavailableError(f"cannot copy manifest pages from a peer: {result}")
             await pull_missing_chunks(self._store, inventories)
             peers = list(inventories)
 
@@ -102,20 +120,25 @@ class ManifestStore:
             raise errors[0]
 
     async def _copy_tree(self, dataset_id: str, root: ChunkReference, visited: set[ChunkReference]) -> None:
-        level = [root]
+        level = {root}
+        children: set[ChunkReference] = set()
+
+        async def copy_pages(batch: list[ChunkReference]) -> None:
+            for data in (await self._load_pages(dataset_id, batch)).values():
+                children.update(child.chunk for child in decode_page(data).children)
+            if await asyncio.to_thread(self._store.confirm_chunks, dataset_id, batch):
+                raise UnavailableError(f"a page of manifest {root.digest.hex()} was deleted during the copy")
+
         while level:
             if any(reference.size > MAX_PAGE_BYTES for reference in level):
                 raise FormatError(f"manifest {root.digest.hex()} has a page of over {MAX_PAGE_BYTES} bytes")
-            visited.update(level)
-            children = []
-            for batch in split_into_batches(level, 2 << 20):
-                for data in (await self._load_pages(dataset_id, batch)).values():
-                    children += [child.chunk for child in decode_page(data).children]
-                if await asyncio.to_thread(self._store.confirm_chunks, dataset_id, batch):
-                    raise UnavailableError(
-                        f"a page of manifest {root.digest.hex()} was deleted during the copy"
-                    )
-            level = [child for child in dict.fromkeys(children) if child not in visited]
+            visited |= level
+            # In digest order, a batch has few owners and few directories.
+            await run_for_each(
+                copy_pages, split_into_batches(sorted(level, key=attrgetter("digest"))), COPY_CONCURRENCY
+            )
+            level = children - visited
+            children.clear()
 
     async def _load_pages(
         self, dataset_id: str, references: Sequence[ChunkReference]
@@ -127,23 +150,30 @@ class ManifestStore:
             return {chunk.reference: bytes(chunk.data) for chunk in chunks if chunk}
 
         async def fetch_pages(address: str, requested: list[ChunkReference], delay_seconds: float) -> None:
-            await asyncio.sleep(delay_seconds)
+            await wait_for_event(has_failure, delay_seconds)
             if requested := [reference for reference in requested if reference not in pages]:
                 with contextlib.suppress(PinchError):
                     chunks = await ChunkClient(self._http, address).fetch_chunks(dataset_id, requested)
                     chunks = [chunk for chunk in chunks if chunk.reference not in pages]
                     await asyncio.to_thread(self._store.write_chunks, dataset_id, chunks)
                     pages.update((chunk.reference, bytes(chunk.data)) for chunk in chunks)
+                if not pages.keys() >= set(requested):
+                    has_failure.set()
 
         pages = await asyncio.to_thread(read_pages)
         missing = [reference for reference in references if reference not in pages]
+        has_failure = asyncio.Event()
         placement = self._fence.placement
-        sources = [
-            (placement.members[index].address, owned, 0)
-            for index, owned in (group_by_owner(placement, missing) if placement.groups else {}).items()
+        # (address, delay) -> pages. Each later source is asked only if the earlier ones fail or are slow.
+        sources: dict[tuple[str, float], list[ChunkReference]] = {}
+        for reference in missing:
+            nodes = placement.cluster_map.get_read_nodes(reference.digest) if placement.groups else []
+            for rank, address in enumerate([*(node.address for node in nodes), *self._peer_addresses]):
+                sources.setdefault((address, rank * HEDGE_DELAY_SECONDS), []).append(reference)
+        tasks = [
+            asyncio.create_task(fetch_pages(address, requested, delay))
+            for (address, delay), requested in sources.items()
         ]
-        sources += [(address, missing, HEDGE_DELAY_SECONDS) for address in self._peer_addresses if missing]
-        tasks = [asyncio.create_task(fetch_pages(*source)) for source in sources]
         try:
             with contextlib.suppress(TimeoutError):
                 for task in asyncio.as_completed(tasks, timeout=FETCH_TIMEOUT_SECONDS):

@@ -22,6 +22,7 @@ from pinch.transport.tasks import capture_error, gather_all, repeat_forever
 MIN_FAILED_PROBE_COUNT = 3  # A replica that was itself paused sees one failure, however long it took.
 MAX_PROBES_PER_SECOND = 500
 START_GRACE_FACTOR = 3
+SETTLING_INTERVAL_SECONDS = 10
 MIN_PROBE_TIMEOUT_SECONDS = 2
 MAX_PROBE_TIMEOUT_SECONDS = 5
 
@@ -33,6 +34,7 @@ def count_reconciled_owners(placement: Placement, group_index: int, heartbeats: 
         heartbeat.reconciled_groups.get(group_index) == owner_epoch
         for index, owner_epoch in placement.groups[group_index].owners.items()
         if (heartbeat := heartbeats.get(placement.members[index].name))
+        and heartbeat.group_count == len(placement.groups)
     )
 
 
@@ -51,6 +53,8 @@ class Monitor:
         )
         self._failures: dict[str, tuple[float, int]] = {}  # Name -> (deadline, consecutive failed probes).
         self._seen_names: set[str] = set()
+        self._epoch = 0
+        self._next_settling_time = 0.0
 
     async def run(self) -> None:
         await repeat_forever(self._check_nodes, min(self._timeout_seconds / 10, 1))
@@ -80,6 +84,8 @@ class Monitor:
             self._failures.clear()  # Without a quorum, nodes cannot reach the current epoch.
             raise
         started_at = time.monotonic()
+        if placement.epoch != self._epoch:
+            self._epoch, self._next_settling_time = placement.epoch, started_at + SETTLING_INTERVAL_SECONDS
         self.heartbeats = await self.probe_nodes(placement)
         dead_names = self._record_failures(placement, started_at)
         if dead_names:
@@ -97,7 +103,11 @@ class Monitor:
             if group.sources
             and count_reconciled_owners(placement, index, self.heartbeats) == len(group.owners)
         }
-        if members != placement.members or settled_groups:
+        # An epoch change makes publishers and nodes retry, so a long migration settles in batches.
+        is_settling_due = started_at >= self._next_settling_time or len(settled_groups) == sum(
+            bool(group.sources) for group in placement.groups
+        )
+        if members != placement.members or (settled_groups and is_settling_due):
             await self._catalog.change_placement(
                 lambda current: (
                     update_placement(current, members, settled_groups)

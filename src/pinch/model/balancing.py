@@ -29,7 +29,10 @@ class _LoadTable:
         self._members = members
         # Random ties give each node many different partners, so that its repair runs in parallel.
         self._random = random.Random(seed)
-        self._heap = sorted((self.loads[index], self._random.random(), index) for index in candidates)
+        self._node_heaps: dict[str, list[tuple[int, float, int]]] = {}  # By failure domain.
+        for item in sorted((self.loads[index], self._random.random(), index) for index in candidates):
+            self._node_heaps.setdefault(members[item[2]].failure_domain, []).append(item)
+        self._domain_heap = sorted(heap[0] for heap in self._node_heaps.values())
 
     def is_compatible(self, index: int, partners: Iterable[int]) -> bool:
         domain = self._members[index].failure_domain
@@ -39,15 +42,16 @@ class _LoadTable:
         """Add a group to the least loaded node below load_limit outside the partners' failure domains."""
         skipped = []
         selected = None
-        while self._heap and self._heap[0][0] < load_limit and selected is None:
-            load, tie_breaker, index = heapq.heappop(self._heap)
+        while self._domain_heap and self._domain_heap[0][0] < load_limit and selected is None:
+            _, _, index = heapq.heappop(self._domain_heap)
+            heap = self._node_heaps[self._members[index].failure_domain]
             if self.is_compatible(index, partners):
                 selected = index
                 self.loads[index] += 1
-                load, tie_breaker = self.loads[index], self._random.random()
-            skipped.append((load, tie_breaker, index))
+                heapq.heapreplace(heap, (self.loads[index], self._random.random(), index))
+            skipped.append(heap[0])
         for item in skipped:
-            heapq.heappush(self._heap, item)
+            heapq.heappush(self._domain_heap, item)
         return selected
 
 
@@ -73,10 +77,7 @@ def update_placement(
         return Placement(epoch, members, groups)
     groups = groups or [Group((), {})] * MIN_GROUP_COUNT
     while len(groups) < min(MIN_GROUPS_PER_NODE * len(members), MAX_GROUP_COUNT):
-        # Group indexes change, so the new epoch invalidates every report about the old ones.
-        groups = [
-            replace(group, owners=dict.fromkeys(group.owners, epoch)) for group in groups for _ in range(2)
-        ]
+        groups = [group for group in groups for _ in range(2)]
     homes = _assign_homes(members, groups, epoch)
     owners = _assign_owners(members, groups, homes, epoch)
     return Placement(

@@ -26,7 +26,7 @@ class Chunk(msgspec.Struct, frozen=True, array_like=True, gc=False):
 Chunks = Annotated[list[Chunk], msgspec.Meta(max_length=MAX_BATCH_CHUNK_COUNT)]
 
 
-class InventoryRequest(msgspec.Struct, frozen=True):
+class InventoryRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Selects one of group_count equal ranges of digests, in one dataset or in all."""
 
     group_index: Count = 0
@@ -41,10 +41,10 @@ class Inventory(msgspec.Struct, frozen=True):
 
 
 class Heartbeat(msgspec.Struct, frozen=True):
-    """A storage node's answer to a probe. Group indexes refer to the placement of `epoch`."""
+    """A storage node's answer to a probe."""
 
     name: str
-    epoch: int
+    group_count: int  # Of the node's placement, to which the group indexes refer.
     reconciled_groups: dict[int, int]  # Group index -> the node's value in `Group.owners` at the time.
     damaged_groups: list[int]  # Groups in which the node may have lost chunks that it acknowledged.
     free_bytes: int
@@ -119,7 +119,7 @@ class TokenRequest(msgspec.Struct, frozen=True):
     lifetime_seconds: Annotated[int, msgspec.Meta(ge=1, le=1 << 32)] | None
 
 
-class TraceCursor(msgspec.Struct, frozen=True):
+class TraceCursor(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A position in one replica's sequence of trace changes. store_id changes when its traces are deleted."""
 
     store_id: str = ""

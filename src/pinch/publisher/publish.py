@@ -29,7 +29,7 @@ from pinch.publisher.batches import (
     upload_batches,
 )
 from pinch.publisher.source import SourceFile, create_source_error, scan_tree, verify_tree
-from pinch.publisher.uploader import Confirmations, Uploader
+from pinch.publisher.uploader import Confirmation, Uploader, create_buckets
 from pinch.storage.client import split_into_batches
 from pinch.transport.client import MetadataClient, decode_message
 from pinch.transport.status import ConflictError, StaleEpochError
@@ -133,7 +133,7 @@ class _Publish:
         )
         self._registration = decode_message(body, PublishRegistration)
         self._uploader = Uploader(self._metadata, self._registration, self._timeout_seconds)
-        self._confirmations: Confirmations = {}
+        self._confirmations: set[Confirmation] = set()
 
     async def _end_publish(self) -> None:
         await capture_error(self._metadata.send_request("DELETE", self._registration_path, retry_seconds=10))
@@ -185,23 +185,20 @@ class _Publish:
         await run_for_each(upload_batch, split_into_batches(references, BATCH_BYTES), 4)
 
     async def _commit_version(self, root: PageReference, files: list[SourceFile]) -> CommitResult:
-        references = self._pieces.keys() | self._pages.keys()
+        buckets = create_buckets(self._pieces.keys() | self._pages.keys())
+        size = sum(file.size for file in files)
+        file_count = sum(not file.is_directory for file in files)
         first_number = self._registration.first_number
         while True:
             self._report_progress("confirming replicas", 0, 0)
-            epoch, missing = await self._uploader.confirm_chunks(references, self._confirmations)
+            epoch, missing = await self._uploader.confirm_chunks(buckets, self._confirmations)
             if missing:
                 await self._upload_pages(missing & self._pages.keys())
                 await self._upload_pieces([self._pieces[item] for item in missing - self._pages.keys()])
                 continue
             self._report_progress("committing", 0, 0)
             request = CommitRequest(
-                root,
-                sum(file.size for file in files),
-                sum(not file.is_directory for file in files),
-                epoch,
-                self._registration.collection_epoch,
-                first_number,
+                root, size, file_count, epoch, self._registration.collection_epoch, first_number
             )
             self._may_be_committed = True
             try:

@@ -40,7 +40,7 @@ def scan_tree(root: bytes) -> list[SourceFile]:
     stack: list[tuple[bytes, tuple[tuple[int, int], ...]]] = [(b"", ())]
     while stack:
         path, ancestors = stack.pop()
-        full_path = os.path.join(root, path) if path else root
+        full_path = root + b"/" + path if path else root
         try:
             status = os.stat(full_path)
             names = (

@@ -2,13 +2,14 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Collection, Mapping
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 
 from pinch.errors import PinchError, UnavailableError
 from pinch.model.digest import ChunkReference
 from pinch.model.messages import Chunk, PublishRegistration
-from pinch.model.ownership import Placement
-from pinch.storage.client import ChunkClient, fetch_placement, group_by_owner
+from pinch.model.ownership import MAX_GROUP_COUNT, Member
+from pinch.model.placement import get_group_index
+from pinch.storage.client import ChunkClient, fetch_placement
 from pinch.transport.client import MetadataClient
 from pinch.transport.status import StaleEpochError
 from pinch.transport.tasks import CoalescedCall, capture_error
@@ -16,10 +17,20 @@ from pinch.transport.tasks import CoalescedCall, capture_error
 PLACEMENT_CHECK_SECONDS = 2
 RETRY_DELAY_SECONDS = 0.25
 
-Confirmations = dict[tuple[str, int], set[ChunkReference]]
-"""(node name, its value in `Group.owners`) -> chunks that the node holds for as long as that value stays."""
+Confirmation = tuple[int, str, int]
+"""(bucket, node name, the node's value in `Group.owners`). It holds for as long as that value stays."""
+
+Buckets = dict[int, list[ChunkReference]]
+"""Chunks by their group at MAX_GROUP_COUNT. A retry's cost then depends on buckets, not on chunks."""
 
 NodeOperation = Callable[[ChunkClient, list[ChunkReference], int], Awaitable[None]]
+
+
+def create_buckets(references: Iterable[ChunkReference]) -> Buckets:
+    buckets: Buckets = {}
+    for reference in references:
+        buckets.setdefault(get_group_index(reference.digest, MAX_GROUP_COUNT), []).append(reference)
+    return buckets
 
 
 class Uploader:
@@ -43,11 +54,11 @@ class Uploader:
             await node.write_chunks(self._dataset_id, {item: chunks[item] for item in missing}, epoch)
             uploaded.update(missing)
 
-        await self._apply_to_owners(chunks, upload, {})
+        await self._apply_to_owners(create_buckets(chunks), upload, set())
         return sum(reference.size for reference in uploaded)
 
     async def confirm_chunks(
-        self, references: Collection[ChunkReference], confirmations: Confirmations
+        self, buckets: Buckets, confirmations: set[Confirmation]
     ) -> tuple[int, set[ChunkReference]]:
         """Return an epoch, and the chunks that are not durable on both of their owners in that epoch."""
         missing: set[ChunkReference] = set()
@@ -55,26 +66,38 @@ class Uploader:
         async def confirm(node: ChunkClient, owned: list[ChunkReference], epoch: int) -> None:
             missing.update(await node.confirm_chunks(self._dataset_id, owned, epoch))
 
-        try:
-            return await self._apply_to_owners(references, confirm, confirmations), missing
-        finally:
-            for confirmed in confirmations.values():
-                confirmed -= missing
+        epoch = await self._apply_to_owners(buckets, confirm, confirmations)
+        incomplete_buckets = create_buckets(missing)
+        confirmations -= {
+            confirmation for confirmation in confirmations if confirmation[0] in incomplete_buckets
+        }
+        return epoch, missing
 
     async def _apply_to_owners(
-        self, references: Collection[ChunkReference], operation: NodeOperation, done: Confirmations
+        self, buckets: Buckets, operation: NodeOperation, done: set[Confirmation]
     ) -> int:
-        """Return an epoch in which `done` covers both owners of every reference."""
+        """Return an epoch in which `done` covers both owners of every bucket."""
+
+        async def apply_to_node(member: Member, pending: list[Confirmation], epoch: int) -> None:
+            if not member.is_live:
+                raise UnavailableError(f"{member.name} is dead, and too few nodes are live to replace it")
+            references = [reference for bucket, _, _ in pending for reference in buckets[bucket]]
+            await operation(ChunkClient(self._http, member.address), references, epoch)
+            done.update(pending)
+
         deadline = None
         while True:
             placement = self.placement
-            tasks = {}
-            for index, owned in group_by_owner(placement, references).items():
-                name = placement.members[index].name
-                keys = {item: (name, placement.get_group(item.digest).owners[index]) for item in owned}
-                if pending := {item: key for item, key in keys.items() if item not in done.get(key, ())}:
-                    request = self._apply_to_node(placement, index, operation, pending, done)
-                    tasks[asyncio.create_task(capture_error(request))] = name
+            pending: dict[Member, list[Confirmation]] = {}
+            for bucket, references in buckets.items():
+                for index, owner_epoch in placement.get_group(references[0].digest).owners.items():
+                    member = placement.members[index]
+                    if (confirmation := (bucket, member.name, owner_epoch)) not in done:
+                        pending.setdefault(member, []).append(confirmation)
+            tasks = {
+                asyncio.create_task(capture_error(apply_to_node(member, items, placement.epoch))): member.name
+                for member, items in pending.items()
+            }
             errors = await self._wait_for_nodes(tasks)
             if not errors:
                 return placement.epoch
@@ -89,21 +112,6 @@ class Uploader:
             if not all(isinstance(error, StaleEpochError) for error in errors):
                 await asyncio.sleep(RETRY_DELAY_SECONDS)
             await capture_error(self.refresh_placement())
-
-    async def _apply_to_node(
-        self,
-        placement: Placement,
-        index: int,
-        operation: NodeOperation,
-        pending: dict[ChunkReference, tuple[str, int]],
-        done: Confirmations,
-    ) -> None:
-        member = placement.members[index]
-        if not member.is_live:
-            raise UnavailableError(f"{member.name} is dead, and too few nodes are live to replace it")
-        await operation(ChunkClient(self._http, member.address), list(pending), placement.epoch)
-        for reference, key in pending.items():
-            done.setdefault(key, set()).add(reference)
 
     async def _wait_for_nodes(self, tasks: dict[asyncio.Task[PinchError | None], str]) -> list[PinchError]:
         """Return the errors. A silent node is abandoned as soon as the cluster declares it dead."""

@@ -5,7 +5,7 @@ import errno
 import os
 from pathlib import Path
 
-import psutil
+from pinch.storage.filesystem import get_filesystem_type
 
 _SYS_OPENAT2 = 437  # The same on every architecture that Python supports, except MIPS.
 _AT_FDCWD = -100
@@ -19,7 +19,7 @@ _syscall.argtypes = (ctypes.c_long, ctypes.c_long, ctypes.c_char_p, ctypes.c_voi
 class CachedIO:
     def __init__(self, directory: Path) -> None:
         # tmpfs has no disk to wait for, and rejects RWF_NOWAIT.
-        self._read_flags = 0 if _get_filesystem_type(directory) == "tmpfs" else os.RWF_NOWAIT
+        self._read_flags = 0 if get_filesystem_type(directory) == "tmpfs" else os.RWF_NOWAIT
 
     def open_file(self, path: str) -> int:
         """Any failure, such as a kernel before Linux 5.12, is left for a blocking `open` to classify."""
@@ -47,9 +47,3 @@ class BlockingIO:
     def read_into(self, descriptor: int, buffer: memoryview, offset: int) -> None:
         if os.preadv(descriptor, (buffer,), offset) != len(buffer):
             raise OSError(errno.EIO, "the file is truncated")
-
-
-def _get_filesystem_type(directory: Path) -> str:
-    path = directory.resolve()
-    mounts = [mount for mount in psutil.disk_partitions(all=True) if path.is_relative_to(mount.mountpoint)]
-    return max(reversed(mounts), key=lambda mount: len(mount.mountpoint)).fstype if mounts else ""

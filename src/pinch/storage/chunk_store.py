@@ -6,16 +6,16 @@ table, then the data. A file gets its name only after its content is durable.
 
 import contextlib
 import errno
+import itertools
 import logging
 import os
 import re
 import shutil
 import struct
-import uuid
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
 from pathlib import Path
 
-from pinch.cluster.files import sync_directory
+from pinch.cluster.files import sync_path
 from pinch.errors import UsageError
 from pinch.model.digest import (
     CHUNK_BYTES,
@@ -27,12 +27,14 @@ from pinch.model.digest import (
 )
 from pinch.model.messages import Chunk, InventoryRequest
 from pinch.model.placement import get_group_index
+from pinch.storage.filesystem import Synchronizer
 
 HEADER = struct.Struct("<4sI")  # MAGIC and the size of the data.
 MAGIC = b"PCH1"
 
 _DATASET_ID_PATTERN = re.compile("[0-9a-f]{32}")
 _DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
+_QUARANTINE_PATTERN = re.compile("[0-9a-f]{32}-[0-9a-f]{64}")
 
 logger = logging.getLogger(__name__)
 
@@ -57,13 +59,25 @@ class ChunkStore:
         shutil.rmtree(self._incoming_directory, ignore_errors=True)
         for directory in (Path(self.root), self._incoming_directory, self._quarantine_directory):
             directory.mkdir(exist_ok=True)
-        sync_directory(data_directory)
-        self._durable_directories: set[str] = set()
+        sync_path(data_directory)
+        self._synchronizer = Synchronizer(data_directory)
+        self._temporary_names = itertools.count()
+        self._durable_directories: set[str] = set()  # Synced, with their ancestors, by this process.
+        self._unsynced_paths: set[str] = set()
         self.refresh_statistics()
 
     def refresh_statistics(self) -> None:
-        self.quarantined_names = set(os.listdir(self._quarantine_directory))
+        self._quarantined_names = set(
+            filter(_QUARANTINE_PATTERN.fullmatch, os.listdir(self._quarantine_directory))
+        )
+        for dataset_id, digest_hex in [name.split("-") for name in tuple(self._quarantined_names)]:
+            if os.path.exists(self.get_path(dataset_id, digest_hex)):
+                self._clear_quarantine(dataset_id, [digest_hex])
         self.free_bytes = shutil.disk_usage(self.root).free
+
+    def list_quarantined_digests(self) -> list[bytes]:
+        """Return the chunks that await repair. Does not block."""
+        return [bytes.fromhex(name.partition("-")[2]) for name in tuple(self._quarantined_names)]
 
     def get_path(self, dataset_id: str, digest_hex: str) -> str:
         return f"{self.root}/{dataset_id}/{digest_hex[:2]}/{digest_hex}"
@@ -71,41 +85,43 @@ class ChunkStore:
     def write_chunks(self, dataset_id: str, chunks: Iterable[Chunk]) -> None:
         """Verify the chunks and make them durable."""
         paths: dict[str, str] = {}
-        try:
-            for chunk in chunks:
-                temporary_path = f"{self._incoming_directory}/{uuid.uuid4().hex}"
-                paths[temporary_path] = self.get_path(dataset_id, chunk.reference.digest.hex())
-                _write_chunk_file(temporary_path, chunk)
-            for temporary_path in paths:
-                _sync_file(temporary_path)
-            directories = {os.path.dirname(path) for path in paths.values()}
-            for directory in directories - self._durable_directories:
-                os.makedirs(directory, exist_ok=True)
-            for temporary_path, path in paths.items():
-                os.rename(temporary_path, path)
-        except BaseException:
-            for temporary_path in paths:
-                Path(temporary_path).unlink(missing_ok=True)
-            raise
-        self._sync_directories(directories)
+        with self._synchronizer.begin_writes() as sync_paths:
+            try:
+                for chunk in chunks:
+                    temporary_path = f"{self._incoming_directory}/{next(self._temporary_names)}"
+                    paths[temporary_path] = self.get_path(dataset_id, chunk.reference.digest.hex())
+                    _write_chunk_file(temporary_path, chunk)
+                sync_paths(paths)
+                for directory in set(map(os.path.dirname, paths.values())) - self._durable_directories:
+                    os.makedirs(directory, exist_ok=True)
+                self._unsynced_paths.update(paths.values())
+                for temporary_path, path in paths.items():
+                    os.rename(temporary_path, path)
+            except BaseException:
+                for temporary_path in paths:
+                    Path(temporary_path).unlink(missing_ok=True)
+                raise
+            self._sync_names(paths.values(), sync_paths)
         self._clear_quarantine(dataset_id, map(os.path.basename, paths.values()))
 
     def confirm_chunks(self, dataset_id: str, references: Iterable[ChunkReference]) -> list[ChunkReference]:
         """Return the references that are missing. All the others are durable."""
         missing = []
-        directories = set()
+        unsynced_paths = []
         for reference in references:
             path = self.get_path(dataset_id, reference.digest.hex())
             try:
                 is_present = os.stat(path).st_size == get_file_size(reference.size)
             except FileNotFoundError:
                 is_present = False
-            if is_present:
-                directories.add(os.path.dirname(path))
-            else:
+            if not is_present:
                 missing.append(reference)
-        # The writer may be between its rename and its directory sync, or may have crashed there.
-        self._sync_directories(directories)
+            # The writer may be between its rename and its directory sync, or may have crashed there.
+            elif path in self._unsynced_paths or path.rpartition("/")[0] not in self._durable_directories:
+                unsynced_paths.append(path)
+        if unsynced_paths:
+            with self._synchronizer.begin_writes() as sync_paths:
+                self._sync_names(unsynced_paths, sync_paths)
         return missing
 
     def read_chunk(self, dataset_id: str, digest: bytes) -> Chunk | None:
@@ -161,25 +177,26 @@ class ChunkStore:
     def _list_dataset_ids(self) -> list[str]:
         return [name for name in os.listdir(self.root) if _DATASET_ID_PATTERN.fullmatch(name)]
 
-    def _sync_directories(self, directories: set[str]) -> None:
+    def _sync_names(self, paths: Collection[str], sync_paths: Callable[[Collection[str]], None]) -> None:
+        directories = set(map(os.path.dirname, paths))
         new_directories = directories - self._durable_directories
         ancestors = {self.root, *map(os.path.dirname, new_directories)} if new_directories else set()
-        for directory in directories | ancestors:
-            sync_directory(directory)
+        sync_paths(directories | ancestors)
         self._durable_directories.update(new_directories)
+        self._unsynced_paths.difference_update(paths)
 
     def _quarantine_chunk(self, dataset_id: str, digest: bytes) -> None:
         name = f"{dataset_id}-{digest.hex()}"
         with contextlib.suppress(FileNotFoundError):
             os.rename(self.get_path(dataset_id, digest.hex()), self._quarantine_directory / name)
-            self.quarantined_names.add(name)
+            self._quarantined_names.add(name)
             logger.error("quarantined the damaged chunk %s of dataset %s", digest.hex(), dataset_id)
             self.on_quarantine(digest)
 
     def _clear_quarantine(self, dataset_id: str, digest_names: Iterable[str]) -> None:
-        for name in self.quarantined_names & {f"{dataset_id}-{name}" for name in digest_names}:
+        for name in self._quarantined_names & {f"{dataset_id}-{name}" for name in digest_names}:
             (self._quarantine_directory / name).unlink(missing_ok=True)
-            self.quarantined_names.discard(name)
+            self._quarantined_names.discard(name)
 
 
 def _write_chunk_file(path: str, chunk: Chunk) -> None:
@@ -187,17 +204,9 @@ def _write_chunk_file(path: str, chunk: Chunk) -> None:
     block_table = hash_blocks(chunk.data)
     if chunk.reference != ChunkReference(hash_block_table(size, block_table), size):
         raise UsageError(f"the data of chunk {chunk.reference.digest.hex()} does not match its digest")
-    with open(path, "xb") as file:
+    with open(path, "wb") as file:
         file.write(HEADER.pack(MAGIC, size) + block_table)
         file.write(chunk.data)
-
-
-def _sync_file(path: str) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 def _list_directory(path: str) -> list[ChunkReference]:

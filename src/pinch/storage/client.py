@@ -68,9 +68,15 @@ class ChunkClient:
         for batch in split_into_batches(chunks):
             await self._post(f"/v1/chunks/{dataset_id}/write", [chunks[item] for item in batch], epoch)
 
-    async def fetch_chunks(self, dataset_id: str, batch: Sequence[ChunkReference]) -> list[Chunk]:
+    async def fetch_chunks(
+        self,
+        dataset_id: str,
+        batch: Sequence[ChunkReference],
+        timeout_seconds: float = REQUEST_TIMEOUT_SECONDS,
+    ) -> list[Chunk]:
         """Return the chunks of one batch that the node holds. The caller verifies them."""
-        return decode_message(await self._post(f"/v1/chunks/{dataset_id}/fetch", batch), list[Chunk])
+        body = await self._post(f"/v1/chunks/{dataset_id}/fetch", batch, timeout_seconds=timeout_seconds)
+        return decode_message(body, list[Chunk])
 
     async def delete_chunks(self, dataset_id: str, references: Sequence[ChunkReference], epoch: int) -> None:
         # A deletion delays the node's next epoch, so each is short.

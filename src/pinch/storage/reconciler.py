@@ -6,7 +6,7 @@ import time
 
 from pinch.cluster.settings import NodeSettings
 from pinch.errors import NotFoundError, PinchError, UnavailableError
-from pinch.model.messages import Inventory, InventoryRequest
+from pinch.model.messages import Heartbeat, Inventory, InventoryRequest
 from pinch.model.ownership import Placement
 from pinch.model.placement import get_group_index
 from pinch.storage.chunk_store import ChunkStore
@@ -45,9 +45,9 @@ class Reconciler:
     def __init__(
         self, settings: NodeSettings, store: ChunkStore, fence: EpochFence, http: HttpClient
     ) -> None:
-        self.reconciled_groups: dict[int, int] = {}
-        self.damaged_groups: set[int] = set()
-        self.error = ""
+        self._reconciled_groups: dict[int, int] = {}
+        self._damaged_groups: set[int] = set()
+        self._error = ""
         self._settings = settings
         self._store = store
         self._fence = fence
@@ -68,14 +68,30 @@ class Reconciler:
         if selection.group_count != len(self._fence.placement.groups):
             return Inventory({})
         index = selection.group_index
-        return Inventory({}, index in self.reconciled_groups, index not in self.damaged_groups)
+        return Inventory({}, index in self._reconciled_groups, index not in self._damaged_groups)
+
+    def create_heartbeat(self) -> Heartbeat:
+        placement = self._fence.placement
+        quarantined_groups = [
+            get_group_index(digest, len(placement.groups))
+            for digest in self._store.list_quarantined_digests()
+        ]
+        return Heartbeat(
+            self._settings.name,
+            len(placement.groups),
+            self._reconciled_groups,
+            sorted(self._damaged_groups),
+            self._store.free_bytes,
+            sum(index in self._held_groups for index in quarantined_groups),
+            self._error,
+        )
 
     def create_missing_error(self, request: RangeRequest) -> PinchError:
         placement = self._fence.placement
         if request.epoch < placement.epoch:
             return StaleEpochError(f"epoch {request.epoch} is stale; the node is at epoch {placement.epoch}")
         index = get_group_index(bytes.fromhex(request.digest_hex), len(placement.groups))
-        if request.epoch > placement.epoch or index not in self.reconciled_groups:
+        if request.epoch > placement.epoch or index not in self._reconciled_groups:
             return UnavailableError("the node lacks the chunk and has not reconciled its group")
         self._schedule_group(index)  # The file may have been deleted from outside.
         return NotFoundError("the node does not have the chunk")
@@ -110,17 +126,24 @@ class Reconciler:
             for index in held_groups
             if member_index in placement.groups[index].owners
         }
-        if len(placement.groups) != len(previous.groups):
-            self.reconciled_groups = {}
-            self.damaged_groups = set(held_groups)
-            self._damage_count += 1
+        if not previous.groups:
+            self._damaged_groups = set(held_groups)
+            self._has_surplus = bool(placement.groups)
+        elif (factor := len(placement.groups) // len(previous.groups)) > 1:  # Groups were split.
+            self._damaged_groups = {index for index in held_groups if index // factor in self._damaged_groups}
+            self._reconciled_groups = {
+                index: epoch
+                for index in held_groups
+                if (epoch := self._reconciled_groups.get(index // factor))
+            }
+            self._damage_count += 1  # Discards the results of passes that use the old indexes.
             self._has_surplus = True
         self._has_surplus |= not self._held_groups <= held_groups
         self._held_groups = held_groups
-        self.damaged_groups &= held_groups
-        self.reconciled_groups = dict(self.reconciled_groups.items() & self._owned_groups.items())
+        self._damaged_groups &= held_groups
+        self._reconciled_groups = dict(self._reconciled_groups.items() & self._owned_groups.items())
         self._pending_groups &= self._owned_groups.keys()
-        self._pending_groups |= self._owned_groups.keys() - self.reconciled_groups.keys()
+        self._pending_groups |= self._owned_groups.keys() - self._reconciled_groups.keys()
         # The pass may be waiting for a node that is now dead. Its copies are on disk, so little is lost.
         if self._current_pass is not None and placement.members != previous.members:
             self._current_pass.cancel()
@@ -129,8 +152,8 @@ class Reconciler:
     def _record_damage(self, digest: bytes) -> None:
         index = get_group_index(digest, len(self._fence.placement.groups))
         if index in self._held_groups:
-            self.damaged_groups.add(index)
-            self.reconciled_groups.pop(index, None)
+            self._damaged_groups.add(index)
+            self._reconciled_groups.pop(index, None)
             self._damage_count += 1
             self._schedule_group(index)
 
@@ -163,9 +186,9 @@ class Reconciler:
             except OSError as error:
                 errors.append(convert_disk_error(self._settings.name, error))
         message = next((str(error) for error in errors if not isinstance(error, StaleEpochError)), "")
-        if message and message != self.error:
+        if message and message != self._error:
             logger.warning("reconciliation is incomplete: %s", message)
-        self.error = message
+        self._error = message
 
     async def _reconcile_group(self, index: int) -> None:
         placement = self._fence.placement
@@ -185,14 +208,14 @@ class Reconciler:
         await pull_missing_chunks(self._store, inventories, self._limiter)
         if self._owned_groups.get(index) != owner_epoch or self._damage_count != damage_count:
             return
-        if index not in self.reconciled_groups and not is_union_complete(
-            index not in self.damaged_groups, list(inventories.values()), len(members) - len(inventories)
+        if index not in self._reconciled_groups and not is_union_complete(
+            index not in self._damaged_groups, list(inventories.values()), len(members) - len(inventories)
         ):
             dead_names = ", ".join(member.name for member in members if not member.is_live)
             raise next(
                 (result for result in results if isinstance(result, PinchError)),
                 UnavailableError(f"waiting for {dead_names}, which may hold the only copy of a chunk"),
             )
-        self.reconciled_groups[index] = owner_epoch
-        self.damaged_groups.discard(index)
+        self._reconciled_groups[index] = owner_epoch
+        self._damaged_groups.discard(index)
         self._pending_groups.discard(index)

@@ -9,7 +9,6 @@ from aiohttp import web
 
 from pinch.cluster.settings import NodeSettings
 from pinch.errors import UnavailableError
-from pinch.model.messages import Heartbeat
 from pinch.storage.chunk_store import ChunkStore
 from pinch.storage.client import fetch_placement
 from pinch.storage.endpoints import ChunkEndpoints
@@ -41,17 +40,7 @@ async def serve_storage(settings: NodeSettings, data_directory: Path) -> None:
         async def get_heartbeat(request: web.Request) -> web.Response:
             get_claims(request).require_role("node")
             await fence.reach_epoch(get_integer_parameter(request, "epoch"))
-            return create_response(
-                Heartbeat(
-                    settings.name,
-                    fence.placement.epoch,
-                    reconciler.reconciled_groups,
-                    sorted(reconciler.damaged_groups),
-                    store.free_bytes,
-                    len(store.quarantined_names),
-                    reconciler.error,
-                )
-            )
+            return create_response(reconciler.create_heartbeat())
 
         async def get_cluster_map(request: web.Request) -> web.Response:
             if not fence.placement.groups:

@@ -2,12 +2,14 @@
 
 import asyncio
 import errno
+import logging
 from collections.abc import AsyncIterator, Callable, Iterable
 from contextlib import asynccontextmanager
 from typing import Any, TypeVar
 
 import msgspec
 from aiohttp import web
+from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
 from pinch.cluster.settings import NodeSettings
@@ -30,6 +32,10 @@ KEEPALIVE_SECONDS = 3600
 
 T = TypeVar("T")
 ProtocolFactory = Callable[[], asyncio.Protocol]
+
+# The client is told about its malformed request. The log is not, since the quoted bytes may hold a token.
+logger = logging.getLogger(__name__)
+logger.addFilter(lambda record: not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError)))
 
 
 def get_claims(request: web.Request) -> Claims:
@@ -133,6 +139,7 @@ async def serve_routes(
     application.add_routes(routes)
     runner = web.AppRunner(
         application,
+        logger=logger,
         access_log=None,
         keepalive_timeout=KEEPALIVE_SECONDS,
         shutdown_timeout=0.1,

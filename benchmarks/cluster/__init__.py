@@ -1,0 +1,1 @@
+"""Benchmarks of the cluster alone: publishing, serving and repair."""

@@ -1,0 +1,39 @@
+"""`pinch gc`."""
+
+import sys
+
+import click
+
+from pinch.cluster.administration import call_cluster, fetch_datasets, parse_dataset_name
+from pinch.cluster.collector import collect_garbage
+from pinch.model.names import format_size
+from pinch.transport.client import MetadataClient
+from pinch.transport.status import ConflictError
+
+
+@click.command()
+@click.argument("names", metavar="[NAME]...", nargs=-1)
+@click.option(
+    "--force", is_flag=True, help="Also delete the chunks of unfinished publishes, which upload them again."
+)
+def command(names: tuple[str, ...], force: bool) -> None:
+    """Delete the chunks that no version references, in the named datasets or in all.
+
+    Exits with status 1 if a dataset or a node was skipped.
+    """
+
+    async def collect_datasets(metadata: MetadataClient) -> bool:
+        is_complete = True
+        for name in [parse_dataset_name(name) for name in names] or await fetch_datasets(metadata):
+            try:
+                file_count, size, errors = await collect_garbage(metadata, name, force)
+                click.echo(f"{name}: deleted {file_count} chunk files, {format_size(size)}")
+            except ConflictError as error:
+                errors = [str(error)]
+            for message in errors:
+                click.echo(f"pinch: garbage remains in {name}: {message}", err=True)
+                is_complete = False
+        return is_complete
+
+    if not call_cluster(collect_datasets):
+        sys.exit(1)

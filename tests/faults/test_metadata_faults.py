@@ -1,0 +1,113 @@
+"""Metadata replicas fail and return. test_store_faults.py covers their records in depth."""
+
+import pytest
+
+from pinch.errors import PinchError
+from tests.support.faults import count_replicas, find_valid_copies, list_chunks, replace_disk, save_disk
+from tests.support.trees import create_random_files
+from tests.support.waiting import wait_until
+from tests.support.wire import Run, send_request
+
+FILES = create_random_files(20, 5000, 0) | {f"inline/{index}": b"%2000d" % index for index in range(200)}
+
+
+def list_pages(cluster, version):
+    with Run(cluster.config, version.label) as run:
+        return list(run.manifest.iterate_pages())
+
+
+def has_all_pages(cluster, version, pages, name):
+    return all(find_valid_copies(cluster, version.dataset_id, pages, [name]).values())
+
+
+@pytest.mark.parametrize("disk", ["empty", "rolled back"])
+def test_returning_replica_has_every_page_before_it_answers(create_cluster, tmp_path, disk):
+    cluster = create_cluster(2, embedded_metadata=False)
+    cluster.kill_nodes("metadata-1")
+    saved_disk = save_disk(cluster, "metadata-1", tmp_path / "disk") if disk == "rolled back" else None
+    cluster.start_nodes()
+    version = cluster.publish_files(FILES)
+    pages = list_pages(cluster, version)
+    assert len(pages) > 10
+    cluster.kill_nodes("metadata-1", *cluster.storage_names)  # Only its peers can supply the pages.
+    replace_disk(cluster, "metadata-1", saved_disk)
+    cluster.start_node("metadata-1")
+
+    def request_versions():
+        try:
+            path = f"/v1/datasets/{version.dataset_name}/versions"
+            status, _ = send_request(cluster.config, cluster.get_node("metadata-1").address, "GET", path)
+        except ConnectionError:
+            return None
+        return status != 503 and status
+
+    assert wait_until(request_versions, "an answer") == 200
+    assert has_all_pages(cluster, version, pages, "metadata-1")
+
+
+def test_paused_replica_delays_nothing_for_good_and_catches_up(create_cluster):
+    cluster = create_cluster(2, embedded_metadata=False)
+    cluster.pause_node("metadata-0")
+    version = cluster.publish_files(FILES)
+    pages = list_pages(cluster, version)
+    assert all(has_all_pages(cluster, version, pages, name) for name in ("metadata-1", "metadata-2"))
+    cluster.resume_node("metadata-0")
+    wait_until(lambda: has_all_pages(cluster, version, pages, "metadata-0"), "the pages")
+
+
+def test_manifest_on_one_replica_is_never_acknowledged(create_cluster):
+    cluster = create_cluster(2, embedded_metadata=False)
+    dataset_id = cluster.publish_files({}, "study").dataset_id
+    for name in ("metadata-1", "metadata-2"):
+        # The replica keeps its vote, but cannot write a page.
+        wait_until(lambda name=name: name in cluster.find_chunk_files(dataset_id), "the first manifest")
+        wait_until(lambda name=name: not any((cluster.get_data_directory(name) / "incoming").iterdir()))
+        (cluster.get_data_directory(name) / "incoming").rename(cluster.get_data_directory(name) / "moved")
+    with pytest.raises(PinchError, match=r"metadata-[12]"):
+        cluster.publish_files(FILES, "study", timeout_seconds=5)
+    assert [version.number for version in cluster.list_versions("study")] == [1]
+
+
+def test_damaged_page_is_repaired(create_cluster):
+    cluster = create_cluster(2, scrub_interval_seconds=0.5)
+    version = cluster.publish_files(FILES)
+    pages = list_pages(cluster, version)
+    for path in cluster.find_chunk_files(version.dataset_id)["metadata-0"][:3]:
+        with path.open("r+b") as file:
+            file.seek(100)
+            file.write(b"damage")
+    wait_until(lambda: has_all_pages(cluster, version, pages, "metadata-0"), "the repair")
+
+
+def test_running_job_needs_no_replica_even_after_storage_restarts(create_cluster):
+    cluster = create_cluster(2)
+    run = Run(cluster.config, cluster.publish_files(FILES).label)
+    chunks = run.list_chunks()
+    cluster.kill_nodes(*(node.name for node in cluster.nodes))
+    cluster.start_node("storage-0")
+    address = cluster.get_node("storage-0").address
+
+    def is_listening():
+        try:
+            return send_request(cluster.config, address, "GET", "/v1/map")
+        except ConnectionError:
+            return None
+
+    wait_until(is_listening, "the node to start")
+    assert all(run.request_chunk(address, chunk)[1] for chunk in chunks)
+
+
+def test_all_nodes_restart_at_once_with_one_disk_lost(create_cluster):
+    cluster = create_cluster(3, embedded_metadata=False, failure_timeout_seconds=2)
+    versions = []
+    for lost_name in (None, "storage-1", "metadata-2"):
+        versions.append(cluster.publish_files(FILES | {"round": b"%d" % len(versions)}, "study"))
+        cluster.kill_nodes(*(node.name for node in cluster.nodes))
+        if lost_name:
+            replace_disk(cluster, lost_name)
+        cluster.start_nodes()
+        cluster.wait_until_healthy()
+        assert cluster.list_versions("study") == versions
+        for index, version in enumerate(versions):
+            assert cluster.read_files(version.label) == FILES | {"round": b"%d" % index}
+            assert min(count_replicas(cluster, version, list_chunks(cluster, version))) >= 2

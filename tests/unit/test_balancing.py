@@ -1,0 +1,155 @@
+"""The placement's invariants under any sequence of membership changes."""
+
+import contextlib
+import itertools
+from collections import Counter
+
+import msgspec
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from pinch.errors import UsageError
+from pinch.metadata.store.interface import MAX_TRANSACTION_BYTES
+from pinch.model.balancing import update_placement
+from pinch.model.membership import add_nodes, remove_node, set_draining
+from pinch.model.ownership import MAX_NODE_COUNT, Member, Placement
+from pinch.model.placement import OWNER_PAIR, ClusterMap, StorageNode
+
+
+def create_member(index, domain=None):
+    return Member(f"storage-{index}", f"10.0.{index // 250}.{index % 250}:7000", domain or f"d{index}", True)
+
+
+def create_placement(node_count):
+    return add_nodes(Placement(), [create_member(index) for index in range(node_count)])
+
+
+def set_live(placement, index, is_live):
+    members = list(placement.members)
+    members[index] = replace(members[index], is_live=is_live)
+    return update_placement(placement, members)
+
+
+def settle_groups(placement):
+    return update_placement(placement, placement.members, range(len(placement.groups)))
+
+
+def count_owned_groups(placement):
+    return Counter(index for group in placement.groups for index in group.owners)
+
+
+def get_first_digest(placement, group_index):
+    return (group_index * (1 << 32) // len(placement.groups)).to_bytes(4) + bytes(28)
+
+
+@pytest.mark.parametrize(("node_count", "max_map_bytes"), [(2, 1200), (3, 1200), (16, 1600), (1000, 64000)])
+def test_map_is_balanced_and_small(node_count, max_map_bytes):
+    placement = create_placement(node_count)
+    loads = count_owned_groups(placement)
+    assert len(loads) == node_count
+    assert max(loads.values()) - min(loads.values()) <= 1
+    assert len(msgspec.msgpack.encode(placement.cluster_map)) <= max_map_bytes
+
+
+def test_largest_placement_fits_one_transaction():
+    assert len(msgspec.msgpack.encode(create_placement(MAX_NODE_COUNT))) < MAX_TRANSACTION_BYTES * 0.6
+
+
+def test_new_node_takes_only_its_share():
+    before = create_placement(16)
+    after = add_nodes(before, [create_member(16)])
+    loads = count_owned_groups(after)
+    assert max(loads.values()) - min(loads.values()) <= 1
+    assert sum(len(group.sources) for group in after.groups) == loads[16]
+
+
+def test_dead_node_is_read_last_and_repaired_by_all_others():
+    before = create_placement(16)
+    after = set_live(before, 5, False)
+    substitutes = Counter()
+    for index, (old, new) in enumerate(zip(before.groups, after.groups, strict=True)):
+        nodes = after.cluster_map.get_read_nodes(get_first_digest(after, index))
+        if 5 in old.owners:
+            (survivor,) = old.owners.keys() - {5}
+            (substitute,) = new.owners.keys() - {survivor}
+            assert [node.name for node in nodes] == [f"storage-{item}" for item in (survivor, substitute, 5)]
+            substitutes[substitute] += 1
+        else:
+            assert new == old
+    assert len(substitutes) == 15
+    assert max(substitutes.values()) <= 3
+
+
+def test_returning_node_gets_its_own_groups_back():
+    before = create_placement(16)
+    after = set_live(settle_groups(set_live(before, 5, False)), 5, True)
+    assert [set(group.owners) for group in after.groups] == [set(group.owners) for group in before.groups]
+    assert {group.owners[5] for group in after.groups if 5 in group.owners} == {after.epoch}
+
+
+def test_nothing_moves_when_most_nodes_die_at_once():
+    before = create_placement(16)
+    members = [replace(member, is_live=index < 3) for index, member in enumerate(before.members)]
+    assert update_placement(before, members).groups == before.groups
+
+
+def test_one_failure_domain_has_no_groups():
+    assert add_nodes(Placement(), [create_member(index, "rack") for index in range(3)]).groups == []
+
+
+def test_map_tolerates_one_node():
+    node = StorageNode("only", "127.0.0.1:1")
+    assert ClusterMap(1, [node], OWNER_PAIR.pack(0, 0)).get_read_nodes(b"\xff" * 32) == [node]
+
+
+def test_membership_changes_are_validated():
+    placement = create_placement(2)
+    assert add_nodes(placement, [create_member(1)]) is None
+    with pytest.raises(UsageError, match="already exists"):
+        add_nodes(placement, [replace(create_member(1), address="other:1")])
+    with pytest.raises(UsageError, match="same address"):
+        add_nodes(placement, [replace(create_member(1), name="other")])
+    with pytest.raises(UsageError, match="add a node first"):
+        set_draining(placement, "storage-0", True)
+    with pytest.raises(UsageError, match="drain it first"):
+        remove_node(create_placement(3), "storage-0", force=False)
+
+
+ACTIONS = ["add", "add-many", "kill", "revive", "drain", "undrain", "remove", "settle"]
+
+
+@settings(deadline=None, max_examples=40)
+@given(st.lists(st.tuples(st.sampled_from(ACTIONS), st.integers(0, 100)), max_size=12))
+def test_holders_are_kept_until_settled(actions):
+    placement = create_placement(4)
+    new_indexes = itertools.count(4)
+    for action, number in actions:
+        before, index = placement, number % len(placement.members)
+        name = placement.members[index].name
+        with contextlib.suppress(UsageError):
+            if action.startswith("add"):
+                members = [
+                    create_member(next(new_indexes), f"d{number % 5}")
+                    for _ in range(1 + 30 * (action != "add"))
+                ]
+                placement = add_nodes(before, members)
+            elif action in ("kill", "revive"):
+                placement = set_live(before, index, action == "revive")
+            elif action in ("drain", "undrain"):
+                placement = set_draining(before, name, action == "drain") or before
+            else:
+                placement = remove_node(before, name, False) if action == "remove" else settle_groups(before)
+        assert placement is before or placement.epoch > before.epoch
+        for group_index, group in enumerate(placement.groups):
+            digest = get_first_digest(placement, group_index)
+            old = before.get_group(digest)
+            old_owners = {before.members[index].name: epoch for index, epoch in old.owners.items()}
+            assert len({placement.members[index].failure_domain for index in group.owners}) == 2
+            assert len(set(group.holders)) == len(group.holders)
+            for index, epoch in group.owners.items():
+                assert epoch > before.epoch or epoch == old_owners[placement.members[index].name]
+            expected = old.owners if action == "settle" else old.holders
+            read_names = {node.name for node in placement.cluster_map.get_read_nodes(digest)}
+            assert read_names >= {before.members[index].name for index in expected}
