@@ -250,7 +250,7 @@ class Agent:
         self._sessions.append(session)
         for alias in (version, "", str(session.version.number)):
             self._pinned_references[name, alias] = session
-        session.predictors.index.on_reads = InferenceHost(session, services, self._arena).announce_reads
+        InferenceHost(session, services, self._arena).attach()
         session.start(admission)
         self._schedule_step()
         return session

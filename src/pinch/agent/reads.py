@@ -129,9 +129,10 @@ class ReadTracker:
 
     def _observe_read(self, wall_time: float, file_id: int, offset: int, length: int, stream: int) -> None:
         keys = get_block_keys(file_id, offset, length)
-        if keys == self._last_keys:
-            return
         session = self._sessions[file_id >> ORDINAL_BITS]
+        if keys == self._last_keys:
+            session.predictors.index.observe_same_blocks(offset, length, stream)
+            return
         file = session.get_file(file_id & ORDINAL_MASK)
         self._last_keys = keys
         session.read_blocks.add_blocks(keys, file.entry.size)
