@@ -34,6 +34,7 @@ START_HEADROOM_BYTES = 32 << 20
 STOP_HEADROOM_BYTES = 6 << 20
 MEMORY_CHECK_SECONDS = 0.25
 NICENESS = 10
+EARLY_START_SECONDS = 2
 BATCH_SECONDS = 0.025  # How long predicted reads are collected before they are sent.
 POLL_SECONDS = 0.001
 FETCH_TIMEOUT_SECONDS = 2
@@ -78,11 +79,29 @@ class InferenceHost:
         self._has_reads = asyncio.Event()
         self._timer: asyncio.TimerHandle | None = None
         self._task: asyncio.Task[None] | None = None
+        self._is_used = False
+        self._is_stopped = False  # It was started early, and not needed in time.
         self._plans: list[Plan] = []
 
-    def announce_reads(self, is_urgent: bool) -> None:
+    def attach(self) -> None:
+        self._predictor.on_index = self._start_early
+        self._predictor.on_reads = self._announce_reads
+
+    def _start_early(self) -> None:
+        """Overlap the process's start with the reads of the index. It ends unless a seek follows soon."""
         if self._task is None:
             self._task = self._services.start_task(self._run_process())
+            asyncio.get_running_loop().call_later(EARLY_START_SECONDS, self._stop_if_unused)
+
+    def _stop_if_unused(self) -> None:
+        if not self._is_used and self._task is not None:
+            self._task.cancel()
+            self._is_stopped = True
+
+    def _announce_reads(self, is_urgent: bool) -> None:
+        if self._task is None or self._is_stopped:
+            self._task = self._services.start_task(self._run_process())
+        self._is_used, self._is_stopped = True, False
         if is_urgent:
             self._has_reads.set()
         elif self._timer is None:

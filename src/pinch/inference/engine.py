@@ -11,7 +11,7 @@ from pinch.inference.columns import PageCache
 from pinch.inference.model import Model
 from pinch.inference.projection import Projection, project_model
 from pinch.inference.protocol import MAX_FORECAST_EXTENTS, Forecast
-from pinch.inference.search import Search, is_acceptable, is_conclusive
+from pinch.inference.search import CONCLUSIVE_BITS, MIN_EVIDENCE_BITS, Search, is_acceptable, is_conclusive
 from pinch.inference.selections import choose_best
 from pinch.inference.source import Extent, Read, Source
 from pinch.inference.targets import Target
@@ -25,11 +25,11 @@ TRANSFER_SOURCE_COUNT = 3
 MAX_CHECK_INTERVAL = 128  # Visits between two fits of a model that predicts well.
 EAGER_SEARCH_COUNT = 12  # After this many fruitless searches, the interval between them grows.
 ESTABLISHED_BITS = 40
-MAX_FOLLOW_FAILURE_COUNT = 4
+MAX_FOLLOW_COUNT = 6  # Fits with an established relation alone, before others are searched.
 BITS_PER_CONFIDENT_ROW = 2
 MAX_CONFIDENT_ROWS = 48
 MAX_REORDER_COUNT = 128
-SUCCESSOR_VISIT_FRACTION = 1 / 32  # How much of the next subject to fetch on speculation.
+SUCCESSOR_VISIT_FRACTION = 1 / 24  # How much of the next subject to fetch on speculation.
 
 
 @dataclass
@@ -41,7 +41,8 @@ class Track:
     best_bits: float = 0
     next_check_count: int = 0
     next_search_count: int = 2
-    failure_count: int = 0
+    doubt_count: int = 0  # Fits since the last that gave good evidence.
+    earlier_visit_count: int = 0  # Of the targets from which its model was carried over.
     successor_extents: list[Extent] | None = None
 
     @property
@@ -107,27 +108,34 @@ class Engine:
         if not history.visits or not (is_surprised or (previous and count >= track.next_check_count)):
             return
         may_search = count >= track.next_search_count
-        if not may_search and (previous is None or track.failure_count > EAGER_SEARCH_COUNT):
+        if not may_search and track.doubt_count > EAGER_SEARCH_COUNT:
             return
-        track.failure_count += 1
         track.next_check_count = count + 4
         if may_search:
-            track.next_search_count = count + 1 + max(track.failure_count - EAGER_SEARCH_COUNT, 0) ** 2 // 4
+            track.doubt_count += 1
+            track.next_search_count = count + 1 + max(track.doubt_count - EAGER_SEARCH_COUNT, 0) ** 2 // 4
         search = Search(self._catalog, self._cache, history, is_surprised)
-        stream = history.visits[-1].stream
         previous = next(
-            (model for model in reversed(track.models.values()) if model.stream == stream), previous
+            (model for model in reversed(track.models.values()) if model.stream == history.stream), previous
         )
         best = search.follow_model(previous) if previous else None
         best = best if is_acceptable(best) else None
-        is_established = (
-            track.best_bits >= ESTABLISHED_BITS and track.failure_count <= MAX_FOLLOW_FAILURE_COUNT
-        )
-        if may_search and not is_established and not is_conclusive(best):
-            best = choose_best([best, search.search_models()])
+        is_established = track.best_bits >= ESTABLISHED_BITS
+        if (
+            may_search
+            and not is_conclusive(best)
+            and not (is_established and track.doubt_count <= MAX_FOLLOW_COUNT)
+        ):
+            rival = search.search_models()
+            # Each further search is one more chance of a coincidence.
+            required_bits = (
+                CONCLUSIVE_BITS / 2 if is_established else MIN_EVIDENCE_BITS + track.doubt_count // 3
+            )
+            best = choose_best([best, rival if rival and rival.bits >= required_bits else None])
         if best is None:
             return
-        track.failure_count = 0
+        if best.bits >= CONCLUSIVE_BITS / 2:
+            track.doubt_count = track.next_search_count = 0
         track.best_bits = max(track.best_bits, best.bits)
         table = search.get_table(best.evidence.page.table_rows)
         yield from self._issue_forecasts(track, create_model(best, previous, history, table))
@@ -144,7 +152,8 @@ class Engine:
                 substitution = find_substitution(old_path, path)
                 transferred = transfer_model(self._catalog, self._cache, model, target, substitution)
                 if transferred and not (new_track := self._get_track(transferred[1])).models:
-                    new_track.best_bits = model.evidence_bits
+                    new_track.best_bits = track.best_bits
+                    new_track.earlier_visit_count = track.earlier_visit_count + track.history.visit_count
                     yield from self._issue_forecasts(new_track, transferred[0])
 
     def _issue_forecasts(self, track: Track, model: Model) -> Iterator[Forecast]:
@@ -158,6 +167,8 @@ class Engine:
         if needs_successor and track.successor_extents is None and track.best_bits >= ESTABLISHED_BITS:
             yield self._create_forecast(track, model, projection)
             track.successor_extents = self._predict_successor(track, model, len(projection.row_ends))
+            if not track.successor_extents:
+                return
         if needs_successor:
             projection.extents += (track.successor_extents or [])[
                 : MAX_FORECAST_EXTENTS - len(projection.extents)
@@ -169,7 +180,10 @@ class Engine:
         target = track.history.target
         for substitution in iterate_successors(self._source, target.path):
             if transferred := transfer_model(self._catalog, self._cache, model, target, substitution):
-                row_count = int((model.next_rank + remaining_rows) * SUCCESSOR_VISIT_FRACTION)
+                row_count = int(
+                    (track.earlier_visit_count + track.history.visit_count + remaining_rows)
+                    * SUCCESSOR_VISIT_FRACTION
+                )
                 row_count = min(max(row_count, 1), MAX_CONFIDENT_ROWS)
                 return project_model(*transferred, MAX_FORECAST_EXTENTS, row_count).extents
         return []

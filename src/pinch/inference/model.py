@@ -69,6 +69,7 @@ class Window(NamedTuple):
     # If set, `after` counts from the position of this column's value, or of the anchor's value plus it.
     end_column: Column | None = None
     is_duration: bool = False
+    visit_count: int = 0  # How many visits the estimate rests on.
 
 
 @dataclass

@@ -86,7 +86,8 @@ def limit_memory() -> None:
 
 def serve_agent() -> None:
     # The closed socket does not end a decoder that loops on malformed content.
-    ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
+    libc = ctypes.CDLL(None)
+    libc.prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
     limit_memory()
     np.seterr(all="ignore")
     source = AgentSource(socket.socket(fileno=0))
@@ -94,3 +95,5 @@ def serve_agent() -> None:
     while True:
         for forecast in engine.process_reads([Read(*fields) for fields in source.call("wait")[0]]):
             source.send("forecast", *forecast)
+        if hasattr(libc, "malloc_trim"):
+            libc.malloc_trim(0)

@@ -18,6 +18,7 @@ MAX_ROW_BYTES = 1 << 16  # For rows whose size is guessed from the size of the f
 MIN_FILL = 0.6  # The last event is assumed to lie beyond this fraction of the recording.
 SHIFT_ROW_COUNT = 16
 SEQUENCE_LENGTH = 5
+MAX_SEQUENCE_COUNT = 8192
 ROUND_RATES = sorted(
     {
         digits * 10**power / 100
@@ -136,12 +137,7 @@ def propose_shift(relation: Relation, anchors: Array, view: View) -> Relation | 
 
 def propose_sequence(column: Column, page: Page, view: View, rows: Array | None) -> Relation | None:
     """Find consecutive `rows` whose values are spaced like the last visits, whatever the scale."""
-    stream = view.visits[0].stream
-    ages = [
-        age
-        for age in np.flatnonzero(view.is_major).tolist()
-        if view.cell_size or view.visits[age].stream == stream
-    ]
+    ages = [age for age in np.flatnonzero(view.is_major).tolist() if view.cell_size or view.is_own[age]]
     starts = list(
         dict.fromkeys(view.get_runs(view.starts[ages])[0].tolist() if view.cell_size else view.starts[ages])
     )
@@ -150,11 +146,14 @@ def propose_sequence(column: Column, page: Page, view: View, rows: Array | None)
     if last < 3 or page.row_count <= last:
         return None
     values = page.get_numbers(column) if rows is None else page.get_values(column)[rows].astype(np.float64)
-    scales = (positions[last] - positions[0]) / (values[last:] - values[:-last])
+    # These arrays are as long as the page, so they are computed in place.
+    scales = values[last:] - values[:-last]
+    np.divide(positions[last] - positions[0], scales, out=scales)
+    first_errors = values[1 : 1 - last] - values[:-last]
+    first_errors *= scales
+    first_errors -= positions[1] - positions[0]
     tolerance = view.visit_length / (1 if view.cell_size else 2)
-    indexes = np.flatnonzero(
-        np.abs((values[1 : 1 - last] - values[:-last]) * scales - positions[1] + positions[0]) < tolerance
-    )
+    indexes = np.flatnonzero((first_errors < tolerance) & (first_errors > -tolerance))[:MAX_SEQUENCE_COUNT]
     scales = scales[indexes]
     offsets = positions[0] - scales * values[indexes]
     errors = np.abs(
@@ -173,7 +172,7 @@ def propose_sequence(column: Column, page: Page, view: View, rows: Array | None)
     exactness = (
         0 if view.cell_size else min(math.log2(tolerance / (worst_errors[best] + 1)), MAX_EXACTNESS_BITS)
     )
-    cost = math.log2(page.row_count) + view.gain_bits + max(exactness, 0)
+    cost = math.log2(page.row_count) + GUESS_COST_BITS + view.gain_bits + max(exactness, 0)
     return Relation((column,), view.axis, scale, float(offsets[best]) + view.visit_length / 2, cost, True)
 
 

@@ -11,10 +11,11 @@ import numpy as np
 from pinch.inference.columns import Array, Page
 from pinch.inference.model import Relation
 from pinch.inference.relations import MAX_EXACTNESS_BITS, has_integers
-from pinch.inference.visits import MAX_VISIT_COUNT, PAGE_BYTES, UNCOVERED, View
+from pinch.inference.visits import CACHED, PAGE_BYTES, UNCOVERED, View
 
 LOOKBACK_ROWS = 96
 MAX_END_COUNT = 256
+MIN_REORDER_ROWS = 8
 REPEAT_COST_BITS = 0.2  # For a row that is covered, but explains no further visit.
 
 
@@ -27,7 +28,7 @@ class Evidence:
         self.relation = relation
         self.anchors = anchors
         self.ages = view.get_ages(anchors)
-        is_focus = np.zeros(MAX_VISIT_COUNT + 1, bool)
+        is_focus = np.zeros(CACHED + 2, bool)
         is_focus[focus] = True
         self.is_end = is_focus[self.ages]
         self.value_spacing = relation.scale if has_integers(page.get_values(relation.columns[0])) else 1
@@ -38,6 +39,7 @@ class Alignment(NamedTuple):
     rows: Array  # The rows that the reader has passed, ending with its latest.
     explained_count: int
     skipped_count: int
+    own_count: int  # The explained visits of the view's stream.
 
     @property
     def precision(self) -> float:
@@ -62,24 +64,32 @@ def align_rows(evidence: Evidence, rows: Array, group_starts: Array | None = Non
     distances = np.full((len(ends), count + 1), -1)
     distances[lines, scored_ages[:, ::-1]] = np.arange(depth)[::-1]
     distances = distances[:, :count]
+    # An older visit's row must not come much later than a newer visit's.
+    older_distances = np.minimum.accumulate(np.where(distances < 0, depth, distances)[:, ::-1], axis=1)[
+        :, ::-1
+    ]
+    distances[distances > older_distances + MIN_REORDER_ROWS + 2 * view.stream_count] = -1
     is_explained = distances >= 0
     # From here on, column k describes the hypothesis that the sequence accounts for ages 0 to k.
     reaches = np.maximum.accumulate(distances.clip(0), axis=1)
     skipped = (ages == UNCOVERED).cumsum(axis=1)[lines, reaches]
     explained = is_explained.cumsum(axis=1)
-    gains = view.gain_bits + measure_exactness(evidence, passed_rows, scored_ages)
-    bits = np.where(is_explained, gains * view.is_major, -view.gain_bits * view.is_required).cumsum(axis=1)
+    gains = (view.gain_bits + measure_exactness(evidence, passed_rows, scored_ages)) * (
+        is_explained & view.is_major
+    )
+    bits = np.where(is_explained, gains, -view.gain_bits * view.is_required).cumsum(axis=1)
     bits -= count_choice_bits(explained, skipped) + REPEAT_COST_BITS * (reaches + 1 - explained - skipped)
     # Any row fits one visit, so that visit is evidence only if its row is among the first of a group.
     rows_before = (ends - firsts)[:, None] - reaches if evidence.page.start == 0 else LOOKBACK_ROWS
-    bits -= np.minimum(2 * np.log2(1 + rows_before), view.gain_bits + 1)
-    bits[explained == 0] = -np.inf
+    bits -= np.minimum(2 * np.log2(1 + rows_before), np.maximum.accumulate(gains, axis=1) + 1)
+    bits[~is_explained] = -np.inf
     line, age = np.unravel_index(bits.argmax(), bits.shape)
     return Alignment(
         float(bits[line, age]),
         passed_rows[line, : reaches[line, age] + 1][::-1],
         int(explained[line, age]),
         int(skipped[line, age]),
+        int(np.count_nonzero((is_explained[line] & view.is_own)[: age + 1])),
     )
 
 

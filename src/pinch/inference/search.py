@@ -34,6 +34,8 @@ CONCLUSIVE_BITS = 24
 MIN_PRECISION = 0.6
 CONCLUSIVE_PRECISION = 0.9
 MIN_EXPLAINED_FRACTION = 0.3
+MAX_UNSELECTED_ROWS_PER_VISIT = 16
+MIN_VALUE_COUNT = 16  # A column with fewer distinct values holds labels, not positions.
 FENCE_ROWS = PAGE_ROWS // 2
 
 
@@ -71,7 +73,7 @@ class Search:
 
     def follow_model(self, model: Model) -> Candidate | None:
         """Keep the model's relation. Try its selection, then another group, then any selection."""
-        relation, selection = model.relation._replace(cost_bits=0), model.selection
+        relation, selection = model.relation, model.selection
         view = self._get_view(relation.axis)[0]
         value = (view.starts[0] - relation.offset) / relation.scale
         pages = self._choose_pages(relation.columns[0], value, model.page.start)
@@ -82,7 +84,7 @@ class Search:
             if selection.group_column is not None and self._is_surprised:
                 candidates.append(score_groups(evidence, selection.group_column, selection))
             best = choose_best(candidates)
-            if self._is_surprised or not is_conclusive(best) or (best and best.alignment.skipped_count > 1):
+            if not is_conclusive(best) or (best and best.alignment.skipped_count > 1):
                 candidates.append(search_selections(evidence, self.get_table(page.table_rows)))
             if is_conclusive(choose_best(candidates)):
                 break
@@ -115,9 +117,11 @@ class Search:
         return self._views[axis]
 
     def _create_evidence(self, relation: Relation, page: Page) -> Evidence:
-        return Evidence(
-            *self._get_view(relation.axis), page, relation, get_anchors(relation, page, self._target)
-        )
+        view, focus = self._get_view(relation.axis)
+        evidence = Evidence(view, focus, page, relation, get_anchors(relation, page, self._target))
+        if view.is_paged:
+            self._history.mark_cached(evidence.ages, evidence.anchors)
+        return evidence
 
     def _choose_pages(self, column: Column, value: float, default_start: int = 0) -> list[Page]:
         """Return the page that ends soon after `value` if the column is sorted, and the likely others."""
@@ -125,10 +129,17 @@ class Search:
         start = max(bisect_right(fences, value, key=column.get_value) - 1, 0) * FENCE_ROWS
         return [Page(self._cache, column.row_count, row) for row in dict.fromkeys((start, default_start, 0))]
 
-    def _iterate_values(self, table: list[Column], view: View) -> Iterator[tuple[Column, Page]]:
+    def _iterate_values(
+        self, table: list[Column], view: View, has_layout: bool
+    ) -> Iterator[tuple[Column, Page]]:
         first_page = Page(self._cache, table[0].row_count, 0)
+        rows_per_visit = table[0].row_count * view.visit_length / view.size
+        # With nothing to select by, such an index touches everything.
+        if len(table) == 2 and rows_per_visit > MAX_UNSELECTED_ROWS_PER_VISIT:
+            return
         for column in table:
-            if not column.is_numeric or first_page.get_groups(column) is not None:
+            groups = first_page.get_groups(column)
+            if not column.is_numeric or (groups and (not has_layout or len(groups.labels) < MIN_VALUE_COUNT)):
                 continue
             values = first_page.get_values(column)
             variants = [column]
@@ -143,13 +154,13 @@ class Search:
             page = Page(self._cache, table[0].row_count, 0)
             yield from ((relation, page) for relation in propose_coordinates(table[:-1], page, self._target))
             return
-        for column, page in self._iterate_values(table, view):
+        for column, page in self._iterate_values(table, view, has_layout=bool(view.row_size)):
             yield from ((relation, page) for relation in propose_scales(column, page, view, self._target))
 
     def _propose_from_reads(self, table: list[Column], view: View) -> Iterator[tuple[Relation, Page]]:
         if view.axis == ALL_AXES:
             return
-        for column, page in self._iterate_values(table, view):
+        for column, page in self._iterate_values(table, view, has_layout=False):
             relations = [
                 propose_shift(relation, get_anchors(relation, page, self._target), view)
                 for relation in propose_scales(column, page, view, self._target)

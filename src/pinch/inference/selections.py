@@ -9,12 +9,13 @@ import numpy as np
 from pinch.inference.columns import Array, Column, get_distinct, get_quantile, mark_changes
 from pinch.inference.model import Filter, Selection
 from pinch.inference.scoring import Alignment, Evidence, align_rows
-from pinch.inference.visits import UNCOVERED
+from pinch.inference.visits import CACHED, UNCOVERED
 
 MAX_REFINEMENT_COUNT = 2
 MIN_LABEL_PRECISION = 0.7
 MIN_REMOVED_FRACTION = 0.25  # Of the skipped rows, for a filter to be worth scoring.
 REORDER_ROWS = 16
+MIN_OWN_VISIT_COUNT = 3
 THRESHOLD_COST_BITS = 4
 STEP_COST_BITS = 3
 ORDER_COST_BITS = 2
@@ -64,7 +65,11 @@ def search_selections(evidence: Evidence, table: list[Column]) -> Candidate | No
     """Start from all rows and from the best group, and refine each while that explains the visits better."""
     groups = choose_best(score_groups(evidence, column, Selection()) for column in table)
     results: list[Candidate | None] = []
-    for candidate in filter(None, (score_selection(evidence, Selection(), 0), groups)):
+    # Streams that each follow one group drift apart, so the union of their groups only looks better.
+    is_group_per_stream = groups and follows_own_group(groups)
+    for candidate in filter(
+        None, (None if is_group_per_stream else score_selection(evidence, Selection(), 0), groups)
+    ):
         for _ in range(MAX_REFINEMENT_COUNT):
             refined = choose_best(
                 score_selection(evidence, selection, candidate.selection_bits + cost_bits)
@@ -75,6 +80,16 @@ def search_selections(evidence: Evidence, table: list[Column]) -> Candidate | No
             candidate = refined
         results.append(candidate)
     return choose_best(results)
+
+
+def follows_own_group(candidate: Candidate) -> bool:
+    view, alignment = candidate.evidence.view, candidate.alignment
+    own_count = max(0.75 * np.count_nonzero(view.is_own & view.is_major), MIN_OWN_VISIT_COUNT)
+    return (
+        view.stream_count > 1
+        and alignment.own_count >= own_count
+        and alignment.precision > MIN_LABEL_PRECISION
+    )
 
 
 def propose_refinements(candidate: Candidate, table: list[Column]) -> Iterator[tuple[Selection, float]]:
@@ -101,7 +116,10 @@ def propose_refinements(candidate: Candidate, table: list[Column]) -> Iterator[t
     for column in table:
         values = evidence.page.get_values(column)
         read_values, skipped_values = values[rows[read_ranks]], values[rows[skipped_ranks]]
-        filters = list(propose_thresholds(column, read_values, skipped_values)) if column.is_numeric else []
+        filters: list[tuple[Filter, float]] = []
+        # A bound on the position itself would only say where the reader has started.
+        if column.is_numeric and column.path and column not in evidence.relation.columns:
+            filters += propose_thresholds(column, read_values, skipped_values)
         if groups := evidence.page.get_groups(column):
             labels = choose_labels(read_values, ages[read_ranks], skipped_values)
             label_count = len(groups.labels)
@@ -115,7 +133,7 @@ def propose_refinements(candidate: Candidate, table: list[Column]) -> Iterator[t
 
 def split_sweep(ages: Array, end: int) -> tuple[Array, Array]:
     """Return the ranks that were read, and those that were skipped, in the pass that has reached `end`."""
-    covered = np.flatnonzero(ages != UNCOVERED)
+    covered = np.flatnonzero((ages != UNCOVERED) & (ages != CACHED))
     first_ranks = np.full(ages.max() + 1, -1)
     first_ranks[ages[covered[::-1]]] = covered[::-1]
     # An earlier pass ended beyond the reader's position.

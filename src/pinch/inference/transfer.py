@@ -3,6 +3,7 @@
 import dataclasses
 import re
 from collections.abc import Iterator
+from posixpath import splitext
 
 from pinch.inference.catalog import Catalog
 from pinch.inference.columns import Column, Page, PageCache
@@ -42,7 +43,7 @@ def transfer_model(
 ) -> tuple[Model, Target] | None:
     """Return the model at the first row of the other files, if they have the same columns and target."""
     path = substitute(target.path, substitution)
-    if path == target.path:
+    if path == target.path or splitext(path)[1] != splitext(target.path)[1]:
         return None
     try:
         columns = {

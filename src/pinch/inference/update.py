@@ -5,16 +5,18 @@ import numpy as np
 from pinch.inference.columns import Column
 from pinch.inference.model import Model
 from pinch.inference.relations import refine_relation
+from pinch.inference.search import CONCLUSIVE_BITS
 from pinch.inference.selections import Candidate
 from pinch.inference.targets import GridTarget
-from pinch.inference.visits import ALL_AXES, UNCOVERED, History
+from pinch.inference.visits import ALL_AXES, MAX_VISIT_COUNT, UNCOVERED, History
 from pinch.inference.windows import estimate_box, estimate_window, group_by_run
 
 KEPT_FIRST_SAMPLES = 24
 KEPT_LAST_SAMPLES = 40
 MIN_WINDOW_VISITS = 6  # With fewer, the predecessor's window is the better estimate.
-WINDOW_ROWS = 128
+WINDOW_ROWS = 384
 CROSS_SECTION_VISITS = 4
+CONFIRMED_GROUP_BITS = 6
 
 
 def create_model(
@@ -28,7 +30,12 @@ def create_model(
     rank = int(np.flatnonzero(selected_rows == alignment.rows[-1])[0])
     rows = alignment.rows
     if view.cell_size and alignment.explained_count >= view.scored_count // 2:
-        rows = selected_rows[rank :: -selection.step][:WINDOW_ROWS][::-1]
+        rows = selected_rows[rank :: -selection.step][:WINDOW_ROWS]
+        # Near the end of the history, a row's other cells may have been forgotten.
+        is_forgotten = evidence.ages[rows] > 0.75 * MAX_VISIT_COUNT
+        rows = rows[: max(int(is_forgotten.argmax()), len(alignment.rows)) if is_forgotten.any() else None][
+            ::-1
+        ]
     samples = previous.samples if previous else []
     if relation.axis != ALL_AXES:
         first_rows, _, starts, _ = group_by_run(relation, page, alignment.rows, view)
@@ -38,17 +45,18 @@ def create_model(
         refined = refine_relation(relation, samples, view, page)
         if np.mean(view.get_ages(values * float(refined.scale) + refined.offset) != UNCOVERED) > 0.75:
             relation = refined
-    if previous and alignment.explained_count < min(MIN_WINDOW_VISITS, len(previous.samples)):
+    if previous and alignment.explained_count < min(MIN_WINDOW_VISITS, previous.window.visit_count):
         window = previous.window
     elif relation.axis == ALL_AXES:
         assert isinstance(target, GridTarget)
-        window = estimate_box(relation, page, rows, view, target)
+        window = estimate_box(relation, page, rows[: max(len(rows) - 1, 1)], view, target)
     else:
         window = estimate_window(relation, page, rows, view, table)
-    relation = relation._replace(lead=window.before[0])
-    model = Model(
-        relation, selection, window, page, rank + selection.step, candidate.bits, view.visits[0].stream
-    )
+    window = window._replace(visit_count=max(window.visit_count, alignment.explained_count))
+    # Until reads that it was not fitted to confirm a relation, it still has to pay for being a guess.
+    cost_bits = 0 if candidate.bits >= CONCLUSIVE_BITS else relation.cost_bits
+    relation = relation._replace(lead=window.before[0], cost_bits=cost_bits)
+    model = Model(relation, selection, window, page, rank + selection.step, candidate.bits, view.stream)
     model.samples = samples
     if view.cell_size and view.axis != ALL_AXES:
         indexes = {visit.cell[view.axis] for visit in view.visits[:CROSS_SECTION_VISITS]}
@@ -57,12 +65,16 @@ def create_model(
     if selection.group_column is not None:
         model.labels = [selection.label]
         if previous and previous.selection.group_column is selection.group_column:
-            model.labels = [
-                label for label in previous.labels[-64:] if label != selection.label
-            ] + model.labels
+            is_confirmed = previous.evidence_bits >= CONFIRMED_GROUP_BITS
+            labels = previous.labels if is_confirmed else previous.labels[:-1]
+            model.labels[:0] = [label for label in labels[-64:] if label != selection.label]
             is_within_limit = page.start == 0 and model.next_rank <= (previous.row_limit or 0)
             model.row_limit = previous.row_limit if is_within_limit else None
-            if previous.selection.label != selection.label and previous.stream == model.stream:
+            if (
+                is_confirmed
+                and previous.selection.label != selection.label
+                and previous.stream == model.stream
+            ):
                 model.row_limit = find_row_limit(previous, candidate) or model.row_limit
     return model
 

@@ -17,6 +17,8 @@ NEIGHBOR_AGES = 8
 MAX_MINOR_BYTES = 8 << 10
 PAGE_BYTES = 4096
 UNCOVERED = -1
+MAX_CACHED_VISIT_COUNT = 2048
+CACHED = MAX_VISIT_COUNT  # The age of a position that was read long ago, and may be in the page cache.
 ALL_AXES = -1  # The axis of a view whose positions number the cells of a grid.
 
 
@@ -42,8 +44,11 @@ class Visit:
 class View:
     """Visits by age: the newest has age 0."""
 
-    def __init__(self, visits: list[Visit], axis: int, size: int, row_size: int, cell_size: int) -> None:
+    def __init__(
+        self, visits: list[Visit], stream: int, axis: int, size: int, row_size: int, cell_size: int
+    ) -> None:
         """`row_size` is the positions per row, or 0 if unknown. `cell_size` is 0 for a LinearTarget."""
+        self.stream = stream  # The stream whose next reads are sought.
         self.visits = visits
         self.axis = axis
         self.size = size
@@ -65,10 +70,14 @@ class View:
         self.is_paged = not cell_size and not np.any(starts % PAGE_BYTES)
         self.gain_bits = self._estimate_gain(starts[self.is_major], stops[self.is_major])
         self._is_neighbor = self._find_neighbors()
-        self.is_joined = self._is_neighbor.any(axis=1)
-        is_same_stream = np.array([visit.stream == visits[0].stream for visit in visits[: self.scored_count]])
-        # The visits that a hypothesis about the newest must explain: other streams may follow other groups.
-        self.is_required = self.is_major & is_same_stream & ~self.is_joined
+        streams = np.array([visit.stream for visit in visits[: self.scored_count]])
+        self.stream_count = len(get_distinct(streams))
+        self.is_own = streams == stream
+        # The visits that a hypothesis must explain. Other streams may follow other groups, and a visit that
+        # the page cache has cut short may not contain its anchor.
+        self.is_required = self.is_major & self.is_own & ~self._is_neighbor.any(axis=1)
+        if self.is_paged:
+            self.is_required &= lengths > 0.75 * self.visit_length
 
     def get_ages(self, positions: Array) -> Array:
         """Return the age of the newest visit that covers each position, or UNCOVERED."""
@@ -78,7 +87,7 @@ class View:
     def get_focus(self, is_surprised: bool) -> Array:
         """Return the ages at which a hypothesis may end."""
         count = min(self.scored_count, NEIGHBOR_AGES)
-        is_focus = self.is_major[:count].copy()
+        is_focus = (self.is_major & (self.is_own | bool(self.cell_size)))[:count]
         if is_surprised:
             is_focus &= [visit.is_predicted is False for visit in self.visits[:count]]
         is_focus &= is_focus.cumsum() <= 3
@@ -116,14 +125,14 @@ class History:
     def __init__(self, target: LinearTarget | GridTarget) -> None:
         self.target = target
         self.visit_count = 0
-        self.read_bytes = 0
         self.visits: deque[Visit] = deque(
             maxlen=MAX_VISIT_COUNT if isinstance(target, LinearTarget) else MAX_CELL_COUNT
         )
+        self.stream = 0
         self._new_visits: list[Visit] = []
+        self._old_ranges = np.zeros((MAX_CACHED_VISIT_COUNT, 2))
 
     def add_read(self, read: Read, position: tuple[int, int] | list[Cell]) -> None:
-        self.read_bytes += read.length
         if isinstance(position, tuple):
             self._add_visit(Visit(*position, read.stream, read.is_predicted))
         else:
@@ -131,9 +140,21 @@ class History:
                 self._add_visit(Visit(0, 0, read.stream, read.is_predicted, cell))
 
     def take_surprise(self) -> bool:
-        """Return whether a visit since the last call was wholly unpredicted."""
+        """Return whether a visit since the last call was wholly unpredicted, and turn to its stream."""
         visits, self._new_visits = self._new_visits, []
-        return any(visit.is_predicted is False for visit in visits)
+        surprises = [visit for visit in visits if visit.is_predicted is False]
+        if visits:
+            self.stream = (surprises or visits)[-1].stream
+        return bool(surprises)
+
+    def mark_cached(self, ages: Array, positions: Array) -> None:
+        """Set the age CACHED where only a visit older than a view's covers a position."""
+        if self.visit_count > MAX_VISIT_COUNT:
+            starts, stops = self._old_ranges[self._old_ranges[:, 0].argsort()].T
+            reaches = np.concatenate([[-np.inf], np.maximum.accumulate(stops)])
+            ages[(positions < reaches[starts.searchsorted(positions, "right")]) & (ages == UNCOVERED)] = (
+                CACHED
+            )
 
     def get_axes(self) -> list[int]:
         """Return the axes along which the recent visits differ."""
@@ -146,7 +167,7 @@ class History:
     def create_view(self, axis: int) -> View:
         target = self.target
         if isinstance(target, LinearTarget):
-            return View(list(reversed(self.visits)), 0, target.size, target.row_bytes, 0)
+            return View(list(reversed(self.visits)), self.stream, 0, target.size, target.row_bytes, 0)
         is_flat = axis == ALL_AXES
         cell_size = 1 if is_flat else target.chunk_shape[axis]
         strides = [math.prod(target.grid_shape[other + 1 :]) for other in range(len(target.shape))]
@@ -159,7 +180,7 @@ class History:
                 if len(visits) == MAX_VISIT_COUNT:
                     break
         size = math.prod(target.grid_shape) if is_flat else target.shape[axis]
-        return View(list(visits.values()), axis, size, 1, cell_size)
+        return View(list(visits.values()), self.stream, axis, size, 1, cell_size)
 
     def _add_visit(self, visit: Visit) -> None:
         is_new = True
@@ -170,6 +191,11 @@ class History:
                 del self.visits[-1 - age]
                 other.merge(visit)
                 visit, is_new = other, False
+        if len(self.visits) == self.visits.maxlen:
+            self._old_ranges[self.visit_count % MAX_CACHED_VISIT_COUNT] = (
+                self.visits[0].start,
+                self.visits[0].stop,
+            )
         self.visits.append(visit)
         self.visit_count += is_new
         if not self._new_visits or self._new_visits[-1] is not visit:

@@ -8,7 +8,7 @@ from pinch.inference import source
 from pinch.inference.protocol import HDF5_SUFFIXES, INDEX_SUFFIXES, PATH_ENCODING, Forecast
 from pinch.model.access import Access, Extent
 from pinch.model.digest import CHUNK_BYTES, count_blocks
-from pinch.model.manifest import File
+from pinch.model.manifest import Entry, File
 from pinch.predictors.base import Context, Priority, is_covered, wait_for_pages
 from pinch.predictors.lru import touch_entry
 from pinch.scheduler.plan import Plan, Prediction
@@ -19,13 +19,20 @@ MAX_PLAN_COUNT = 8
 MAX_INITIAL_BLOCKS = 256
 DIVERGENCE_JUMP_COUNT = 3  # After this many unexplained jumps in a row, a replay plan is not following.
 CARRIED_CREDIT_ACCURACY = 0.9
+MAX_WINDOW_FRACTION = 0.15  # Of the blocks predicted so far, unless the reader's pace needs more.
+TRUSTED_BLOCKS = 128
+LEAD_LATENCY_MULTIPLE = 4
 
 
 class IndexPredictor:
     def __init__(self, context: Context) -> None:
         # Called when there are reads to take, with whether one of them was not predicted.
         self.on_reads: Callable[[bool], None] = lambda is_urgent: None
+        # Called when an index has been read, but nothing yet that it could explain.
+        self.on_index: Callable[[], None] = lambda: None
         self._context = context
+        self._file = File(-1, b"", Entry(0, 0, 0))  # The last that was read.
+        self._path = ""
         self._queue: deque[source.Read] = deque(maxlen=MAX_QUEUED_READ_COUNT)
         self._index_reads: OrderedDict[str, source.Read] = OrderedDict()  # They outlast a full queue.
         self._has_index = False
@@ -34,32 +41,42 @@ class IndexPredictor:
         self._plans: dict[int, Plan] = {}
 
     def observe(self, access: Access, matched_plans: list[Plan]) -> None:
-        is_matched = any(plan.prediction.priority == Priority.INDEX for plan in matched_plans)
+        own_plans = [plan for plan in matched_plans if plan.prediction.priority == Priority.INDEX]
         if is_covered(matched_plans, Priority.INDEX):
             self._jump_count = 0
             self._queue_read(access, None)
             return
-        read = self._queue_read(access, is_matched)
+        self._queue_read(access, bool(own_plans))
+        for plan in own_plans:
+            self._limit_plans(plan, matched_plans)
         if not self._is_useful and self._has_index and self._context.runs.current.access_count == 1:
             # Zarr's chunks and an HDF5 file's header start at offset 0.
-            self._jump_count += (
-                read.offset > 0 or read.path[-1].isdigit() or read.path.endswith(HDF5_SUFFIXES)
-            )
+            path = self._path
+            self._jump_count += access.offset > 0 or path[-1].isdigit() or path.endswith(HDF5_SUFFIXES)
             is_replaying = any(
                 plan.is_trusted and plan.prediction.priority < Priority.READ
                 for plan in self._context.scheduler.plans
             )
             self._is_useful = self._jump_count >= (DIVERGENCE_JUMP_COUNT if is_replaying else 1)
+            if not is_replaying:
+                self.on_index()
         if self._is_useful:
-            self.on_reads(not is_matched)
+            self.on_reads(not own_plans)
 
     def observe_repeat(self, access: Access) -> None:
         """See a read that touches no new block."""
         self._queue_read(access, None)
 
+    def observe_same_blocks(self, offset: int, length: int, stream: int) -> None:
+        """See a read of the same blocks as the last. Small rows and page faults are mostly such reads."""
+        if self._is_useful:
+            self._queue.append(source.Read(self._path, self._file.entry.size, offset, length, stream, None))
+
     def observe_inline_file(self, file: File) -> None:
         """See a read of a file whose content is in the manifest."""
+        last = self._file, self._path
         self._queue_read(Access(0, file, 0, file.entry.size, 0), None)
+        self._file, self._path = last
 
     def take_reads(self) -> list[source.Read]:
         reads = list(self._queue)
@@ -92,16 +109,28 @@ class IndexPredictor:
                 plan.credit = max(plan.credit, other.credit)
             self._context.scheduler.cancel_plan(other)
 
-    def _queue_read(self, access: Access, is_predicted: bool | None) -> source.Read:
-        path = access.file.path.decode(PATH_ENCODING)
-        read = source.Read(
-            path, access.file.entry.size, access.offset, access.length, access.stream, is_predicted
-        )
+    def _queue_read(self, access: Access, is_predicted: bool | None) -> None:
+        if access.file is not self._file:
+            self._file, self._path = access.file, access.file.path.decode(PATH_ENCODING)
+        size = access.file.entry.size
+        read = source.Read(self._path, size, access.offset, access.length, access.stream, is_predicted)
         self._queue.append(read)
-        if access.offset == 0 and path.lower().endswith(INDEX_SUFFIXES):
+        if access.offset == 0 and self._path.lower().endswith(INDEX_SUFFIXES):
             self._has_index = True
-            touch_entry(self._index_reads, path, lambda: read, MAX_INDEX_FILE_COUNT)
-        return read
+            touch_entry(self._index_reads, self._path, lambda: read, MAX_INDEX_FILE_COUNT)
+
+    def _limit_plans(self, plan: Plan, matched_plans: list[Plan]) -> None:
+        """Bound what is wasted if the analysis stops early, and end the guesses about this read."""
+        scheduler = self._context.scheduler
+        confirmed_blocks = scheduler.statistics[plan.prediction.source].used_blocks
+        required_blocks = plan.get_required_blocks(LEAD_LATENCY_MULTIPLE * scheduler.link.latency_seconds)
+        plan.credit = min(
+            plan.credit, max(required_blocks, confirmed_blocks * MAX_WINDOW_FRACTION, TRUSTED_BLOCKS)
+        )
+        if plan.is_trusted and plan.has_explained_read and plan.matched_access_count > 1:
+            for other in matched_plans:
+                if other.prediction.priority >= Priority.SEQUENTIAL:
+                    scheduler.cancel_plan(other)
 
     def _skip_read_extents(self, extents: list[source.Extent]) -> list[source.Extent]:
         """Drop what the analysis has read while the forecast was computed, and mark it as predicted."""
