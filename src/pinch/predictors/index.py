@@ -48,7 +48,7 @@ class IndexPredictor:
             return
         self._queue_read(access, bool(own_plans))
         for plan in own_plans:
-            self._limit_plans(plan, matched_plans)
+            self._limit_credit(plan)
         if not self._is_useful and self._has_index and self._context.runs.current.access_count == 1:
             # Zarr's chunks and an HDF5 file's header start at offset 0.
             path = self._path
@@ -107,6 +107,7 @@ class IndexPredictor:
         for other in replaced:
             if forecast.is_continuation and other.accuracy > CARRIED_CREDIT_ACCURACY:
                 plan.credit = max(plan.credit, other.credit)
+                plan.confirmed_count = other.confirmed_count
             self._context.scheduler.cancel_plan(other)
 
     def _queue_read(self, access: Access, is_predicted: bool | None) -> None:
@@ -119,18 +120,14 @@ class IndexPredictor:
             self._has_index = True
             touch_entry(self._index_reads, self._path, lambda: read, MAX_INDEX_FILE_COUNT)
 
-    def _limit_plans(self, plan: Plan, matched_plans: list[Plan]) -> None:
-        """Bound what is wasted if the analysis stops early, and end the guesses about this read."""
+    def _limit_credit(self, plan: Plan) -> None:
+        """Bound what is wasted if the analysis stops before the index ends."""
         scheduler = self._context.scheduler
         confirmed_blocks = scheduler.statistics[plan.prediction.source].used_blocks
         required_blocks = plan.get_required_blocks(LEAD_LATENCY_MULTIPLE * scheduler.link.latency_seconds)
         plan.credit = min(
             plan.credit, max(required_blocks, confirmed_blocks * MAX_WINDOW_FRACTION, TRUSTED_BLOCKS)
         )
-        if plan.is_trusted and plan.has_explained_read and plan.matched_access_count > 1:
-            for other in matched_plans:
-                if other.prediction.priority >= Priority.SEQUENTIAL:
-                    scheduler.cancel_plan(other)
 
     def _skip_read_extents(self, extents: list[source.Extent]) -> list[source.Extent]:
         """Drop what the analysis has read while the forecast was computed, and mark it as predicted."""
