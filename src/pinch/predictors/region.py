@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from pinch.model.access import Access, Extent
 from pinch.model.digest import BLOCK_BYTES, BLOCKS_PER_CHUNK, CHUNK_BYTES, count_blocks, count_chunks
 from pinch.model.manifest import File
-from pinch.predictors.base import Context, Priority, wait_for_pages
+from pinch.predictors.base import Context, Priority, is_covered, wait_for_pages
 from pinch.predictors.lru import touch_entry
 from pinch.predictors.paths import Substitution, find_next_name, find_substitution, get_kind
 from pinch.scheduler.plan import Plan, Prediction
@@ -45,7 +45,12 @@ class RegionPredictor:
         if file not in files:
             files[:] = [*files[-2:], file]
         chunk = touch_entry(self._chunks, (file.ordinal, index), ChunkHistory, RECENT_CHUNK_COUNT)
-        if context.runs.current.access_count > 1:
+        # Reads that are cached or exactly predicted gain nothing from a wider fetch.
+        if (
+            context.runs.current.access_count > 1
+            or context.scheduler.was_read_cached
+            or is_covered(matched_plans, Priority.REGION)
+        ):
             return
         chunk.run_count += 1
         if not context.is_absent(access):
@@ -104,7 +109,11 @@ class RegionPredictor:
         chunks = [self._chunks.get((file.ordinal, index)) for index in indexes]
         run_count = sum(chunk.run_count for chunk in chunks if chunk)
         blocks = count_blocks(min(indexes.stop * CHUNK_BYTES, file.entry.size) - indexes.start * CHUNK_BYTES)
-        return all(chunks) and run_count > 2 and run_count * value >= blocks
+        return (
+            all(chunk and chunk.run_count for chunk in chunks)
+            and run_count > 2
+            and run_count * value >= blocks
+        )
 
     def _is_file_dense(self, file: File, value: float) -> bool:
         chunk_count = count_chunks(file.entry.size)

@@ -41,6 +41,10 @@ class Cache:
         """Return how far `available_count` can fall when all of `keys` are pinned and in memory."""
         return sum(key not in self.slots or key not in self._pin_counts for key in keys)
 
+    def is_uncached(self, key: int) -> bool:
+        """Whether a read of the block needs a fetch, or would but for a prefetch."""
+        return key in self.unread or not (key in self.slots or key in self.disk_slots)
+
     def has_read_blocks(self, keys: range) -> bool:
         """Whether all of `keys` are in memory and have been read since they came."""
         return all(map(self.slots.__contains__, keys)) and self.unread.isdisjoint(keys)

@@ -11,7 +11,7 @@ from pinch.model.access import Extent, get_block_keys
 PENDING, PINNED, RETIRED = range(3)
 NO_POSITION = -1
 PACE_WINDOW_SECONDS = 0.25
-CREDIT_PER_CONFIRMED_BLOCK = 2
+CREDIT_PER_USED_BLOCK = 2
 
 
 @dataclass(slots=True)
@@ -66,8 +66,11 @@ class Plan:
         self.pinned_count = 0
         self.confirmed_count = 0
         self.wasted_count = 0
-        self.has_explained_read = False  # Its last match named every block that was not cached already.
         self.matched_access_count = 0
+        self.has_explained_read = False  # Its last match named every block that was not cached already.
+        self.value = 0.0  # The blocks that it predicted usefully, and the worth of the misses avoided.
+        self.redundant_count = 0  # Consecutive matches that a trusted plan explained too.
+        self.guides_eviction = False
         self.accuracy = 1.0  # Over the last few hundred entries.
         self.first_positions: dict[int, int] = {}
         self._last_positions: dict[int, int] = {}  # Only for keys with several entries.
@@ -79,6 +82,7 @@ class Plan:
         self._unbuffered_keys = range(0)
         self._recent = RecentBlocks(recent_count)
         self._reach = 0
+        self._retired_count = 0
         self._matched_positions: deque[int] = deque()
         self._last_match_time: float | None = None
         self._last_match_blocks = 0
@@ -184,17 +188,31 @@ class Plan:
             self._base = self.head
         return retired
 
-    def record_waste(self, block_count: int) -> None:
-        self.credit = max(0, self.credit - self.prediction.waste_penalty * block_count)
-        self.accuracy *= 0.99**block_count
-        self._pace_blocks += block_count
-        self.wasted_count += block_count
+    def record_outcome(
+        self, used_count: int, wasted_count: int, cached_balance: int, max_credit: int
+    ) -> None:
+        """Score one match. `cached_balance` is the confirmed minus the expired entries that were cached.
+
+        Popular blocks confirm any plan that names them, so they earn no more than their expiry costs.
+        """
+        prediction = self.prediction
+        gain = CREDIT_PER_USED_BLOCK * used_count + prediction.credit_per_access * (used_count > 0)
+        self.value += used_count + prediction.credit_per_access * (used_count > 0)
+        self.wasted_count += wasted_count
+        self.credit += gain + cached_balance - prediction.waste_penalty * wasted_count
+        self.credit = min(max(self.credit, 0), max_credit)
+        self.accuracy = (1 - (1 - self.accuracy) * 0.99**used_count) * 0.99**wasted_count
+        self._pace_blocks += wasted_count
+
+    def get_score(self) -> float | None:
+        """Return the useful share of what the plan prefetched or would have, or None if that is nothing."""
+        unresolved_count = max(min(self.prediction.initial_blocks, self.end) - self._retired_count, 0)
+        total = self.value + self.wasted_count + unresolved_count
+        return self.value / total if total else None
 
     def _record_progress(self, block_count: int, time: float) -> None:
         self.confirmed_count += block_count
         self.matched_access_count += 1
-        self.credit += CREDIT_PER_CONFIRMED_BLOCK * block_count + self.prediction.credit_per_access
-        self.accuracy = 1 - (1 - self.accuracy) * 0.99**block_count
         if self._last_match_time is not None:
             # A pause counts as one window at most, so that the pace is that of the bursts between pauses.
             elapsed = min(max(time - self._last_match_time, 1e-6), PACE_WINDOW_SECONDS)
@@ -229,5 +247,6 @@ class Plan:
             self.first_positions[key] = next_position
         was_pinned = self._states[index] == PINNED
         self.pinned_count -= was_pinned
+        self._retired_count += 1
         self._states[index] = RETIRED
         return was_pinned

@@ -22,6 +22,7 @@ MAX_EXHAUSTIVE_IDLE_ACCESS_COUNT = 256
 PAUSE_IDLE_ACCESS_COUNT = 8
 MATCH_SLACK_BLOCKS = 128
 BATCH_BLOCKS = 16
+MAX_REDUNDANT_COUNT = 2
 MIN_EXCLUSIVE_COVERAGE = 0.9
 MIN_SOURCE_ACCURACY = 0.4
 LEAD_LATENCY_MULTIPLE = 3
@@ -86,16 +87,11 @@ class Scheduler:
             return
         plan.is_active = False
         self.plans.remove(plan)
-        if initial_count := min(plan.prediction.initial_blocks, plan.end):
+        if (score := plan.get_score()) is not None:
             statistics = self.statistics[plan.prediction.source]
-            value = plan.confirmed_count + plan.matched_access_count * plan.prediction.credit_per_access
-            statistics.accuracy += (
-                value / max(initial_count, value + plan.wasted_count) - statistics.accuracy
-            ) / 4
+            statistics.accuracy += (score - statistics.accuracy) / 4
         self._unpin_window(plan)
-        if plan.prediction.is_exhaustive:
-            for key in plan.first_positions:
-                self.cache.update_next_use(key)
+        self._set_eviction_guide(plan, False)
 
     def observe_read(self, stream: int, keys: range, time: float) -> list[Plan] | None:
         """Follow a hit or a miss. Return the plans that predicted it, or None if it repeats a recent one."""
@@ -105,12 +101,7 @@ class Scheduler:
         self.access_index += 1
         self._block_clock += len(new_keys)
         self._streams.append(stream)
-        cache = self.cache
-        uncached_keys = {
-            key
-            for key in new_keys
-            if key in cache.unread or not (key in cache.slots or key in cache.disk_slots)
-        }
+        uncached_keys = set(filter(self.cache.is_uncached, new_keys))
         self.was_read_cached = not uncached_keys
         displaced_keys = []
         for key in new_keys:
@@ -119,9 +110,6 @@ class Scheduler:
             if (displaced := self._recent.add(key)) is not None:
                 displaced_keys.append(displaced)
         matched_plans = self._match_plans(new_keys, uncached_keys, time)
-        if uncached_keys:
-            is_explained = any(plan.is_trusted and plan.has_explained_read for plan in matched_plans)
-            self.coverage += (is_explained - self.coverage) / 32
         for key in displaced_keys:
             self.cache.unpin(key)
         return matched_plans
@@ -205,6 +193,7 @@ class Scheduler:
 
     def _match_plans(self, keys: list[int], uncached_keys: set[int], time: float) -> list[Plan]:
         matched_plans = []
+        is_explained = False
         for plan in self.plans:
             confirmed = plan.match_keys(keys, time, MATCH_SLACK_BLOCKS)
             if not confirmed:
@@ -213,23 +202,26 @@ class Scheduler:
             plan.last_access_index = self.access_index
             plan.is_paused = False
             plan.has_explained_read = uncached_keys <= {key for key, _ in confirmed}
-            plan.credit = min(plan.credit, self._budget.memory_slot_count + 64)
+            plan.redundant_count = (plan.redundant_count + 1) * is_explained
+            is_explained |= plan.is_trusted and plan.has_explained_read
             stream_count = len(set(self._streams))
             expired = plan.expire_entries(16 * stream_count if stream_count > 1 else 0)
-            # An entry for a block that has been read and is still cached costs nothing.
-            plan.record_waste(
-                sum(key in self.cache.unread or key not in self.cache.slots for key, _ in expired)
-            )
+            used_count = sum(key in uncached_keys for key, _ in confirmed)
+            wasted_count = sum(self.cache.is_uncached(key) for key, _ in expired)
+            cached_balance = len(confirmed) - used_count - (len(expired) - wasted_count)
+            plan.record_outcome(used_count, wasted_count, cached_balance, self._budget.memory_slot_count + 64)
             for key, was_pinned in confirmed + expired:
                 if was_pinned:
                     self.cache.unpin(key)
-                elif plan.prediction.is_exhaustive:
+                elif plan.guides_eviction:
                     self.cache.update_next_use(key)
             if plan.end - plan.head < 2 * MATCH_SLACK_BLOCKS:
                 self._extend_plan(plan)
             # While trusted plans explain nearly every read, the others see none and expire.
-            if plan.is_trusted and plan.has_explained_read and self.coverage > MIN_EXCLUSIVE_COVERAGE:
+            if is_explained and self.coverage > MIN_EXCLUSIVE_COVERAGE:
                 break
+        if uncached_keys:
+            self.coverage += (is_explained - self.coverage) / 32
         return matched_plans
 
     def _start_requests(self) -> None:
@@ -267,7 +259,7 @@ class Scheduler:
             length = max(length, min(16 * plan.confirmed_count, 8 * capacity, share))
         if plan.head + length - plan.end >= BATCH_BLOCKS:
             for key in plan.extend(min(plan.head + length, plan.end + 1024)):
-                if plan.prediction.is_exhaustive:
+                if plan.guides_eviction:
                     self.cache.update_next_use(key)
 
     def _advance_plan(self, plan: Plan) -> None:
@@ -278,8 +270,21 @@ class Scheduler:
             self.cancel_plan(plan)
             return
         self._extend_plan(plan)
-        if self.is_prefetch_enabled and not self._queued_request_ids and not plan.is_paused:
+        if plan.is_trusted or plan.credit < BATCH_BLOCKS:
+            self._set_eviction_guide(plan, plan.is_trusted)
+        is_redundant = (
+            plan.redundant_count >= MAX_REDUNDANT_COUNT
+            and not plan.is_trusted
+            and not prediction.is_persistent
+        )
+        if self.is_prefetch_enabled and not (self._queued_request_ids or plan.is_paused or is_redundant):
             self._fill_window(plan)
+
+    def _set_eviction_guide(self, plan: Plan, guides_eviction: bool) -> None:
+        if plan.guides_eviction != guides_eviction:
+            plan.guides_eviction = guides_eviction
+            for key in plan.first_positions:
+                self.cache.update_next_use(key)
 
     def _fill_window(self, plan: Plan) -> None:
         cache = self.cache
@@ -334,7 +339,7 @@ class Scheduler:
     def _get_next_use(self, key: int) -> int | None:
         next_use = None
         for plan in self.plans:
-            if plan.prediction.is_exhaustive and (position := plan.first_positions.get(key)) is not None:
+            if plan.guides_eviction and (position := plan.first_positions.get(key)) is not None:
                 use = plan.origin + position
                 next_use = use if next_use is None else min(next_use, use)
         return next_use
