@@ -50,8 +50,16 @@ def write_recordings(tasks: list[tuple[Callable[[Recording], None], Recording]])
             future.result()
 
 
-def generate_dataset(data_directory: Path, scale: float = 1.0, seed: int = DEFAULT_SEED) -> None:
-    """Write v1 and v2 below data_directory, unless it already holds them for this scale and seed."""
+def generate_dataset(
+    data_directory: Path,
+    scale: float = 1.0,
+    seed: int = DEFAULT_SEED,
+    write_versions: Callable[[], None] | None = None,
+) -> None:
+    """Write the versions below data_directory, unless it already holds them for this scale and seed.
+
+    write_versions replaces the writers of the day's mix.
+    """
     parameters = {"scale": scale, "seed": seed}
     marker_path = data_directory / "dataset.json"
     if marker_path.exists():
@@ -63,6 +71,14 @@ def generate_dataset(data_directory: Path, scale: float = 1.0, seed: int = DEFAU
     if first.exists() or second.exists():
         raise SystemExit(f"{data_directory} holds an incomplete dataset; delete {first} and {second}")
     os.environ["OPENBLAS_NUM_THREADS"] = "1"
+    if write_versions:
+        write_versions()
+    else:
+        write_study(first, second, scale, seed)
+    marker_path.write_text(json.dumps(parameters))
+
+
+def write_study(first: Path, second: Path, scale: float, seed: int) -> None:
     tasks = [
         (writer, Recording(first, subject, modality, seed, scale))
         for modality, writer in WRITERS.items()
@@ -74,7 +90,6 @@ def generate_dataset(data_directory: Path, scale: float = 1.0, seed: int = DEFAU
     ]
     write_recordings(tasks)
     shutil.copytree(first, second, copy_function=link_missing_file, dirs_exist_ok=True)
-    marker_path.write_text(json.dumps(parameters))
 
 
 def main() -> None:

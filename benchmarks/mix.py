@@ -6,6 +6,7 @@ import shutil
 from dataclasses import dataclass
 from enum import StrEnum
 from pathlib import Path
+from typing import ClassVar
 
 MIB = 1 << 20
 ANALYSES_DIRECTORY = Path(__file__).with_name("analyses")
@@ -34,6 +35,11 @@ class Run:
     # (old text, new text) replacements in the script.
     edits: tuple[tuple[str, str], ...] = ()
 
+    source_directory: ClassVar[Path] = ANALYSES_DIRECTORY
+    # The module in source_directory that the scripts import.
+    support_module: ClassVar[str] = "study_io.py"
+    memory_limit_bytes: ClassVar[int] = 256 * MIB
+
     @property
     def name(self) -> str:
         return f"{self.analysis}.{self.kind}"
@@ -43,14 +49,15 @@ class Run:
 
     def stage_script(self, directory: Path) -> Path:
         """Write the script into directory. Edited code keeps its path, as it does for a researcher."""
-        source = (ANALYSES_DIRECTORY / f"{self.analysis}.py").read_text()
+        (source_path,) = self.source_directory.glob(f"{self.analysis}.*")
+        source = source_path.read_text()
         for old_text, new_text in self.edits:
             if source.count(old_text) != 1:
                 raise ValueError(f"{self.name}: expected exactly one occurrence of {old_text!r}")
             source = source.replace(old_text, new_text)
         directory.mkdir(parents=True, exist_ok=True)
-        shutil.copy(ANALYSES_DIRECTORY / "study_io.py", directory)
-        script_path = directory / f"{self.analysis}.py"
+        shutil.copy(self.source_directory / self.support_module, directory)
+        script_path = directory / source_path.name
         script_path.write_text(source)
         return script_path
 
@@ -103,12 +110,12 @@ MIX = (
 )
 
 
-def select_runs(patterns: list[str] | None) -> list[Run]:
+def select_runs(patterns: list[str] | None, runs: tuple[Run, ...] = MIX) -> list[Run]:
     """Return, in the mix's order, the runs that a pattern names by analysis, kind or full name."""
     for pattern in patterns or ():
-        if not any(pattern in (run.analysis, run.kind, run.name) for run in MIX):
+        if not any(pattern in (run.analysis, run.kind, run.name) for run in runs):
             raise ValueError(f"{pattern!r} is not the analysis, kind or name of a run")
-    return [run for run in MIX if not patterns or {run.analysis, run.kind, run.name} & set(patterns)]
+    return [run for run in runs if not patterns or {run.analysis, run.kind, run.name} & set(patterns)]
 
 
 def build_environment() -> dict[str, str]:

@@ -8,12 +8,20 @@ import sys
 from pathlib import Path
 
 from benchmarks.emulated_link import PROFILES
-from benchmarks.mix import MIB, select_runs
+from benchmarks.generate import generate_dataset
+from benchmarks.mix import MIB, MIX, select_runs
+from benchmarks.mix_definition import MixDefinition
+from benchmarks.second_mix.mix import SECOND_MIX
 from benchmarks.systems import LOCAL, MOUNT_PEERS, PEERS, PINCH_SYSTEMS
+from benchmarks.workload import characterize_run
 
 DEFAULT_DIRECTORY = Path(__file__).parent.parent / "build" / "benchmark"
 SYSTEM_GROUPS = {"pinch": PINCH_SYSTEMS, "peers": PEERS}
 ALL_SYSTEMS = (LOCAL, *PINCH_SYSTEMS, *PEERS)
+MIXES = {
+    "day": MixDefinition(MIX, ALL_SYSTEMS, generate_dataset, characterize_run, concurrent_run_count=8),
+    "second": SECOND_MIX,
+}
 
 
 def parse_size(text: str) -> int:
@@ -41,7 +49,9 @@ def build_parser() -> argparse.ArgumentParser:
     add = parser.add_argument
     systems = [*ALL_SYSTEMS, *SYSTEM_GROUPS]
     add("--systems", nargs="+", choices=systems, default=list(SYSTEM_GROUPS), help="local always runs")
+    add("--mix", choices=MIXES, default="day", help="each needs its own data and cluster directories")
     add("--runs", nargs="+", metavar="NAME", help="analyses, kinds or full run names; all if omitted")
+    add("--peer-configurations", nargs="+", metavar="NAME", help="names in systems/peers.py; all if omitted")
     add("--link", choices=PROFILES, default="wan", help="link profile")
     add("--budget", type=parse_size, default="128MiB", help="cache budget; lfp_spectra always gets 48MiB")
     add("--repeats", type=parse_count, default=1, help="passes of the mix on each system, alternating")
@@ -74,11 +84,14 @@ def parse_options(arguments: list[str] | None = None) -> argparse.Namespace:
     parser = build_parser()
     options = parser.parse_args(arguments)
     selected = {LOCAL, *(system for name in options.systems for system in SYSTEM_GROUPS.get(name, (name,)))}
-    options.systems = [system for system in ALL_SYSTEMS if system in selected]
+    mix = options.mix_definition = MIXES[options.mix]
+    if unsupported := sorted(set(options.systems) - {*mix.systems, *SYSTEM_GROUPS}):
+        parser.error(f"--mix {options.mix} does not run on {', '.join(unsupported)}")
+    options.systems = [system for system in mix.systems if system in selected]
     if options.prepare_only:
         options.systems = [system for system in options.systems if system not in PEERS]
     try:
-        options.runs = select_runs(options.runs)
+        options.runs = select_runs(options.runs, mix.runs)
     except ValueError as error:
         parser.error(str(error))
     for path in options.reuse:

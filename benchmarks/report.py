@@ -39,9 +39,14 @@ def format_memory(measurement: Measurement) -> Row:
 
 def build_local_row(results: Results, measurement: Measurement) -> Row:
     workload = results.workloads[measurement.run]
-    return {
+    row = {
         "run": measurement.run,
         "seconds": f"{measurement.seconds:.2f}" if measurement.status == Status.OK else measurement.status,
+    }
+    # The reads of a run that uses paths only are not logged.
+    if not workload.read_count:
+        return row | format_memory(measurement)
+    return row | {
         "reads": str(workload.read_count),
         "read MB": f"{workload.bytes_read / 1e6:.0f}",
         "MB/s": f"{workload.bytes_read / 1e6 / measurement.seconds:.0f}",
@@ -56,7 +61,8 @@ def build_pinch_row(results: Results, measurement: Measurement) -> Row:
     if report := measurement.report:
         row["stall s"] = f"{report['stall_seconds']:.2f}"
         row["fetched MB"] = f"{report['bytes_fetched'] / 1e6:.0f}"
-        row["/ Belady"] = f"{report['bytes_fetched'] / results.workloads[measurement.run].belady_bytes:.2f}"
+        if belady_bytes := results.workloads[measurement.run].belady_bytes:
+            row["/ Belady"] = f"{report['bytes_fetched'] / belady_bytes:.2f}"
         row["unused prefetch"] = f"{report['unused_prefetch_bytes'] / max(report['bytes_fetched'], 1):.0%}"
     row["link MB"] = f"{measurement.link_bytes / 1e6:.0f}"
     row["cache MiB"] = f"{measurement.peak_cache_bytes / MIB:.0f}"

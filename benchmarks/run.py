@@ -13,7 +13,7 @@ from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
-from benchmarks.generate import VERSIONS, generate_dataset, get_version_directory
+from benchmarks.generate import VERSIONS, get_version_directory
 from benchmarks.mix import Run
 from benchmarks.options import parse_options
 from benchmarks.report import print_report
@@ -25,7 +25,7 @@ from benchmarks.systems.peers import HandlePeer, RcloneMount
 from benchmarks.systems.pinch_cluster import open_cluster
 from benchmarks.systems.pinch_worker import PinchWorker
 from benchmarks.worker import Job, Status
-from benchmarks.workload import Workload, characterize_run
+from benchmarks.workload import Workload
 
 
 def open_systems(options: argparse.Namespace, stack: contextlib.ExitStack) -> dict[str, System]:
@@ -52,6 +52,7 @@ def open_systems(options: argparse.Namespace, stack: contextlib.ExitStack) -> di
                 if name in MOUNT_PEERS
                 else HandlePeer(origin, name)
             )
+            systems[name].configuration_names = options.peer_configurations
         if "icechunk" in names:
             # Icechunk is optional, so it is imported only when selected.
             from benchmarks.systems.icechunk_repository import build_repository
@@ -63,17 +64,20 @@ def open_systems(options: argparse.Namespace, stack: contextlib.ExitStack) -> di
 
 
 def characterize_runs(options: argparse.Namespace) -> dict[str, Workload]:
+    mix = options.mix_definition
+
     def characterize(run: Run) -> tuple[str, Workload]:
         version_directory = get_version_directory(options.data_directory, run.version)
-        return run.name, characterize_run(run, version_directory, run.get_budget_bytes(options.budget))
+        return run.name, mix.characterize_run(run, version_directory, run.get_budget_bytes(options.budget))
 
-    with ThreadPoolExecutor(min(8, len(os.sched_getaffinity(0)))) as pool:
+    with ThreadPoolExecutor(min(mix.concurrent_run_count, len(os.sched_getaffinity(0)))) as pool:
         return dict(pool.map(characterize, options.runs))
 
 
 def describe_conditions(options: argparse.Namespace) -> dict[str, Any]:
     return {
         "date": datetime.now(UTC).isoformat(timespec="seconds"),
+        "mix": options.mix,
         "link": options.link,
         "budget_bytes": options.budget,
         "dataset": json.loads((options.data_directory / "dataset.json").read_text()),
@@ -112,7 +116,7 @@ def measure_pass(name: str, system: System, options: argparse.Namespace, results
 def main(arguments: list[str] | None = None) -> int:
     """Return 1 if a run on the local copy or on Pinch failed. A peer's failure is only reported."""
     options = parse_options(arguments)
-    generate_dataset(options.data_directory, options.scale)
+    options.mix_definition.generate_dataset(options.data_directory, options.scale)
     options.work_directory.mkdir(parents=True, exist_ok=True)
     with contextlib.ExitStack() as stack:
         systems = open_systems(options, stack)

@@ -15,10 +15,9 @@ from typing import Any
 from benchmarks.cache_sampler import sample_cache_bytes
 from benchmarks.cgroup import create_memory_cgroup
 from benchmarks.emulated_link import Link
-from benchmarks.mix import MIB, Run, build_environment
+from benchmarks.mix import Run, build_environment
 from benchmarks.workload import Workload, parse_digest
 
-MEMORY_LIMIT_BYTES = 256 * MIB
 SAMPLE_INTERVAL_SECONDS = 0.02
 
 
@@ -92,7 +91,7 @@ def measure_command(
     initial_link_bytes = link.get_downloaded_bytes() if link else 0
     peak_cache_bytes = peak_unreclaimable_bytes = 0
     with (
-        create_memory_cgroup(MEMORY_LIMIT_BYTES) as cgroup,
+        create_memory_cgroup(job.run.memory_limit_bytes) as cgroup,
         stdout_path.open("w") as stdout,
         stderr_path.open("w") as stderr,
     ):

@@ -56,6 +56,8 @@ class Peer(System):
         self.origin = origin
         self.name = name
         self.previous_winners: dict[str, str] = {}
+        # The names of the configurations to try; all if None.
+        self.configuration_names: list[str] | None = None
 
     @abstractmethod
     def get_configurations(self, job: Job) -> dict[str, Any]: ...
@@ -64,7 +66,11 @@ class Peer(System):
     def measure_configuration(self, job: Job, configuration: Any, scratch_directory: Path) -> Measurement: ...
 
     def measure_job(self, job: Job) -> Measurement | None:
-        configurations = self.get_configurations(job)
+        configurations = {
+            name: configuration
+            for name, configuration in self.get_configurations(job).items()
+            if self.configuration_names is None or name in self.configuration_names
+        }
         if not configurations:
             return None
         warm_page_cache(job)
@@ -112,7 +118,7 @@ class RcloneMount(Peer):
             {shlex.join(job.run.build_command(sys.executable, job.script_path, mount_point))}
         """
         # Without a limit, Go's collector lets the heap grow until the cgroup kills a process.
-        environment = {"GOMEMLIMIT": "80MiB"}
+        environment = {"GOMEMLIMIT": f"{job.run.memory_limit_bytes * 5 // 16 // MIB}MiB"}
         command = ["sh", "-c", script]
         return measure_command(
             job, command, scratch_directory, self.origin.link, environment, cache_directory

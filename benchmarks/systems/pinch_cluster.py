@@ -53,10 +53,10 @@ class PinchCluster:
                 raise SystemExit(f"{self.directory} holds a dataset with {marker['dataset']}, not {dataset}")
             self.references = marker["references"]
         for version in VERSIONS:
-            if str(version) not in self.references:
+            source = get_version_directory(data_directory, version)
+            if source.exists() and str(version) not in self.references:
                 self.start()
                 start_time = time.perf_counter()
-                source = get_version_directory(data_directory, version)
                 reference = self._run_pinch("publish", str(source), DATASET_NAME).splitlines()[-1]
                 print(f"Published {reference} in {time.perf_counter() - start_time:.1f} s", file=sys.stderr)
                 self.references[str(version)] = reference
