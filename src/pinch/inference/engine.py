@@ -39,6 +39,7 @@ class Track:
     history: History
     models: dict[int, Model] = field(default_factory=dict)  # By forecast ID, oldest first.
     best_bits: float = 0
+    selection_start_count: int = 0  # The visit count at which the selection last changed.
     next_check_count: int = 0
     next_search_count: int = 2
     doubt_count: int = 0  # Fits since the last that gave good evidence.
@@ -159,7 +160,10 @@ class Engine:
     def _issue_forecasts(self, track: Track, model: Model) -> Iterator[Forecast]:
         history = track.history
         projection = project_model(model, history.target, MAX_FORECAST_EXTENTS, MAX_FORECAST_EXTENTS)
-        interval = min(max(history.visit_count // 2, 2), MAX_CHECK_INTERVAL)
+        if all(other.selection != model.selection for other in track.models.values()):
+            track.selection_start_count = history.visit_count
+        # Early fits sharpen the model, and raise the confidence faster than the scheduler would.
+        interval = min(max(history.visit_count - track.selection_start_count, 2), MAX_CHECK_INTERVAL)
         if not projection.is_complete:
             interval = min(interval, len(projection.row_ends) // 3 + 1)
         track.next_check_count = history.visit_count + interval
@@ -196,7 +200,8 @@ class Engine:
             del track.models[key]
         forecast_id = next(self._forecast_ids)
         track.models[forecast_id] = model
-        row_count = min(max(int(model.evidence_bits / BITS_PER_CONFIDENT_ROW), 1), MAX_CONFIDENT_ROWS)
+        bits = model.evidence_bits * (2 if track.best_bits >= ESTABLISHED_BITS else 1)
+        row_count = min(max(int(bits / BITS_PER_CONFIDENT_ROW), 1), MAX_CONFIDENT_ROWS)
         confident_count = max(projection.row_ends[:row_count], default=0)
         # The chunks of one row are read in any order.
         row_extent_count = len(projection.extents) // max(len(projection.row_ends), 1)

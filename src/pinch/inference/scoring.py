@@ -11,7 +11,7 @@ import numpy as np
 from pinch.inference.columns import Array, Page
 from pinch.inference.model import Relation
 from pinch.inference.relations import MAX_EXACTNESS_BITS, has_integers
-from pinch.inference.visits import CACHED, PAGE_BYTES, UNCOVERED, View
+from pinch.inference.visits import ALL_AXES, CACHED, PAGE_BYTES, UNCOVERED, View
 
 LOOKBACK_ROWS = 96
 MAX_END_COUNT = 256
@@ -31,6 +31,11 @@ class Evidence:
         is_focus = np.zeros(CACHED + 2, bool)
         is_focus[focus] = True
         self.is_end = is_focus[self.ages]
+        self.gain_bits: Array | float = view.gain_bits
+        if view.axis == ALL_AXES:
+            # Points cluster, and a cell that many rows name is matched by any stretch of them.
+            row_counts = np.bincount(self.ages + 1, minlength=CACHED)[1 : view.scored_count + 1]
+            self.gain_bits = (np.log2(page.row_count / row_counts.clip(1)) - 1).clip(0)
         self.value_spacing = relation.scale if has_integers(page.get_values(relation.columns[0])) else 1
 
 
@@ -46,10 +51,12 @@ class Alignment(NamedTuple):
         return 1 - self.skipped_count / len(self.rows)
 
 
-def align_rows(evidence: Evidence, rows: Array, group_starts: Array | None = None) -> Alignment | None:
+def align_rows(
+    evidence: Evidence, rows: Array, group_starts: Array | None = None, min_end: int = 0
+) -> Alignment | None:
     """Return the stretch of `rows` that best explains the last visits. It stays within one group."""
     view = evidence.view
-    ends = np.flatnonzero(evidence.is_end[rows])[:MAX_END_COUNT]
+    ends = min_end + np.flatnonzero(evidence.is_end[rows[min_end:]])[:MAX_END_COUNT]
     if not len(ends):
         return None
     firsts = 0 * ends if group_starts is None else group_starts[group_starts.searchsorted(ends, "right") - 1]
@@ -74,7 +81,7 @@ def align_rows(evidence: Evidence, rows: Array, group_starts: Array | None = Non
     reaches = np.maximum.accumulate(distances.clip(0), axis=1)
     skipped = (ages == UNCOVERED).cumsum(axis=1)[lines, reaches]
     explained = is_explained.cumsum(axis=1)
-    gains = (view.gain_bits + measure_exactness(evidence, passed_rows, scored_ages)) * (
+    gains = (evidence.gain_bits + measure_exactness(evidence, passed_rows, scored_ages)) * (
         is_explained & view.is_major
     )
     bits = np.where(is_explained, gains, -view.gain_bits * view.is_required).cumsum(axis=1)

@@ -20,6 +20,7 @@ from pinch.inference.relations import (
 )
 from pinch.inference.scoring import Evidence
 from pinch.inference.selections import (
+    REORDER_ROWS,
     Candidate,
     choose_best,
     score_groups,
@@ -80,11 +81,12 @@ class Search:
         candidates: list[Candidate | None] = []
         for page in pages:
             evidence = self._create_evidence(relation, page)
-            candidates.append(score_selection(evidence, selection, 0))
+            min_rank = max(model.next_rank - REORDER_ROWS, 0) if page.start == model.page.start else 0
+            same = score_selection(evidence, selection, 0, min_rank)
+            candidates.append(same)
             if selection.group_column is not None and self._is_surprised:
                 candidates.append(score_groups(evidence, selection.group_column, selection))
-            best = choose_best(candidates)
-            if not is_conclusive(best) or (best and best.alignment.skipped_count > 1):
+            if self._is_surprised or not is_conclusive(same) or (same and same.alignment.skipped_count > 1):
                 candidates.append(search_selections(evidence, self.get_table(page.table_rows)))
             if is_conclusive(choose_best(candidates)):
                 break

@@ -32,14 +32,16 @@ class Candidate(NamedTuple):
         return self.alignment.bits - self.selection_bits - self.evidence.relation.cost_bits
 
 
-def score_selection(evidence: Evidence, selection: Selection, cost_bits: float) -> Candidate | None:
+def score_selection(
+    evidence: Evidence, selection: Selection, cost_bits: float, min_rank: int = 0
+) -> Candidate | None:
     rows = selection.get_rows(evidence.page)
     group_starts = None
     if selection.step > 1:
         phases = np.arange(len(rows)) % selection.step
         order = phases.argsort(kind="stable")
         rows, group_starts = rows[order], np.flatnonzero(mark_changes(phases[order]))
-    alignment = align_rows(evidence, rows, group_starts)
+    alignment = align_rows(evidence, rows, group_starts, min_rank if selection.step == 1 else 0)
     return alignment and Candidate(evidence, selection, alignment, cost_bits)
 
 

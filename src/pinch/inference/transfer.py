@@ -22,7 +22,11 @@ def find_substitution(old_path: str, new_path: str) -> Substitution:
     """Return the words that turn one path into the other, or none if the paths are unlike."""
     old_words, new_words = SEPARATORS.split(old_path), SEPARATORS.split(new_path)
     substitution = {old: new for old, new in zip(old_words, new_words, strict=False) if old != new}
-    is_valid = len(substitution) <= MAX_SUBSTITUTION_COUNT and substitute(old_path, substitution) == new_path
+    is_valid = (
+        len(substitution) <= MAX_SUBSTITUTION_COUNT
+        and splitext(old_path)[1] == splitext(new_path)[1]
+        and substitute(old_path, substitution) == new_path
+    )
     return substitution if is_valid else {}
 
 
@@ -43,7 +47,7 @@ def transfer_model(
 ) -> tuple[Model, Target] | None:
     """Return the model at the first row of the other files, if they have the same columns and target."""
     path = substitute(target.path, substitution)
-    if path == target.path or splitext(path)[1] != splitext(target.path)[1]:
+    if path == target.path:
         return None
     try:
         columns = {

@@ -29,7 +29,7 @@ def create_model(
     selected_rows = selection.get_rows(page)
     rank = int(np.flatnonzero(selected_rows == alignment.rows[-1])[0])
     rows = alignment.rows
-    if view.cell_size and alignment.explained_count >= view.scored_count // 2:
+    if view.cell_size and candidate.bits >= CONCLUSIVE_BITS:
         rows = selected_rows[rank :: -selection.step][:WINDOW_ROWS]
         # Near the end of the history, a row's other cells may have been forgotten.
         is_forgotten = evidence.ages[rows] > 0.75 * MAX_VISIT_COUNT
@@ -45,7 +45,8 @@ def create_model(
         refined = refine_relation(relation, samples, view, page)
         if np.mean(view.get_ages(values * float(refined.scale) + refined.offset) != UNCOVERED) > 0.75:
             relation = refined
-    if previous and alignment.explained_count < min(MIN_WINDOW_VISITS, previous.window.visit_count):
+    is_weak = alignment.explained_count < MIN_WINDOW_VISITS or candidate.bits < CONCLUSIVE_BITS
+    if previous and is_weak and alignment.explained_count < previous.window.visit_count:
         window = previous.window
     elif relation.axis == ALL_AXES:
         assert isinstance(target, GridTarget)

@@ -89,7 +89,9 @@ class View:
         count = min(self.scored_count, NEIGHBOR_AGES)
         is_focus = (self.is_major & (self.is_own | bool(self.cell_size)))[:count]
         if is_surprised:
-            is_focus &= [visit.is_predicted is False for visit in self.visits[:count]]
+            # If the newest visit was predicted, the reader has moved on along its sequence.
+            is_newest = (is_focus.cumsum() == 1) & bool(self.visits[int(is_focus.argmax())].is_predicted)
+            is_focus &= is_newest | [visit.is_predicted is False for visit in self.visits[:count]]
         is_focus &= is_focus.cumsum() <= 3
         return np.flatnonzero(is_focus | self._is_neighbor[:count, :count][is_focus].any(axis=0))
 

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 from pinch.model.access import Access, get_block_keys
 from pinch.model.protocol import TraceSummary
-from pinch.predictors.base import Context, Predictor
+from pinch.predictors.base import Context, Predictor, Priority, is_covered
 from pinch.predictors.hint import HintPredictor
 from pinch.predictors.index import IndexPredictor
 from pinch.predictors.region import RegionPredictor
@@ -45,6 +45,10 @@ class Ensemble:
             self.index.observe_repeat(access)
             return
         context.runs.add_access(access)
-        for predictor in self._predictors:
+        # While an index explains the reads, resemblance to earlier reads or files is a coincidence.
+        is_indexed = is_covered(matched_plans, Priority.STRIDE) and not is_covered(
+            matched_plans, Priority.INDEX
+        )
+        for predictor in [self.index] if is_indexed else self._predictors:
             predictor.observe(access, matched_plans)
         context.traces.record_access(access)

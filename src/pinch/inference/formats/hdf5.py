@@ -13,7 +13,7 @@ import numpy as np
 
 from pinch.inference.columns import Array, Column, is_index_shape, split_columns
 from pinch.inference.formats.base import Decoder
-from pinch.inference.source import BLOCK_BYTES, Extent, Read, Source, UnreadableError
+from pinch.inference.source import BLOCK_BYTES, WHOLE_FILE, Extent, Read, Source, UnreadableError
 from pinch.inference.targets import (
     MIN_TARGET_BYTES,
     Cell,
@@ -32,6 +32,7 @@ MAX_TABLE_COUNT = 16
 MAX_INDEX_CHUNK_BYTES = 4 << 20
 MAX_READ_BLOCK_COUNT = 8192
 MAX_METADATA_READ_BYTES = 8 << 10
+INDEX_NODE_BYTES = 4096
 METADATA_CACHE_BYTES = 128 << 10
 CHUNK_TREE_SIGNATURE = b"TREE\1"
 CHUNK_TREE_HEADER_BYTES = 24
@@ -83,6 +84,7 @@ class ChunkTable:
 
     def __init__(self, file: SourceFile, path: str, dataset: Any, rates: tuple[float, ...]) -> None:
         self._path = path
+        self._last_node = 0
         shape, chunk_shape = dataset.shape, dataset.chunks
         self._grid_shape = count_cells(shape, chunk_shape)
         self.chunk_count = math.prod(self._grid_shape)
@@ -128,19 +130,19 @@ class ChunkTable:
 
     def _map_range(self, start: int, stop: int) -> Iterator[Extent]:
         for index in range(start // self._chunk_bytes, -(-stop // self._chunk_bytes)):
-            offset, size, _ = self._extents[index].tolist()
-            low, high = max(start - index * self._chunk_bytes, 0), min(stop - index * self._chunk_bytes, size)
-            yield self._path, offset + low, high - low
+            origin = index * self._chunk_bytes
+            yield from self._map_chunk(index, max(start - origin, 0), stop - origin)
 
     def _map_cells(self, cells: list[Cell]) -> Iterator[list[Extent]]:
-        indexes = np.ravel_multi_index(tuple(np.array(cells).T), self._grid_shape)
-        nodes: set[int] = set()
-        for offset, size, node in self._extents[indexes].tolist():
-            is_new_node = bool(nodes) and node not in nodes
-            nodes.add(node)
-            yield [(self._path, node, MAX_METADATA_READ_BYTES // 4)] * is_new_node + [
-                (self._path, offset, size)
-            ]
+        for index in np.ravel_multi_index(tuple(np.array(cells).T), self._grid_shape).tolist():
+            yield list(self._map_chunk(index, 0, WHOLE_FILE))
+
+    def _map_chunk(self, index: int, start: int, stop: int) -> Iterator[Extent]:
+        offset, size, node = self._extents[index].tolist()
+        if size and node != self._last_node:
+            self._last_node = node
+            yield self._path, node, INDEX_NODE_BYTES
+        yield self._path, offset + start, min(stop, size) - start
 
 
 class Hdf5Decoder(Decoder):
@@ -192,11 +194,11 @@ class Hdf5Decoder(Decoder):
 
     def find_columns(self, name: str) -> list[Column]:
         dataset_name = name.rpartition(":")[0]
-        self._add_dataset(dataset_name, self._open_object(dataset_name))
+        self._add_dataset(dataset_name, self._open_dataset(dataset_name))
         return self._columns.get(dataset_name, [])
 
     def find_target(self, name: str) -> Target | None:
-        self._add_dataset(name, self._open_object(name))
+        self._add_dataset(name, self._open_dataset(name))
         if name in self._chunked_sizes:
             self._load_table(name)
         if name in self._contiguous:
@@ -218,6 +220,11 @@ class Hdf5Decoder(Decoder):
             if item.id.links.get_info(part.encode()).type != h5py.h5l.TYPE_HARD:
                 raise KeyError(f"{name} in {self.path} is not a hard link")
             item = item[part]
+        return item
+
+    def _open_dataset(self, name: str) -> Any:
+        if not isinstance(item := self._open_object(name), h5py.Dataset):
+            raise KeyError(f"{name} in {self.path} is not a dataset")
         return item
 
     def _scan_objects(self) -> None:
