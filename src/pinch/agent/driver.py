@@ -131,6 +131,8 @@ class Driver:
             return
         file, _, chunk = receiver.location
         session.fetched_blocks.add_blocks(keys, file.entry.size)
+        if fetch.is_demand and session.warmer is not None:
+            session.warmer.note_miss()
         max_blocks = DEMAND_TRANSFER_BLOCKS if fetch.is_demand else PREFETCH_TRANSFER_BLOCKS
         transfer_count = -(-len(keys) // max_blocks)
         size = -(-len(keys) // max(transfer_count, 1 + fetch.is_demand))

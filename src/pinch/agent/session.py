@@ -14,7 +14,7 @@ from pinch.agent.pages import PageStore
 from pinch.agent.record import RunRecord
 from pinch.agent.settings import AgentSettings
 from pinch.agent.trace_exchange import TraceExchange
-from pinch.agent.warmup import MAX_SHARE_OF_VERSION, warm_connection
+from pinch.agent.warmup import ConnectionWarmer
 from pinch.errors import FormatError, PinchError
 from pinch.model.manifest import File, Manifest
 from pinch.model.placement import ClusterMap
@@ -61,6 +61,7 @@ class Session:
         self._services = services
         self._run_target = f"/v1/runs/{self.dataset_id}/{run_id}"
         self._next_refresh_time = 0.0
+        self.warmer: ConnectionWarmer | None = None
         self.pages = PageStore(
             admission,
             self,
@@ -93,10 +94,12 @@ class Session:
         if query and (best := next(iter(self.traces.library.summaries.values()), None)):
             is_same_command = best.query.command_key == query.command_key
             self.predictors.start_trace(best, is_same_command)
-        # A replayed trace warms the connections with data, and a run without a query reads one file.
-        for connection in connections if query and not is_same_command else []:
-            max_bytes = MAX_SHARE_OF_VERSION * self.version.size / len(connections)
-            services.start_task(warm_connection(connection, self, services.record, max_bytes))
+        if query:  # Other runs read one file.
+            self.warmer = ConnectionWarmer(
+                connections, self, services.record, self.version.size, services.start_task
+            )
+            if not is_same_command:  # A replayed trace warms the connections with data.
+                self.warmer.open_windows()
 
     def refresh_map(self) -> None:
         if time.monotonic() >= self._next_refresh_time:

@@ -5,6 +5,7 @@ connection to aiohttp, which serves every endpoint, this one included.
 """
 
 import asyncio
+import contextlib
 import re
 import socket
 from functools import lru_cache, partial
@@ -64,6 +65,9 @@ class ReadProtocol(asyncio.Protocol):
         connection.setsockopt(
             socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, STALLED_CLIENT_TIMEOUT_MILLISECONDS
         )
+        # Under CUBIC, a connection that idles for 0.2 s starts slowly again, and a worker's often do.
+        with contextlib.suppress(OSError):
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
         self._first_request_timer = asyncio.get_running_loop().call_later(
             FIRST_REQUEST_TIMEOUT_SECONDS, self._transport.abort
         )
