@@ -213,9 +213,9 @@ class Engine:
 
 
 def is_concurrent(first: Model, second: Model) -> bool:
-    """Whether two streams follow different groups of one index."""
+    """Whether different groups of one index are followed at the same time."""
     return (
-        first.stream != second.stream
+        (first.stream != second.stream or second.is_interleaved)
         and first.selection.group_column is second.selection.group_column
         and first.selection.label != second.selection.label
     )

@@ -82,6 +82,7 @@ class Model:
     evidence_bits: float
     stream: int = 0
     row_limit: int | None = None  # The analysis reads only this many rows of each group.
+    is_interleaved: bool = False  # The analysis returns to groups that it has left.
     labels: list[Any] = field(default_factory=list)  # The groups so far, oldest first.
     samples: list[tuple[float, float]] = field(default_factory=list)  # (value, start of its read)
     cross_sections: list[tuple[int, ...]] = field(default_factory=list)  # Cells, on a grid's other axes.

@@ -78,7 +78,7 @@ def iterate_rows(model: Model) -> Iterator[tuple[Page, Array] | None]:
 
 def predict_labels(model: Model) -> tuple[list[Any], bool]:
     """Return the groups that probably follow, and whether the groups so far bear that order out."""
-    column = model.selection.group_column
+    column = None if model.is_interleaved else model.selection.group_column
     groups = column and model.page.move_to(0).get_groups(column)
     labels = groups.labels.tolist() if groups else []
     ranks = [labels.index(label) for label in model.labels[-3:] if label in labels]

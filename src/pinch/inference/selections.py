@@ -208,7 +208,7 @@ def find_orders(
     ):
         return
     for column in table:
-        if column.is_numeric:
+        if column.is_numeric and evidence.page.get_groups(column) is None:
             differences = np.diff(evidence.page.get_numbers(column)[sequence])
             if differences.any() and ((differences >= 0).all() or (differences <= 0).all()):
                 yield column, bool(differences.sum() < 0)

@@ -71,11 +71,11 @@ def create_model(
             model.labels[:0] = [label for label in labels[-64:] if label != selection.label]
             is_within_limit = page.start == 0 and model.next_rank <= (previous.row_limit or 0)
             model.row_limit = previous.row_limit if is_within_limit else None
-            if (
-                is_confirmed
-                and previous.selection.label != selection.label
-                and previous.stream == model.stream
-            ):
+            is_switch = is_confirmed and previous.selection.label != selection.label
+            model.is_interleaved = previous.is_interleaved or (is_switch and selection.label in labels[-2:])
+            if model.is_interleaved:
+                model.row_limit = None
+            elif is_switch and previous.stream == model.stream:
                 model.row_limit = find_row_limit(previous, candidate) or model.row_limit
     return model
 

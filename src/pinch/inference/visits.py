@@ -14,6 +14,7 @@ MAX_VISIT_COUNT = 256
 MAX_CELL_COUNT = 1024
 SCORED_VISIT_COUNT = 32
 NEIGHBOR_AGES = 8
+MAX_SURPRISE_COUNT = 4  # For one visit that keeps growing.
 MAX_MINOR_BYTES = 8 << 10
 PAGE_BYTES = 4096
 UNCOVERED = -1
@@ -31,6 +32,7 @@ class Visit:
     stream: int
     is_predicted: bool | None
     cell: Cell = ()
+    surprise_count: int = 0
 
     def touches(self, start: int, stop: int) -> bool:
         return start <= self.stop and self.start <= stop
@@ -144,7 +146,13 @@ class History:
     def take_surprise(self) -> bool:
         """Return whether a visit since the last call was wholly unpredicted, and turn to its stream."""
         visits, self._new_visits = self._new_visits, []
-        surprises = [visit for visit in visits if visit.is_predicted is False]
+        surprises = [
+            visit
+            for visit in visits
+            if visit.is_predicted is False and visit.surprise_count < MAX_SURPRISE_COUNT
+        ]
+        for visit in surprises:
+            visit.surprise_count += 1
         if visits:
             self.stream = (surprises or visits)[-1].stream
         return bool(surprises)

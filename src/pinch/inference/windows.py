@@ -43,10 +43,9 @@ def estimate_distance(distances: Array, view: View) -> float:
     """Return a window's extent on one side, given how far each read went beyond its anchor."""
     if not view.cell_size:
         return get_quantile(distances, PAGED_QUANTILE if view.is_paged else 0.5)
-    # Whole cells only give bounds, which close in as more rows are seen.
+    # Whole cells only give an upper bound, which closes in as more rows are seen.
     upper = get_quantile(distances, 0 if len(distances) < 12 else 0.05)
-    lower = min(max(float(distances.max()) - view.cell_size, 0), upper)
-    return max(upper - view.cell_size / (len(distances) + 1), (lower + upper) / 2)
+    return upper - max(upper - view.cell_size / 4, 0) % view.cell_size / (len(distances) + 1)
 
 
 def estimate_window(relation: Relation, page: Page, rows: Array, view: View, table: list[Column]) -> Window:

@@ -12,6 +12,7 @@ from pinch.predictors.replay import ReplayPredictor
 from pinch.predictors.sequential import SequentialPredictor
 from pinch.predictors.stride import StridePredictor
 from pinch.predictors.transfer import TransferPredictor
+from pinch.scheduler.plan import Plan
 
 PREDICTOR_NAMES = ("replay", "index", "stride", "transfer", "sequential", "region")
 
@@ -45,10 +46,14 @@ class Ensemble:
             self.index.observe_repeat(access)
             return
         context.runs.add_access(access)
-        # While an index explains the reads, resemblance to earlier reads or files is a coincidence.
-        is_indexed = is_covered(matched_plans, Priority.STRIDE) and not is_covered(
-            matched_plans, Priority.INDEX
-        )
-        for predictor in [self.index] if is_indexed else self._predictors:
+        for predictor in self._choose_predictors(access, matched_plans):
             predictor.observe(access, matched_plans)
         context.traces.record_access(access)
+
+    def _choose_predictors(self, access: Access, matched_plans: list[Plan]) -> list[Predictor]:
+        """While an index explains the reads, their density and their likeness to others are coincidences."""
+        if is_covered(matched_plans, Priority.STRIDE) and not is_covered(matched_plans, Priority.INDEX):
+            return [self.index] if self.index in self._predictors else self._predictors
+        if self.index.is_following(access.file):
+            return [predictor for predictor in self._predictors if not isinstance(predictor, RegionPredictor)]
+        return self._predictors

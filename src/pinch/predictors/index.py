@@ -19,8 +19,9 @@ MAX_PLAN_COUNT = 8
 MAX_INITIAL_BLOCKS = 256
 DIVERGENCE_JUMP_COUNT = 3  # After this many unexplained jumps in a row, a replay plan is not following.
 CARRIED_CREDIT_ACCURACY = 0.9
-MAX_WINDOW_FRACTION = 0.15  # Of the blocks predicted so far, unless the reader's pace needs more.
+EXTRA_WINDOW_FRACTION = 0.08  # Of the blocks predicted so far, beyond what the reader's pace needs.
 TRUSTED_BLOCKS = 128
+SWITCH_ACCESS_COUNT = 24
 LEAD_LATENCY_MULTIPLE = 4
 
 
@@ -38,6 +39,7 @@ class IndexPredictor:
         self._has_index = False
         self._is_useful = False
         self._jump_count = 0
+        self._last_match = -1, 0  # The file's ordinal and the access index.
         self._plans: dict[int, Plan] = {}
 
     def observe(self, access: Access, matched_plans: list[Plan]) -> None:
@@ -46,9 +48,13 @@ class IndexPredictor:
             self._jump_count = 0
             self._queue_read(access, None)
             return
-        self._queue_read(access, bool(own_plans))
+        # A plan that names a read without having fetched it has lost its position or its credit.
+        is_predicted = bool(own_plans) and not self._context.is_absent(access)
+        self._queue_read(access, is_predicted)
         for plan in own_plans:
             self._limit_credit(plan)
+            if plan.is_trusted:
+                self._last_match = access.file.ordinal, self._context.scheduler.access_index
         if not self._is_useful and self._has_index and self._context.runs.current.access_count == 1:
             # Zarr's chunks and an HDF5 file's header start at offset 0.
             path = self._path
@@ -61,7 +67,15 @@ class IndexPredictor:
             if not is_replaying:
                 self.on_index()
         if self._is_useful:
-            self.on_reads(not own_plans)
+            self.on_reads(not is_predicted)
+
+    def is_following(self, file: File) -> bool:
+        """Whether an index has just explained this file's reads, so that a miss may start a new group."""
+        ordinal, access_index = self._last_match
+        return (
+            file.ordinal == ordinal
+            and self._context.scheduler.access_index - access_index <= SWITCH_ACCESS_COUNT
+        )
 
     def observe_repeat(self, access: Access) -> None:
         """See a read that touches no new block."""
@@ -126,7 +140,7 @@ class IndexPredictor:
         confirmed_blocks = scheduler.statistics[plan.prediction.source].used_blocks
         required_blocks = plan.get_required_blocks(LEAD_LATENCY_MULTIPLE * scheduler.link.latency_seconds)
         plan.credit = min(
-            plan.credit, max(required_blocks, confirmed_blocks * MAX_WINDOW_FRACTION, TRUSTED_BLOCKS)
+            plan.credit, max(required_blocks + confirmed_blocks * EXTRA_WINDOW_FRACTION, TRUSTED_BLOCKS)
         )
 
     def _skip_read_extents(self, extents: list[source.Extent]) -> list[source.Extent]:
