@@ -66,6 +66,7 @@ class Analysis:
             self.process.kill()
         assert self.process.returncode == expected_status, stderr
         assert not self.list_leftovers()
+        assert "a predictor failed" not in stderr
         return Outcome(
             self.process.returncode, stdout, stderr, json.loads(self.report_file.read_text() or "{}")
         )

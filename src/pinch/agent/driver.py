@@ -98,6 +98,11 @@ class Driver:
         scheduler.is_prefetch_enabled = self.services.record.failure is None and all(
             session.fetched_blocks.size < session.max_fetch_bytes for session in self._sessions
         )
+        # Unread bytes count towards the limit that stops all prefetch, so they get only a part of it.
+        scheduler.is_widening_enabled = all(
+            session.fetched_blocks.size - session.read_blocks.size < session.max_fetch_bytes / 2
+            for session in self._sessions
+        )
         loads, spills = [], []
         for instruction in scheduler.take_instructions():
             if isinstance(instruction, Reply):

@@ -40,6 +40,7 @@ class RunRecord:
         self._stall_start_time = 0.0
         self._stall_seconds = 0.0
         self._next_notice_time = 0.0
+        self._has_predictor_error = False
 
     def start_stall(self) -> None:
         if not self._stall_count:
@@ -64,6 +65,11 @@ class RunRecord:
         elif time.monotonic() >= self._next_notice_time:
             self._next_notice_time = time.monotonic() + NOTICE_INTERVAL_SECONDS
             print_notice(f"waiting for {describe_chunk(chunk)}; {describe_nodes(chunk)}")
+
+    def report_predictor_error(self, error: Exception) -> None:
+        if not self._has_predictor_error:
+            self._has_predictor_error = True
+            print_notice(f"a predictor failed, which affects only speed: {error!r}")
 
     def fail_chunk(self, chunk: MissingChunk, reason: str) -> None:
         is_known = any(other.digest == chunk.digest for other in self.missing_chunks)

@@ -74,7 +74,13 @@ class Session:
         self.manifest = Manifest(self.version.root, self.pages.get_page)
         self.get_file = functools.lru_cache(FILE_CACHE_SIZE)(self._get_file)
         self.traces = TraceExchange(self, services, run_id)
-        context = Context(self.manifest, self.traces.library, services.scheduler, file_id_base)
+        context = Context(
+            self.manifest,
+            self.traces.library,
+            services.scheduler,
+            file_id_base,
+            services.record.report_predictor_error,
+        )
         self.predictors = Ensemble(context, PREDICTOR_NAMES if settings.is_prefetch_enabled else ())
 
     @property

@@ -224,6 +224,8 @@ class Manifest:
         self._get_page = get_page
 
     def find_file(self, path: bytes) -> File | None:
+        if len(path) > MAX_PATH_BYTES:
+            return None
         key = create_entry_key(path)
         ordinal, entry = self._search(key)
         if entry is None:

@@ -14,9 +14,11 @@ from pathlib import Path
 from pinch.client.reader import AgentClient, VersionReader
 from pinch.errors import PinchError
 from pinch.mount import kernel
+from pinch.mount.mountpoint import libc
 from pinch.mount.operations import Operations
 from pinch.mount.polling import RequestPoller
 
+M_ARENA_MAX = -8
 MAX_THREAD_COUNT = 128
 REQUEST_BUFFER_BYTES = 16 << 10
 
@@ -32,6 +34,8 @@ class ThreadState(threading.local):
 
 class FuseServer:
     def __init__(self, descriptor: int, agent_address: str, reference: str, allows_direct_io: bool) -> None:
+        # With one heap for all threads, the replies' buffers are reused and memory does not grow with them.
+        libc.mallopt(M_ARENA_MAX, 1)
         self._descriptor = descriptor
         self._poller = RequestPoller(descriptor)
         self._state = ThreadState()

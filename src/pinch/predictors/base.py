@@ -1,11 +1,11 @@
 """The interface that predictors share."""
 
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Generator, Iterator
 from dataclasses import dataclass, field
 from enum import IntEnum, auto
 from typing import Protocol, TypeVar
 
-from pinch.model.access import Access, get_block_keys
+from pinch.model.access import Access, Extent, get_block_keys
 from pinch.model.manifest import Manifest, PageMissingError
 from pinch.predictors.runs import RunTracker
 from pinch.predictors.traces import TraceLibrary
@@ -27,6 +27,10 @@ class Priority(IntEnum):
     REGION = auto()
 
 
+def raise_error(error: Exception) -> None:
+    raise error
+
+
 @dataclass
 class Context:
     """One opened version, as its predictors see it."""
@@ -35,10 +39,19 @@ class Context:
     traces: TraceLibrary
     scheduler: Scheduler
     file_id_base: int
+    # Gets an unexpected exception of a predictor. A guess must not fail a run, so the agent only reports it.
+    on_error: Callable[[Exception], None] = raise_error
     runs: RunTracker = field(default_factory=RunTracker)
 
     def start_plan(self, prediction: Prediction) -> Plan:
+        prediction.extents = self._guard_extents(prediction.extents)
         return self.scheduler.start_plan(prediction, self.file_id_base)
+
+    def _guard_extents(self, extents: Iterator[Extent | None]) -> Iterator[Extent | None]:
+        try:
+            yield from extents
+        except Exception as error:
+            self.on_error(error)
 
     def is_absent(self, access: Access) -> bool:
         """Whether the read needs a block that is neither cached nor on its way."""

@@ -47,7 +47,11 @@ class Ensemble:
             return
         context.runs.add_access(access)
         for predictor in self._choose_predictors(access, matched_plans):
-            predictor.observe(access, matched_plans)
+            try:
+                predictor.observe(access, matched_plans)
+            except Exception as error:
+                self._predictors = [other for other in self._predictors if other is not predictor]
+                context.on_error(error)
         context.traces.record_access(access)
 
     def _choose_predictors(self, access: Access, matched_plans: list[Plan]) -> list[Predictor]:

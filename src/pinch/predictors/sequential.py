@@ -7,6 +7,7 @@ from pinch.predictors.runs import Run
 from pinch.scheduler.plan import Plan, Prediction
 
 MIN_PROBABILITY = 0.3
+MIN_HISTORY_LENGTH = 2
 MAX_INITIAL_BLOCKS = 256
 MIN_READAHEAD_BLOCKS = 4
 # A request of about this size through the mount is usually the first piece of a larger read.
@@ -37,7 +38,7 @@ class SequentialPredictor:
             remaining if other.start == 0 and other.end == other.file.entry.size else other.length
             for other in earlier
         ]
-        comparable = [length for length in lengths if 1.5 * length >= run.length]
+        comparable = [length for length in lengths if length + BLOCK_BYTES >= run.length]
         longer = [length for length in comparable if length > run.length + BLOCK_BYTES // 16]
         if len(longer) >= MIN_PROBABILITY * len(comparable) > 0:
             # Too short a guess costs a round trip, too long a guess only some link time.
@@ -47,7 +48,12 @@ class SequentialPredictor:
                 - run.length
             )
             self._start_plan("extent", run, length, min(count_blocks(length) + 1, MAX_INITIAL_BLOCKS))
-        elif not comparable and (run.access_count > 1 or access.length >= SPLIT_READ_BYTES):
+        elif comparable or (run.access_count == 1 and access.length < SPLIT_READ_BYTES):
+            return
+        elif len(lengths) >= MIN_HISTORY_LENGTH and run.length < 2 * max(lengths) - BLOCK_BYTES:
+            length = 2 * max(lengths) - run.length  # Probably two adjacent runs.
+            self._start_plan("extent", run, length, min(count_blocks(length) + 1, MAX_INITIAL_BLOCKS))
+        else:
             blocks = min(max(count_blocks(run.length), MIN_READAHEAD_BLOCKS), MAX_INITIAL_BLOCKS)
             is_small_file = run.start == 0 and remaining <= 2 * CHUNK_BYTES
             self._start_plan(

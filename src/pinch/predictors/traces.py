@@ -32,6 +32,7 @@ class TraceLibrary:
         self.summaries: dict[str, TraceSummary] = {}  # Other runs, most similar first.
         self.open_segment = Segment()
         self.closed_segment_count = 0
+        self.arrival_count = 0  # How often the start of another run's trace has been loaded.
         self._capacity_bytes = capacity_bytes
         self._request_segment = request_segment
         self._store_segment = store_segment
@@ -65,6 +66,7 @@ class TraceLibrary:
             self._lost.add((run_id, index))
             return
         self._segments[run_id, index] = segment
+        self.arrival_count += run_id != self.run_id and not index
         while (
             len(self._segments) > MIN_SEGMENT_COUNT
             and sum(other.memory_bytes for other in self._segments.values()) > self._capacity_bytes

@@ -88,16 +88,19 @@ def read_template(segment: Segment, start: int) -> list[TemplateRead]:
 class TransferPredictor:
     def __init__(self, context: Context) -> None:
         self._context = context
+        self._arrival_count = 0
         self._seen_ordinals: OrderedDict[int, None] = OrderedDict()
         self._plans: dict[tuple[str, int], Plan] = {}  # By source and the depth of the loop.
 
     def observe(self, access: Access, matched_plans: list[Plan]) -> None:
         is_seen = access.file.ordinal in self._seen_ordinals
         touch_entry(self._seen_ordinals, access.file.ordinal, lambda: None, MAX_FILE_COUNT)
-        if is_seen or is_covered(matched_plans, Priority.INDEX):
+        has_new_trace = self._arrival_count != self._context.traces.arrival_count
+        self._arrival_count = self._context.traces.arrival_count
+        if (is_seen and not has_new_trace) or is_covered(matched_plans, Priority.INDEX):
             return
         sources = {plan.prediction.source.removesuffix(OFFSETS_SUFFIX) for plan in matched_plans}
-        if sources.isdisjoint(("iteration", "loop")):
+        if not is_seen and sources.isdisjoint(("iteration", "loop")):
             self._follow_loop(access.file)
         if sources.isdisjoint(("iteration", "loop", "transfer")):
             self._follow_other_run(access.file)

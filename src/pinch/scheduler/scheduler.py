@@ -50,6 +50,7 @@ class Scheduler:
         self.plans: list[Plan] = []
         self.statistics: dict[str, SourceStatistics] = {}
         self.is_prefetch_enabled = True
+        self.is_widening_enabled = True  # Whether plans may fetch more than they expect to be read.
         self.access_index = 0
         self.was_read_cached = False  # Every block of the last read had been read before and was kept.
         self.coverage = 1.0  # The share of recent reads of uncached blocks that a trusted plan explained.
@@ -277,7 +278,10 @@ class Scheduler:
             and not plan.is_trusted
             and not prediction.is_persistent
         )
-        if self.is_prefetch_enabled and not (self._queued_request_ids or plan.is_paused or is_redundant):
+        is_allowed = self.is_prefetch_enabled and (
+            self.is_widening_enabled or not prediction.credit_per_access
+        )
+        if is_allowed and not (self._queued_request_ids or plan.is_paused or is_redundant):
             self._fill_window(plan)
 
     def _set_eviction_guide(self, plan: Plan, guides_eviction: bool) -> None:

@@ -1,0 +1,134 @@
+import random
+
+import pytest
+
+from pinch.predictors.paths import Substitution, find_analogue, find_next_name, is_analogous
+from pinch.scheduler.budget import divide_budget
+from pinch.simulator.baselines import LruSimulation
+from pinch.simulator.link import PROFILES
+from pinch.simulator.simulation import Simulation
+from pinch.simulator.workload import Read, create_manifest, split_reads
+
+KIB, MIB = 1 << 10, 1 << 20
+BUDGET = divide_budget(128 * MIB, 64 * MIB)
+SUBJECTS = [b"sub-%02d/sub-%02d_ses-2026%04d.nwb" % (index, index, index * 37) for index in range(40)]
+SIZES = {
+    b"large.bin": 8 << 30,
+    **{path: 50 * MIB + index * 123_457 for index, path in enumerate(SUBJECTS)},
+    **{b"array/c/%d/%d" % (row, column): 300 * KIB + row for row in range(200) for column in range(8)},
+    **{b"animals/%b/%b.npy" % (name, name): MIB for name in (b"ada", b"bo", b"cy")},
+}
+MANIFEST = create_manifest(SIZES)
+
+
+def simulate(reads, names, earlier_reads=None):
+    """Return the result with the named predictors, and the stall time without any."""
+    reads = split_reads(reads, MIB)
+    earlier = (
+        [Simulation(MANIFEST, BUDGET, PROFILES["wan"], predictor_names=()).run(earlier_reads)]
+        if earlier_reads
+        else []
+    )
+    options = {} if names is None else {"predictor_names": names}
+    result = Simulation(MANIFEST, BUDGET, PROFILES["wan"], earlier, **options).run(reads)
+    return result, Simulation(MANIFEST, BUDGET, PROFILES["wan"], predictor_names=()).run(reads).stall_seconds
+
+
+def read_large_file(offsets, length, streams=1):
+    return [
+        Read(b"large.bin", offset, length, 0.001 + length / 300e6, index % streams)
+        for index, offset in enumerate(offsets)
+    ]
+
+
+def read_headers(paths):
+    return [
+        Read(path, offset, 512, 0.01)
+        for path in paths
+        for offset in (0, 300 * KIB, 900 * KIB, SIZES[path] - 4000)
+    ]
+
+
+def shuffle_locally(offsets):
+    generator = random.Random(1)
+    return [
+        offset
+        for _, offset in sorted(
+            (index + 3 * generator.random(), offset) for index, offset in enumerate(offsets)
+        )
+    ]
+
+
+def sample_offsets(stop, count):
+    return random.Random(2).sample(range(stop), count)
+
+
+FIRST_RUNS = {
+    "scan": ("sequential", read_large_file(range(0, 400 * MIB, 128 * KIB), 128 * KIB)),
+    "stride": ("stride", read_large_file(range(17, 8 << 30, 9_000_001), 3000)),
+    "descending stride": ("stride", read_large_file(range(7 << 30, 0, -9_000_001), 200_000)),
+    "tile rows": (
+        "stride",
+        read_large_file([row * 30 * MIB + part * MIB for row in range(200) for part in (0, 2, 7)], 9000),
+    ),
+    "thread pool": ("stride", read_large_file(shuffle_locally(range(0, 8 << 30, 9 * MIB)), 9000, 4)),
+    "headers of each subject": ("transfer", read_headers(SUBJECTS)),
+    "columns of a chunk grid": (
+        "transfer",
+        [Read(b"array/c/%d/%d" % (row, column), 0, MIB, 0.003) for row in range(200) for column in (2, 5)],
+    ),
+    "dense and ascending": ("region", read_large_file(sorted(sample_offsets(400 * MIB, 1200)), 9000)),
+    "dense and unordered": ("region", read_large_file(sample_offsets(40 * MIB, 1200), 100)),
+    "second pass": ("replay", read_large_file(sample_offsets(8 << 30, 150) * 8, 2 * MIB)),
+}
+
+
+@pytest.mark.parametrize("pattern", FIRST_RUNS)
+@pytest.mark.parametrize("is_alone", [True, False], ids=["alone", "with the others"])
+def test_first_run_stalls_a_quarter_as_long(pattern, is_alone):
+    name, reads = FIRST_RUNS[pattern]
+    result, demand_seconds = simulate(reads, [name] if is_alone else None)
+    assert result.stall_seconds < demand_seconds / 4
+
+
+def test_split_reads_cost_one_round_trip_and_waste_little():
+    reads = read_large_file([index * 4 * MIB for index in sample_offsets(2048, 150)], 4 * MIB)
+    result, demand_seconds = simulate(reads, None)
+    assert result.stall_seconds < demand_seconds / 2
+    assert result.fetched_blocks < 1.1 * result.distinct_blocks
+
+
+def test_trace_transfers_to_other_subjects():
+    offsets = sample_offsets(40 * MIB, 100)
+    earlier, reads = (
+        [
+            read
+            for path in paths
+            for read in read_headers([path]) + [Read(path, offset, 100, 0.004) for offset in offsets]
+        ]
+        for paths in (SUBJECTS[:2], SUBJECTS[20:22])
+    )
+    result, demand_seconds = simulate(reads, ["transfer"], earlier)
+    assert result.stall_seconds < demand_seconds / 8
+
+
+@pytest.mark.parametrize("length", [4 * KIB, 400 * KIB, 4 * MIB])
+def test_random_reads_cost_no_more_than_without_prefetch(length):
+    reads = read_large_file(sample_offsets((8 << 30) - length, 400), length)
+    result, demand_seconds = simulate(reads, None)
+    chunk_cache = LruSimulation(MANIFEST, 2048, PROFILES["wan"], 64).run(reads)
+    assert result.stall_seconds <= 1.05 * demand_seconds
+    assert result.fetched_blocks <= min(1.1 * chunk_cache.fetched_blocks, 1.5 * result.distinct_blocks)
+
+
+def test_paths_are_related_by_numbers_and_by_names():
+    assert is_analogous(SUBJECTS[0], SUBJECTS[1])
+    assert is_analogous(b"animals/ada/ada.npy", b"animals/bo/bo.npy")
+    assert not is_analogous(b"animals/ada/ada.npy", b"animals/bo/other.npy")
+    assert (
+        find_analogue(MANIFEST, Substitution(b"", b"sub-00", b"sub-07").apply(SUBJECTS[0])).path
+        == SUBJECTS[7]
+    )
+    assert find_next_name(MANIFEST, Substitution(b"animals", b"ada", b"bo")) == b"cy"
+    assert find_next_name(MANIFEST, Substitution(b"array/c", b"6", b"9")) == b"12"
+    assert find_next_name(MANIFEST, Substitution(b"array/c", b"198", b"199")) is None
