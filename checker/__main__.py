@@ -1,0 +1,101 @@
+"""Check Pinch's promises from outside, under load and faults. Exits with status 1 on a violation."""
+
+import argparse
+import json
+import shutil
+import signal
+import sys
+import time
+from pathlib import Path
+
+from checker.cluster import LocalCluster, enter_network_namespace
+from checker.commands import Pinch
+from checker.history import History, load_events
+from checker.load import Load, LoadOptions
+from checker.promises import find_violations
+from checker.scenario import run_scenario
+from checker.summary import summarize_events
+
+MIB = 1 << 20
+
+
+def parse_path(text: str) -> Path:
+    return Path(text).absolute()
+
+
+def build_parser() -> argparse.ArgumentParser:
+    clients = argparse.ArgumentParser(add_help=False)
+    clients.add_argument("directory", type=parse_path, help="for history.jsonl and scratch files")
+    default_pinch = Path(sys.executable).with_name("pinch")
+    clients.add_argument("--pinch", type=parse_path, default=default_pinch, help="with `python` beside it")
+    clients.add_argument("--seed", type=int, default=1)
+    clients.add_argument("--readers", type=int, default=4)
+    clients.add_argument("--publishers", type=int, default=3, help="two share each dataset")
+    clients.add_argument("--recording-mib", type=int, default=12, help="a version has three recordings")
+    clients.add_argument("--budgets-mib", type=int, nargs="+", default=[4, 6, 16])
+    clients.add_argument("--memory-cgroup", metavar="DIRECTORY", help="adds runs that have a disk tier")
+    clients.add_argument("--seconds", type=float, default=300, help="the duration of the load")
+    remote = argparse.ArgumentParser(add_help=False, parents=[clients])
+    remote.add_argument("--config", type=parse_path, required=True, help="an administrator's client.toml")
+
+    parser = argparse.ArgumentParser(prog="python -m checker", description=__doc__)
+    commands = parser.add_subparsers(dest="command", required=True)
+    run = commands.add_parser("run", parents=[clients], help="start a cluster, inject faults, audit, check")
+    run.add_argument("--faults", type=int, default=10**6, help="end the load after this many node faults")
+    run.add_argument("--longest-fault", type=float, default=15, metavar="SECONDS")
+    run.add_argument("--storage-nodes", type=int, default=4)
+    run.add_argument("--isolate", action="store_true", help="add TLS and partitions, in a network namespace")
+    commands.add_parser("load", parents=[remote], help="record the load on an existing cluster")
+    commands.add_parser("audit", parents=[remote], help="record a full read of the load's versions")
+    check = commands.add_parser("check", help="check recorded histories, whose clocks must agree")
+    check.add_argument("histories", type=parse_path, nargs="+")
+    return parser
+
+
+def create_load(pinch: Pinch, arguments: argparse.Namespace) -> Load:
+    options = LoadOptions(
+        arguments.seed,
+        arguments.readers,
+        arguments.publishers,
+        arguments.recording_mib * MIB,
+        [budget * MIB for budget in arguments.budgets_mib],
+        arguments.memory_cgroup,
+    )
+    return Load(pinch, History(arguments.directory / "history.jsonl"), arguments.directory, options)
+
+
+def check_histories(paths: list[Path]) -> int:
+    events = load_events(paths)
+    violations = find_violations(events)
+    print(json.dumps(summarize_events(events) | {"violations": violations}, indent=1))
+    return 1 if violations else 0
+
+
+def main() -> int:
+    arguments = build_parser().parse_args()
+    if arguments.command == "check":
+        return check_histories(arguments.histories)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    arguments.directory.mkdir(parents=True, exist_ok=arguments.command != "run")
+    if arguments.command == "run":
+        if arguments.isolate:
+            enter_network_namespace()
+        cluster_directory = arguments.directory / "cluster"
+        cluster = LocalCluster(arguments.pinch, cluster_directory, arguments.storage_nodes, arguments.isolate)
+        load = create_load(cluster.pinch, arguments)
+        run_scenario(cluster, load, arguments.faults, arguments.seconds, arguments.longest_fault)
+        status = check_histories([load.history.path])
+        if status == 0:
+            shutil.rmtree(cluster_directory)
+        return status
+    load = create_load(Pinch(arguments.pinch, arguments.config), arguments)
+    if arguments.command == "audit":
+        load.audit_versions()
+    else:
+        with load.run_clients():
+            time.sleep(arguments.seconds)
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,57 @@
+"""Observes the processes, cache files and mounts of a run from outside, through /proc."""
+
+import contextlib
+import os
+from pathlib import Path
+
+import psutil
+
+
+def list_children(pid: int) -> list[int]:
+    with contextlib.suppress(OSError):
+        tasks = Path(f"/proc/{pid}/task").iterdir()
+        return [int(child) for task in tasks for child in (task / "children").read_text().split()]
+    return []
+
+
+class RunObserver:
+    def __init__(self, launcher_pid: int, cache_directory: Path) -> None:
+        self.cache_directory = cache_directory
+        self.processes = {launcher_pid: psutil.Process(launcher_pid)}
+        self.peak_allocated_bytes = 0
+        self.disk_cache_paths: set[str] = set()
+
+    def list_live_processes(self) -> list[psutil.Process]:
+        live_processes = []
+        for process in self.processes.values():
+            with contextlib.suppress(psutil.Error):
+                if process.is_running() and process.status() != psutil.STATUS_ZOMBIE:
+                    live_processes.append(process)
+        return live_processes
+
+    def sample_allocation(self) -> None:
+        """Add up the allocated blocks of all memfds, unlinked files and files in the cache directory."""
+        allocated_bytes = {}
+        for process in self.list_live_processes():
+            with contextlib.suppress(OSError, psutil.Error):
+                for pid in list_children(process.pid):
+                    if pid not in self.processes:
+                        self.processes[pid] = psutil.Process(pid)
+                for entry in os.scandir(f"/proc/{process.pid}/fd"):
+                    with contextlib.suppress(OSError):
+                        target = os.readlink(entry.path)
+                        is_on_disk = target.startswith(str(self.cache_directory))
+                        if is_on_disk or target.endswith(" (deleted)"):
+                            status = os.stat(entry.path)
+                            allocated_bytes[status.st_dev, status.st_ino] = status.st_blocks * 512
+                        if is_on_disk:
+                            self.disk_cache_paths.add(entry.path)
+        self.peak_allocated_bytes = max(self.peak_allocated_bytes, sum(allocated_bytes.values()))
+
+    def list_leftovers(self, mount_point: str | None) -> list[str]:
+        leftovers = [f"process {process.pid}" for process in self.list_live_processes()]
+        if mount_point and f" {mount_point} " in Path("/proc/mounts").read_text():
+            return [*leftovers, f"mount {mount_point}"]
+        for directory, _, names in os.walk(self.cache_directory):
+            leftovers += [f"file {directory}/{name}" for name in names]
+        return leftovers

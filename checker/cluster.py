@@ -1,0 +1,85 @@
+"""A cluster on this machine whose node processes the checker owns."""
+
+import ctypes
+import json
+import os
+import subprocess
+from dataclasses import dataclass
+from pathlib import Path
+
+from checker.commands import Pinch, signal_group
+
+FIRST_NODE_GROUP_ID = 61000
+ISOLATED_HOST = "192.0.2.1"  # Not loopback, so TLS is on. It exists only in the checker's namespace.
+
+
+@dataclass
+class Node:
+    name: str
+    role: str
+    data_directory: Path
+    # The Unix group of the node's processes, by which the firewall recognizes their packets.
+    group_id: int | None
+    process: subprocess.Popen | None = None
+
+
+class LocalCluster:
+    def __init__(self, executable: Path, directory: Path, storage_node_count: int, is_isolated: bool) -> None:
+        self.directory, self.is_isolated = directory, is_isolated
+        self.pinch = Pinch(executable, directory / "client.toml")
+        host = ISOLATED_HOST if is_isolated else "127.0.0.1"
+        try:
+            self.pinch.call_checked(
+                "cluster", "up", directory, "--storage-nodes", storage_node_count, "--host", host
+            )
+        finally:
+            self.pinch.call("cluster", "down", directory)
+        self.nodes = [
+            Node(
+                entry["name"], entry["role"], Path(entry["data_directory"]), group_id if is_isolated else None
+            )
+            for group_id, entry in enumerate(
+                json.loads((directory / "cluster.json").read_text())["nodes"], FIRST_NODE_GROUP_ID
+            )
+        ]
+
+    def select_nodes(self, role: str) -> list[Node]:
+        return [node for node in self.nodes if node.role == role]
+
+    def start_nodes(self, nodes: list[Node]) -> None:
+        for node in nodes:
+            with (self.directory / "logs" / f"{node.name}.log").open("a") as log:
+                node.process = self.pinch.start(
+                    *(node.role, "serve", self.directory / "nodes" / node.name),
+                    *("--data-directory", node.data_directory),
+                    stdout=log,
+                    stderr=log,
+                    group=node.group_id,
+                )
+
+    def signal_nodes(self, nodes: list[Node], signal_number: int) -> None:
+        for node in nodes:
+            signal_group(node.process.pid, signal_number)
+
+    def kill_nodes(self, nodes: list[Node]) -> None:
+        running_nodes = [node for node in nodes if node.process]
+        for node in running_nodes:
+            signal_group(node.process.pid)
+        for node in running_nodes:
+            node.process.wait()
+            node.process = None
+
+    def list_exited_nodes(self) -> list[Node]:
+        return [node for node in self.nodes if node.process and node.process.poll() is not None]
+
+    def get_status(self) -> dict:
+        return self.pinch.call("cluster", "status", "--json", "--check")
+
+
+def enter_network_namespace() -> None:
+    """Move this process, which must have no other thread yet, into a new network namespace."""
+    clone_newnet = 0x40000000
+    if ctypes.CDLL(None, use_errno=True).unshare(clone_newnet) != 0:
+        raise OSError(ctypes.get_errno(), f"--isolate needs root: {os.strerror(ctypes.get_errno())}")
+    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    subprocess.run(["ip", "address", "add", f"{ISOLATED_HOST}/32", "dev", "lo"], check=True)

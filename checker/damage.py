@@ -1,0 +1,58 @@
+"""Damages the files of a data directory without interpreting them."""
+
+import contextlib
+import os
+import random
+from dataclasses import dataclass
+from pathlib import Path
+
+DAMAGE_KINDS = ("flipped_bytes", "truncated_files", "misdirected_files")
+MAXIMUM_FILE_BYTES = 70 << 20
+
+
+@dataclass(frozen=True)
+class DamagedFile:
+    path: Path
+    original_content: bytes
+    damaged_content: bytes
+
+
+def overwrite_file(path: Path, content: bytes) -> None:
+    with path.open("r+b") as file:
+        file.write(content)
+        file.truncate()
+
+
+def list_files(directory: Path) -> list[Path]:
+    return sorted(Path(parent, name) for parent, _, names in os.walk(directory) for name in names)
+
+
+def damage_files(directory: Path, kind: str, share: float, generator: random.Random) -> list[DamagedFile]:
+    """Apply `kind` to each regular file below `directory` with probability `share`."""
+    damaged_files, content_by_size = [], {}
+    for path in list_files(directory):
+        with contextlib.suppress(FileNotFoundError):
+            if not path.is_file() or not 0 < path.stat().st_size < MAXIMUM_FILE_BYTES:
+                continue
+            if generator.random() >= share or not (original := path.read_bytes()):
+                continue
+            content = bytearray(original)
+            if kind == "flipped_bytes":
+                for _ in range(1 + len(content) // 200_000):
+                    content[generator.randrange(len(content))] ^= 1 << generator.randrange(8)
+            elif kind == "truncated_files":
+                del content[generator.randrange(len(content)) :]
+            else:
+                content = content_by_size.setdefault(len(original), original)
+            if content != original:
+                overwrite_file(path, content)
+                damaged_files.append(DamagedFile(path, original, bytes(content)))
+    return damaged_files
+
+
+def restore_files(damaged_files: list[DamagedFile]) -> None:
+    """Undo damage that the node has not noticed: with the next node's fault it would be a double fault."""
+    for file in damaged_files:
+        with contextlib.suppress(FileNotFoundError):
+            if file.path.read_bytes() == file.damaged_content:
+                overwrite_file(file.path, file.original_content)

@@ -1,0 +1,145 @@
+"""Injects seeded faults, one at a time, and waits for the cluster to recover from each."""
+
+import contextlib
+import random
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from checker.cluster import LocalCluster, Node
+from checker.commands import wait_until
+from checker.damage import DAMAGE_KINDS, damage_files, restore_files
+from checker.load import Load
+
+RECOVERY_TIMEOUT_SECONDS = 120
+SINGLE_NODE_KINDS = ("kill", "pause", "empty_disk", "rollback", "empty_disk_after_publish", *DAMAGE_KINDS)
+PARTITION_KINDS = ("partition", "one_way_partition")
+# Each makes the cluster unavailable for a while, and must lose nothing.
+OUTAGE_KINDS = ("restart_all", "restart_all_one_rollback", "metadata_outage", "storage_outage")
+
+
+class RecoveryError(Exception):
+    """The cluster did not become healthy, so a further fault would be outside the fault model."""
+
+
+class FaultInjector:
+    def __init__(self, cluster: LocalCluster, load: Load, maximum_seconds: float) -> None:
+        self.cluster, self.load, self.maximum_seconds = cluster, load, maximum_seconds
+        self.random = load.create_random("faults")
+
+    def draw_faults(self) -> Iterator[tuple[str, Node]]:
+        """Yield shuffled rounds of all faults, with single-node faults once for each role."""
+        kinds = SINGLE_NODE_KINDS + (PARTITION_KINDS if self.cluster.is_isolated else ())
+        faults = [(kind, role) for kind in kinds for role in ("storage", "metadata")]
+        faults += [(kind, "metadata") for kind in OUTAGE_KINDS] + [("drain", "storage")]
+        while True:
+            for kind, role in self.random.sample(faults, len(faults)):
+                yield kind, self.random.choice(self.cluster.select_nodes(role))
+
+    def get_snapshot_directory(self, node: Node) -> Path:
+        return self.cluster.directory / "snapshots" / node.name
+
+    def take_snapshot(self, node: Node) -> None:
+        snapshot_directory = self.get_snapshot_directory(node)
+        shutil.rmtree(snapshot_directory, ignore_errors=True)
+        snapshot_directory.parent.mkdir(exist_ok=True)
+        subprocess.run(["cp", "-a", node.data_directory, snapshot_directory], check=True)
+
+    def replace_disk(self, node: Node, with_snapshot: bool) -> None:
+        shutil.rmtree(node.data_directory)
+        if with_snapshot:
+            subprocess.run(["cp", "-a", self.get_snapshot_directory(node), node.data_directory], check=True)
+        else:
+            node.data_directory.mkdir()
+
+    @contextlib.contextmanager
+    def keep_stopped(self, nodes: list[Node]) -> Iterator[None]:
+        self.cluster.kill_nodes(nodes)
+        yield
+        self.cluster.start_nodes(nodes)
+
+    def partition_node(self, node: Node, is_one_way: bool, seconds: float) -> None:
+        """Drop what `node` sends and, unless `is_one_way`, what it would receive on its connections."""
+        rules = f"meta skgid {node.group_id} drop;"
+        listeners = subprocess.run(["ss", "-Htanp"], capture_output=True, text=True, check=True).stdout
+        pids = subprocess.run(["pgrep", "-g", str(node.process.pid)], capture_output=True, text=True).stdout
+        for line in [] if is_one_way else listeners.splitlines():
+            if any(f"pid={pid}," in line for pid in pids.split()):
+                rules += f" tcp dport {line.split()[3].rpartition(':')[2]} drop;"
+        # The input hook drops silently; the output hook would report EPERM to the sender.
+        rules = rules.replace("drop;", "meta mark set 1;")
+        table = (
+            f"table inet checker {{ chain output {{ type filter hook output priority 0; {rules} }};"
+            " chain input { type filter hook input priority 0; meta mark 1 drop; }; }\n"
+        )
+        subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True)
+        time.sleep(seconds)
+        subprocess.run(["nft", "delete", "table", "inet", "checker"], check=True)
+
+    def damage_node(self, node: Node, kind: str, seconds: float, generator: random.Random) -> None:
+        # A running metadata replica is trusted, so its disk is damaged while it is stopped.
+        with self.keep_stopped([node] if node.role == "metadata" else []):
+            damaged_files = damage_files(node.data_directory, kind, 0.5, generator)
+        time.sleep(seconds)
+        self.wait_for_recovery()
+        restore_files(damaged_files)
+
+    def apply_fault(self, kind: str, node: Node, seconds: float, generator: random.Random) -> None:
+        cluster = self.cluster
+        if kind in DAMAGE_KINDS:
+            self.damage_node(node, kind, seconds, generator)
+        elif kind in PARTITION_KINDS:
+            self.partition_node(node, kind == "one_way_partition", seconds)
+        elif kind in ("pause", "storage_outage"):
+            nodes = [node] if kind == "pause" else cluster.select_nodes("storage")
+            cluster.signal_nodes(nodes, signal.SIGSTOP)
+            time.sleep(seconds)
+            cluster.signal_nodes(nodes, signal.SIGCONT)
+        elif kind == "drain":
+            cluster.pinch.call_checked("node", "drain", node.name)
+            time.sleep(seconds)
+            cluster.pinch.call_checked("node", "drain", node.name, "--cancel")
+        else:
+            if kind == "empty_disk_after_publish":
+                self.load.has_published.clear()
+                self.load.has_published.wait(20)
+            nodes = cluster.select_nodes("metadata") if kind == "metadata_outage" else [node]
+            with self.keep_stopped(cluster.nodes if kind.startswith("restart_all") else nodes):
+                if kind == "kill":
+                    self.take_snapshot(node)
+                elif "empty_disk" in kind or "rollback" in kind:
+                    self.replace_disk(node, with_snapshot="rollback" in kind)
+                time.sleep(seconds)
+
+    def wait_for_recovery(self) -> None:
+        def is_settled() -> bool:
+            return bool(self.cluster.list_exited_nodes()) or self.cluster.get_status()["status"] == 0
+
+        is_healthy = wait_until(is_settled, RECOVERY_TIMEOUT_SECONDS, interval=0.3)
+        if exited_nodes := self.cluster.list_exited_nodes():
+            raise RecoveryError(f"{[node.name for node in exited_nodes]} exited")
+        if not is_healthy:
+            raise RecoveryError(f"not healthy: {self.cluster.get_status()}")
+
+    def inject_fault(self, kind: str, node: Node) -> None:
+        # Most faults are short; one in eight lasts long enough for the node to be declared dead.
+        is_long = self.random.random() < 1 / 8 and kind not in OUTAGE_KINDS
+        seconds = self.maximum_seconds if is_long else self.random.uniform(0, min(3, self.maximum_seconds))
+        start_time = time.time()
+        try:
+            self.apply_fault(kind, node, seconds, random.Random(self.random.random()))
+            self.wait_for_recovery()
+        finally:
+            self.load.history.append(
+                "fault",
+                fault=kind,
+                target="cluster" if kind in OUTAGE_KINDS else node.role,
+                node=node.name,
+                is_outage=kind in OUTAGE_KINDS,
+                seconds=seconds,
+                start=start_time,
+                end=time.time(),
+            )

@@ -1,0 +1,159 @@
+"""Concurrent clients: publishers, readers, and an administrator who lists, deletes and collects."""
+
+import contextlib
+import itertools
+import json
+import random
+import shutil
+import threading
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+from checker.analysis import INTERFACES, PATTERNS
+from checker.commands import Pinch
+from checker.history import History
+from checker.memory_limit import DISK_TIER_BUDGET_BYTES
+from checker.runs import RunPlan, execute_run
+from checker.trees import TreeKey, write_tree
+
+PUBLISH_ATTEMPT_COUNT = 5
+RETAINED_VERSION_COUNT = 2
+
+
+@dataclass(frozen=True)
+class LoadOptions:
+    seed: int
+    reader_count: int
+    publisher_count: int
+    recording_bytes: int
+    budgets: list[int]
+    memory_cgroup: str | None
+
+
+class Load:
+    def __init__(self, pinch: Pinch, history: History, work_directory: Path, options: LoadOptions) -> None:
+        self.pinch, self.history, self.work_directory, self.options = pinch, history, work_directory, options
+        self.datasets = [
+            f"study-{options.seed}-{index}" for index in range((options.publisher_count + 1) // 2)
+        ]
+        self.versions: list[str] = []  # Acknowledged and not deleted, oldest first.
+        self.has_published = threading.Event()
+        self._is_stopping = threading.Event()
+
+    def create_random(self, client: str) -> random.Random:
+        return random.Random(f"{self.options.seed} {client}")
+
+    def publish_tree(
+        self, dataset: str, publisher: str, generation: int, kill_after: float | None = None
+    ) -> None:
+        """Publish one tree. The first attempt is killed after `kill_after` seconds; failures are retried."""
+        key = TreeKey(dataset, publisher, generation, self.options.recording_bytes)
+        source_directory = self.work_directory / f"source-{publisher}"
+        write_tree(key, source_directory)
+        for attempt_index in range(PUBLISH_ATTEMPT_COUNT):
+            arguments = ("publish", source_directory, dataset, "--processes", 2)
+            result = self.pinch.call(*arguments, kill_after=None if attempt_index else kill_after)
+            version = result["stdout"].strip().rpartition("\n")[2] or None
+            self.history.append("publish", tree=key.format(), version=version, **result)
+            if version:
+                self.versions.append(version)
+                self.has_published.set()
+                break
+        shutil.rmtree(source_directory)
+
+    def run_publisher(self, index: int) -> None:
+        generator = self.create_random(f"publisher {index}")
+        for generation in itertools.count():
+            if self._is_stopping.wait(generator.uniform(0.5, 4)):
+                return
+            kill_after = generator.uniform(0.2, 1.2) if generator.random() < 0.4 else None
+            self.publish_tree(self.datasets[index // 2], f"publisher-{index}", generation, kill_after)
+
+    def draw_plan(self, generator: random.Random) -> RunPlan:
+        versions = list(self.versions)
+        version = versions[int(generator.random() * len(versions))]
+        plan = RunPlan(
+            reference=version if generator.random() < 0.7 else version.partition("@")[0],
+            interface=generator.choice(INTERFACES),
+            pattern=generator.choice(PATTERNS),
+            seed=generator.randrange(3),
+            swallows_errors=generator.random() < 0.5,
+            budget_bytes=generator.choice(self.options.budgets),
+            is_buffered=generator.random() < 0.15,
+            fault_delay=generator.uniform(0, 0.7),
+        )
+        variants = [
+            (plan, 12),
+            (replace(plan, stall_timeout=1.5), 3),
+            (replace(plan, fault="launcher"), 1),
+            (replace(plan, fault="child"), 1),
+            (
+                replace(
+                    plan, pattern="walk", max_fetch_bytes=self.options.recording_bytes, stall_timeout=1.5
+                ),
+                1,
+            ),
+        ]
+        if cgroup := self.options.memory_cgroup:
+            plan = replace(plan, memory_cgroup=cgroup, budget_bytes=DISK_TIER_BUDGET_BYTES)
+            variants += [(plan, 1), (replace(plan, pattern="passes", fault="disk_cache"), 2)]
+        return generator.choices(*zip(*variants, strict=True))[0]
+
+    def run_reader(self, index: int) -> None:
+        generator = self.create_random(f"reader {index}")
+        while not self._is_stopping.is_set():
+            plan = self.draw_plan(generator)
+            for _ in range(generator.choice([1, 1, 2])):
+                execute_run(self.pinch, self.history, self.work_directory, plan)
+
+    def list_versions(self, dataset: str) -> list[str]:
+        result = self.pinch.call("versions", dataset, "--json")
+        entries = json.loads(result["stdout"]) if result["status"] == 0 else None
+        self.history.append("listing", dataset=dataset, entries=entries, **result | {"stdout": ""})
+        return [entry["version"] for entry in entries or []]
+
+    def run_administrator(self) -> None:
+        generator = self.create_random("administrator")
+        while not self._is_stopping.wait(generator.uniform(0.3, 1.5)):
+            dataset = generator.choice(self.datasets)
+            listed_versions = self.list_versions(dataset)
+            versions = [version for version in self.versions if version.startswith(f"{dataset}@")]
+            for version in versions[:-RETAINED_VERSION_COUNT]:
+                # A killed launcher leaves its run registered, and only --force deletes that version.
+                force = ["--force"] if generator.random() < 0.2 else []
+                result = self.pinch.call("delete", version, *force)
+                self.history.append("delete", version=version, **result)
+                if result["status"] == 0 or (result["status"] == 2 and version not in listed_versions):
+                    self.versions.remove(version)
+            force = ["--force"] if generator.random() < 0.2 else []
+            self.history.append("gc", **self.pinch.call("gc", dataset, *force))
+
+    @contextlib.contextmanager
+    def run_clients(self) -> Iterator[None]:
+        for dataset in self.datasets:
+            self.publish_tree(dataset, "initial", 0)
+        if not self.versions:
+            raise RuntimeError(f"the first publish failed; see {self.history.path}")
+        with ThreadPoolExecutor(self.options.reader_count + self.options.publisher_count + 1) as pool:
+            futures = [pool.submit(self.run_administrator)]
+            futures += [pool.submit(self.run_publisher, i) for i in range(self.options.publisher_count)]
+            futures += [pool.submit(self.run_reader, i) for i in range(self.options.reader_count)]
+            try:
+                yield
+            finally:
+                self._is_stopping.set()
+            for future in futures:
+                future.result()
+
+    def audit_versions(self) -> None:
+        """Read every byte, listing and attribute of every listed version."""
+        versions = [version for dataset in self.datasets for version in self.list_versions(dataset)]
+        self.execute_plans([RunPlan(version, phase="audit", stall_timeout=30) for version in versions])
+
+    def execute_plans(self, plans: list[RunPlan]) -> None:
+        with ThreadPoolExecutor(self.options.reader_count) as pool:
+            list(
+                pool.map(lambda plan: execute_run(self.pinch, self.history, self.work_directory, plan), plans)
+            )

@@ -1,0 +1,23 @@
+"""Checks a history against each promise. A check yields (event, message) for every violation."""
+
+from checker.history import Event
+from checker.promises import availability, budget, content, versions
+
+CHECKS = {
+    "durability": versions.check_durability,
+    "version numbers": versions.check_version_numbers,
+    "content": content.check_content,
+    "failure reporting": availability.check_failure_reporting,
+    "availability": availability.check_availability,
+    "cleanup": availability.check_cleanup,
+    "budget": budget.check_budget,
+    "fetch limit": budget.check_fetch_limit,
+}
+
+
+def find_violations(events: list[Event]) -> list[str]:
+    return [
+        f"{name}: {event['line']}: {message}"
+        for name, check in CHECKS.items()
+        for event, message in check(events)
+    ]

@@ -1,0 +1,45 @@
+"""Promises 2 and 3: every result, even in a run that fails later, equals the pinned version's."""
+
+import zlib
+
+from checker.history import Event, select_events
+from checker.promises.queries import Violations, get_identity, get_pinned_version, select_acknowledged
+from checker.trees import File, TreeKey, generate_tree, list_directory
+
+
+def compute_expected_operation(operation: list, files: dict[str, File]) -> list | None:
+    """Return what the analysis logs for `operation` on a local copy, or None if the path is absent."""
+    match operation:
+        case ["read" | "stat", path, *_] if path not in files:
+            return None
+        case ["read", path, offset, length, *_]:
+            data = memoryview(files[path].content)[offset : offset + length]
+            return ["read", path, offset, length, len(data), zlib.crc32(data)]
+        case ["stat", path, *_]:
+            return [
+                "stat",
+                path,
+                len(files[path].content),
+                files[path].mode,
+                files[path].modification_time_ns,
+            ]
+        case ["list", path, _]:
+            return ["list", path, list_directory(files, path)]
+    return operation
+
+
+def check_content(events: list[Event]) -> Violations:
+    trees = {publish["version"]: publish["tree"] for publish in select_acknowledged(events)}
+    attempted_trees = {publish["tree"] for publish in select_events(events, "publish")}
+    runs = [
+        (trees.get(get_pinned_version(run)) or get_identity(run), run) for run in select_events(events, "run")
+    ]
+    for tree, run in sorted((item for item in runs if item[0] in attempted_trees), key=lambda item: item[0]):
+        files = generate_tree(TreeKey.parse(tree))
+        for operation in run["operations"]:
+            if operation != (expected := compute_expected_operation(operation, files)):
+                yield (
+                    run,
+                    f"{run['interface']} on {get_pinned_version(run)}: {operation}, expected {expected}",
+                )
+                break

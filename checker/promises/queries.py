@@ -1,0 +1,42 @@
+"""Queries on a history that several checks share."""
+
+from collections.abc import Iterator
+
+from checker.history import Event, select_events
+
+Violations = Iterator[tuple[Event, str]]
+
+
+def select_operations(run: Event, name: str) -> list[list]:
+    return [operation[1:] for operation in run["operations"] if operation[0] == name]
+
+
+def get_pinned_version(run: Event) -> str | None:
+    """Return the version that the analysis was given, or None if it never started."""
+    return next((version for _, version, *_ in select_operations(run, "start")), None)
+
+
+def get_identity(run: Event) -> str | None:
+    return next((identity for (identity,) in select_operations(run, "identity")), None)
+
+
+def split_version(version: str) -> tuple[str, int]:
+    dataset, _, number = version.partition("@")
+    return dataset, int(number)
+
+
+def select_acknowledged(events: list[Event]) -> list[Event]:
+    return [publish for publish in select_events(events, "publish") if publish["version"]]
+
+
+def select_possible_deletions(events: list[Event]) -> list[Event]:
+    """Return the deletions that may have taken effect: all but those refused for a registered run."""
+    return [
+        deletion
+        for deletion in select_events(events, "delete")
+        if deletion["status"] == 0 or "--force" not in deletion["stderr"]
+    ]
+
+
+def was_killed(run: Event) -> bool:
+    return run["was_injected"] and run["fault"] in ("launcher", "child")

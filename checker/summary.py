@@ -1,0 +1,28 @@
+"""Counts what a history covers, so that a check without violations can be judged."""
+
+from collections import Counter
+
+from checker.history import Event
+
+
+def summarize_events(events: list[Event]) -> dict[str, dict[str, int]]:
+    counters: dict[str, Counter] = {
+        name: Counter() for name in ("faults", "commands", "coverage", "prefetch")
+    }
+    faults, commands, coverage, prefetch = counters.values()
+    for event in events:
+        if event["kind"] == "fault":
+            faults[f"{event['target']} {event['fault']}"] += 1
+        elif event.get("was_killed"):
+            faults["client publisher"] += 1
+        elif "status" in event:
+            commands[f"{event.get('phase', '')} {event['kind']} status {event['status']}".strip()] += 1
+        if event["kind"] == "run":
+            if event["was_injected"]:
+                faults[f"client {event['fault']}"] += 1
+            coverage["operations"] += len(event["operations"])
+            coverage["runs with sampled allocation"] += event["peak_allocated_bytes"] > 0
+            coverage["runs with a disk tier"] += event["has_disk_tier"]
+            for name, counts in (event["report"] or {}).get("predictors", {}).items():
+                prefetch[name] += counts["used_blocks"]
+    return {name: dict(sorted(counter.items())) for name, counter in counters.items()}
