@@ -50,15 +50,15 @@ class IndexSimulation(Simulation):
         super().__init__(create_manifest(sizes), budget, PROFILES["wan"], predictor_names=predictor_names)
         self.engine = Engine(DirectorySource(directory), ignored_errors)
         self.forecasts = []
-        self._is_started = self._is_busy = self._has_reads = False
+        self.is_started = self._is_busy = self._has_reads = False
         self.ensemble.index.on_reads = self._announce_reads
 
     def _announce_reads(self, is_urgent):
         self._has_reads = True
         if not self._is_busy:
             self._is_busy = True
-            self._schedule(self._now + (0 if self._is_started else START_SECONDS), self._process_reads)
-            self._is_started = True
+            self._schedule(self._now + (0 if self.is_started else START_SECONDS), self._process_reads)
+            self.is_started = True
 
     def _process_reads(self):
         self._has_reads = False

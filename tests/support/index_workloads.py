@@ -171,6 +171,33 @@ def matrix_rows(recorder, kind="mask"):
 
 
 @register()
+def channel_major(recorder):
+    shape = (16, 4_000_000)
+    signal = np.lib.format.open_memmap(recorder.get_path("signal.npy"), "w+", np.float32, shape)
+    onsets = recorder.create_onsets(150, 12)
+    recorder.share_array("onsets.npy", onsets)
+    recorder.log_read("signal.npy", 0, 128)
+    for start in (onsets[onsets < 1990] * 2000).astype(int):
+        for channel in range(2, 12):
+            recorder.log_read("signal.npy", signal.offset + 4 * (channel * shape[1] + start - 200), 4 * 1000)
+
+
+@register()
+def wide_table(recorder):
+    """Two conditions select the trials, among many columns that resemble them."""
+    generator, count = recorder.generator, 1500
+    starts = recorder.create_onsets(count, 4)
+    columns = {f"time_{index}": starts + generator.uniform(0, 2, count) for index in range(8)}
+    columns |= {f"value_{index}": generator.random(count).round(3) for index in range(8)}
+    columns |= {f"label_{index}": generator.choice(CONDITIONS, count) for index in range(6)}
+    columns["is_correct"] = generator.random(count) < 0.6
+    recorder.share_table("trials.csv", columns, ",")
+    recorder.create_sparse_file("lfp.bin", int(starts[-1] + 5) * 2500 * ROW_BYTES)
+    for time in columns["time_5"][np.isin(columns["label_3"], CONDITIONS[:2]) & columns["is_correct"]]:
+        recorder.log_read("lfp.bin", (round(time * 2500) - 100) * ROW_BYTES, 400 * ROW_BYTES)
+
+
+@register()
 def tiff_frames(recorder):
     tifffile.imwrite(recorder.get_path("movie.tif"), shape=(3000, 256, 256), dtype=np.uint16)
     onsets = recorder.create_onsets(400, 7).astype(int)

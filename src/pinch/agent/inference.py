@@ -31,8 +31,8 @@ from pinch.predictors.base import Priority
 from pinch.scheduler.plan import Plan, Prediction
 
 START_HEADROOM_BYTES = 32 << 20
-STOP_HEADROOM_BYTES = 6 << 20
-MEMORY_CHECK_SECONDS = 0.25
+STOP_HEADROOM_BYTES = 10 << 20
+MEMORY_CHECK_SECONDS = 0.1
 NICENESS = 10
 EARLY_START_SECONDS = 2
 BATCH_SECONDS = 0.025  # How long predicted reads are collected before they are sent.
@@ -109,7 +109,8 @@ class InferenceHost:
 
     async def _run_process(self) -> None:
         await asyncio.sleep(POLL_SECONDS)  # The miss that led here is sent first.
-        if get_memory_headroom() < START_HEADROOM_BYTES:
+        unfilled_bytes = len(self._services.scheduler.cache.free_slots) * BLOCK_BYTES
+        if get_memory_headroom() - unfilled_bytes < START_HEADROOM_BYTES:
             return
         with contextlib.suppress(Exception):
             own_end, other_end = socket.socketpair()

@@ -30,9 +30,16 @@ class Column:
     read: RowReader
     first_values: dict[int, float] = field(default_factory=dict)
 
+    def read_values(self, start: int, stop: int) -> Array:
+        """Return NaN for rows that cannot be decoded, so that the other columns still serve."""
+        try:
+            return self.read(start, stop).reshape(stop - start)
+        except Exception:  # Decoders raise anything on malformed content.
+            return np.full(stop - start, np.nan, np.float32)
+
     def get_value(self, row: int) -> float:
         if row not in self.first_values:
-            self.first_values[row] = float(self.read(row, row + 1)[0])
+            self.first_values[row] = float(self.read_values(row, row + 1)[0])
         return self.first_values[row]
 
 
@@ -132,10 +139,7 @@ class Page:
 
     def get_values(self, column: Column) -> Array:
         def load() -> tuple[Array, int]:
-            try:
-                values = column.read(self.start, self.stop).reshape(self.row_count)
-            except Exception:  # Decoders raise anything on malformed content. The other columns still serve.
-                values = np.full(self.row_count, np.nan, np.float32)
+            values = column.read_values(self.start, self.stop)
             return values, values.nbytes
 
         values: Array = self._cache.get_item(("values", column, self.start), load)

@@ -54,9 +54,9 @@ class Track:
 class Engine:
     """Content is untrusted, so an exception in one file's decoder or one target's fit only skips it."""
 
-    def __init__(self, source: Source, ignored_errors: type[Exception] | tuple[()] = Exception) -> None:
+    def __init__(self, source: Source, ignored_errors: tuple[type[Exception], ...] = (Exception,)) -> None:
         self._source = source
-        self._ignored_errors = ignored_errors if isinstance(ignored_errors, tuple) else (ignored_errors,)
+        self._ignored_errors = ignored_errors
         self._catalog = Catalog(source)
         self._cache = PageCache()
         self._tracks: OrderedDict[tuple[str, str], Track] = OrderedDict()
@@ -71,7 +71,10 @@ class Engine:
         touched: dict[int, Track] = {}
         for path, group in itertools.groupby(reads, lambda read: paths[read.path]):
             with contextlib.suppress(*self._ignored_errors):
-                touched |= self._add_reads(path, list(group))
+                for read, (target, position) in self._catalog.locate_reads(path, list(group)):
+                    track = self._get_track(target)
+                    track.history.add_read(read, position)
+                    touched[id(track)] = track
         for path in new_paths[-TRANSFER_SOURCE_COUNT:]:
             with contextlib.suppress(*self._ignored_errors):
                 yield from self._transfer_models(path)
@@ -82,25 +85,12 @@ class Engine:
     def _get_track(self, target: Target) -> Track:
         key = (target.path, target.name)
         if key not in self._tracks:
-            self._tracks[key] = Track(History(target))
-            if len(self._tracks) > MAX_TRACK_COUNT:
-                self._tracks.popitem(last=False)
+            # A track would keep the memory of a decoder that the catalog has dropped.
+            kept = [item for item in self._tracks.items() if self._catalog.has_decoder(item[0][0])]
+            self._tracks = OrderedDict([*kept, (key, Track(History(target)))][-MAX_TRACK_COUNT:])
         self._tracks.move_to_end(key)
         self._tracks[key].history.target = target
         return self._tracks[key]
-
-    def _add_reads(self, path: str, reads: list[Read]) -> dict[int, Track]:
-        decoder = self._catalog.get_decoder(path, reads[0].file_size if path == reads[0].path else None)
-        assert decoder is not None
-        for read in reads:
-            decoder.note_read(read)
-        touched = {}
-        for read in reads:
-            if location := decoder.locate(read):
-                track = self._get_track(location[0])
-                track.history.add_read(read, location[1])
-                touched[id(track)] = track
-        return touched
 
     def _update_track(self, track: Track) -> Iterator[Forecast]:
         history = track.history

@@ -6,10 +6,8 @@ import json
 import os
 import resource
 import signal
-import socket
 from collections import OrderedDict
-from pathlib import Path
-from typing import Any
+from typing import Any, BinaryIO
 
 import numpy as np
 
@@ -24,15 +22,16 @@ SMALL_READ_CACHE_SIZE = 16
 
 
 class AgentSource:
-    def __init__(self, connection: socket.socket) -> None:
-        self._connection = connection
-        self._input = connection.makefile("rb")
+    def __init__(self, incoming: BinaryIO, outgoing: BinaryIO) -> None:
+        self._input = incoming
+        self._output = outgoing
         self._segments: OrderedDict[tuple[str, int], bytes] = OrderedDict()
         self._get_size = functools.lru_cache(256)(lambda path: self.call("size", path)[0])
 
     def send(self, *message: Any) -> None:
         text = json.dumps(message).encode()
-        self._connection.sendall(FRAME_HEADER.pack(len(text), 0) + text)
+        self._output.write(FRAME_HEADER.pack(len(text), 0) + text)
+        self._output.flush()
 
     def call(self, *message: Any) -> tuple[Any, bytes]:
         self.send(*message)
@@ -76,7 +75,8 @@ class AgentSource:
 
 
 def limit_memory() -> None:
-    data_bytes = int(Path("/proc/self/statm").read_text().split()[5]) * resource.getpagesize()
+    with open("/proc/self/statm", "rb") as statistics:
+        data_bytes = int(statistics.read().split()[5]) * resource.getpagesize()
     hard_limit = resource.getrlimit(resource.RLIMIT_DATA)[1]
     limit = data_bytes + MAX_EXTRA_DATA_BYTES
     if hard_limit == resource.RLIM_INFINITY or limit < hard_limit:
@@ -90,7 +90,7 @@ def serve_agent() -> None:
     libc.prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
     limit_memory()
     np.seterr(all="ignore")
-    source = AgentSource(socket.socket(fileno=0))
+    source = AgentSource(os.fdopen(0, "rb"), os.fdopen(os.dup(0), "wb"))
     engine = Engine(source)
     while True:
         for forecast in engine.process_reads([Read(*fields) for fields in source.call("wait")[0]]):

@@ -17,7 +17,7 @@ from pinch.inference.windows import get_end_positions
 
 MAX_PAGE_COUNT = 6
 MAX_CELLS_PER_ROW = 512
-UNCERTAIN_GROUP_ROWS = 4
+UNCERTAIN_GROUP_ROWS = 6
 
 
 @dataclasses.dataclass
@@ -82,11 +82,11 @@ def predict_labels(model: Model) -> tuple[list[Any], bool]:
     groups = column and model.page.move_to(0).get_groups(column)
     labels = groups.labels.tolist() if groups else []
     ranks = [labels.index(label) for label in model.labels[-3:] if label in labels]
-    if ranks == [0] and len(labels) > 2:
-        return labels[1:2], False
     steps = [following - rank for rank, following in itertools.pairwise(ranks)]
-    if steps[-1:] == [1] or (len(steps) == 2 and steps[0] == steps[1]):
+    if (len(steps) == 2 and steps[0] == steps[1]) or ranks == [0, 1]:
         return labels[ranks[-1] :: steps[-1]][1:], True
+    if steps[-1:] == [1] or (ranks == [0] and len(labels) > 2):
+        return labels[ranks[-1] + 1 :][:1], False
     return [], False
 
 
@@ -139,5 +139,6 @@ def iterate_cells(box: list[tuple[float, float]], model: Model, target: GridTarg
         ranges = [get_range(other, *bounds) for other, bounds in enumerate(box)]
         yield from itertools.product(*ranges, *map(range, target.grid_shape[len(box) :]))
         return
+    sections = [cell for cell in model.cross_sections if all(map(int.__lt__, cell, target.grid_shape))]
     for index in get_range(axis, *box[0]):
-        yield from ((*cell[:axis], index, *cell[axis + 1 :]) for cell in model.cross_sections)
+        yield from ((*cell[:axis], index, *cell[axis + 1 :]) for cell in sections)

@@ -27,7 +27,7 @@ from pinch.inference.selections import (
     score_selection,
     search_selections,
 )
-from pinch.inference.targets import GridTarget
+from pinch.inference.targets import COLUMNS_SUFFIX, GridTarget
 from pinch.inference.visits import ALL_AXES, History, View
 
 MIN_EVIDENCE_BITS = 3
@@ -64,7 +64,8 @@ class Search:
         self._views: dict[int, tuple[View, Array]] = {}
         self._tables = catalog.get_tables(
             lambda column: (
-                column.path == self._target.path and column.name.startswith(f"{self._target.name}:")
+                column.path == self._target.path
+                and column.name.startswith(f"{self._target.name.removesuffix(COLUMNS_SUFFIX)}:")
             )
         )
 

@@ -9,7 +9,7 @@ from pinch.inference.catalog import Catalog
 from pinch.inference.columns import Column, Page, PageCache
 from pinch.inference.model import Model
 from pinch.inference.source import Source
-from pinch.inference.targets import LinearTarget, Target
+from pinch.inference.targets import GridTarget, LinearTarget, Target
 
 MAX_SUBSTITUTION_COUNT = 3
 MAX_SIBLING_DEPTH = 4
@@ -42,6 +42,15 @@ def iterate_successors(source: Source, path: str) -> Iterator[Substitution]:
         path = path.rpartition("/")[0]
 
 
+def is_compatible(old: Target, new: Target, has_same_index: bool) -> bool:
+    """One index serves two targets only if they are equally long, as two probes of a session are."""
+    if isinstance(old, GridTarget) and isinstance(new, GridTarget):
+        return len(old.shape) == len(new.shape) and (not has_same_index or old.shape == new.shape)
+    if isinstance(old, LinearTarget) and isinstance(new, LinearTarget):
+        return bool(old.row_bytes) == bool(new.row_bytes) and (not has_same_index or old.size == new.size)
+    return False
+
+
 def transfer_model(
     catalog: Catalog, cache: PageCache, model: Model, target: Target, substitution: Substitution
 ) -> tuple[Model, Target] | None:
@@ -56,11 +65,12 @@ def transfer_model(
             if column.path
         }
         decoder = catalog.get_decoder(path)
-        new_target = decoder and decoder.find_target(target.name)
+        new_target = decoder.find_target(target.name) if decoder else None
     except (LookupError, OSError):
         return None
     row_counts = {column.row_count for column in columns.values()}
-    if new_target is None or type(new_target) is not type(target) or len(row_counts) != 1:
+    has_same_index = all(column is other for column, other in columns.items())
+    if new_target is None or not is_compatible(target, new_target, has_same_index) or len(row_counts) != 1:
         return None
     row_count = row_counts.pop()
 

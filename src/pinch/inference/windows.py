@@ -8,7 +8,7 @@ from pinch.inference.targets import GridTarget
 from pinch.inference.visits import UNCOVERED, View
 
 # Kernel readahead varies from fault to fault, and a missing block costs more than an unused one.
-PAGED_QUANTILE = 0.95
+PAGED_QUANTILE = 0.9
 MAX_WINDOW_CELLS = 8
 
 

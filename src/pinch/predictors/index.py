@@ -8,7 +8,7 @@ from pinch.inference import source
 from pinch.inference.protocol import HDF5_SUFFIXES, INDEX_SUFFIXES, PATH_ENCODING, Forecast
 from pinch.model.access import Access, Extent
 from pinch.model.digest import CHUNK_BYTES, count_blocks
-from pinch.model.manifest import Entry, File
+from pinch.model.manifest import MAX_PATH_BYTES, Entry, File
 from pinch.predictors.base import Context, Priority, is_covered, wait_for_pages
 from pinch.predictors.lru import touch_entry
 from pinch.scheduler.plan import Plan, Prediction
@@ -163,5 +163,7 @@ class IndexPredictor:
     def _resolve_extents(self, extents: list[source.Extent]) -> Iterator[Extent | None]:
         find_file = functools.lru_cache(16)(self._context.manifest.find_file)
         for path, offset, length in extents:
+            if len(path) > MAX_PATH_BYTES:
+                return
             if file := (yield from wait_for_pages(find_file, path.encode(PATH_ENCODING, "replace"))):
                 yield file, offset, length

@@ -2,25 +2,21 @@
 
 from pinch.inference.columns import Column
 from pinch.inference.source import Read
-from pinch.inference.targets import MIN_TARGET_BYTES, Location, Target, create_contiguous_target
+from pinch.inference.targets import ContiguousArray, Location, Target
 
 
 class Decoder:
     """One file or Zarr array. This base class sees one run of bytes, as in a raw binary or TIFF file."""
 
-    def __init__(self, path: str, size: int, origin: int = 0, row_bytes: int = 0) -> None:
+    def __init__(self, path: str, size: int) -> None:
         self.path = path
-        self._origin = origin
-        self._target = create_contiguous_target(path, "", origin, size - origin, row_bytes)
+        self._array = ContiguousArray(path, "", 0, (size,), 0)
 
     def note_read(self, read: Read) -> None:
         """See a read before any call of `locate` for its batch."""
 
-    def locate(self, read: Read) -> Location | None:
-        start = read.offset - self._origin
-        if self._target.size < MIN_TARGET_BYTES or start + read.length <= 0:
-            return None
-        return self._target, (max(start, 0), start + read.length)
+    def locate(self, read: Read) -> list[Location]:
+        return self._array.locate(read.offset, read.length)
 
     def get_columns(self) -> list[Column]:
         """Return the columns that the analysis may have read."""
@@ -31,7 +27,7 @@ class Decoder:
         return self.get_columns()
 
     def find_target(self, name: str) -> Target | None:
-        return self._target
+        return self._array.get_target(name)
 
     def close(self) -> None:
         """Release memory. The decoder's columns and targets may fail afterwards."""

@@ -15,23 +15,25 @@ from pinch.inference.columns import Array, Column, is_index_shape, split_columns
 from pinch.inference.formats.base import Decoder
 from pinch.inference.source import BLOCK_BYTES, WHOLE_FILE, Extent, Read, Source, UnreadableError
 from pinch.inference.targets import (
+    COLUMNS_SUFFIX,
     MIN_TARGET_BYTES,
     Cell,
+    ContiguousArray,
     GridTarget,
     LinearTarget,
     Location,
     Target,
     count_cells,
-    create_contiguous_target,
     select_rates,
 )
 
 MAX_OBJECT_COUNT = 1024
-MAX_CHUNK_COUNT = 1 << 17  # Of all the chunk tables of a file.
+MAX_CHUNK_COUNT = 1 << 16  # Of all the chunk tables of a file.
 MAX_TABLE_COUNT = 16
 MAX_INDEX_CHUNK_BYTES = 4 << 20
 MAX_READ_BLOCK_COUNT = 8192
 MAX_METADATA_READ_BYTES = 8 << 10
+MAX_METADATA_READ_COUNT = 24
 INDEX_NODE_BYTES = 4096
 METADATA_CACHE_BYTES = 128 << 10
 CHUNK_TREE_SIGNATURE = b"TREE\1"
@@ -158,10 +160,11 @@ class Hdf5Decoder(Decoder):
         self._file.id.set_mdc_config(configuration)
         self._pending_names = ["/"]  # Objects that the analysis has not read yet.
         self._object_count = 0
+        self._unexplained_count = 0  # Reads of new blocks outside the known targets.
         self._is_scanned = False
         self._columns: dict[str, list[Column]] = {}
         self._unread_columns: dict[str, int] = {}  # Dataset name to the block in which its data starts.
-        self._contiguous: dict[str, tuple[int, LinearTarget]] = {}
+        self._contiguous: dict[str, ContiguousArray] = {}
         self._chunked_sizes: dict[str, int] = {}  # Datasets whose chunk table is not loaded.
         self._tables: dict[str, ChunkTable] = {}
 
@@ -173,15 +176,16 @@ class Hdf5Decoder(Decoder):
         while len(blocks) > MAX_READ_BLOCK_COUNT:
             del blocks[next(iter(blocks))]
 
-    def locate(self, read: Read) -> Location | None:
-        if location := self._find_location(read):
-            return location
+    def locate(self, read: Read) -> list[Location]:
+        if locations := self._find_locations(read):
+            return locations
         self._scan_objects()
-        while not (location := self._find_location(read)):
-            if read.length <= MAX_METADATA_READ_BYTES or not self._chunked_sizes:
-                break
+        self._unexplained_count += read.is_predicted is not None
+        # A chunk table costs fetches, so it is loaded only for reads that do not look like metadata.
+        is_data = read.length > MAX_METADATA_READ_BYTES or self._unexplained_count > MAX_METADATA_READ_COUNT
+        while not (locations := self._find_locations(read)) and is_data and self._chunked_sizes:
             self._load_table(max(self._chunked_sizes, key=self._chunked_sizes.__getitem__))
-        return location
+        return locations
 
     def get_columns(self) -> list[Column]:
         self._scan_objects()
@@ -198,21 +202,22 @@ class Hdf5Decoder(Decoder):
         return self._columns.get(dataset_name, [])
 
     def find_target(self, name: str) -> Target | None:
-        self._add_dataset(name, self._open_dataset(name))
+        dataset_name = name.removesuffix(COLUMNS_SUFFIX)
+        self._add_dataset(dataset_name, self._open_dataset(dataset_name))
+        if dataset_name in self._contiguous:
+            return self._contiguous[dataset_name].get_target(name)
         if name in self._chunked_sizes:
             self._load_table(name)
-        if name in self._contiguous:
-            return self._contiguous[name][1]
         return self._tables[name].target if name in self._tables else None
 
     def close(self) -> None:
         self._file.close()
 
-    def _find_location(self, read: Read) -> Location | None:
-        for origin, target in self._contiguous.values():
-            if 0 <= (start := read.offset - origin) < target.size:
-                return target, (start, start + read.length)
-        return next(filter(None, (table.locate(read) for table in self._tables.values())), None)
+    def _find_locations(self, read: Read) -> list[Location]:
+        for contiguous in self._contiguous.values():
+            if locations := contiguous.locate(read.offset, read.length):
+                return locations
+        return list(filter(None, (table.locate(read) for table in self._tables.values())))
 
     def _open_object(self, name: str) -> Any:
         item = self._file
@@ -276,8 +281,7 @@ class Hdf5Decoder(Decoder):
             self._chunked_sizes[name] = size
         elif size >= MIN_TARGET_BYTES and origin is not None:
             rates = self._read_rates(dataset)
-            target = create_contiguous_target(self.path, name, origin, size, size // shape[0], rates)
-            self._contiguous[name] = origin, target
+            self._contiguous[name] = ContiguousArray(self.path, name, origin, shape, dtype.itemsize, rates)
         if columns and chunk_shape:
             origin = dataset.id.chunk_iter(lambda chunk: chunk.byte_offset)
         if columns and origin is not None:

@@ -8,6 +8,7 @@ import numpy as np
 from pinch.inference.columns import Array, Column, split_columns
 from pinch.inference.formats.base import Decoder
 from pinch.inference.source import Source
+from pinch.inference.targets import ContiguousArray
 
 MAX_HEADER_BYTES = 4096
 
@@ -26,7 +27,8 @@ class NpyDecoder(Decoder):
         if is_fortran:
             shape = shape[::-1]
         row_bytes = math.prod(shape[1:]) * dtype.itemsize
-        super().__init__(path, size, origin, row_bytes)
+        self.path = path
+        self._array = ContiguousArray(path, "", origin, shape, dtype.itemsize)
 
         def read_rows(start: int, stop: int) -> Array:
             data = source.read(path, origin + start * row_bytes, (stop - start) * row_bytes)

@@ -53,6 +53,8 @@ class ZarrDecoder(Decoder):
         attributes = (
             self._parse_version_3(metadata) if "codecs" in metadata else self._parse_version_2(metadata)
         )
+        if self._separator not in (".", "/"):
+            raise ValueError(f"{path} has an invalid chunk key separator")
         self._shard_grid = count_cells(self._file_shape, self._chunk_shape)
         if math.prod(self._shard_grid) > MAX_SHARD_CHUNK_COUNT or min(self._shape + self._chunk_shape) <= 0:
             raise ValueError(f"{path} has shape {self._shape} and {self._shard_grid} chunks in each shard")
@@ -63,20 +65,20 @@ class ZarrDecoder(Decoder):
         if math.prod(self._chunk_shape) * self._dtype.itemsize <= MAX_INDEX_CHUNK_BYTES:
             self._columns = split_columns(path, "", self._shape, self._dtype, self._read_rows)
 
-    def locate(self, read: Read) -> Location | None:
+    def locate(self, read: Read) -> list[Location]:
         key = read.path[len(self.path) :].lstrip("/").removeprefix(self._key_prefix)
         coordinates = tuple(map(int, key.split(self._separator)))
         if len(coordinates) != len(self._shape) or math.prod(self._shape) < MIN_TARGET_BYTES // 8:
-            return None
+            return []
         if not self._is_sharded:
-            return self._grid, [coordinates]
+            return [(self._grid, [coordinates])]
         starts, lengths = self._get_shard_index(read.path).T
         overlaps = np.minimum(starts + lengths, read.offset + read.length) - np.maximum(starts, read.offset)
         # A buffered reader runs a little past the end of a chunk.
         indexes = np.flatnonzero((lengths > 0) & (2 * overlaps > np.minimum(lengths, read.length)))
         inner = np.transpose(np.unravel_index(indexes, self._shard_grid))
         cells = inner + np.multiply(coordinates, self._shard_grid)
-        return self._grid, list(map(tuple, cells.tolist()))
+        return [(self._grid, list(map(tuple, cells.tolist())))]
 
     def get_columns(self) -> list[Column]:
         return self._columns

@@ -1,0 +1,171 @@
+"""The decoders of index inference, on valid, malformed and hostile content."""
+
+import json
+import pickle
+from pathlib import Path
+
+import h5py
+import numpy as np
+import pytest
+import zarr
+
+from pinch.inference.catalog import Catalog
+from pinch.inference.columns import Page, PageCache
+from pinch.inference.engine import Engine
+from pinch.inference.source import Read
+from tests.support.index_simulation import DirectorySource
+
+VALUES = np.arange(1000) ** 2
+LABELS = np.resize(["left", "right", "é"], 1000)
+
+pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")
+
+
+class CreatesFile:
+    """Unpickling it creates a file."""
+
+    def __init__(self, path):
+        self.path = path
+
+    def __reduce__(self):
+        return Path.touch, (self.path,)
+
+
+def create_whole_read(directory, path):
+    size = (directory / path).stat().st_size
+    return Read(path, size, 0, size, 0, False)
+
+
+def decode_columns(directory, *paths):
+    """Return each column's values, after the analysis has read these files whole."""
+    catalog = Catalog(DirectorySource(directory))
+    for path in paths:
+        list(catalog.locate_reads(catalog.get_owner_path(path), [create_whole_read(directory, path)]))
+    columns = [column for table in catalog.get_tables(lambda column: False) for column in table]
+    return [Page(PageCache(), column.row_count, 0).get_values(column).tolist() for column in columns]
+
+
+def encode_labels(labels):
+    return [label.encode() for label in labels]
+
+
+@pytest.mark.parametrize(
+    ("array", "expected"),
+    [
+        (VALUES.astype(">u4"), [VALUES]),
+        (np.stack([VALUES, -VALUES], axis=1), [VALUES, -VALUES]),
+        (np.asfortranarray(np.stack([VALUES, -VALUES], axis=1)), [VALUES, -VALUES]),
+        (np.rec.fromarrays([VALUES / 2, LABELS]), [VALUES / 2, encode_labels(LABELS)]),
+        (np.zeros((100, 100)), []),
+    ],
+)
+def test_npy_columns(tmp_path, array, expected):
+    np.save(tmp_path / "index.npy", array)
+    assert decode_columns(tmp_path, "index.npy") == list(map(list, expected))
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "onset\ttype\n1.5\ta b\n2\tc\nn/a\tc\n4\ta b\n",
+        '\ufeffonset,type\r\n# comment\r\n1.5,"a b"\r\n2,c\r\n\r\n,c\r\n4, a b',
+    ],
+)
+def test_text_columns(tmp_path, text):
+    (tmp_path / "events.csv").write_bytes(text.encode())
+    onsets, labels = decode_columns(tmp_path, "events.csv")
+    np.testing.assert_equal(onsets, [1.5, 2, np.nan, 4])
+    assert labels == [b"a b", b"c", b"c", b"a b"]
+
+
+def test_text_without_header(tmp_path):
+    np.savetxt(tmp_path / "events.txt", np.stack([VALUES, -VALUES], axis=1))
+    assert decode_columns(tmp_path, "events.txt") == [list(VALUES), list(-VALUES)]
+
+
+@pytest.mark.parametrize("options", [{}, {"chunks": (64,), "compression": "gzip", "shuffle": True}])
+def test_hdf5_columns(tmp_path, options):
+    with h5py.File(tmp_path / "index.h5", "w") as file:
+        file.create_dataset("group/a", data=VALUES, **options)
+        file.create_dataset("group/b", data=LABELS.astype(object), **options)
+    assert decode_columns(tmp_path, "index.h5") == [list(VALUES), encode_labels(LABELS)]
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"zarr_format": 2},
+        {"zarr_format": 2, "order": "F", "chunk_key_encoding": {"name": "v2", "separator": "/"}},
+        {"compressors": [zarr.codecs.GzipCodec(), zarr.codecs.Crc32cCodec()]},
+        {"compressors": zarr.codecs.BloscCodec(), "shards": (600, 2)},
+    ],
+)
+def test_zarr_columns(tmp_path, options):
+    matrix = np.stack([VALUES, -VALUES, VALUES + 1], axis=1)
+    zarr.create_array(tmp_path / "index", data=matrix, chunks=(300, 2), **options)
+    chunk = max(path for path in tmp_path.rglob("*0") if path.is_file())
+    assert decode_columns(tmp_path, str(chunk.relative_to(tmp_path))) == matrix.T.tolist()
+
+
+def test_zarr_text_column(tmp_path):
+    zarr.create_array(tmp_path / "index", shape=(1000,), dtype=str)[:] = LABELS
+    assert decode_columns(tmp_path, "index/c/0") == [encode_labels(LABELS)]
+
+
+def test_pickles_are_not_loaded(tmp_path):
+    marker = tmp_path / "marker"
+    np.save(tmp_path / "index.npy", np.array([CreatesFile(marker)] * 8))
+    (tmp_path / "array").mkdir()
+    (tmp_path / "array/0").write_bytes(pickle.dumps(CreatesFile(marker)))
+    metadata = {"shape": [8], "chunks": [8], "dtype": "|O", "order": "C", "compressor": None}
+    (tmp_path / "array/.zarray").write_text(json.dumps(metadata | {"filters": [{"id": "pickle"}]}))
+    assert np.isnan(decode_columns(tmp_path, "index.npy", "array/0")).all()
+    assert not marker.exists()
+
+
+def test_hdf5_references_to_other_files_are_not_followed(tmp_path):
+    VALUES.tofile(tmp_path / "outside.bin")
+    with h5py.File(tmp_path / "outside.h5", "w") as file:
+        file["values"] = VALUES
+    with h5py.File(tmp_path / "index.h5", "w") as file:
+        file["link"] = h5py.ExternalLink(tmp_path / "outside.h5", "values")
+        file.create_dataset("external", (1000,), VALUES.dtype, external=str(tmp_path / "outside.bin"))
+        layout = h5py.VirtualLayout((1000,), VALUES.dtype)
+        layout[:] = h5py.VirtualSource(str(tmp_path / "outside.h5"), "values", (1000,))
+        file.create_virtual_dataset("virtual", layout)
+    assert decode_columns(tmp_path, "index.h5") == []
+
+
+def test_hdf5_data_that_the_analysis_has_not_read_is_not_fetched(tmp_path):
+    with h5py.File(tmp_path / "session.h5", "w") as file:
+        file["near"] = VALUES
+        file["padding"] = np.zeros((1000, 1000), np.int16)
+        file["far"] = VALUES
+    source = DirectorySource(tmp_path)
+    catalog = Catalog(source)
+    list(catalog.locate_reads("session.h5", [create_whole_read(tmp_path, "session.h5")._replace(length=512)]))
+    assert [column.name for (column,) in catalog.get_tables(lambda column: False)] == ["/near:"]
+    assert max(offset for _, offset, _ in source.read_extents) < 1 << 16
+
+
+@pytest.mark.parametrize("name", ["index.npy", "index.tsv", "index/zarr.json", "index/c/0"])
+def test_corrupt_index_leaves_other_indexes_usable(tmp_path, name):
+    generator = np.random.default_rng(0)
+    rows = np.sort(generator.choice(20_000, 100, replace=False))
+    np.save(tmp_path / "rows.npy", rows)
+    np.lib.format.open_memmap(tmp_path / "data.npy", "w+", np.uint8, (20_000, 1000))
+    np.save(tmp_path / "index.npy", VALUES[:100])
+    (tmp_path / "index.tsv").write_text("a\tb\n" + "1\tx\n2\ty\n" * 50)
+    zarr.create_array(tmp_path / "index", data=VALUES[:100])
+    content = (tmp_path / name).read_bytes()
+    for _ in range(20):
+        corrupt = bytearray(content[: generator.integers(len(content) // 2, 2 * len(content))])
+        for index in generator.integers(0, min(len(corrupt), 128), 3):
+            corrupt[index] = generator.integers(256)
+        (tmp_path / name).write_bytes(corrupt)
+        reads = [
+            create_whole_read(tmp_path, path) for path in ("rows.npy", "index.npy", "index.tsv", "index/c/0")
+        ]
+        reads += [Read("data.npy", 20_000_128, 128 + 1000 * int(row), 1000, 0, False) for row in rows[:10]]
+        *_, forecast = Engine(DirectorySource(tmp_path)).process_reads(reads)
+        assert forecast.extents[0] == ("data.npy", 128 + 1000 * rows[10], 1000)
