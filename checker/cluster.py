@@ -46,9 +46,15 @@ class LocalCluster:
     def select_nodes(self, role: str) -> list[Node]:
         return [node for node in self.nodes if node.role == role]
 
+    def get_log_path(self, node: Node) -> Path:
+        return self.directory / "logs" / f"{node.name}.log"
+
+    def read_log_tail(self, node: Node) -> str:
+        return self.get_log_path(node).read_text(errors="replace").rstrip().rpartition("\n")[2][:600]
+
     def start_nodes(self, nodes: list[Node]) -> None:
         for node in nodes:
-            with (self.directory / "logs" / f"{node.name}.log").open("a") as log:
+            with self.get_log_path(node).open("a") as log:
                 node.process = self.pinch.start(
                     *(node.role, "serve", self.directory / "nodes" / node.name),
                     *("--data-directory", node.data_directory),

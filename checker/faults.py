@@ -84,7 +84,7 @@ class FaultInjector:
         with self.keep_stopped([node] if node.role == "metadata" else []):
             damaged_files = damage_files(node.data_directory, kind, 0.5, generator)
         time.sleep(seconds)
-        self.wait_for_recovery()
+        self.wait_for_recovery(may_replace_disk=True)
         restore_files(damaged_files)
 
     def apply_fault(self, kind: str, node: Node, seconds: float, generator: random.Random) -> None:
@@ -114,14 +114,22 @@ class FaultInjector:
                     self.replace_disk(node, with_snapshot="rollback" in kind)
                 time.sleep(seconds)
 
-    def wait_for_recovery(self) -> None:
+    def wait_for_recovery(self, may_replace_disk: bool = False) -> None:
         def is_settled() -> bool:
             return bool(self.cluster.list_exited_nodes()) or self.cluster.get_status()["status"] == 0
 
         is_healthy = wait_until(is_settled, RECOVERY_TIMEOUT_SECONDS, interval=0.3)
-        if exited_nodes := self.cluster.list_exited_nodes():
-            raise RecoveryError(f"{[node.name for node in exited_nodes]} exited")
-        if not is_healthy:
+        exited_nodes = self.cluster.list_exited_nodes()
+        messages = [f"{node.name} exited: {self.cluster.read_log_tail(node)}" for node in exited_nodes]
+        if len(exited_nodes) == 1 and may_replace_disk:
+            # A violation. Replacing the disk, as an operator would, lets the remaining faults be injected.
+            self.load.history.append("recovery_failure", message=messages[0])
+            with self.keep_stopped(exited_nodes):
+                self.replace_disk(exited_nodes[0], with_snapshot=False)
+            self.wait_for_recovery()
+        elif exited_nodes:
+            raise RecoveryError("; ".join(messages))
+        elif not is_healthy:
             raise RecoveryError(f"not healthy: {self.cluster.get_status()}")
 
     def inject_fault(self, kind: str, node: Node) -> None:

@@ -51,6 +51,6 @@ def run_scenario(
         audit_without_each_node(injector)
         read_lost_data(cluster, load)
     except RecoveryError as error:
-        load.history.append("recovery_failure", message=str(error), start=time.time(), end=time.time())
+        load.history.append("recovery_failure", message=str(error))
     finally:
         cluster.kill_nodes(cluster.nodes)
