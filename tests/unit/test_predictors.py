@@ -132,3 +132,24 @@ def test_paths_are_related_by_numbers_and_by_names():
     assert find_next_name(MANIFEST, Substitution(b"animals", b"ada", b"bo")) == b"cy"
     assert find_next_name(MANIFEST, Substitution(b"array/c", b"6", b"9")) == b"12"
     assert find_next_name(MANIFEST, Substitution(b"array/c", b"198", b"199")) is None
+
+
+def interleave_streams(sequences, speeds):
+    """Merge the readers' sequences as if each ran at its own speed."""
+    timed = [
+        (index / speed, Read(b"large.bin", offset, 200 * KIB, 0.001, stream + 100 * speed))
+        for stream, (offsets, speed) in enumerate(zip(sequences, speeds, strict=True))
+        for index, offset in enumerate(offsets)
+    ]
+    return [read for _, read in sorted(timed)]
+
+
+@pytest.mark.parametrize("speeds", [(10, 11, 9, 10), (5, 10, 20, 13)])
+def test_replay_follows_processes_whose_speeds_change(speeds):
+    offsets = [index * MIB for index in sample_offsets(8000, 4000)]
+    sequences = [offsets[start::4] for start in range(4)]
+    result, demand_seconds = simulate(
+        interleave_streams(sequences, speeds), None, interleave_streams(sequences, (1, 1, 1, 1))
+    )
+    assert result.stall_seconds < demand_seconds / 40
+    assert result.fetched_blocks < 1.1 * result.distinct_blocks

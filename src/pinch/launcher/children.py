@@ -1,6 +1,8 @@
 """The launcher's helper processes. Forking shares the launcher's memory and saves an interpreter start."""
 
+import contextlib
 import os
+import select
 import traceback
 from collections.abc import Callable
 
@@ -15,7 +17,7 @@ BUFFERED_MOUNT_VARIABLE = "PINCH_BUFFERED_MOUNT"
 class Child:
     """A process in its own session, so that it outlives a killed job and cleans up.
 
-    `main` gets a descriptor that becomes readable when the launcher calls `stop` or dies.
+    `main` gets a descriptor that reaches its end when the launcher calls `stop` or dies.
     """
 
     def __init__(self, main: Callable[[int], None], kept_descriptor: int) -> None:
@@ -43,6 +45,10 @@ class Child:
         finally:
             os._exit(exit_status)
 
+    def send(self, data: bytes) -> None:
+        with contextlib.suppress(BrokenPipeError):  # `stop` returns the status of a child that has died.
+            os.write(self._pipe, data)
+
     def stop(self) -> int:
         """Return the exit status."""
         os.close(self._pipe)
@@ -62,19 +68,19 @@ def start_agent(settings: AgentSettings) -> tuple[Child, str]:
         return Child(main, listener.fileno()), address
 
 
-def start_mount(agent_address: str, reference: str) -> tuple[Child, str]:
-    """Return the mount server's process and the mount point."""
+def start_mount(agent_address: str) -> tuple[Child, str]:
+    """Return the mount server's process and the mount point. It serves the version that it is then sent."""
     from pinch.mount.mountpoint import create_mount, remove_mount
 
     def main(owner_descriptor: int) -> None:
         from pinch.mount.server import FuseServer
 
-        try:
+        # After a failure the mount stays, so that the analysis gets errors and not an empty directory.
+        if label := os.read(owner_descriptor, select.PIPE_BUF).decode():
             allows_direct_io = not os.environ.get(BUFFERED_MOUNT_VARIABLE)
-            FuseServer(descriptor, agent_address, reference, allows_direct_io).start_thread()
+            FuseServer(descriptor, agent_address, label, allows_direct_io).start_thread()
             os.read(owner_descriptor, 1)
-        finally:
-            remove_mount(directory)
+        remove_mount(directory)
 
     directory, descriptor = create_mount()
     try:

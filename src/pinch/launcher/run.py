@@ -32,7 +32,7 @@ def launch_run(settings: AgentSettings, reference: str, command: list[str], is_m
         environment.pop("PINCH_DATA", None)
         with contextlib.ExitStack() as mount_stack:
             if is_mounted:
-                mount, directory = start_mount(address, reference)
+                mount, directory = start_mount(address)
                 mount_stack.callback(remove_mount, directory)
                 mount_stack.callback(lambda: mount_statuses.append(mount.stop()))
                 environment["PINCH_DATA"] = directory
@@ -40,6 +40,8 @@ def launch_run(settings: AgentSettings, reference: str, command: list[str], is_m
             channel = Channel(address)
             channel.close_descriptors()
             version = channel.call(OpenVersion(reference), OpenedVersion).version
+            if is_mounted:
+                mount.send(version.label.encode())
             environment["PINCH_VERSION"] = version.label
             exit_status = run_analysis(command, environment, lambda: interrupt_reads(channel))
             report = finish_agent(address, exit_status)

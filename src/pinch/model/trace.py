@@ -3,12 +3,14 @@
 import zlib
 from array import array
 from collections.abc import Iterator
+from typing import Annotated
 
 import msgspec
 
 from pinch.errors import FormatError
 from pinch.model.access import Access
 from pinch.model.digest import BLOCK_SHIFT
+from pinch.model.manifest import MAX_FILE_BYTES
 
 FORMAT_VERSION = 1
 MAX_ACCESS_COUNT = 4096
@@ -20,7 +22,7 @@ MAX_UINT32 = 0xFFFFFFFF
 class StoredSegment(msgspec.Struct, array_like=True):
     format_version: int
     paths: list[bytes]
-    file_sizes: list[int]
+    file_sizes: list[Annotated[int, msgspec.Meta(ge=0, le=MAX_FILE_BYTES)]]
     columns: list[bytes]  # Little-endian, in the order of Segment.get_columns.
 
 

@@ -5,8 +5,8 @@ occurrence whose preceding reads agree best with the last reads of this run.
 """
 
 import functools
-from collections import deque
-from collections.abc import Iterator
+from collections import OrderedDict, deque
+from collections.abc import Iterable, Iterator
 from itertools import islice
 
 from pinch.model.access import Access, Extent
@@ -14,10 +14,13 @@ from pinch.model.digest import BLOCK_SHIFT
 from pinch.model.protocol import TraceSummary
 from pinch.model.trace import Segment
 from pinch.predictors.base import Context, Priority, is_covered, wait_for_pages
+from pinch.predictors.lru import touch_entry
 from pinch.predictors.traces import Position
 from pinch.scheduler.plan import Plan, Prediction
 
-MAX_PLAN_COUNT = 4
+SPARE_PLAN_COUNT = 3
+MAX_STREAM_COUNT = 16
+MIN_STREAM_SCORE = 5
 HISTORY_LENGTH = 6
 CONTEXT_LENGTH = 12  # Longer than the history, since threads reorder reads.
 MAX_OCCURRENCE_COUNT = 8
@@ -25,12 +28,15 @@ BLOCKS_PER_AGREEING_READ = 16
 MIN_INITIAL_BLOCKS = 64
 MAX_INITIAL_BLOCKS = 1024
 
+History = deque[tuple[bytes, int]]  # path, block index
+
 
 class ReplayPredictor:
     def __init__(self, context: Context) -> None:
         self._context = context
-        self._plans: list[Plan] = []
-        self._history: deque[tuple[bytes, int]] = deque(maxlen=HISTORY_LENGTH)
+        self._plans: dict[Plan, int | None] = {}  # The recorded stream that each follows, or None for all.
+        self._history = create_history()
+        self._stream_histories: OrderedDict[int, History] = OrderedDict()
 
     def start_trace(self, summary: TraceSummary, is_same_command: bool) -> None:
         """Prefetch the start of a trace before the analysis has read anything."""
@@ -41,47 +47,78 @@ class ReplayPredictor:
         )
 
     def observe(self, access: Access, matched_plans: list[Plan]) -> None:
-        is_followed = self._context.scheduler.was_read_cached or any(
-            plan in self._plans for plan in matched_plans
-        )
-        if not is_followed and not is_covered(matched_plans, Priority.REPLAY):
-            self._align(access)
-        self._history.append((access.file.path, access.offset >> BLOCK_SHIFT))
+        own_history = touch_entry(self._stream_histories, access.stream, create_history, MAX_STREAM_COUNT)
+        scheduler = self._context.scheduler
+        streams = [self._plans[plan] for plan in matched_plans if plan in self._plans]
+        if not (streams or scheduler.was_read_cached or is_covered(matched_plans, Priority.REPLAY)):
+            self._align(access, own_history, is_matched=False)
+        elif streams == [None] and scheduler.stream_count > 1 and self._context.is_absent(access):
+            # This reader is ahead of the window, which the slower ones hold back.
+            self._align(access, own_history, is_matched=True)
+        for history in (self._history, own_history):
+            history.append((access.file.path, access.offset >> BLOCK_SHIFT))
 
-    def _align(self, access: Access) -> None:
-        best, best_score = None, -1
+    def _align(self, access: Access, own_history: History, is_matched: bool) -> None:
+        """Follow one recorded stream if this thread has read what that did, and otherwise all streams."""
+        is_parallel = self._context.scheduler.stream_count > 1
+        best, best_stream, best_score = None, None, -1
         for run_id, segment_index, segment in self._context.traces.get_loaded_segments():
             for index in islice(segment.find_accesses(access.file.path, access.offset), MAX_OCCURRENCE_COUNT):
-                score = self._count_agreeing_reads(segment, index)
+                stream, score = None, count_agreeing_reads(segment, index, self._history, None)
+                if is_parallel:
+                    own_score = count_agreeing_reads(segment, index, own_history, segment.streams[index])
+                    if own_score >= max(score, MIN_STREAM_SCORE):
+                        stream, score = segment.streams[index], own_score
                 if score > best_score:
-                    best, best_score = Position(run_id, segment_index, index + 1), score
-        if best is not None:
-            self._start_plan(best, BLOCKS_PER_AGREEING_READ * max(best_score - 1, 0))
+                    best, best_stream, best_score = Position(run_id, segment_index, index + 1), stream, score
+        if best is None or (is_matched and best_stream is None):
+            return
+        if best_stream is not None:
+            # The readers have drifted apart, so their recorded interleaving no longer holds.
+            for plan, stream in self._plans.items():
+                if stream is None:
+                    self._context.scheduler.cancel_plan(plan)
+        self._start_plan(best, BLOCKS_PER_AGREEING_READ * max(best_score - 1, 0), best_stream)
 
-    def _count_agreeing_reads(self, segment: Segment, index: int) -> int:
-        preceding = {
-            (segment.paths[segment.path_indexes[other]], segment.offsets[other] >> BLOCK_SHIFT)
-            for other in range(max(index - CONTEXT_LENGTH, 0), index)
-        }
-        return len(preceding.intersection(self._history))
-
-    def _start_plan(self, position: Position, initial_blocks: int) -> None:
-        self._plans = [plan for plan in self._plans if plan.is_active]
-        if len(self._plans) >= MAX_PLAN_COUNT:
+    def _start_plan(self, position: Position, initial_blocks: int, stream: int | None = None) -> None:
+        self._plans = {plan: other for plan, other in self._plans.items() if plan.is_active}
+        if len(self._plans) >= SPARE_PLAN_COUNT + min(self._context.scheduler.stream_count, MAX_STREAM_COUNT):
             weakest = min(self._plans, key=lambda plan: (plan.is_trusted, plan.last_access_index))
             self._context.scheduler.cancel_plan(weakest)
-        extents = self._iterate_extents(position)
+        extents = self._iterate_extents(position, stream)
         prediction = Prediction(
             "replay", Priority.REPLAY, extents, initial_blocks, is_exhaustive=True, knows_reuse=True
         )
-        self._plans.append(self._context.start_plan(prediction))
+        self._plans[self._context.start_plan(prediction)] = stream
 
-    def _iterate_extents(self, position: Position) -> Iterator[Extent | None]:
+    def _iterate_extents(self, position: Position, stream: int | None) -> Iterator[Extent | None]:
         find_file = functools.lru_cache(64)(self._context.manifest.find_file)
         for item in self._context.traces.iterate_accesses(position):
             if item is None:
                 yield None
                 continue
             segment, index = item
+            if stream not in (None, segment.streams[index]):
+                continue
             if file := (yield from wait_for_pages(find_file, segment.paths[segment.path_indexes[index]])):
                 yield file, segment.offsets[index], segment.lengths[index]
+
+
+def create_history() -> History:
+    return deque(maxlen=HISTORY_LENGTH)
+
+
+def count_agreeing_reads(segment: Segment, index: int, history: History, stream: int | None) -> int:
+    """Count the reads of `history` that are among those before `index`, of one stream or of all."""
+    if stream is None:
+        indexes: Iterable[int] = range(max(index - CONTEXT_LENGTH, 0), index)
+    else:
+        candidates = reversed(range(max(index - CONTEXT_LENGTH * MAX_STREAM_COUNT, 0), index))
+        indexes = islice(
+            (other for other in candidates if segment.streams[other] == stream), HISTORY_LENGTH + 1
+        )
+    preceding = {
+        (segment.paths[segment.path_indexes[other]], segment.offsets[other] >> BLOCK_SHIFT)
+        for other in indexes
+    }
+    return len(preceding.intersection(history))

@@ -94,6 +94,11 @@ class Plan:
         """Whether the plan is good enough to stand in for all predictors of lower priority."""
         return self.prediction.is_exhaustive and self.accuracy > 0.8 and self.credit >= 64
 
+    @property
+    def lead_count(self) -> int:
+        """The pinned entries ahead of the foremost reader. Those behind it wait for slower threads."""
+        return max(min(self.pinned_count, self.frontier - max(self._matched_positions, default=0)), 0)
+
     def get_required_blocks(self, lead_seconds: float) -> float:
         """Return how many blocks the reader consumes in `lead_seconds`, at its pace without stalls."""
         if self._pace_seconds <= 0:

@@ -22,6 +22,7 @@ MAX_EXHAUSTIVE_IDLE_ACCESS_COUNT = 256
 PAUSE_IDLE_ACCESS_COUNT = 8
 MATCH_SLACK_BLOCKS = 128
 BATCH_BLOCKS = 16
+REORDER_COUNT_PER_STREAM = 6
 MAX_REDUNDANT_COUNT = 2
 MIN_EXCLUSIVE_COVERAGE = 0.9
 MIN_SOURCE_ACCURACY = 0.4
@@ -52,6 +53,7 @@ class Scheduler:
         self.is_prefetch_enabled = True
         self.is_widening_enabled = True  # Whether plans may fetch more than they expect to be read.
         self.access_index = 0
+        self.stream_count = 1  # The threads that have read recently.
         self.was_read_cached = False  # Every block of the last read had been read before and was kept.
         self.coverage = 1.0  # The share of recent reads of uncached blocks that a trusted plan explained.
         self.link = LinkEstimate()
@@ -102,6 +104,7 @@ class Scheduler:
         self.access_index += 1
         self._block_clock += len(new_keys)
         self._streams.append(stream)
+        self.stream_count = len(set(self._streams))
         uncached_keys = set(filter(self.cache.is_uncached, new_keys))
         self.was_read_cached = not uncached_keys
         displaced_keys = []
@@ -205,8 +208,9 @@ class Scheduler:
             plan.has_explained_read = uncached_keys <= {key for key, _ in confirmed}
             plan.redundant_count = (plan.redundant_count + 1) * is_explained
             is_explained |= plan.is_trusted and plan.has_explained_read
-            stream_count = len(set(self._streams))
-            expired = plan.expire_entries(16 * stream_count if stream_count > 1 else 0)
+            expired = plan.expire_entries(
+                REORDER_COUNT_PER_STREAM * self.stream_count * (self.stream_count > 1)
+            )
             used_count = sum(key in uncached_keys for key, _ in confirmed)
             wasted_count = sum(self.cache.is_uncached(key) for key, _ in expired)
             cached_balance = len(confirmed) - used_count - (len(expired) - wasted_count)
@@ -293,20 +297,21 @@ class Scheduler:
     def _fill_window(self, plan: Plan) -> None:
         cache = self.cache
         required_count = plan.get_required_blocks(LEAD_LATENCY_MULTIPLE * self.link.latency_seconds + 0.01)
-        limit = min(plan.credit, required_count)
+        lead_count = plan.lead_count
+        room = required_count - lead_count
         if plan.is_trusted:
             # Prefetch beyond the reader's pace absorbs bursts, but takes only slots that hold nothing useful.
             spare_count = len(cache.free_slots) + cache.evictable.unpredicted_count - 2 * self._demand_reserve
-            limit = max(limit, min(plan.credit, plan.pinned_count + spare_count))
+            share = self._budget.memory_slot_count / sum(other.is_trusted for other in self.plans)
+            room = max(room, min(spare_count, share - plan.pinned_count))
         room = min(
-            limit - plan.pinned_count,
-            self.link.max_in_flight_blocks - len(cache.in_flight),
+            room, plan.credit - plan.pinned_count, self.link.max_in_flight_blocks - len(cache.in_flight)
         )
-        if room > cache.available_count - self._demand_reserve and plan.pinned_count < required_count:
+        if room > cache.available_count - self._demand_reserve and lead_count < required_count:
             self._pause_idle_plans(plan)
         room = min(room, cache.available_count - self._demand_reserve)
         # Waiting for a batch lets adjacent blocks share a request.
-        if room < max(1, min(BATCH_BLOCKS, plan.pinned_count // 4)):
+        if room < max(1, min(BATCH_BLOCKS, lead_count // 4)):
             return
         statistics = self.statistics[plan.prediction.source]
         for _ in range(int(room)):
@@ -317,7 +322,7 @@ class Scheduler:
                 is_disk_behind = (
                     cache.spilling and not cache.free_slots and not cache.evictable.unpredicted_count
                 )
-                if is_disk_behind and plan.pinned_count > required_count / 2:
+                if is_disk_behind and lead_count > required_count / 2:
                     return
                 if key not in cache.disk_slots:
                     statistics.prefetched_blocks += 1
@@ -331,7 +336,8 @@ class Scheduler:
         for plan in self.plans:
             if (
                 plan.pinned_count
-                and starved_plan.last_access_index - plan.last_access_index > PAUSE_IDLE_ACCESS_COUNT
+                and starved_plan.last_access_index - plan.last_access_index
+                > PAUSE_IDLE_ACCESS_COUNT * self.stream_count
             ):
                 plan.is_paused = True
                 self._unpin_window(plan)
