@@ -7,6 +7,7 @@ import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from urllib.parse import quote
 
 from benchmarks.emulated_link import CLUSTER_ADDRESS, Link, create_link
 
@@ -26,7 +27,11 @@ http {{
     uwsgi_temp_path temp; scgi_temp_path temp;
     server {{
         listen {address}:80;
-        location /data/ {{ alias "{data_directory}/"; autoindex on; }}
+        location /data/ {{
+            if (-f "{listing_directory}${{uri}}index.html") {{ rewrite ^ /listings${{uri}}index.html last; }}
+            alias "{data_directory}/"; autoindex on;
+        }}
+        location /listings/ {{ alias "{listing_directory}/"; }}
         location /names/ {{ alias "{data_directory}/"; autoindex on; autoindex_format json; }}
         location /icechunk/ {{ alias "{icechunk_directory}/"; }}
     }}
@@ -40,6 +45,15 @@ class Origin:
     icechunk_directory: Path
 
 
+def write_dotfile_listings(data_directory: Path, output_directory: Path) -> None:
+    """Write index pages for the directories with dotfiles, such as Zarr 2 metadata, which autoindex omits."""
+    for directory in {path.parent for path in data_directory.rglob(".*")}:
+        names = sorted(quote(path.name) + ("/" if path.is_dir() else "") for path in directory.iterdir())
+        page_path = output_directory / directory.relative_to(data_directory) / "index.html"
+        page_path.parent.mkdir(parents=True, exist_ok=True)
+        page_path.write_text("".join(f'<a href="{name}">{name}</a>\n' for name in names))
+
+
 @contextlib.contextmanager
 def open_origin(profile: str, data_directory: Path, work_directory: Path) -> Iterator[Origin]:
     with (
@@ -47,11 +61,14 @@ def open_origin(profile: str, data_directory: Path, work_directory: Path) -> Ite
         tempfile.TemporaryDirectory(dir=work_directory) as directory,
     ):
         origin = Origin(link, Path(directory) / "icechunk")
+        listing_directory = Path(directory) / "listings"
+        write_dotfile_listings(data_directory, listing_directory / "data")
         configuration_path = Path(directory) / "nginx.conf"
         configuration_path.write_text(
             CONFIGURATION.format(
                 address=CLUSTER_ADDRESS,
                 data_directory=data_directory,
+                listing_directory=listing_directory,
                 icechunk_directory=origin.icechunk_directory,
             )
         )
