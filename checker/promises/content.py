@@ -1,5 +1,6 @@
 """Promises 2 and 3: every result, even in a run that fails later, equals the pinned version's."""
 
+import signal
 import zlib
 
 from checker.history import Event, select_events
@@ -28,6 +29,15 @@ def compute_expected_operation(operation: list, files: dict[str, File]) -> list 
     return operation
 
 
+def is_permitted_short_read(run: Event, operation: list, files: dict[str, File]) -> bool:
+    """The documented limit: in a run that fails, a mount read may return a correct prefix."""
+    if operation[0] != "read" or run["interface"] != "mount" or run["status"] not in (69, -signal.SIGKILL):
+        return False
+    _, path, offset, length, received_length, checksum = operation
+    expected = compute_expected_operation(["read", path, offset, received_length], files)
+    return 0 < received_length < length and expected[4:] == [received_length, checksum]
+
+
 def check_content(events: list[Event]) -> Violations:
     trees = {publish["version"]: publish["tree"] for publish in select_acknowledged(events)}
     attempted_trees = {publish["tree"] for publish in select_events(events, "publish")}
@@ -37,7 +47,8 @@ def check_content(events: list[Event]) -> Violations:
     for tree, run in sorted((item for item in runs if item[0] in attempted_trees), key=lambda item: item[0]):
         files = generate_tree(TreeKey.parse(tree))
         for operation in run["operations"]:
-            if operation != (expected := compute_expected_operation(operation, files)):
+            expected = compute_expected_operation(operation, files)
+            if operation != expected and not (expected and is_permitted_short_read(run, operation, files)):
                 yield (
                     run,
                     f"{run['interface']} on {get_pinned_version(run)}: {operation}, expected {expected}",
