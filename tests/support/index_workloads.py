@@ -170,6 +170,26 @@ def matrix_rows(recorder, kind="mask"):
         recorder.log_read("F.npy", traces.offset + row * row_bytes, row_bytes)
 
 
+@register(
+    truncated={},
+    rounded={"convert": np.round},
+    mapped={"is_mapped": True},
+    unknown_layout={"name": "movie.raw"},
+)
+def frames_at_times(recorder, convert=np.floor, is_mapped=False, name="movie.npy"):
+    """Each event reads the one large frame in which its time falls."""
+    onsets = recorder.create_onsets(400, 0.5)
+    frame_bytes = 320_000
+    shape = (int(onsets[-1] * 30) + 5, frame_bytes)
+    origin = np.lib.format.open_memmap(recorder.get_path(name), "w+", np.uint8, shape).offset
+    recorder.share_array("onsets.npy", onsets)
+    recorder.log_read(name, 0, 128)
+    for frame in convert(onsets * 30).astype(int).tolist():
+        (recorder.touch_pages if is_mapped else recorder.log_read)(
+            name, origin + frame * frame_bytes, frame_bytes
+        )
+
+
 @register()
 def channel_major(recorder):
     shape = (16, 4_000_000)
@@ -239,6 +259,7 @@ def read_trials(signal, starts, conditions, chosen, rate, channels=np.s_[:]):
     each_condition={"chosen": sorted(CONDITIONS)},
     no_rate={"has_rate": False},
     channel_subset={"chunks": (1000, 16), "channels": np.s_[10:40]},
+    small_chunks={"chunks": (50, 64)},
     newest_format={"libver": "latest"},
     contiguous={"chunks": None},
 )

@@ -1,7 +1,7 @@
 """Index columns, and bounded pages of their rows."""
 
 from collections import OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any, NamedTuple
@@ -18,7 +18,10 @@ MAX_MATRIX_WIDTH = 16
 MAX_FIELD_COUNT = 64
 MAX_LABEL_BYTES = 32
 MAX_GROUP_COUNT = 4096
-PAGE_CACHE_BYTES = 2 << 20
+LARGE_CACHE_BYTES = 3 << 19
+SMALL_CACHE_BYTES = 1 << 19
+SMALL_ITEM_BYTES = 16 << 10
+ITEM_OVERHEAD_BYTES = 1024
 
 
 @dataclass(eq=False)
@@ -108,20 +111,27 @@ def create_previous_values(column: Column) -> Column:
 
 
 class PageCache:
-    def __init__(self) -> None:
-        self._items: OrderedDict[tuple[str, Column, int], tuple[Any, int]] = OrderedDict()
-        self._size = 0
+    """Small items have a capacity of their own, so that a scan of a large index does not displace them."""
 
-    def get_item(self, key: tuple[str, Column, int], load: Callable[[], tuple[Any, int]]) -> Any:
+    def __init__(self) -> None:
+        self.load_count = 0
+        self._small: OrderedDict[Hashable, tuple[Any, int]] = OrderedDict()
+        self._large: OrderedDict[Hashable, tuple[Any, int]] = OrderedDict()
+
+    def get_item(self, key: Hashable, load: Callable[[], tuple[Any, int]]) -> Any:
         """`load` returns the item and its size in bytes."""
-        if key not in self._items:
-            item, size = load()
-            self._items[key] = item, size + 512
-            self._size += size + 512
-            while self._size > PAGE_CACHE_BYTES and len(self._items) > 4:
-                self._size -= self._items.popitem(last=False)[1][1]
-        self._items.move_to_end(key)
-        return self._items[key][0]
+        for items in (self._small, self._large):
+            if key in items:
+                items.move_to_end(key)
+                return items[key][0]
+        item, size = load()
+        is_small = size <= SMALL_ITEM_BYTES
+        self.load_count += not is_small
+        items, capacity = (self._small, SMALL_CACHE_BYTES) if is_small else (self._large, LARGE_CACHE_BYTES)
+        items[key] = item, size + ITEM_OVERHEAD_BYTES
+        while len(items) > 4 and sum(size for _, size in items.values()) > capacity:
+            items.popitem(last=False)
+        return item
 
 
 class Page:
@@ -132,17 +142,17 @@ class Page:
         self.stop = min(start + PAGE_ROWS, table_rows)
         self.row_count = self.stop - start
         self.table_rows = table_rows
-        self._cache = cache
+        self.cache = cache
 
     def move_to(self, start: int) -> "Page":
-        return Page(self._cache, self.table_rows, start)
+        return Page(self.cache, self.table_rows, start)
 
     def get_values(self, column: Column) -> Array:
         def load() -> tuple[Array, int]:
             values = column.read_values(self.start, self.stop)
             return values, values.nbytes
 
-        values: Array = self._cache.get_item(("values", column, self.start), load)
+        values: Array = self.cache.get_item(("values", column, self.start), load)
         return values
 
     def get_numbers(self, column: Column) -> Array:
@@ -164,7 +174,7 @@ class Page:
                 return None, 0
             return Groups(values[rows[starts]], starts, rows.astype(np.int32)), 4 * len(rows)
 
-        groups: Groups | None = self._cache.get_item(("groups", column, self.start), load)
+        groups: Groups | None = self.cache.get_item(("groups", column, self.start), load)
         return groups
 
 

@@ -26,6 +26,7 @@ MAX_CHECK_INTERVAL = 128  # Visits between two fits of a model that predicts wel
 EAGER_SEARCH_COUNT = 12  # After this many fruitless searches, the interval between them grows.
 ESTABLISHED_BITS = 40
 MAX_FOLLOW_COUNT = 6  # Fits with an established relation alone, before others are searched.
+LOAD_COUNTS = (6, 12)  # A large index is scanned in steps, with a forecast after each.
 BITS_PER_CONFIDENT_ROW = 2
 MAX_CONFIDENT_ROWS = 48
 MAX_REORDER_COUNT = 128
@@ -149,14 +150,18 @@ class Engine:
 
     def _issue_forecasts(self, track: Track, model: Model) -> Iterator[Forecast]:
         history = track.history
-        projection = project_model(model, history.target, MAX_FORECAST_EXTENTS, MAX_FORECAST_EXTENTS)
         if all(other.selection != model.selection for other in track.models.values()):
             track.selection_start_count = history.visit_count
+        for load_count in LOAD_COUNTS:
+            projection = project_model(model, history.target, MAX_FORECAST_EXTENTS, load_count)
+            if not projection.is_interrupted or load_count == LOAD_COUNTS[-1]:
+                break
+            yield self._create_forecast(track, model, projection)
         # Early fits sharpen the model, and raise the confidence faster than the scheduler would.
         interval = min(max(history.visit_count - track.selection_start_count, 2), MAX_CHECK_INTERVAL)
         if not projection.is_complete:
             interval = min(interval, len(projection.row_ends) // 3 + 1)
-        track.next_check_count = history.visit_count + interval
+        track.next_check_count = history.visit_count + (0 if projection.is_interrupted else interval)
         needs_successor = projection.is_complete and history.visit_count > 4 and len(model.labels) < 2
         if needs_successor and track.successor_extents is None and track.best_bits >= ESTABLISHED_BITS:
             yield self._create_forecast(track, model, projection)
@@ -179,7 +184,7 @@ class Engine:
                     * SUCCESSOR_VISIT_FRACTION
                 )
                 row_count = min(max(row_count, 1), MAX_CONFIDENT_ROWS)
-                return project_model(*transferred, MAX_FORECAST_EXTENTS, row_count).extents
+                return project_model(*transferred, row_count, LOAD_COUNTS[0]).extents
         return []
 
     def _create_forecast(self, track: Track, model: Model, projection: Projection) -> Forecast:

@@ -61,6 +61,19 @@ class Selection(NamedTuple):
         return rows
 
 
+class Rounding(NamedTuple):
+    """Reads cover whole rows, and go a margin beyond them."""
+
+    row_size: int
+    phase: int
+    margin_before: float = 0
+    margin_after: float = 0
+
+    def round_positions(self, positions: Array) -> Array:
+        rounded: Array = np.round((positions - self.phase) / self.row_size) * self.row_size + self.phase
+        return rounded
+
+
 class Window(NamedTuple):
     """What is read around an anchor, with one distance for each column of the relation."""
 
@@ -69,6 +82,7 @@ class Window(NamedTuple):
     # If set, `after` counts from the position of this column's value, or of the anchor's value plus it.
     end_column: Column | None = None
     is_duration: bool = False
+    rounding: Rounding | None = None
     visit_count: int = 0  # How many visits the estimate rests on.
 
 

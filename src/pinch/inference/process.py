@@ -19,6 +19,7 @@ PR_SET_PDEATHSIG = 1
 MAX_EXTRA_DATA_BYTES = 32 << 20  # Beyond this, an allocation fails, and so does only the step that needs it.
 SMALL_READ_BYTES = 16 << 10
 SMALL_READ_CACHE_SIZE = 16
+SCAN_READAHEAD = 4
 
 
 class AgentSource:
@@ -26,6 +27,7 @@ class AgentSource:
         self._input = incoming
         self._output = outgoing
         self._segments: OrderedDict[tuple[str, int], bytes] = OrderedDict()
+        self._scan_offsets: dict[str, int] = {}
         self._get_size = functools.lru_cache(256)(lambda path: self.call("size", path)[0])
 
     def send(self, *message: Any) -> None:
@@ -51,8 +53,13 @@ class AgentSource:
             self._segments.move_to_end((path, index))
             return self._segments[path, index][start : start + length]
         stop = min(offset + length, self.get_size(path) or 0)
-        if stop - offset > MAX_READ_BYTES:
-            self.prefetch([(path, offset, min(stop - offset, 64 * BLOCK_BYTES))])
+        # A large index is scanned from start to end, and may have been evicted since the analysis read it.
+        is_scan = stop - offset >= 2 * BLOCK_BYTES and self._scan_offsets.get(path) == offset
+        self._scan_offsets = dict([*self._scan_offsets.items()][-8:]) | {path: stop}
+        if is_scan or stop - offset > MAX_READ_BYTES:
+            self.prefetch(
+                [(path, offset, min((stop - offset) * (1 + SCAN_READAHEAD * is_scan), 64 * BLOCK_BYTES))]
+            )
         pieces = range(offset, stop, MAX_READ_BYTES)
         return b"".join(self._read_piece(path, piece, min(MAX_READ_BYTES, stop - piece)) for piece in pieces)
 

@@ -8,14 +8,13 @@ from typing import Any
 
 import numpy as np
 
-from pinch.inference.columns import Array, Page
-from pinch.inference.model import Model
+from pinch.inference.columns import PAGE_ROWS, Array, Page
+from pinch.inference.model import Model, Selection
+from pinch.inference.protocol import MAX_FORECAST_EXTENTS
 from pinch.inference.source import Extent
 from pinch.inference.targets import Cell, GridTarget, LinearTarget, Target
 from pinch.inference.visits import ALL_AXES
-from pinch.inference.windows import get_end_positions
 
-MAX_PAGE_COUNT = 6
 MAX_CELLS_PER_ROW = 512
 UNCERTAIN_GROUP_ROWS = 6
 
@@ -25,18 +24,17 @@ class Projection:
     extents: list[Extent] = dataclasses.field(default_factory=list)
     row_ends: list[int] = dataclasses.field(default_factory=list)  # The extent count after each row.
     is_complete: bool = False  # The model predicts nothing further.
+    is_interrupted: bool = False  # It ends because more pages of the index would have to be loaded.
 
 
-def project_model(model: Model, target: Target, max_extent_count: int, max_row_count: int) -> Projection:
+def project_model(model: Model, target: Target, max_row_count: int, max_load_count: int) -> Projection:
     projection = Projection()
-    for batch in iterate_rows(model):
-        if batch is None:
-            return projection
-        page, rows = batch
-        taken_rows = rows[: max_row_count - len(projection.row_ends)]
-        expected_count = len(projection.row_ends) + len(rows)
-        boxes = get_boxes(model, page, taken_rows)
-        remaining_count = max_extent_count - len(projection.extents)
+    cache = model.page.cache
+    max_load_count += cache.load_count
+    for values in iterate_values(model):
+        expected_count = len(projection.row_ends) + len(values)
+        boxes = get_boxes(model, values[: max_row_count - len(projection.row_ends)])
+        remaining_count = MAX_FORECAST_EXTENTS - len(projection.extents)
         for extents in (
             map_ranges(boxes, target)
             if isinstance(target, LinearTarget)
@@ -46,31 +44,50 @@ def project_model(model: Model, target: Target, max_extent_count: int, max_row_c
                 if extent[2] > 0 and projection.extents[-1:] != [extent]:
                     projection.extents.append(extent)
             projection.row_ends.append(len(projection.extents))
-            if len(projection.extents) >= max_extent_count:
-                del projection.extents[max_extent_count:]
+            if len(projection.extents) >= MAX_FORECAST_EXTENTS:
+                del projection.extents[MAX_FORECAST_EXTENTS:]
                 return projection
         if len(projection.row_ends) < expected_count:
+            return projection
+        if cache.load_count > max_load_count:
+            projection.is_interrupted = True
             return projection
     projection.is_complete = True
     return projection
 
 
-def iterate_rows(model: Model) -> Iterator[tuple[Page, Array] | None]:
-    """Yield the rest of the model's group and then the likely next groups. None means that there is more."""
+def select_values(model: Model, selection: Selection, page: Page) -> Array:
+    """Return, for each selected row, its index in the table, the relation's values, and its end value."""
+    columns = (*model.relation.columns, model.window.end_column or model.relation.columns[0])
+
+    def load() -> tuple[Array, int]:
+        rows = selection.get_rows(page)
+        values = np.empty((len(rows), 1 + len(columns)))
+        values[:, 0] = rows + page.start
+        for index, column in enumerate(columns, 1):
+            values[:, index] = page.get_values(column)[rows] if len(rows) else 0
+        return values, values.nbytes
+
+    values: Array = page.cache.get_item((selection, columns, page.start), load)
+    return values
+
+
+def iterate_values(model: Model) -> Iterator[Array]:
+    """Yield the rest of the model's group, a page at a time, and then the likely next groups."""
     page, rank, selection = model.page, model.next_rank, model.selection
     labels, is_certain = predict_labels(model)
-    limit, page_count = model.row_limit, 1
+    limit, first_row = model.row_limit, page.start
     while True:
-        rows = selection.get_rows(page)
-        yield page, rows[rank : limit : selection.step]
-        rank = max(rank - len(rows), (rank - len(rows)) % selection.step)
-        limit = None if limit is None else limit - len(rows)
+        values = select_values(model, selection, page)
+        if first_row > page.start:
+            values = values[values[:, 0] >= first_row]
+        yield values[rank : limit : selection.step, 1:]
+        rank = max(rank - len(values), (rank - len(values)) % selection.step)
+        limit = None if limit is None else limit - len(values)
         if page.stop < page.table_rows and (limit is None or limit > 0):
-            if (page_count := page_count + 1) > MAX_PAGE_COUNT:
-                yield None
-            page = page.move_to(page.stop)
+            page, first_row = page.move_to(page.stop // PAGE_ROWS * PAGE_ROWS), page.stop
         elif labels:
-            page, rank, selection = page.move_to(0), 0, selection._replace(label=labels.pop(0))
+            page, first_row, rank, selection = page.move_to(0), 0, 0, selection._replace(label=labels.pop(0))
             limit = model.row_limit if is_certain else UNCERTAIN_GROUP_ROWS * selection.step
         else:
             return
@@ -79,8 +96,14 @@ def iterate_rows(model: Model) -> Iterator[tuple[Page, Array] | None]:
 def predict_labels(model: Model) -> tuple[list[Any], bool]:
     """Return the groups that probably follow, and whether the groups so far bear that order out."""
     column = None if model.is_interleaved else model.selection.group_column
-    groups = column and model.page.move_to(0).get_groups(column)
-    labels = groups.labels.tolist() if groups else []
+    if column is None:
+        return [], False
+
+    def load_labels() -> tuple[list[Any], int]:
+        groups = model.page.move_to(0).get_groups(column)
+        return (groups.labels.tolist(), 4 * len(groups.labels)) if groups else ([], 0)
+
+    labels = model.page.cache.get_item(("labels", column), load_labels)
     ranks = [labels.index(label) for label in model.labels[-3:] if label in labels]
     steps = [following - rank for rank, following in itertools.pairwise(ranks)]
     if (len(steps) == 2 and steps[0] == steps[1]) or ranks == [0, 1]:
@@ -90,14 +113,15 @@ def predict_labels(model: Model) -> tuple[list[Any], bool]:
     return [], False
 
 
-def get_boxes(model: Model, page: Page, rows: Array) -> list[list[tuple[float, float]]]:
+def get_boxes(model: Model, values: Array) -> list[list[tuple[float, float]]]:
     """Return each row's (start, stop) on each of the relation's axes."""
     relation, window = model.relation, model.window
-    anchors = np.stack([page.get_values(column)[rows] for column in relation.columns], axis=1)
-    ends = anchors = anchors.astype(np.float64) * relation.scale + relation.offset
+    ends = anchors = values[:, :-1] * relation.scale + relation.offset
     if window.end_column is not None:
-        ends = get_end_positions(relation, window, page, rows)[:, None]
+        ends = values[:, -1:] * relation.scale + (anchors if window.is_duration else relation.offset)
     bounds = np.stack([anchors - window.before, ends + window.after], axis=2)
+    if rounding := window.rounding:
+        bounds = rounding.round_positions(bounds) + np.array([-rounding.margin_before, rounding.margin_after])
     bounds[~np.isfinite(bounds).all(axis=(1, 2))] = -1
     boxes: list[list[tuple[float, float]]] = bounds.tolist()
     return boxes

@@ -73,6 +73,9 @@ def propose_scales(column: Column, page: Page, view: View, target: Target) -> It
             if 0.01 < rate / full_rate < 1.5 and scale not in seen:
                 seen.add(scale)
                 yield Relation((column,), view.axis, scale, origin + row_size / 2, cost + rate_cost)
+                # For a window of one row, it matters whether times are rounded or truncated.
+                if not is_integral and view.visit_length < 2 * row_size:
+                    yield Relation((column,), view.axis, scale, origin, cost + rate_cost)
 
 
 def guess_rows(view: View, max_row_size: float) -> Iterator[tuple[int, int, int]]:
@@ -81,11 +84,9 @@ def guess_rows(view: View, max_row_size: float) -> Iterator[tuple[int, int, int]
         yield view.row_size, 0, LAYOUT_COST_BITS
     if view.cell_size or view.row_size > 8:
         return
-    starts = view.starts[: view.scored_count][view.is_major].astype(np.int64)
-    # The oldest visit may be a header.
-    spacing = int(np.gcd.reduce((starts[:-1] if len(starts) > 3 else starts) - starts[0]))
+    spacing, phase = view.estimate_spacing()
     if spacing > 8:
-        yield spacing, int(starts[0]) % spacing, GUESS_COST_BITS
+        yield spacing, phase, GUESS_COST_BITS
     divisors = find_divisors(view.size)
     for row_size in divisors[(divisors <= max_row_size) & (divisors > MIN_FILL * max_row_size)][-2:].tolist():
         yield row_size, 0, GUESS_COST_BITS

@@ -14,7 +14,8 @@ from pinch.inference.relations import MAX_EXACTNESS_BITS, has_integers
 from pinch.inference.visits import ALL_AXES, CACHED, PAGE_BYTES, UNCOVERED, View
 
 LOOKBACK_ROWS = 96
-MAX_END_COUNT = 256
+MAX_END_COUNT = 1024
+MAX_MATRIX_SIZE = 256 * LOOKBACK_ROWS
 MIN_REORDER_ROWS = 8
 REPEAT_COST_BITS = 0.2  # For a row that is covered, but explains no further visit.
 
@@ -56,11 +57,12 @@ def align_rows(
 ) -> Alignment | None:
     """Return the stretch of `rows` that best explains the last visits. It stays within one group."""
     view = evidence.view
-    ends = min_end + np.flatnonzero(evidence.is_end[rows[min_end:]])[:MAX_END_COUNT]
+    ends = min_end + np.flatnonzero(evidence.is_end[rows[min_end:]])
+    ends = ends[: MAX_END_COUNT // 4 if group_starts is None else MAX_END_COUNT]
     if not len(ends):
         return None
     firsts = 0 * ends if group_starts is None else group_starts[group_starts.searchsorted(ends, "right") - 1]
-    depth = min(LOOKBACK_ROWS, int((ends - firsts).max()) + 1)
+    depth = min(LOOKBACK_ROWS, MAX_MATRIX_SIZE // len(ends), int((ends - firsts).max()) + 1)
     # One line for each possible end, looking back from it.
     indexes = ends[:, None] - np.arange(depth)
     passed_rows = rows[np.maximum(indexes, 0)]

@@ -8,7 +8,7 @@ import numpy as np
 
 from pinch.inference.catalog import Catalog
 from pinch.inference.columns import PAGE_ROWS, Array, Column, Page, PageCache
-from pinch.inference.model import Model, Relation
+from pinch.inference.model import Model, Relation, Selection
 from pinch.inference.relations import (
     count_explained_visits,
     get_anchors,
@@ -41,8 +41,16 @@ FENCE_ROWS = PAGE_ROWS // 2
 
 
 def is_acceptable(candidate: Candidate | None) -> bool:
-    return bool(
-        candidate and candidate.bits >= MIN_EVIDENCE_BITS and candidate.alignment.precision >= MIN_PRECISION
+    if (
+        candidate is None
+        or candidate.bits < MIN_EVIDENCE_BITS
+        or candidate.alignment.precision < MIN_PRECISION
+    ):
+        return False
+    # Row numbers that nothing selects from are a plain stride.
+    return (
+        bool(candidate.evidence.relation.columns[0].path)
+        or candidate.selection._replace(step=1) != Selection()
     )
 
 
@@ -77,7 +85,7 @@ class Search:
         """Keep the model's relation. Try its selection, then another group, then any selection."""
         relation, selection = model.relation, model.selection
         view = self._get_view(relation.axis)[0]
-        value = (view.starts[0] - relation.offset) / relation.scale
+        value = (view.position - relation.offset) / relation.scale
         pages = self._choose_pages(relation.columns[0], value, model.page.start)
         candidates: list[Candidate | None] = []
         for page in pages:
@@ -148,7 +156,7 @@ class Search:
             variants = [column]
             if column.path and has_integers(values) and values[0] > 0 and np.all(values[1:] >= values[:-1]):
                 variants += [self._catalog.get_previous_values(column)] * (column.row_count <= PAGE_ROWS)
-            estimate = view.starts[0] / view.size * column.get_value(column.row_count - 1)
+            estimate = view.position / view.size * column.get_value(column.row_count - 1)
             yield from itertools.product(variants, self._choose_pages(column, estimate))
 
     def _propose_from_layout(self, table: list[Column], view: View) -> Iterator[tuple[Relation, Page]]:

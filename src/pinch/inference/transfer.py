@@ -84,6 +84,7 @@ def transfer_model(
     window = window._replace(
         before=tuple(factor * distance for distance in window.before),
         after=tuple(factor * distance for distance in window.after),
+        rounding=window.rounding if factor == 1 else None,
         end_column=window.end_column and replace_column(window.end_column),
     )
     relation = relation._replace(

@@ -1,8 +1,9 @@
 """The recent reads of one target, as intervals along one coordinate."""
 
+import dataclasses
+import itertools
 import math
 from collections import deque
-from dataclasses import dataclass
 
 import numpy as np
 
@@ -14,6 +15,7 @@ MAX_VISIT_COUNT = 256
 MAX_CELL_COUNT = 1024
 SCORED_VISIT_COUNT = 32
 NEIGHBOR_AGES = 8
+MIN_JOINED_CELLS = 4
 MAX_SURPRISE_COUNT = 4  # For one visit that keeps growing.
 MAX_MINOR_BYTES = 8 << 10
 PAGE_BYTES = 4096
@@ -23,7 +25,7 @@ CACHED = MAX_VISIT_COUNT  # The age of a position that was read long ago, and ma
 ALL_AXES = -1  # The axis of a view whose positions number the cells of a grid.
 
 
-@dataclass(slots=True)
+@dataclasses.dataclass(slots=True)
 class Visit:
     """Adjacent reads by one stream, or the reads of one cell."""
 
@@ -66,7 +68,6 @@ class View:
         self.scored_count = min(len(visits), SCORED_VISIT_COUNT)
         starts, stops = self.starts[: self.scored_count], self.stops[: self.scored_count]
         lengths = stops - starts
-        # Small reads between large ones are metadata, such as a TIFF page's tags.
         self.is_major = (lengths > MAX_MINOR_BYTES) | (16 * lengths >= get_quantile(lengths, 0.75))
         self.visit_length = get_quantile(lengths[self.is_major])
         self.is_paged = not cell_size and not np.any(starts % PAGE_BYTES)
@@ -75,6 +76,7 @@ class View:
         streams = np.array([visit.stream for visit in visits[: self.scored_count]])
         self.stream_count = len(get_distinct(streams))
         self.is_own = streams == stream
+        self.position = float(starts[self.is_own.argmax()])  # Where that stream has last read.
         # The visits that a hypothesis must explain. Other streams may follow other groups, and a visit that
         # the page cache has cut short may not contain its anchor.
         self.is_required = self.is_major & self.is_own & ~self._is_neighbor.any(axis=1)
@@ -85,6 +87,13 @@ class View:
         """Return the age of the newest visit that covers each position, or UNCOVERED."""
         ages: Array = self._ages[self._edges.searchsorted(positions, "right")]
         return ages
+
+    def estimate_spacing(self) -> tuple[int, int]:
+        """Return the largest step, and its phase, at which the recent visits start."""
+        starts = self.starts[: self.scored_count][self.is_major].astype(np.int64)
+        # The oldest visit may be a header.
+        spacing = int(np.gcd.reduce((starts[:-1] if len(starts) > 3 else starts) - starts[0]))
+        return spacing, int(starts[0]) % max(spacing, 1)
 
     def get_focus(self, is_surprised: bool) -> Array:
         """Return the ages at which a hypothesis may end."""
@@ -125,6 +134,21 @@ class View:
         return is_neighbor
 
 
+def join_cells(cells: list[Visit]) -> list[Visit]:
+    """If nearly every window spans several cells, return one visit for each run of them, newest first."""
+    runs: list[tuple[int, Visit]] = []
+    for age, cell in sorted(enumerate(cells), key=lambda item: item[1].start):
+        if runs and runs[-1][1].stop == cell.start:
+            runs[-1][1].merge(cell)
+            runs[-1] = min(runs[-1][0], age), runs[-1][1]
+        else:
+            runs.append((age, dataclasses.replace(cell)))
+    lengths = sorted(run.stop - run.start for _, run in runs)
+    if len(runs) < 2 or lengths[(len(runs) + 1) // 4] < MIN_JOINED_CELLS * (cells[0].stop - cells[0].start):
+        return cells
+    return [run for _, run in sorted(runs, key=lambda item: item[0])]
+
+
 class History:
     def __init__(self, target: LinearTarget | GridTarget) -> None:
         self.target = target
@@ -146,6 +170,8 @@ class History:
     def take_surprise(self) -> bool:
         """Return whether a visit since the last call was wholly unpredicted, and turn to its stream."""
         visits, self._new_visits = self._new_visits, []
+        minor_length = self._get_minor_length()
+        visits = [visit for visit in visits if visit.cell or visit.stop - visit.start > minor_length]
         surprises = [
             visit
             for visit in visits
@@ -177,7 +203,9 @@ class History:
     def create_view(self, axis: int) -> View:
         target = self.target
         if isinstance(target, LinearTarget):
-            return View(list(reversed(self.visits)), self.stream, 0, target.size, target.row_bytes, 0)
+            minor_length = self._get_minor_length()
+            ordered = sorted(self.visits, key=lambda visit: visit.stop - visit.start > minor_length)[::-1]
+            return View(ordered, self.stream, 0, target.size, target.row_bytes, 0)
         is_flat = axis == ALL_AXES
         cell_size = 1 if is_flat else target.chunk_shape[axis]
         strides = [math.prod(target.grid_shape[other + 1 :]) for other in range(len(target.shape))]
@@ -187,10 +215,15 @@ class History:
             if index not in visits:
                 start = index * cell_size
                 visits[index] = Visit(start, start + cell_size, visit.stream, visit.is_predicted, visit.cell)
-                if len(visits) == MAX_VISIT_COUNT:
-                    break
+        cells = list(visits.values())
         size = math.prod(target.grid_shape) if is_flat else target.shape[axis]
-        return View(list(visits.values()), self.stream, axis, size, 1, cell_size)
+        cells = (cells if is_flat else join_cells(cells))[:MAX_VISIT_COUNT]
+        return View(cells, self.stream, axis, size, 1, cell_size)
+
+    def _get_minor_length(self) -> int:
+        """Return the length up to which a visit is metadata, such as the tags between TIFF pages."""
+        lengths = sorted(visit.stop - visit.start for visit in itertools.islice(reversed(self.visits), 96))
+        return min(lengths[-3] // 16, MAX_MINOR_BYTES) if len(lengths) > 3 else 0
 
     def _add_visit(self, visit: Visit) -> None:
         is_new = True

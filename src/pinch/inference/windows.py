@@ -3,13 +3,15 @@
 import numpy as np
 
 from pinch.inference.columns import Array, Column, Page, get_quantile, mark_changes
-from pinch.inference.model import Relation, Window
+from pinch.inference.model import Relation, Rounding, Window
 from pinch.inference.targets import GridTarget
 from pinch.inference.visits import UNCOVERED, View
 
 # Kernel readahead varies from fault to fault, and a missing block costs more than an unused one.
 PAGED_QUANTILE = 0.9
 MAX_WINDOW_CELLS = 8
+MIN_ROUNDED_ROW_BYTES = 2048
+MIN_ROUNDED_PAGED_ROW_BYTES = 192 << 10  # Smaller rows are lost in the readahead.
 
 
 def get_end_positions(relation: Relation, window: Window, page: Page, rows: Array) -> Array:
@@ -39,8 +41,26 @@ def group_by_run(
     return rows[is_first], rows[is_last], starts[is_first], stops
 
 
-def estimate_distance(distances: Array, view: View) -> float:
+def find_rounding(view: View, starts: Array, stops: Array) -> Rounding | None:
+    row_size, phase = view.row_size, 0
+    if not row_size and not view.is_paged and len(starts) > 4:
+        row_size, phase = view.estimate_spacing()
+    if view.cell_size or row_size < (MIN_ROUNDED_PAGED_ROW_BYTES if view.is_paged else MIN_ROUNDED_ROW_BYTES):
+        return None
+    rounding = Rounding(row_size, phase)
+    before, after = rounding.round_positions(starts) - starts, stops - rounding.round_positions(stops)
+    if get_quantile(np.abs(before - get_quantile(before)), 0.75) > row_size / 8:
+        return None
+    return Rounding(row_size, phase, estimate_distance(before, view), estimate_distance(after, view))
+
+
+def estimate_distance(distances: Array, view: View, rounding: Rounding | None = None) -> float:
     """Return a window's extent on one side, given how far each read went beyond its anchor."""
+    if rounding is not None:
+        # Rounding spreads the distances evenly over one row, so their extremes give the best estimate.
+        median = get_quantile(distances)
+        distances = distances[np.abs(distances - median) < 0.9 * rounding.row_size]
+        return float(distances.min() + distances.max()) / 2
     if not view.cell_size:
         return get_quantile(distances, PAGED_QUANTILE if view.is_paged else 0.5)
     # Whole cells only give an upper bound, which closes in as more rows are seen.
@@ -51,22 +71,26 @@ def estimate_distance(distances: Array, view: View) -> float:
 def estimate_window(relation: Relation, page: Page, rows: Array, view: View, table: list[Column]) -> Window:
     first_rows, last_rows, starts, stops = group_by_run(relation, page, rows, view)
     best = Window((), ())
-    before = estimate_distance(get_end_positions(relation, best, page, first_rows) - starts, view)
     last_rows, stops = last_rows[np.isfinite(stops)], stops[np.isfinite(stops)]
+    if rounding := find_rounding(view, starts, stops):
+        starts, stops = rounding.round_positions(starts), rounding.round_positions(stops)
+    before = estimate_distance(get_end_positions(relation, best, page, first_rows) - starts, view, rounding)
 
     def measure_spread(window: Window) -> float:
         distances = stops - get_end_positions(relation, window, page, last_rows)
         return float(np.nan_to_num(get_quantile(distances, 0.85) - get_quantile(distances, 0.15), nan=np.inf))
 
-    if len(stops) >= 3 and measure_spread(best) > max(view.cell_size, view.visit_length / 8):
+    if len(stops) >= 3 and measure_spread(best) > max(
+        view.cell_size, view.visit_length / 8, rounding.row_size if rounding else 0
+    ):
         alternatives = [
             Window((), (), column, flag) for column in table if column.is_numeric for flag in (False, True)
         ]
         alternative = min(alternatives, key=measure_spread, default=best)
         if measure_spread(alternative) < measure_spread(best) / 2:
             best = alternative
-    after = estimate_distance(stops - get_end_positions(relation, best, page, last_rows), view)
-    return best._replace(before=(before,), after=(after,))
+    after = estimate_distance(stops - get_end_positions(relation, best, page, last_rows), view, rounding)
+    return best._replace(before=(before,), after=(after,), rounding=rounding)
 
 
 def estimate_box(relation: Relation, page: Page, rows: Array, view: View, target: GridTarget) -> Window:
