@@ -1,0 +1,25 @@
+"""One short seeded run of the black-box checker. checker/README.md describes the long ones."""
+
+import json
+import subprocess
+import sys
+from pathlib import Path
+
+ROOT = Path(__file__).parents[2]
+
+
+def test_promises_hold_under_seeded_faults(tmp_path):
+    options = "--seed 1 --faults 5 --longest-fault 1 --storage-nodes 3 --readers 2 --publishers 1"
+    options += " --recording-mib 5 --budgets-mib 4 6"
+    command = [sys.executable, "-m", "checker", "run", tmp_path / "check", *options.split()]
+
+    result = subprocess.run(command, cwd=ROOT, capture_output=True, text=True)
+
+    assert result.stdout, result.stderr
+    summary = json.loads(result.stdout)
+    assert summary["violations"] == []
+    assert result.returncode == 0
+    assert sum(count for name, count in summary["faults"].items() if not name.startswith("client")) == 5
+    assert summary["commands"]["audit run status 0"] >= 6
+    assert summary["commands"]["data_loss run status 69"] == 3
+    assert summary["coverage"]["runs with sampled allocation"] > 0
