@@ -2,24 +2,36 @@
 
 import contextlib
 import os
+import subprocess
+import sys
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from pinch.cluster.launcher import start_cluster, stop_cluster
-from pinch.cluster.processes import LocalCluster
+from pinch.cluster.launcher import stop_cluster
+from pinch.cluster.processes import LocalCluster, load_local_cluster
 from pinch.config import ClientConfig, load_client_config
+
+PINCH_COMMAND = [sys.executable, "-m", "pinch"]
 
 
 @contextlib.contextmanager
 def create_cluster(
-    parent_directory: Path, storage_node_count: int, host: str | None = None
+    parent_directory: Path,
+    storage_node_count: int,
+    host: str | None = None,
+    command_prefix: Sequence[str] = (),
 ) -> Iterator[tuple[LocalCluster, ClientConfig, Path]]:
     with tempfile.TemporaryDirectory(dir=parent_directory) as name:
         directory = Path(name)
-        cluster = start_cluster(directory, storage_node_count, host)
+        options = [f"--storage-nodes={storage_node_count}", *([f"--host={host}"] if host else [])]
+        subprocess.run(
+            [*command_prefix, *PINCH_COMMAND, "cluster", "up", name, *options],
+            check=True,
+            capture_output=True,
+        )
         try:
-            yield cluster, load_client_config(directory / "client.toml"), directory
+            yield load_local_cluster(directory), load_client_config(directory / "client.toml"), directory
         finally:
             stop_cluster(directory)
 

@@ -93,8 +93,9 @@ def main(directory: Path, size: str, storage_nodes: int) -> None:
     before = statistics.mean(seconds for started_at, seconds in samples if started_at < dead_at)
     during = statistics.mean(seconds for started_at, seconds in samples if started_at >= dead_at)
     print(
-        f"declared dead after {dead_at - killed_at:.1f} s; {len(references) * CHUNK_BYTES / 1e9:.2f} GB copied in "
-        f"{repaired_at - dead_at:.1f} s; mean read {before * 1e3:.2f} ms before, {during * 1e3:.2f} ms during"
+        f"declared dead after {dead_at - killed_at:.1f} s; {len(references) * CHUNK_BYTES / 1e9:.2f} GB "
+        f"copied in {repaired_at - dead_at:.1f} s; "
+        f"mean read {before * 1e3:.2f} ms before, {during * 1e3:.2f} ms during"
     )
 
 

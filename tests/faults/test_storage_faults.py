@@ -236,6 +236,27 @@ def test_drained_node_keeps_its_chunks_while_the_target_disk_is_full(create_clus
     assert count_replicas(cluster, version, chunks) == {2}
 
 
+def test_surplus_chunk_is_deleted_only_after_both_owners_have_it(create_cluster):
+    cluster = create_cluster(3)
+    version = cluster.publish_files(FILES)
+    chunks = list_chunks(cluster, version)
+    former_digests = {path.name for path in cluster.find_chunk_files(version.dataset_id)["storage-2"]}
+    cluster.kill_nodes("storage-2")
+    cluster.run_pinch("node", "remove", "storage-2", "--force")
+    cluster.wait_until_healthy()
+    cluster.kill_nodes("storage-0", "storage-1")
+    for name in ("storage-0", "storage-1"):
+        replace_disk(cluster, name)
+        cluster.start_node(name)
+    cluster.wait_until_healthy()
+
+    cluster.start_node("storage-2")  # It holds no group, and the only copies of its chunks.
+    wait_until(lambda: "storage-2" not in cluster.find_chunk_files(version.dataset_id), "the handoff")
+    assert count_replicas(
+        cluster, version, [item for item in chunks if item.digest.hex() in former_digests]
+    ) == {2}
+
+
 def test_forced_removal_of_a_destroyed_node_completes_repair(create_cluster):
     cluster = create_cluster(3)
     version = cluster.publish_files(FILES)

@@ -88,7 +88,9 @@ def cluster(tmp_path_factory):
 
 
 def create_user_token(cluster, role, name):
-    return cluster.run_pinch("token", "create", "--role", role, "--dataset", name).stdout.strip()
+    return cluster.run_pinch(
+        "token", "create", "--role", role, "--dataset", name, "--user", "admin"
+    ).stdout.strip()
 
 
 def test_endpoints_accept_exactly_the_tokens_that_grant_them(cluster):

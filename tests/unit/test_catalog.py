@@ -16,7 +16,7 @@ from pinch.model.membership import add_nodes
 from pinch.model.messages import CommitRequest
 from pinch.model.ownership import Member
 from pinch.model.protocol import AdmissionRequest
-from pinch.transport.status import ConflictError, StaleEpochError
+from pinch.transport.status import ConflictError, ForbiddenError, StaleEpochError
 
 
 class InstrumentedStore(EmbeddedStore):
@@ -94,6 +94,18 @@ async def test_warm_admission_is_one_operation_yet_sees_other_replicas(store, ca
     assert (await admit_run(catalog)).number == 2
     await publish_version(other_catalog, "third")
     assert (await admit_run(catalog, "3")).number == 3
+
+
+async def test_repeated_admission_keeps_the_registered_version(catalog, other_catalog):
+    request = AdmissionRequest("study", "", uuid.uuid4().hex, None)
+    version = await publish_version(catalog, "first")
+    await catalog.admit_run(request, "user")
+    await publish_version(catalog, "second")
+    assert (await other_catalog.admit_run(request, "user")).version == version
+    with pytest.raises(ForbiddenError):
+        await catalog.admit_run(request, "another user")
+    with pytest.raises(ConflictError):
+        await catalog.delete_version("study", 1, force=False)
 
 
 async def test_concurrent_publishers_get_distinct_numbers(store):

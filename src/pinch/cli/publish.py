@@ -19,7 +19,7 @@ from pinch.publisher.publish import DEFAULT_TIMEOUT_SECONDS, publish_directory
 @click.option(
     "--processes",
     type=click.IntRange(1, 256),
-    help="Upload processes; each needs about 150 MiB.  [default: the CPU count, from 4 to 12]",
+    help="Upload processes; each needs about 150 MiB.  [default: the CPU count, from 4 to 16]",
 )
 @click.option(
     "--timeout",

@@ -8,18 +8,22 @@ import resource
 import signal
 from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 import msgspec
 import uvloop
 
+from pinch.cluster.allocator import release_free_memory, retain_large_buffers
 from pinch.cluster.files import lock_directory, sync_path, write_private_file
 from pinch.cluster.settings import NodeSettings
 from pinch.errors import UsageError
+from pinch.transport.tasks import gather_all, repeat_forever
 
 DATA_FORMAT_VERSION = 1
 DISK_THREAD_COUNT = 32
+MEMORY_RELEASE_INTERVAL_SECONDS = 10
 
 
 def claim_data_directory(settings: NodeSettings, data_directory: Path) -> None:
@@ -43,7 +47,10 @@ def run_node(
     async def serve_until_signal() -> None:
         loop = asyncio.get_running_loop()
         loop.set_default_executor(ThreadPoolExecutor(DISK_THREAD_COUNT, "disk"))
-        task = asyncio.create_task(serve())
+        release_memory = partial(asyncio.to_thread, release_free_memory)
+        task = asyncio.create_task(
+            gather_all([serve(), repeat_forever(release_memory, MEMORY_RELEASE_INTERVAL_SECONDS)])
+        )
         for signal_number in (signal.SIGTERM, signal.SIGINT):
             loop.add_signal_handler(signal_number, lambda: task.cancelling() or task.cancel())
         with contextlib.suppress(asyncio.CancelledError):
@@ -52,6 +59,7 @@ def run_node(
     logging.basicConfig(level=logging.INFO, format=f"%(asctime)s %(levelname)s {settings.name} %(message)s")
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    retain_large_buffers()
     gc.freeze()
     try:
         with lock_directory(data_directory):

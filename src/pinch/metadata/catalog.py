@@ -4,6 +4,7 @@ Every change is one transaction that compares the revisions it read. Any change 
 also rewrites its `datasets/` record, whose revision therefore validates a whole DatasetSnapshot.
 """
 
+import contextlib
 import time
 import uuid
 from collections.abc import Awaitable, Callable, Collection, Mapping
@@ -18,7 +19,7 @@ from pinch.model import messages
 from pinch.model.messages import CommitRequest, CommitResult
 from pinch.model.ownership import Placement
 from pinch.model.protocol import AdmissionRequest, Version
-from pinch.transport.status import ConflictError, StaleEpochError
+from pinch.transport.status import ConflictError, ForbiddenError, StaleEpochError
 
 PLACEMENT_KEY = "placement"
 MAX_PUBLISH_COUNT = 1024
@@ -65,6 +66,9 @@ class DatasetSnapshot(NamedTuple):
 
     def get_version_key(self, number: int) -> str:
         return f"versions/{self.record.dataset_id}/{number:012}"
+
+    def get_run_key(self, run_id: str) -> str:
+        return f"runs/{self.record.dataset_id}/{run_id}"
 
     def find_version(self, version: str) -> VersionRecord:
         if not self.versions:
@@ -117,26 +121,31 @@ class Catalog:
     async def admit_run(self, request: AdmissionRequest, subject: str) -> VersionRecord:
         """Resolve the version and register the run, in one round trip while the dataset is unchanged."""
         dataset = self._snapshots.get(request.dataset_name)
+        with contextlib.suppress(NotFoundError):  # The snapshot may be stale.
+            if dataset and (record := await self._register_run(dataset, request, subject)):
+                return record
         while True:
-            is_cached = dataset is not None
-            dataset = dataset or await self.load_dataset(request.dataset_name)
-            try:
-                record = dataset.find_version(request.version)
-            except NotFoundError:
-                if not is_cached:
-                    raise
-            else:
-                dataset_id = dataset.record.dataset_id
-                puts = {
-                    f"runs/{dataset_id}/{request.run_id}": RunRecord(
-                        record.version.number, subject, time.time()
-                    ),
-                    # Lets a deletion detect a concurrent admission.
-                    f"admissions/{dataset_id}": request.run_id,
-                }
-                if await self._commit({dataset.key: dataset.revision}, puts):
-                    return record
-            dataset = None
+            dataset = await self.load_dataset(request.dataset_name)
+            if record := await self._register_run(dataset, request, subject):
+                return record
+            if existing := await self._store.get(dataset.get_run_key(request.run_id)):
+                # A retry or a hedged request gets the registered version, even if there is a later one.
+                run = decode_record(existing, RunRecord)
+                if run.subject != subject:
+                    raise ForbiddenError(f"the run {request.run_id} belongs to another user")
+                return (await self.load_dataset(dataset.name)).find_version(str(run.version_number))
+
+    async def _register_run(
+        self, dataset: DatasetSnapshot, request: AdmissionRequest, subject: str
+    ) -> VersionRecord | None:
+        record = dataset.find_version(request.version)
+        run_key = dataset.get_run_key(request.run_id)
+        puts = {
+            run_key: RunRecord(record.version.number, subject, time.time()),
+            # Lets a deletion detect a concurrent admission.
+            f"admissions/{dataset.record.dataset_id}": request.run_id,
+        }
+        return record if await self._commit({dataset.key: dataset.revision, run_key: ABSENT}, puts) else None
 
     async def renew_run(self, dataset_id: str, run_id: str) -> None:
         """Rewrite the run's record, since an unchanged revision marks an abandoned run."""

@@ -17,6 +17,7 @@ from typing import NamedTuple
 
 import uvloop
 
+from pinch.cluster.allocator import retain_large_buffers
 from pinch.config import ClientConfig
 from pinch.errors import PinchError
 from pinch.model.digest import CHUNK_BYTES, count_chunks, create_chunk_reference
@@ -141,6 +142,7 @@ def _start_process(pipe: Connection, arguments: ProcessArguments) -> None:
         pipe.poll(None)
         os._exit(0)
 
+    retain_large_buffers()
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     threading.Thread(target=exit_when_closed, daemon=True).start()
     runner = asyncio.Runner(loop_factory=uvloop.new_event_loop)

@@ -28,7 +28,13 @@ from pinch.publisher.batches import (
     iterate_pieces,
     upload_batches,
 )
-from pinch.publisher.source import SourceFile, create_source_error, scan_tree, verify_tree
+from pinch.publisher.source import (
+    SourceFile,
+    create_source_error,
+    scan_tree,
+    verify_tree,
+    wait_for_timestamp_tick,
+)
 from pinch.publisher.uploader import Confirmation, Uploader, create_buckets
 from pinch.storage.client import split_into_batches
 from pinch.transport.client import MetadataClient, decode_message
@@ -50,7 +56,7 @@ class PublishResult(NamedTuple):
 
 def get_default_process_count() -> int:
     # A process waits for each batch's fsync, so even a small machine needs several.
-    return min(max(len(os.sched_getaffinity(0)), 4), 12)
+    return min(max(len(os.sched_getaffinity(0)), 4), 16)
 
 
 def publish_directory(
@@ -112,6 +118,7 @@ class _Publish:
     async def run(self) -> PublishResult:
         self._report_progress("scanning", 0, 0)
         files = scan_tree(self._root)
+        wait_for_timestamp_tick(files)
         await self._register_publish()
         try:
             await self._upload_pieces(list(iterate_pieces(files)))

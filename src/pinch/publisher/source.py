@@ -3,11 +3,14 @@
 import errno
 import os
 import stat
+import time
 from typing import NamedTuple
 
 from pinch.errors import UsageError
 from pinch.model.digest import CHUNK_BYTES
 from pinch.model.manifest import MAX_FILE_BYTES, MAX_PATH_BYTES
+
+TIMESTAMP_TICK_SECONDS = 0.02
 
 
 class SourceError(UsageError):
@@ -70,6 +73,12 @@ def scan_tree(root: bytes) -> list[SourceFile]:
             raise create_source_error(root, path, "it is a special file (a socket, device or named pipe)")
         files.append(_describe_file(path, status))
     return files
+
+
+def wait_for_timestamp_tick(files: list[SourceFile]) -> None:
+    """Ensure that any later write changes a ctime, which has the resolution of the kernel's tick."""
+    age_seconds = time.time() - max(file.ctime_ns for file in files) / 1e9
+    time.sleep(min(max(TIMESTAMP_TICK_SECONDS - age_seconds, 0), TIMESTAMP_TICK_SECONDS))
 
 
 def verify_tree(root: bytes, files: list[SourceFile]) -> None:

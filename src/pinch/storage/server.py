@@ -23,6 +23,7 @@ from pinch.transport.tasks import gather_all, repeat_forever
 from pinch.transport.tokens import TokenVerifier
 
 STATISTICS_INTERVAL_SECONDS = 5
+PLACEMENT_INTERVAL_SECONDS = 600  # For a node that was removed. Probes tell the others about new epochs.
 
 logger = logging.getLogger(__name__)
 
@@ -58,6 +59,7 @@ async def serve_storage(settings: NodeSettings, data_directory: Path) -> None:
             await gather_all(
                 [
                     reconciler.run(),
+                    repeat_forever(fence.refresh_placement, PLACEMENT_INTERVAL_SECONDS),
                     repeat_forever(partial(run_scrub_pass, store, settings.tuning), 1),
                     repeat_forever(
                         partial(asyncio.to_thread, store.refresh_statistics), STATISTICS_INTERVAL_SECONDS

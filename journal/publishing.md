@@ -1,0 +1,91 @@
+# Publishing
+
+## Problem
+
+A version may be acknowledged only when every chunk is on 2 storage nodes and its manifest on 2 replicas. An upload
+can take hours, during which nodes die, groups move and garbage collection runs.
+
+## The argument
+
+**Invariant: when a version commits, each of its chunks is durable on both owners in the current placement.**
+
+1. After uploading, the publisher asks both owners to *confirm* each chunk, deduplicated ones included. A node answers
+   only in the epoch that the request names.
+2. A confirmation stays true while the node stays an owner. A node deletes only chunks of groups that it does not hold
+   ([repair](repair.md)), or for a collection that is fenced off ([garbage collection](garbage-collection.md)). The
+   placement records the epoch since which each owner has been one, so after an epoch change the publisher asks only
+   the new owners.
+3. The commit is one transaction that compares the placement's revision and the dataset's record.
+
+Writes therefore need no fence for safety. They carry an epoch only so that a stale publisher learns of the new one.
+
+The replica that commits first has a majority copy the whole manifest. Each walks the tree, verifies every page, and
+fetches those it lacks from storage nodes or peers. The same code catches up a replica that missed a version and
+repairs a damaged page, and the publisher sends pages only once, as ordinary chunks.
+
+A retry creates no duplicate because the commit returns an existing version with the same root, if that is the latest
+or was created since the publish first registered. The registration's ID is a hash of the host name and source path,
+and is removed only after the acknowledgement, so the rerun of a killed command finds it.
+
+Limits: a confirmation checks a file's size, not its content, so a deduplicated chunk with a flipped bit counts until
+the scrub finds it. A node that loses its disk between its confirmation and the commit is the one fault that the
+second replica covers. The cluster trusts a publisher to have confirmed its own dataset's chunks.
+
+## Speed
+
+All figures are measured on one 32-vCPU virtual machine with an ext4 disk, at a load average of 10 to 50 from other
+work. The disk alone took 1.1 to 3.8 s for the same 4 GiB, so only ratios within a run mean much.
+
+Threads do not scale for 64 KiB hashes, so processes read, hash and upload batches of 32 MiB. For 2 GiB, the upload
+step took 3.2 s with 6 processes, 2.1 to 2.6 s with 12, 1.7 s with 16 and 1.8 s with 24; the disk alone took about
+2 s in most of those runs. The default is at most 16. Starting Python and the processes adds about 1.3 s, which is why the whole
+command reaches only 64 to 78% of the limit at this size. With 12 processes and before the allocator change below, it
+reached 31 to 80%.
+
+Syncing 12,288 files of 8 KiB from 16 processes, in batches of 256 (two runs):
+
+| Method | Seconds |
+|---|---|
+| No sync | 0.08, 0.11 |
+| `fsync` of each file | 1.36, 1.63 |
+| Start writeback of all, then `fsync` of each | 0.75, 0.97 |
+| **One `syncfs`** | 0.27, 0.29 |
+
+For two 4 MiB files the methods are equal, and `syncfs` also waits for unrelated data, so it is used from 16 files up.
+Together with no longer syncing directories that are known to be durable at each confirmation, it took 50,000 files of
+8 KiB from 25 s to 10 s; the two were not timed apart.
+
+Raising glibc's `mmap` and trim thresholds took the storage nodes' system time for a 2 GiB publish from 15 s to 8 s,
+and changed the wall time on 32 cores by less than the noise. Reading request bodies with our own loop gained nothing,
+since aiohttp does the same, and was removed.
+
+Inline files reach 18,000 a second. Scanning twice and building the manifest run in one process and are the largest part.
+
+Skipping files by size and mtime was rejected: a wrong guess publishes stale bytes under a valid digest. An unchanged
+2 GiB takes 1.3 to 1.6 s.
+
+## Sync order
+
+A chunk store on a loop-mounted ext4 image was shut down with `EXT4_IOC_SHUTDOWN`, without flushing the journal, right
+after `write_chunks` returned. In 10 trials it lost 0 of 4,530 chunks, over both sync methods. With syncing removed it
+lost all of them. This does not test a device's volatile cache.
+
+## Serving
+
+Chunk requests have their own protocol class in front of aiohttp, on the same port. It opens with `RESOLVE_CACHED` and
+reads with `RWF_NOWAIT`, and uses a thread only when those fail. `sendfile` would save a copy without TLS, but blocks
+the loop on a cold disk. CPU time for each request:
+
+| | 64 KiB, pipelined | With TLS | 4 MiB | With TLS |
+|---|---|---|---|---|
+| aiohttp and a thread | 299 µs | 349 µs | 2.7 ms | 7.3 ms |
+| Fast path | 64 µs | 115 µs | 2.2 ms | 4.3 ms |
+
+## What failed
+
+- The commit first copied the manifest and then checked the registration. After a forced collection had deleted the
+  pages, it waited for them until the timeout instead of telling the publisher to start again. A fault test found this.
+- Confirmations were first kept for each chunk, so each epoch change would cost a pass over 5 million of them, and a
+  migration could starve the commit. They are now kept for at most 16,384 buckets.
+- Admission first overwrote the run's record. A hedged request that arrived after a new publish would have registered
+  the run on the wrong version. It now returns the version that is already registered.
