@@ -79,6 +79,7 @@ class Agent:
         address = listener.getsockname()[1:].decode()
         self._reads = ReadTracker(self._services, self._sessions, f"pinch limit {address} 100%")
         self._driver = Driver(self._services, self._sessions, self._arena, disk, self._reads.reply)
+        self._reads.start_demands = self._driver.start_demands
         self._server = ReaderServer(
             listener, budget, self._arena.descriptor, self._handle_request, self._remove_reader
         )

@@ -15,7 +15,7 @@ from pinch.ipc.messages import MissingChunk
 from pinch.model.access import BLOCK_INDEX_BITS, BLOCK_INDEX_MASK, ORDINAL_BITS, ORDINAL_MASK
 from pinch.model.digest import BLOCKS_PER_CHUNK, Buffer, ChunkReference
 from pinch.model.manifest import File, PageMissingError
-from pinch.scheduler.instructions import Fetch, Load, Reply, Spill
+from pinch.scheduler.instructions import Fetch, Instruction, Load, Reply, Spill
 
 # A fetch is cut into transfers of at most these sizes, so that both replicas of a chunk share it.
 DEMAND_TRANSFER_BLOCKS = 8
@@ -60,8 +60,8 @@ class BlockReceiver:
         key, services = self._chunk_key + block_index, self._driver.services
         self._driver.arena.write_block(self._slots[block_index - self._first_index], key, block, digest)
         services.record.bytes_fetched += len(block)
-        services.scheduler.complete_block(key, len(block))
-        services.schedule_step()
+        if services.scheduler.complete_block(key, len(block)):
+            services.schedule_step()
 
     def is_awaited(self, block_index: int) -> bool:
         return self._driver.services.scheduler.is_awaited(self._chunk_key + block_index)
@@ -103,8 +103,14 @@ class Driver:
             session.fetched_blocks.size - session.read_blocks.size < session.max_fetch_bytes / 2
             for session in self._sessions
         )
+        self._execute_instructions(scheduler.take_instructions())
+
+    def start_demands(self) -> None:
+        self._execute_instructions(self.services.scheduler.take_demand_instructions())
+
+    def _execute_instructions(self, instructions: list[Instruction]) -> None:
         loads, spills = [], []
-        for instruction in scheduler.take_instructions():
+        for instruction in instructions:
             if isinstance(instruction, Reply):
                 self._on_reply(instruction.request_id)
             elif isinstance(instruction, Fetch):

@@ -122,7 +122,10 @@ class Fetcher:
         target = create_chunk_target(
             origin, transfer.chunk.digest.hex(), attempt.first_index, attempt.block_count, transfer.is_demand
         )
-        self._get_connection(attempt.address).send("GET", target, origin.capability, None, attempt)
+        connection = self._get_connection(attempt.address)
+        connection.send("GET", target, origin.capability, None, attempt)
+        if transfer.is_demand:
+            connection.flush()
         return True
 
     def _end_attempt(self, attempt: Attempt) -> None:

@@ -4,6 +4,7 @@ import functools
 import itertools
 import time
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from pinch.agent.driver import describe_block
@@ -35,6 +36,7 @@ class Miss:
 
 class ReadTracker:
     def __init__(self, services: Services, sessions: list[Session], raise_command: str) -> None:
+        self.start_demands: Callable[[], None] = services.schedule_step
         self._services = services
         self._sessions = sessions
         self._raise_command = raise_command
@@ -127,17 +129,25 @@ class ReadTracker:
                 return
             pending.popleft()
 
-    def _observe_read(self, wall_time: float, file_id: int, offset: int, length: int, stream: int) -> None:
+    def _observe_read(
+        self,
+        wall_time: float,
+        file_id: int,
+        offset: int,
+        length: int,
+        stream: int,
+        send_demand: Callable[[], None] | None = None,
+    ) -> None:
         keys = get_block_keys(file_id, offset, length)
         session = self._sessions[file_id >> ORDINAL_BITS]
-        if keys == self._last_keys:
+        if keys == self._last_keys and send_demand is None:
             session.predictors.index.observe_same_blocks(offset, length, stream)
             return
         file = session.get_file(file_id & ORDINAL_MASK)
         self._last_keys = keys
         session.read_blocks.add_blocks(keys, file.entry.size)
         compute_time = self._services.record.get_compute_seconds(wall_time)
-        session.predictors.observe(Access(stream, file, offset, length, compute_time))
+        session.predictors.observe(Access(stream, file, offset, length, compute_time), send_demand)
         session.traces.note_file(file.path)
 
     def _admit_miss(self, miss: Miss) -> None:
@@ -159,11 +169,17 @@ class ReadTracker:
             session.pages.call_after_load(error.chunk, retry, lambda: not miss.is_released)
             return
         miss.limit_deadline = None
-        self._observe_read(demand.time, demand.file_id, demand.offset, demand.length, demand.stream)
+        send_demand = functools.partial(self._send_demand, miss, keys)
+        self._observe_read(
+            demand.time, demand.file_id, demand.offset, demand.length, demand.stream, send_demand
+        )
+        self._services.schedule_step()
+
+    def _send_demand(self, miss: Miss, keys: range) -> None:
         miss.scheduler_id = next(self._scheduler_ids)
         self._scheduled_misses[miss.scheduler_id] = miss
         self._services.scheduler.request_blocks(miss.scheduler_id, keys)
-        self._services.schedule_step()
+        self.start_demands()
 
     def _block_miss(self, miss: Miss, session: Session, keys: range) -> None:
         chunk = describe_block(session, keys[-1], {})

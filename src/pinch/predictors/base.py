@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from enum import IntEnum, auto
 from typing import Protocol, TypeVar
 
-from pinch.model.access import Access, Extent, get_block_keys
+from pinch.model.access import Access, Extent
 from pinch.model.manifest import Manifest, PageMissingError
 from pinch.predictors.runs import RunTracker
 from pinch.predictors.traces import TraceLibrary
@@ -52,12 +52,6 @@ class Context:
             yield from extents
         except Exception as error:
             self.on_error(error)
-
-    def is_absent(self, access: Access) -> bool:
-        """Whether the read needs a block that is neither cached nor on its way."""
-        cache = self.scheduler.cache
-        keys = get_block_keys(self.file_id_base + access.file.ordinal, access.offset, access.length)
-        return any(key not in cache.slots and key not in cache.disk_slots for key in keys)
 
 
 class Predictor(Protocol):

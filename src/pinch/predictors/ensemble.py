@@ -1,6 +1,6 @@
 """Feeds each read to the scheduler, the predictors and the trace."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from pinch.model.access import Access, get_block_keys
 from pinch.model.protocol import TraceSummary
@@ -38,10 +38,13 @@ class Ensemble:
         if self._replay in self._predictors:
             self._replay.start_trace(summary, is_same_command)
 
-    def observe(self, access: Access) -> None:
+    def observe(self, access: Access, send_demand: Callable[[], None] | None = None) -> None:
+        """For a miss, `send_demand` is called as early as possible, before the predictors run."""
         context = self._context
         keys = get_block_keys(context.file_id_base + access.file.ordinal, access.offset, access.length)
         matched_plans = context.scheduler.observe_read(access.stream, keys, access.time)
+        if send_demand is not None:
+            send_demand()
         if matched_plans is None:
             self.index.observe_repeat(access)
             return

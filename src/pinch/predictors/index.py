@@ -49,7 +49,7 @@ class IndexPredictor:
             self._queue_read(access, None)
             return
         # A plan that names a read without having fetched it has lost its position or its credit.
-        is_predicted = bool(own_plans) and not self._context.is_absent(access)
+        is_predicted = bool(own_plans) and not self._context.scheduler.was_read_absent
         self._queue_read(access, is_predicted)
         for plan in own_plans:
             self._limit_credit(plan)

@@ -53,7 +53,7 @@ class RegionPredictor:
         ):
             return
         chunk.run_count += 1
-        if not context.is_absent(access):
+        if not context.scheduler.was_read_absent:
             return
         self._miss_count += 1
         # Among random reads, two in one chunk are common by chance, but not two in quick succession.

@@ -52,7 +52,7 @@ class ReplayPredictor:
         streams = [self._plans[plan] for plan in matched_plans if plan in self._plans]
         if not (streams or scheduler.was_read_cached or is_covered(matched_plans, Priority.REPLAY)):
             self._align(access, own_history, is_matched=False)
-        elif streams == [None] and scheduler.stream_count > 1 and self._context.is_absent(access):
+        elif streams == [None] and scheduler.stream_count > 1 and scheduler.was_read_absent:
             # This reader is ahead of the window, which the slower ones hold back.
             self._align(access, own_history, is_matched=True)
         for history in (self._history, own_history):

@@ -6,7 +6,9 @@ from pinch.model.digest import BLOCK_BYTES
 
 INITIAL_BLOCKS_PER_SECOND = 500e6 / BLOCK_BYTES
 MIN_IN_FLIGHT_BLOCKS = 128
-MAX_IN_FLIGHT_BLOCKS = 512
+MAX_IN_FLIGHT_BLOCKS = 768
+# Consecutive chunks often share a node, so filling the link takes several round trips' worth of requests.
+IN_FLIGHT_ROUND_TRIPS = 5
 SAMPLE_SECONDS = 0.1
 # With less in flight, the delivery rate shows the reader's pace and not the link's.
 SATURATING_BLOCKS = 96
@@ -30,7 +32,12 @@ class LinkEstimate:
     @property
     def max_in_flight_blocks(self) -> int:
         """Enough to fill the link, and little enough that a demand does not queue for long."""
-        return int(min(max(3 * self.round_trip_blocks, MIN_IN_FLIGHT_BLOCKS), MAX_IN_FLIGHT_BLOCKS))
+        return int(
+            min(
+                max(IN_FLIGHT_ROUND_TRIPS * self.round_trip_blocks, MIN_IN_FLIGHT_BLOCKS),
+                MAX_IN_FLIGHT_BLOCKS,
+            )
+        )
 
     def record_transfer(self, block_count: int, start_time: float, now: float, in_flight_count: int) -> None:
         latency = min(now - start_time, 1)

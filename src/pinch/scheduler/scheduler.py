@@ -53,6 +53,7 @@ class Scheduler:
         self.is_prefetch_enabled = True
         self.is_widening_enabled = True  # Whether plans may fetch more than they expect to be read.
         self.access_index = 0
+        self.was_read_absent = False  # The last read needed a block that was neither cached nor on its way.
         self.stream_count = 1  # The threads that have read recently.
         self.was_read_cached = False  # Every block of the last read had been read before and was kept.
         self.coverage = 1.0  # The share of recent reads of uncached blocks that a trusted plan explained.
@@ -64,6 +65,7 @@ class Scheduler:
         self._recent = RecentBlocks(self._recent_count)
         self._demand_reserve = budget.max_request_blocks + self._recent_count
         self._block_clock = 0
+        self._completed_count = 0
         self._streams: deque[int] = deque(maxlen=64)
         self._requests: dict[int, Request] = {}
         self._queued_request_ids: deque[int] = deque()
@@ -107,6 +109,7 @@ class Scheduler:
         self.stream_count = len(set(self._streams))
         uncached_keys = set(filter(self.cache.is_uncached, new_keys))
         self.was_read_cached = not uncached_keys
+        self.was_read_absent = not uncached_keys <= self.cache.unread
         displaced_keys = []
         for key in new_keys:
             self._record_read(key)
@@ -140,7 +143,8 @@ class Scheduler:
     def record_transfer(self, block_count: int, start_time: float, now: float) -> None:
         self.link.record_transfer(block_count, start_time, now, len(self.cache.in_flight))
 
-    def complete_block(self, key: int, fetched_bytes: int) -> None:
+    def complete_block(self, key: int, fetched_bytes: int) -> bool:
+        """Return whether `take_instructions` is due. Planning after every block would cost too much."""
         self.cache.complete_transfer(key)
         if fetched_bytes and key in self.cache.unread:
             self.unused_prefetch_bytes += fetched_bytes
@@ -150,6 +154,9 @@ class Scheduler:
             request.missing_count -= 1
             if not request.missing_count:
                 self.cache.instructions.append(Reply(request_id))
+        self._completed_count += 1
+        is_urgent = bool(self.cache.instructions or self._queued_request_ids)
+        return is_urgent or self._completed_count >= min(BATCH_BLOCKS, len(self.cache.in_flight))
 
     def fail_block(self, key: int) -> None:
         """Give up a transfer, unless a request waits for it: that is fetched again as a demand."""
@@ -169,7 +176,14 @@ class Scheduler:
     def complete_spill(self, key: int, is_written: bool) -> None:
         self.cache.complete_spill(key, is_written)
 
+    def take_demand_instructions(self) -> list[Instruction]:
+        """Like `take_instructions`, without planning any prefetch or eviction."""
+        self._start_requests()
+        instructions, self.cache.instructions = self.cache.instructions, []
+        return instructions
+
     def take_instructions(self) -> list[Instruction]:
+        self._completed_count = 0
         self._start_requests()
         for plan in list(self.plans):
             if plan.is_active:
@@ -186,8 +200,7 @@ class Scheduler:
             for table in (self._unread_sources, self._unread_sizes):
                 for key in table.keys() - self.cache.unread:
                     del table[key]
-        instructions, self.cache.instructions = self.cache.instructions, []
-        return instructions
+        return self.take_demand_instructions()
 
     def _record_read(self, key: int) -> None:
         if key in self.cache.unread:

@@ -57,7 +57,7 @@ class Simulation:
         self._link = Link(profile)
         self._round_trip_seconds = profile.round_trip_seconds
         self._now = 0.0
-        self._events: list[tuple[float, int, Callable[[], None]]] = []
+        self._events: list[tuple[float, int, Callable[[], object]]] = []
         self._event_ids = itertools.count()
         self._is_waiting = False
         self._result = Result(statistics=self.scheduler.statistics)
@@ -123,7 +123,7 @@ class Simulation:
                 self._execute_instructions()
         self._now = time
 
-    def _schedule(self, time: float, callback: Callable[[], None]) -> None:
+    def _schedule(self, time: float, callback: Callable[[], object]) -> None:
         heapq.heappush(self._events, (time, next(self._event_ids), callback))
 
     def _request_segment(self, run_id: str, index: int) -> None:

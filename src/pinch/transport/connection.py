@@ -6,6 +6,7 @@ over 256 KiB for every connection.
 """
 
 import asyncio
+import contextlib
 import errno
 import os
 import socket
@@ -93,6 +94,12 @@ class Connection:
         if not self._unsent and self.is_connected:
             self._loop.call_soon(self._write, False)
         self._unsent += f"{head}\r\n".encode() + (body or b"")
+
+    def flush(self) -> None:
+        """Send now instead of in the event loop's next iteration, which reports any error."""
+        if self.is_connected and self._socket is not None:
+            with contextlib.suppress(OSError):
+                del self._unsent[: self._socket.send(self._unsent)]
 
     async def wait_until_settled(self) -> None:
         """Wait until the connection is established or closed."""
