@@ -203,9 +203,7 @@ class History:
     def create_view(self, axis: int) -> View:
         target = self.target
         if isinstance(target, LinearTarget):
-            minor_length = self._get_minor_length()
-            ordered = sorted(self.visits, key=lambda visit: visit.stop - visit.start > minor_length)[::-1]
-            return View(ordered, self.stream, 0, target.size, target.row_bytes, 0)
+            return View(self._order_visits(), self.stream, 0, target.size, target.row_bytes, 0)
         is_flat = axis == ALL_AXES
         cell_size = 1 if is_flat else target.chunk_shape[axis]
         strides = [math.prod(target.grid_shape[other + 1 :]) for other in range(len(target.shape))]
@@ -219,6 +217,18 @@ class History:
         size = math.prod(target.grid_shape) if is_flat else target.shape[axis]
         cells = (cells if is_flat else join_cells(cells))[:MAX_VISIT_COUNT]
         return View(cells, self.stream, axis, size, 1, cell_size)
+
+    def _order_visits(self) -> list[Visit]:
+        """Return the visits newest first, but those that say little about the stream after the others."""
+        minor_length = self._get_minor_length()
+        # Streams that are predicted run much faster, and would crowd out one that is not.
+        has_own_history = sum(visit.stream == self.stream for visit in self.visits) > 1
+
+        def is_informative(visit: Visit) -> bool:
+            is_other = has_own_history and visit.stream != self.stream and visit.is_predicted is not False
+            return visit.stop - visit.start > minor_length and not is_other
+
+        return sorted(self.visits, key=is_informative)[::-1]
 
     def _get_minor_length(self) -> int:
         """Return the length up to which a visit is metadata, such as the tags between TIFF pages."""
