@@ -80,8 +80,9 @@ class FaultInjector:
         subprocess.run(["nft", "delete", "table", "inet", "checker"], check=True)
 
     def damage_node(self, node: Node, kind: str, seconds: float, generator: random.Random) -> None:
-        # A running metadata replica is trusted, so its disk is damaged while it is stopped.
-        with self.keep_stopped([node] if node.role == "metadata" else []):
+        # A running metadata replica is trusted, so its disk is damaged only while it is stopped.
+        is_stopped = node.role == "metadata" or generator.random() < 0.5
+        with self.keep_stopped([node] if is_stopped else []):
             damaged_files = damage_files(node.data_directory, kind, 0.5, generator)
         time.sleep(seconds)
         self.wait_for_recovery(may_replace_disk=True)
