@@ -111,3 +111,21 @@ def test_all_nodes_restart_at_once_with_one_disk_lost(create_cluster):
         for index, version in enumerate(versions):
             assert cluster.read_files(version.label) == FILES | {"round": b"%d" % index}
             assert min(count_replicas(cluster, version, list_chunks(cluster, version))) >= 2
+
+
+@pytest.mark.parametrize("damage", ["flipped", "truncated"])
+def test_replica_with_damaged_identity_files_rejoins(create_cluster, damage):
+    cluster = create_cluster(embedded_metadata=False)
+    version = cluster.publish_files({"file": b"content" * 1000})
+    name = cluster.metadata_names[0]
+    cluster.kill_nodes(name)
+    directory = cluster.get_data_directory(name)
+    for path in (directory / "identity.json", directory / "store" / "member.json"):
+        content = bytearray(path.read_bytes())
+        index = content.index(b'"', content.index(b":", content.index(b"cluster"))) + 1
+        content[index] ^= 1
+        path.write_bytes(content if damage == "flipped" else content[:30])
+    cluster.start_nodes()
+    cluster.wait_until_healthy()
+    cluster.kill_nodes(cluster.metadata_names[1])
+    assert cluster.read_files(version.label) == {"file": b"content" * 1000}

@@ -166,3 +166,16 @@ def test_full_disk_is_a_clear_error(create_cluster, tmp_path):
     cluster.kill_nodes("storage-1")
     cluster.start_nodes()
     assert cluster.run_pinch("publish", source, "study").stdout == "study@1\n"
+
+
+def test_publisher_killed_before_it_prints_the_version_creates_no_duplicate(create_cluster, tmp_path):
+    cluster = create_cluster()
+    source = write_tree(tmp_path / "source", {"file": b"first"})
+
+    def fail_to_print(result):
+        raise BrokenPipeError
+
+    with pytest.raises(BrokenPipeError):
+        cluster.publish_directory(source, "study", acknowledge=fail_to_print)
+    assert cluster.publish_files({"file": b"second"}, "study").number == 2
+    assert cluster.publish_directory(source, "study").number == 1

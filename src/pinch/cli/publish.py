@@ -10,7 +10,7 @@ from rich.progress import BarColumn, DownloadColumn, Progress, TimeRemainingColu
 
 from pinch.config import load_client_config
 from pinch.model.names import format_size
-from pinch.publisher.publish import DEFAULT_TIMEOUT_SECONDS, publish_directory
+from pinch.publisher.publish import DEFAULT_TIMEOUT_SECONDS, PublishResult, publish_directory
 
 
 @click.command()
@@ -53,18 +53,23 @@ def command(source_directory: Path, name: str, processes: int | None, timeout: f
             if total_bytes:
                 progress.update(task, completed=done_bytes, total=total_bytes)
 
-        version, is_new, uploaded_bytes = publish_directory(
+        def print_result(result: PublishResult) -> None:
+            version = result.version
+            progress.stop()
+            click.echo(
+                f"pinch: {'published' if result.is_new else 'already published as'} {version.label}: "
+                f"{version.file_count} files, {format_size(version.size)}; "
+                f"uploaded {format_size(result.uploaded_bytes)} in {time.monotonic() - started_at:.1f} s",
+                err=True,
+            )
+            click.echo(version.label)
+
+        publish_directory(
             config,
             source_directory,
             name,
             process_count=processes,
             timeout_seconds=timeout,
             report_progress=report_progress,
+            acknowledge=print_result,
         )
-    click.echo(
-        f"pinch: {'published' if is_new else 'already published as'} {version.label}: "
-        f"{version.file_count} files, {format_size(version.size)}; "
-        f"uploaded {format_size(uploaded_bytes)} in {time.monotonic() - started_at:.1f} s",
-        err=True,
-    )
-    click.echo(version.label)

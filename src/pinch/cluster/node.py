@@ -6,6 +6,7 @@ import gc
 import logging
 import resource
 import signal
+import zlib
 from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -31,14 +32,19 @@ def claim_data_directory(settings: NodeSettings, data_directory: Path) -> None:
     path = data_directory / "identity.json"
     identity = {"format_version": DATA_FORMAT_VERSION, "cluster": settings.public_key, "name": settings.name}
     expected = msgspec.json.encode(identity)
-    if not path.exists():
-        write_private_file(path, expected)
-        sync_path(data_directory.parent)
-    elif (actual := path.read_bytes()) != expected:
+    actual = path.read_bytes() if path.exists() else expected
+    # A checksum tells a damaged file, which is written again, from another node's.
+    checksum_path = path.with_suffix(".crc32")
+    is_intact = not checksum_path.exists() or checksum_path.read_bytes() == b"%08x" % zlib.crc32(actual)
+    if actual != expected and is_intact:
         raise UsageError(
             f"{data_directory} belongs to another node, cluster or format version: "
             f"{path.name} has {actual.decode(errors='replace')}, expected {expected.decode()}"
         )
+    if not (is_intact and path.exists() and checksum_path.exists()):
+        write_private_file(checksum_path, b"%08x" % zlib.crc32(expected))
+        write_private_file(path, expected)
+        sync_path(data_directory.parent)
 
 
 def run_node(

@@ -35,7 +35,7 @@ PADDING_DIGEST_HEX = "0" * 64
 MAX_TRACE_SEGMENT_BYTES = 1 << 20
 MAX_TRACE_MATCH_COUNT = 4
 
-Identifier = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{32}$")]
+Identifier = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{32}\Z")]
 Key = Annotated[bytes, msgspec.Meta(max_length=16)]
 Keys = Annotated[list[Key], msgspec.Meta(max_length=64)]
 Count = Annotated[int, msgspec.Meta(ge=0)]

@@ -67,9 +67,11 @@ def publish_directory(
     process_count: int | None = None,
     timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     report_progress: ProgressCallback = lambda step, done_bytes, total_bytes: None,
+    acknowledge: Callable[[PublishResult], None] = lambda result: None,
 ) -> PublishResult:
     """Publish the tree and return once the version is saved.
 
+    `acknowledge` is called while the publish is still registered: until then, a retry finds its version.
     A large tree is uploaded by spawned processes, so the main module must be safe to import.
     """
     parse_dataset_name(dataset_name)
@@ -83,7 +85,7 @@ def publish_directory(
             process_count or get_default_process_count(),
             timeout_seconds,
             report_progress,
-        ).run(),
+        ).run(acknowledge),
         config,
     )
 
@@ -115,7 +117,7 @@ class _Publish:
         self._uploaded_bytes = 0
         self._may_be_committed = False
 
-    async def run(self) -> PublishResult:
+    async def run(self, acknowledge: Callable[[PublishResult], None]) -> PublishResult:
         self._report_progress("scanning", 0, 0)
         files = scan_tree(self._root)
         wait_for_timestamp_tick(files)
@@ -131,8 +133,10 @@ class _Publish:
             if not self._may_be_committed:
                 await self._end_publish()
             raise
+        published = PublishResult(result.version, result.is_new, self._uploaded_bytes)
+        acknowledge(published)
         await self._end_publish()
-        return PublishResult(result.version, result.is_new, self._uploaded_bytes)
+        return published
 
     async def _register_publish(self) -> None:
         body = await self._metadata.send_request(

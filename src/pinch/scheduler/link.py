@@ -6,9 +6,9 @@ from pinch.model.digest import BLOCK_BYTES
 
 INITIAL_BLOCKS_PER_SECOND = 500e6 / BLOCK_BYTES
 MIN_IN_FLIGHT_BLOCKS = 128
-MAX_IN_FLIGHT_BLOCKS = 768
+MAX_IN_FLIGHT_BLOCKS = 480
 # Consecutive chunks often share a node, so filling the link takes several round trips' worth of requests.
-IN_FLIGHT_ROUND_TRIPS = 5
+IN_FLIGHT_ROUND_TRIPS = 3.5
 SAMPLE_SECONDS = 0.1
 # With less in flight, the delivery rate shows the reader's pace and not the link's.
 SATURATING_BLOCKS = 96

@@ -90,6 +90,7 @@ class MetadataClient:
             raise UsageError("metadata_addresses is empty")
         self.http = http
         self.addresses = list(addresses)
+        self._has_contact = False
 
     async def send_request(
         self,
@@ -100,7 +101,7 @@ class MetadataClient:
         query: Mapping[str, str | int] | None = None,
         retry_seconds: float = 30,
     ) -> bytes:
-        """Retry for retry_seconds, or fail at once if no replica accepts connections."""
+        """Retry for retry_seconds, or fail at once if no replica has ever accepted a connection."""
         deadline = time.monotonic() + retry_seconds
         attempts: dict[asyncio.Task[bytes], str] = {}
         errors: dict[str, UnavailableError] = {}
@@ -122,11 +123,14 @@ class MetadataClient:
                     address = attempts.pop(task)
                     error = task.exception()
                     if not isinstance(error, UnavailableError) or isinstance(error, StaleEpochError):
+                        self._has_contact = True
                         self.addresses.sort(key=address.__ne__)
                         return task.result()
                     errors[address] = error
                 refusal_count = sum(isinstance(error, ConnectionFailedError) for error in errors.values())
-                if refusal_count == len(self.addresses) or time.monotonic() > deadline:
+                if (
+                    refusal_count == len(self.addresses) and not self._has_contact
+                ) or time.monotonic() > deadline:
                     details = "; ".join(dict.fromkeys(map(str, errors.values()))) or "the request timed out"
                     raise UnavailableError(f"no metadata replica is available: {details}")
         finally:

@@ -14,6 +14,7 @@ import os
 import secrets
 import shutil
 import time
+import zlib
 from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -39,6 +40,7 @@ class _MemberFile(msgspec.Struct, frozen=True):
     cluster_id: str
     current_copy: str | None = None
     reserved_term: int = 0
+    checksum: int | None = None  # Tells damage from the directory of another cluster or format version.
 
 
 def _run_in_disk_thread(
@@ -142,6 +144,8 @@ class MemberDirectory:
         path = self.path / "member.json"
         try:
             content = msgspec.json.decode(path.read_bytes(), type=_MemberFile)
+            if content.checksum not in (None, _compute_checksum(content)):
+                raise msgspec.DecodeError("checksum mismatch")
         except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
             for copy in self.path.glob("copy-*"):
                 _quarantine_copy(copy)
@@ -160,12 +164,18 @@ class MemberDirectory:
     def _write_member_file(self, content: _MemberFile) -> None:
         temporary_path = self.path / "member.json.tmp"
         with temporary_path.open("wb") as file:
-            file.write(msgspec.json.encode(content))
+            file.write(
+                msgspec.json.encode(msgspec.structs.replace(content, checksum=_compute_checksum(content)))
+            )
             file.flush()
             os.fsync(file.fileno())
         temporary_path.replace(self.path / "member.json")
         os.fsync(self.descriptor)
         self._content = content
+
+
+def _compute_checksum(content: _MemberFile) -> int:
+    return zlib.crc32(msgspec.json.encode(msgspec.structs.replace(content, checksum=None)))
 
 
 def _quarantine_copy(copy: Path) -> None:
