@@ -14,7 +14,7 @@ import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any
 
 import msgspec
 
@@ -52,7 +52,8 @@ ENVIRONMENT = {
     "MALLOC_TRIM_THRESHOLD_": str(2 << 20),
 }
 
-Result = TypeVar("Result")
+# One process at a time, however many datasets a run opens.
+_process_lock = asyncio.Lock()
 
 
 def spawn_process(connection: socket.socket) -> int:
@@ -109,31 +110,35 @@ class InferenceHost:
 
     async def _run_process(self) -> None:
         await asyncio.sleep(POLL_SECONDS)  # The miss that led here is sent first.
-        unfilled_bytes = len(self._services.scheduler.cache.free_slots) * BLOCK_BYTES
-        if get_memory_headroom() - unfilled_bytes < START_HEADROOM_BYTES:
-            return
-        with contextlib.suppress(Exception):
-            own_end, other_end = socket.socketpair()
-            with other_end:
-                process_id = spawn_process(other_end)
-            watcher = self._services.start_task(self._watch_memory(process_id))
-            try:
-                # Under memory pressure the kernel kills this process before the analysis.
-                Path(f"/proc/{process_id}/oom_score_adj").write_text("1000")
-                os.setpriority(os.PRIO_PROCESS, process_id, max(os.nice(0), NICENESS))
-                reader, writer = await asyncio.open_unix_connection(sock=own_end)
-                with contextlib.closing(writer):
-                    await self._serve_process(reader, writer)
-            finally:
-                watcher.cancel()
-                self._cancel_plans()
-                os.kill(process_id, signal.SIGKILL)
-                await asyncio.to_thread(os.waitpid, process_id, 0)
+        async with _process_lock:
+            with contextlib.suppress(Exception):
+                unfilled_bytes = len(self._services.scheduler.cache.free_slots) * BLOCK_BYTES
+                if get_memory_headroom() - unfilled_bytes >= START_HEADROOM_BYTES:
+                    await self._supervise_process()
+
+    async def _supervise_process(self) -> None:
+        own_end, other_end = socket.socketpair()
+        with other_end:
+            process_id = spawn_process(other_end)
+        watcher = self._services.start_task(self._watch_memory(process_id))
+        try:
+            # Under memory pressure the kernel kills this process before the analysis.
+            Path(f"/proc/{process_id}/oom_score_adj").write_text("1000")
+            os.setpriority(os.PRIO_PROCESS, process_id, max(os.nice(0), NICENESS))
+            reader, writer = await asyncio.open_unix_connection(sock=own_end)
+            with contextlib.closing(writer):
+                await self._serve_process(reader, writer)
+        finally:
+            watcher.cancel()
+            self._cancel_plans()
+            os.kill(process_id, signal.SIGKILL)
+            await asyncio.to_thread(os.waitpid, process_id, 0)
 
     async def _watch_memory(self, process_id: int) -> None:
-        while get_memory_headroom() >= STOP_HEADROOM_BYTES:
-            await asyncio.sleep(MEMORY_CHECK_SECONDS)
-        os.kill(process_id, signal.SIGKILL)
+        with contextlib.suppress(OSError):
+            while get_memory_headroom() >= STOP_HEADROOM_BYTES:
+                await asyncio.sleep(MEMORY_CHECK_SECONDS)
+            os.kill(process_id, signal.SIGKILL)
 
     async def _serve_process(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         while True:
@@ -226,9 +231,8 @@ class InferenceHost:
             "layout", Priority.READ, iter(extents), blocks, min_window_blocks=blocks, waste_penalty=0
         )
         plan = scheduler.start_plan(prediction, self._session.file_id_base)
-        plan.credit = (
-            blocks  # The analysis need not read these blocks, so the source's record does not apply.
-        )
+        # The analysis need not read these blocks, so the source's record does not apply.
+        plan.credit = blocks
         self._plans.append(plan)
         if len(self._plans) > 4:
             scheduler.cancel_plan(self._plans.pop(0))

@@ -150,6 +150,8 @@ class IndexPredictor:
         reached_index = 0
         reads = list(self._queue)
         for read_index, read in enumerate(reads):
+            if read.is_predicted is None:
+                continue
             for index in range(max(reached_index - 8, 0), min(reached_index + 32, len(head))):
                 path, offset, length = head[index]
                 if path == read.path and offset < read.offset + read.length and read.offset < offset + length:
