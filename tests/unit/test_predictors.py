@@ -19,6 +19,7 @@ SIZES = {
     **{b"animals/%b/%b.npy" % (name, name): MIB for name in (b"ada", b"bo", b"cy")},
 }
 MANIFEST = create_manifest(SIZES)
+CHUNK_PATHS = [file.path for file in MANIFEST.iterate_files() if file.path.count(b"/") == 3]
 
 
 def simulate(reads, names, earlier_reads=None):
@@ -76,6 +77,13 @@ FIRST_RUNS = {
     "columns of a chunk grid": (
         "transfer",
         [Read(b"array/c/%d/%d" % (row, column), 0, MIB, 0.003) for row in range(200) for column in (2, 5)],
+    ),
+    "chunk files in reverse listing order": (
+        "listing",
+        [
+            Read(CHUNK_PATHS[-1 - index], 0, MIB, 0.003, index % 3)
+            for index in shuffle_locally(range(0, 1600, 2))
+        ],
     ),
     "dense and ascending": ("region", read_large_file(sorted(sample_offsets(400 * MIB, 1200)), 9000)),
     "dense and unordered": ("region", read_large_file(sample_offsets(40 * MIB, 1200), 100)),

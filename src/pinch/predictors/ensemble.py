@@ -7,6 +7,7 @@ from pinch.model.protocol import TraceSummary
 from pinch.predictors.base import Context, Predictor, Priority, is_covered
 from pinch.predictors.hint import HintPredictor
 from pinch.predictors.index import IndexPredictor
+from pinch.predictors.listing import ListingPredictor
 from pinch.predictors.region import RegionPredictor
 from pinch.predictors.replay import ReplayPredictor
 from pinch.predictors.sequential import SequentialPredictor
@@ -14,7 +15,7 @@ from pinch.predictors.stride import StridePredictor
 from pinch.predictors.transfer import TransferPredictor
 from pinch.scheduler.plan import Plan
 
-PREDICTOR_NAMES = ("replay", "index", "stride", "transfer", "sequential", "region")
+PREDICTOR_NAMES = ("replay", "index", "stride", "listing", "transfer", "sequential", "region")
 
 
 class Ensemble:
@@ -27,6 +28,7 @@ class Ensemble:
             "replay": self._replay,
             "index": self.index,
             "stride": StridePredictor(context),
+            "listing": ListingPredictor(context),
             "transfer": TransferPredictor(context),
             "sequential": SequentialPredictor(context),
             "region": RegionPredictor(context),

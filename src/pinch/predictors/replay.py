@@ -10,7 +10,7 @@ from collections.abc import Iterable, Iterator
 from itertools import islice
 
 from pinch.model.access import Access, Extent
-from pinch.model.digest import BLOCK_SHIFT
+from pinch.model.digest import BLOCK_BYTES, BLOCK_SHIFT
 from pinch.model.protocol import TraceSummary
 from pinch.model.trace import Segment
 from pinch.predictors.base import Context, Priority, is_covered, wait_for_pages
@@ -22,7 +22,10 @@ SPARE_PLAN_COUNT = 3
 MAX_STREAM_COUNT = 16
 MIN_STREAM_SCORE = 5
 HISTORY_LENGTH = 6
-CONTEXT_LENGTH = 12  # Longer than the history, since threads reorder reads.
+PIECES_PER_HISTORY_ITEM = 8
+MIN_CONFIDENT_SCORE = 3
+UNCERTAIN_ACCURACY = 0.4  # A plan that few reads agree with has to earn its trust.
+CONTEXT_LENGTH = 24  # Longer than the history, since threads reorder reads.
 MAX_OCCURRENCE_COUNT = 8
 BLOCKS_PER_AGREEING_READ = 16
 MIN_INITIAL_BLOCKS = 64
@@ -55,8 +58,10 @@ class ReplayPredictor:
         elif streams == [None] and scheduler.stream_count > 1 and scheduler.was_read_absent:
             # This reader is ahead of the window, which the slower ones hold back.
             self._align(access, own_history, is_matched=True)
-        for history in (self._history, own_history):
-            history.append((access.file.path, access.offset >> BLOCK_SHIFT))
+        # The pieces of one read always agree with those of another, and are no evidence of a sequence.
+        if self._context.runs.current.access_count % PIECES_PER_HISTORY_ITEM == 1:
+            for history in (self._history, own_history):
+                history.append((access.file.path, access.offset >> BLOCK_SHIFT))
 
     def _align(self, access: Access, own_history: History, is_matched: bool) -> None:
         """Follow one recorded stream if this thread has read what that did, and otherwise all streams."""
@@ -70,7 +75,8 @@ class ReplayPredictor:
                     if own_score >= max(score, MIN_STREAM_SCORE):
                         stream, score = segment.streams[index], own_score
                 if score > best_score:
-                    best, best_stream, best_score = Position(run_id, segment_index, index + 1), stream, score
+                    start = index + 1 if score >= MIN_CONFIDENT_SCORE else find_end_of_run(segment, index)
+                    best, best_stream, best_score = Position(run_id, segment_index, start), stream, score
         if best is None or (is_matched and best_stream is None):
             return
         if best_stream is not None:
@@ -89,6 +95,8 @@ class ReplayPredictor:
         prediction = Prediction(
             "replay", Priority.REPLAY, extents, initial_blocks, is_exhaustive=True, knows_reuse=True
         )
+        if initial_blocks < MIN_INITIAL_BLOCKS:
+            prediction.initial_accuracy = UNCERTAIN_ACCURACY
         self._plans[self._context.start_plan(prediction)] = stream
 
     def _iterate_extents(self, position: Position, stream: int | None) -> Iterator[Extent | None]:
@@ -104,6 +112,18 @@ class ReplayPredictor:
                 yield file, segment.offsets[index], segment.lengths[index]
 
 
+def find_end_of_run(segment: Segment, index: int) -> int:
+    """Return the index after the pieces that continue a read. They would confirm even a wrong alignment."""
+    stop = min(index + PIECES_PER_HISTORY_ITEM, len(segment) - 1)
+    while (
+        index < stop
+        and segment.path_indexes[index + 1] == segment.path_indexes[index]
+        and 0 < segment.offsets[index + 1] - segment.offsets[index] <= segment.lengths[index] + BLOCK_BYTES
+    ):
+        index += 1
+    return index + 1
+
+
 def create_history() -> History:
     return deque(maxlen=HISTORY_LENGTH)
 
@@ -113,10 +133,8 @@ def count_agreeing_reads(segment: Segment, index: int, history: History, stream:
     if stream is None:
         indexes: Iterable[int] = range(max(index - CONTEXT_LENGTH, 0), index)
     else:
-        candidates = reversed(range(max(index - CONTEXT_LENGTH * MAX_STREAM_COUNT, 0), index))
-        indexes = islice(
-            (other for other in candidates if segment.streams[other] == stream), HISTORY_LENGTH + 1
-        )
+        candidates = reversed(range(max(index - CONTEXT_LENGTH * MAX_STREAM_COUNT // 2, 0), index))
+        indexes = islice((other for other in candidates if segment.streams[other] == stream), CONTEXT_LENGTH)
     preceding = {
         (segment.paths[segment.path_indexes[other]], segment.offsets[other] >> BLOCK_SHIFT)
         for other in indexes

@@ -24,7 +24,10 @@ class SequentialPredictor:
             run.end >= run.file.entry.size
             or self._context.scheduler.was_read_cached
             or any(
-                plan.credit and plan.has_explained_read and plan.prediction.priority < Priority.SEQUENTIAL
+                plan.credit
+                and plan.has_explained_read
+                and plan.prediction.priority < Priority.SEQUENTIAL
+                and (plan.is_trusted or not plan.prediction.is_exhaustive)
                 for plan in matched_plans
             )
         ):

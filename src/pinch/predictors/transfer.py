@@ -34,6 +34,7 @@ MAX_STRUCTURE_DISTANCE_BYTES = CHUNK_BYTES // 4
 MAX_WHOLE_FILE_BYTES = 4 * CHUNK_BYTES
 STRUCTURE_BLOCKS = 96
 BODY_BLOCKS = 16
+MAX_INTERLEAVED_COUNT = 8
 STRUCTURE_REORDER_COUNT = 12
 MAX_PERSISTENT_DEPTH = 3
 OFFSETS_SUFFIX = "-offsets"
@@ -85,6 +86,18 @@ def read_template(segment: Segment, start: int) -> list[TemplateRead]:
     return [read for read in reads if read.length]
 
 
+def find_last_visit(segment: Segment, step: Substitution) -> int:
+    """Return the index at which the reader last entered the subtree that `step` replaces."""
+    is_covered_path = functools.cache(lambda path_index: step.covers(segment.paths[path_index]))
+    start, foreign_count = len(segment), 0
+    for index in reversed(range(len(segment))):
+        if is_covered_path(segment.path_indexes[index]):
+            start, foreign_count = index, 0
+        elif start < len(segment) and (foreign_count := foreign_count + 1) > MAX_INTERLEAVED_COUNT:
+            break
+    return start
+
+
 class TransferPredictor:
     def __init__(self, context: Context) -> None:
         self._context = context
@@ -113,8 +126,7 @@ class TransferPredictor:
         step = find_substitution(previous_path, file.path) if previous_path else None
         if step is None:
             return
-        first_index = next(index for index, path in enumerate(segment.paths) if step.covers(path))
-        reads = read_template(segment, segment.path_indexes.index(first_index))
+        reads = read_template(segment, find_last_visit(segment, step))
         template = [read for read in reads if step.covers(read.path)]
         depth = join_path(step.directory, step.old).count(b"/")
         # That this iteration resembles the last is far more certain than which one comes next.

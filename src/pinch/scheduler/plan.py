@@ -25,6 +25,7 @@ class Prediction:
     knows_reuse: bool = False  # A block that the extents do not name again is not worth writing to disk.
     is_persistent: bool = False  # Keep it however long the reader does something else.
     min_reorder_count: int = 3  # An entry expires after this many accesses have matched later entries.
+    initial_accuracy: float = 1
     min_window_blocks: int = 0  # Prefetch this far, credit permitting, however slow the reader is.
     credit_per_access: float = 0  # The blocks that may be wasted to avoid one miss.
     waste_penalty: float = 3  # The credit that an expired entry costs.
@@ -71,7 +72,7 @@ class Plan:
         self.value = 0.0  # The blocks that it predicted usefully, and the worth of the misses avoided.
         self.redundant_count = 0  # Consecutive matches that a trusted plan explained too.
         self.guides_eviction = False
-        self.accuracy = 1.0  # Over the last few hundred entries.
+        self.accuracy = prediction.initial_accuracy  # Over the last few hundred entries.
         self.first_positions: dict[int, int] = {}
         self._last_positions: dict[int, int] = {}  # Only for keys with several entries.
         self._file_id_base = file_id_base
@@ -204,14 +205,17 @@ class Plan:
         gain = CREDIT_PER_USED_BLOCK * used_count + prediction.credit_per_access * (used_count > 0)
         self.value += used_count + prediction.credit_per_access * (used_count > 0)
         self.wasted_count += wasted_count
-        self.credit += gain + cached_balance - prediction.waste_penalty * wasted_count
+        gain += cached_balance if self.is_trusted else min(cached_balance, 0)
+        self.credit += gain - prediction.waste_penalty * wasted_count
         self.credit = min(max(self.credit, 0), max_credit)
         self.accuracy = (1 - (1 - self.accuracy) * 0.99**used_count) * 0.99**wasted_count
         self._pace_blocks += wasted_count
 
-    def get_score(self) -> float | None:
+    def get_score(self, unread_count: int) -> float | None:
         """Return the useful share of what the plan prefetched or would have, or None if that is nothing."""
-        unresolved_count = max(min(self.prediction.initial_blocks, self.end) - self._retired_count, 0)
+        unresolved_count = max(
+            min(self.prediction.initial_blocks, self.end) - self._retired_count, unread_count
+        )
         total = self.value + self.wasted_count + unresolved_count
         return self.value / total if total else None
 

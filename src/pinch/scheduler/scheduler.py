@@ -92,10 +92,12 @@ class Scheduler:
             return
         plan.is_active = False
         self.plans.remove(plan)
-        if (score := plan.get_score()) is not None:
+        pinned_keys = plan.unpin_entries()
+        if (score := plan.get_score(len(self.cache.unread.intersection(pinned_keys)))) is not None:
             statistics = self.statistics[plan.prediction.source]
             statistics.accuracy += (score - statistics.accuracy) / 4
-        self._unpin_window(plan)
+        for key in pinned_keys:
+            self.cache.unpin(key)
         self._set_eviction_guide(plan, False)
 
     def observe_read(self, stream: int, keys: range, time: float) -> list[Plan] | None:
