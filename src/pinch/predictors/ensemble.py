@@ -64,5 +64,6 @@ class Ensemble:
         if is_covered(matched_plans, Priority.STRIDE) and not is_covered(matched_plans, Priority.INDEX):
             return [self.index] if self.index in self._predictors else self._predictors
         if self.index.is_following(access.file):
-            return [predictor for predictor in self._predictors if not isinstance(predictor, RegionPredictor)]
+            kinds = (IndexPredictor, StridePredictor, SequentialPredictor)
+            return [predictor for predictor in self._predictors if isinstance(predictor, kinds)]
         return self._predictors

@@ -21,8 +21,14 @@ DIVERGENCE_JUMP_COUNT = 3  # After this many unexplained jumps in a row, a repla
 CARRIED_CREDIT_ACCURACY = 0.9
 EXTRA_WINDOW_FRACTION = 0.08  # Of the blocks predicted so far, beyond what the reader's pace needs.
 TRUSTED_BLOCKS = 128
+MIN_FOLLOWING_ACCURACY = 0.5
 SWITCH_ACCESS_COUNT = 24
 LEAD_LATENCY_MULTIPLE = 4
+
+
+def get_target_key(file: File) -> bytes:
+    """Return the path without a Zarr chunk's coordinates."""
+    return file.path.rstrip(b"0123456789./")
 
 
 class IndexPredictor:
@@ -39,7 +45,7 @@ class IndexPredictor:
         self._has_index = False
         self._is_useful = False
         self._jump_count = 0
-        self._last_match = -1, 0  # The file's ordinal and the access index.
+        self._last_match = b"", 0  # The target's key and the access index.
         self._plans: dict[int, Plan] = {}
 
     def observe(self, access: Access, matched_plans: list[Plan]) -> None:
@@ -53,8 +59,9 @@ class IndexPredictor:
         self._queue_read(access, is_predicted)
         for plan in own_plans:
             self._limit_credit(plan)
-            if plan.is_trusted:
-                self._last_match = access.file.ordinal, self._context.scheduler.access_index
+            if plan.credit >= TRUSTED_BLOCKS // 2 and plan.accuracy > MIN_FOLLOWING_ACCURACY:
+                self._last_match = get_target_key(access.file), self._context.scheduler.access_index
+                self._cancel_coincidences(matched_plans)
         if not self._is_useful and self._has_index and self._context.runs.current.access_count == 1:
             # Zarr's chunks and an HDF5 file's header start at offset 0.
             path = self._path
@@ -70,12 +77,10 @@ class IndexPredictor:
             self.on_reads(not is_predicted)
 
     def is_following(self, file: File) -> bool:
-        """Whether an index has just explained this file's reads, so that a miss may start a new group."""
-        ordinal, access_index = self._last_match
-        return (
-            file.ordinal == ordinal
-            and self._context.scheduler.access_index - access_index <= SWITCH_ACCESS_COUNT
-        )
+        """Whether an index has just explained this target's reads, so that a miss may start a new group."""
+        key, access_index = self._last_match
+        is_recent = self._context.scheduler.access_index - access_index <= SWITCH_ACCESS_COUNT
+        return is_recent and get_target_key(file) == key
 
     def observe_repeat(self, access: Access) -> None:
         """See a read that touches no new block."""
@@ -133,6 +138,12 @@ class IndexPredictor:
         if access.offset == 0 and self._path.lower().endswith(INDEX_SUFFIXES):
             self._has_index = True
             touch_entry(self._index_reads, self._path, lambda: read, MAX_INDEX_FILE_COUNT)
+
+    def _cancel_coincidences(self, matched_plans: list[Plan]) -> None:
+        """Popular chunks keep confirming replay plans, which precede this one and would take its slots."""
+        for plan in matched_plans:
+            if plan.prediction.priority == Priority.REPLAY and not plan.is_trusted:
+                self._context.scheduler.cancel_plan(plan)
 
     def _limit_credit(self, plan: Plan) -> None:
         """Bound what is wasted if the analysis stops before the index ends."""
