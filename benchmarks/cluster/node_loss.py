@@ -67,10 +67,10 @@ def run_readers(options):
         list(pool.map(lambda _: time_command("reader", *command, stdout=None), range(options.readers)))
 
 
-def publish_small_version():
+def publish_small_version(dataset):
     with tempfile.TemporaryDirectory() as directory:
         Path(directory, "data.bin").write_bytes(os.urandom(100_000))
-        time_command("publish", "publish", directory, f"{DATASET}-probe", "--processes", 1)
+        time_command("publish", "publish", directory, dataset, "--processes", 1)
 
 
 def run_probes(options):
@@ -79,7 +79,7 @@ def run_probes(options):
     with ThreadPoolExecutor(64) as pool:
         while time.time() < deadline:
             pool.submit(time_command, "new run", "run", DATASET, "--cache-budget", "8MiB", "--", "true")
-            pool.submit(publish_small_version)
+            pool.submit(publish_small_version, f"{DATASET}-{random.randrange(options.datasets)}")
             time.sleep(PROBE_INTERVAL_SECONDS)
 
 
@@ -142,6 +142,7 @@ def main():
     parser.add_argument("--seconds", type=float, default=120)
     parser.add_argument("--readers", type=int, default=17, help="on this machine")
     parser.add_argument("--interval", type=float, default=0.25, help="mean seconds between a reader's reads")
+    parser.add_argument("--datasets", type=int, default=64, help="probe: how many receive the publishes")
     parser.add_argument("--interface", default="eth0", help="monitor: the network interface")
     parser.add_argument("--fault-times", type=float, nargs="+", default=[])
     parser.add_argument("--window", type=float, default=15, help="seconds compared before and after a fault")
