@@ -7,6 +7,7 @@ import pytest
 from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES, create_chunk_reference
 from tests.support.runs import Analysis, run_script
 from tests.support.trees import create_random_bytes
+from tests.support.waiting import wait_until
 
 CONTENT = create_random_bytes(12 * CHUNK_BYTES, 1)
 LOST_CHUNK = create_chunk_reference(CONTENT[5 * CHUNK_BYTES : 6 * CHUNK_BYTES])
@@ -152,3 +153,17 @@ def test_signal_ends_a_stalled_run(published, tmp_path, signal_number):
     analysis.process.wait(60)
     assert analysis.process.returncode in (69, 128 + signal_number)
     assert analysis.finish(analysis.process.returncode).stdout == ""
+
+
+def test_run_follows_moved_chunks_without_a_metadata_replica(published, tmp_path):
+    cluster, version = published
+    analysis = Analysis(cluster, version.label, READ_TWICE, tmp_path, OPTIONS)
+    analysis.process.stdout.readline()
+    holders = list(cluster.find_chunk_files(version.dataset_id, LOST_CHUNK.digest))
+    for name in holders:
+        cluster.run_pinch("node", "drain", name)
+    wait_until(
+        lambda: cluster.find_chunk_files(version.dataset_id, LOST_CHUNK.digest).keys().isdisjoint(holders)
+    )
+    cluster.kill_nodes(*cluster.metadata_names)
+    assert analysis.finish(0, "\n").stdout.strip() == hashlib.sha256(CONTENT).hexdigest()

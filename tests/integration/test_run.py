@@ -255,3 +255,16 @@ def test_ls_and_cat(cluster, source, version):
         result = cluster.run_pinch("cat", f"{version.label}/{path}", check=False)
         assert result.returncode == 2
         assert message in result.stderr
+
+
+def test_analysis_may_end_before_the_mount_server_has_attached(cluster, version, tmp_path):
+    code = """
+        import time
+        from pinch.cli import main
+        from pinch.mount import server
+        attach = server.VersionReader
+        server.VersionReader = lambda *arguments: time.sleep(1) or attach(*arguments)
+        main()
+    """
+    command = [sys.executable, write_script(tmp_path, code), "run", version.label, "--", "true"]
+    assert subprocess.run(command, env=cluster.environment).returncode == 0

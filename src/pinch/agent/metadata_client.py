@@ -39,6 +39,13 @@ class MetadataClient:
         self._tls_context = tls_context
         self._connections: dict[str, Connection] = {}
 
+    def with_addresses(self, addresses: list[str]) -> "MetadataClient":
+        return MetadataClient(addresses, self._tls_context)
+
+    def close(self) -> None:
+        for connection in self._connections.values():
+            connection.close("closed")
+
     async def call(
         self, method: str, target: str, token: str, message: object, reply_type: type[Body], timeout: float
     ) -> Body:

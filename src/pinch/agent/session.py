@@ -27,6 +27,8 @@ from pinch.scheduler.scheduler import Scheduler
 
 FILE_CACHE_SIZE = 256
 MAP_REFRESH_SECONDS = 2
+MAP_POLL_SECONDS = 60
+MAP_TIMEOUT_SECONDS = 4
 BACKGROUND_TIMEOUT_SECONDS = 10
 
 
@@ -90,6 +92,7 @@ class Session:
     def start(self, admission: Admission) -> None:
         services = self._services
         services.start_task(self._renew_registration())
+        services.start_task(self._follow_map())
         connections = services.fetcher.open_connections(self.cluster_map)
         if not services.settings.is_prefetch_enabled:
             return
@@ -126,12 +129,26 @@ class Session:
         return file
 
     async def _fetch_map(self) -> None:
-        with contextlib.suppress(PinchError):
-            cluster_map = await self._services.metadata.call(
-                "GET", "/v1/map", self.capability, None, ClusterMap, BACKGROUND_TIMEOUT_SECONDS
-            )
-            if cluster_map.epoch >= self.cluster_map.epoch:
-                self.cluster_map = cluster_map
+        """Ask the metadata replicas, and then some storage nodes, so that a running job needs no replica."""
+        nodes = self.cluster_map.nodes
+        storage = self._services.metadata.with_addresses(
+            [node.address for node in random.sample(nodes, min(len(nodes), 3))]
+        )
+        with contextlib.closing(storage):
+            for client in (self._services.metadata, storage):
+                with contextlib.suppress(PinchError):
+                    cluster_map = await client.call(
+                        "GET", "/v1/map", self.capability, None, ClusterMap, MAP_TIMEOUT_SECONDS
+                    )
+                    if cluster_map.epoch >= self.cluster_map.epoch:
+                        self.cluster_map = cluster_map
+                    return
+
+    async def _follow_map(self) -> None:
+        """No error announces a node that has joined or returned."""
+        while True:
+            await asyncio.sleep(MAP_POLL_SECONDS * random.uniform(0.5, 1.5))
+            self.refresh_map()
 
     async def _renew_registration(self) -> None:
         while True:

@@ -38,8 +38,6 @@ class Child:
                 os.closerange(start, stop)
             main(owner_descriptor)
             exit_status = 0
-        except PinchError:  # The launcher gets the same error from the agent, and reports it.
-            pass
         except BaseException:
             traceback.print_exc()
         finally:
@@ -78,7 +76,10 @@ def start_mount(agent_address: str) -> tuple[Child, str]:
         # After a failure the mount stays, so that the analysis gets errors and not an empty directory.
         if label := os.read(owner_descriptor, select.PIPE_BUF).decode():
             allows_direct_io = not os.environ.get(BUFFERED_MOUNT_VARIABLE)
-            FuseServer(descriptor, agent_address, label, allows_direct_io).start_thread()
+            try:
+                FuseServer(descriptor, agent_address, label, allows_direct_io).start_thread()
+            except PinchError:  # The run has ended already, or failed, which its record tells.
+                os.close(descriptor)
             os.read(owner_descriptor, 1)
         remove_mount(directory)
 

@@ -4,11 +4,14 @@ Every change is one transaction that compares the revisions it read. Any change 
 also rewrites its `datasets/` record, whose revision therefore validates a whole DatasetSnapshot.
 """
 
+import asyncio
 import contextlib
+import functools
 import time
 import uuid
-from collections.abc import Awaitable, Callable, Collection, Mapping
-from typing import Literal, NamedTuple, TypeVar
+import weakref
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Mapping
+from typing import Any, Concatenate, Literal, NamedTuple, ParamSpec, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -24,6 +27,7 @@ from pinch.transport.status import ConflictError, ForbiddenError, StaleEpochErro
 PLACEMENT_KEY = "placement"
 MAX_PUBLISH_COUNT = 1024
 
+P = ParamSpec("P")
 T = TypeVar("T")
 
 
@@ -90,10 +94,27 @@ def decode_record(record: Record, record_type: type[T]) -> T:
         raise FormatError(f"the record {record.key!r} has an unsupported format: {error}") from None
 
 
+def _serialize_by_dataset(
+    method: Callable[Concatenate["Catalog", str, P], Coroutine[Any, Any, T]],
+) -> Callable[Concatenate["Catalog", str, P], Coroutine[Any, Any, T]]:
+    """Let one request of this replica at a time compete for a dataset's record.
+
+    Transactions are safe without this, but n competing ones cost n^2 retries.
+    """
+
+    @functools.wraps(method)
+    async def call_locked(catalog: "Catalog", name: str, /, *args: P.args, **kwargs: P.kwargs) -> T:
+        async with catalog._locks.setdefault(name, asyncio.Lock()):
+            return await method(catalog, name, *args, **kwargs)
+
+    return call_locked
+
+
 class Catalog:
     def __init__(self, store: KeyValueStore) -> None:
         self._store = store
         self._snapshots: dict[str, DatasetSnapshot] = {}
+        self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
         self._placement = (ABSENT, Placement())
 
     async def read_placement(self) -> Placement:
@@ -163,6 +184,7 @@ class Catalog:
     async def expire_run(self, key: str, revision: int) -> None:
         await self._store.commit({key: revision}, deletes=[key])
 
+    @_serialize_by_dataset
     async def register_publish(
         self, name: str, publish_id: str, subject: str
     ) -> tuple[DatasetRecord, Placement]:
@@ -185,6 +207,7 @@ class Catalog:
             if await self._commit(expected_revisions, puts):
                 return record, placement
 
+    @_serialize_by_dataset
     async def end_publish(self, name: str, publish_id: str) -> None:
         while publish_id in (dataset := await self.load_dataset(name)).record.publishes:
             publishes = {key: value for key, value in dataset.record.publishes.items() if key != publish_id}
@@ -193,6 +216,7 @@ class Catalog:
             ):
                 return
 
+    @_serialize_by_dataset
     async def commit_version(
         self, name: str, request: CommitRequest, replicate_manifest: Callable[[str], Awaitable[None]]
     ) -> CommitResult:

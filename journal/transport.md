@@ -1,0 +1,60 @@
+# The worker's transport
+
+**Problem.** On `wan`, a 4 MiB fetch takes 60 ms on a warm connection and 245 ms on a new one. A run lasts a few
+seconds and talks to 16 nodes, so connection warm-up can cost as much as the analysis. The agent also has 50 MiB.
+
+All figures are from one shared 32-vCPU machine whose speed varied by up to 2 times with other load, over loopback or
+the emulated link. Only differences measured back to back are quoted.
+
+## One pipelined connection to each node
+
+pycurl and aiohttp's client do not pipeline, so 400 blocks in flight would need dozens of connections, each with its
+own slow start. aiohttp also takes 294 ms and 39 MiB to import. A second connection for demand reads was rejected: it
+would be the cold one. Demand reads instead take the replica with the shorter queue, and prefetch in flight is bounded.
+The price is about 250 lines of client around httptools' parser.
+
+| Reading the socket | Agent CPU, s/GB with TLS | Agent's anonymous memory |
+| --- | --- | --- |
+| uvloop's TLS transport, httptools for the body (the baseline) | 2.3 | 28 MiB |
+| `recv_into` one 96 KiB buffer, httptools for the head only | 1.8 | 19 MiB |
+
+Decryption was only 7% of the first profile; copies and `brk` were over 30%. What remains: 30% receiving and
+decrypting, 15% hashing and copying, 35% the scheduler's Python work for each block. The roofline of this machine is
+about 1.6 GB/s for one core (AES-GCM 2.2 GB/s, BLAKE3 5.8 GB/s), and the agent reaches 0.55 to 0.6. Reaching 1 GB/s
+needs either ranges instead of blocks in the scheduler or a second fetching process; neither was built, since `wan`
+carries only 0.6 GB/s. Planning once for 16 completed blocks instead of after each socket event gained nothing measurable.
+
+## Blocks in flight
+
+A scan over `wan` with a fixed limit, three runs each, in MB/s:
+
+| 256 blocks | 330 | 400 | 480 | 768 |
+| --- | --- | --- | --- | --- |
+| 428 to 445 | 409 to 462 | 439 to 472 | 409 to 484 | 330 to 432 |
+
+Wrong guess: the scan was slow because too little was in flight, so the limit went to 768. That overflowed the link's
+queue: about 1,000 to 2,400 retransmissions on each connection, and the window stalled behind stragglers. The limit is
+3.5 round trips at the highest recent delivery rate, from 128 to 480 blocks.
+
+## Padding
+
+Scattered 462 KB reads that nothing predicts, mean stall for each of the first 100 misses:
+
+| | ms |
+| --- | --- |
+| No warm-up | 41 |
+| 2, 4 and 12 blocks of padding on every connection while the analysis starts | 28 |
+
+Later misses still took 26 to 27 ms against a floor of 22.6. `ss` showed BBR pacing each connection at 55 MB/s, 2.9
+times the largest burst that it had seen. One burst of 24 blocks after the 40th miss raised that to 160 MB/s, but gained
+only about 1.3 ms: the rest was software. Timestamps showed 1.2 ms from the reader's miss to the request leaving, half
+of it in the predictors. Sending the demand first and flushing at once took the stall of 420 misses from 10.9 to 10.3 s.
+
+Padding costs at most 0.1% of the version at the start (19 MB here) and 25 MB for the burst. It is counted in
+`bytes_fetched`, marked as prefetch so that a busy node sheds it, and used only with at most 48 nodes and a round trip of
+4 ms or more. Real chunks were rejected as padding because they cost the nodes disk reads. The first version skipped the
+warm-up when an identical command had a trace; an unseeded random analysis then paid 41 ms again, so the fourth miss now
+starts it too.
+
+Nodes ask for BBR on workers' connections, because CUBIC restarts slowly after 0.2 s of idleness. That effect was
+not measured: BBR is this machine's default.
