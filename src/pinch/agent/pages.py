@@ -4,7 +4,7 @@ import asyncio
 import functools
 from collections import OrderedDict
 from collections.abc import Callable
-from itertools import chain
+from itertools import chain, pairwise
 
 from pinch.agent.fetcher import Fetcher
 from pinch.agent.record import RunRecord
@@ -15,7 +15,10 @@ from pinch.model.digest import Buffer, ChunkReference, create_chunk_reference
 from pinch.model.manifest import Page, PageMissingError, decode_page
 from pinch.model.protocol import Admission
 
-DECODED_PAGE_COUNT = 6
+DECODED_PAGE_COUNT = 8
+READAHEAD_PAGE_COUNT = 2
+READAHEAD_SHARE_BYTES = 512 << 10  # Of the capacity, for each page of readahead.
+MAX_SUCCESSOR_COUNT = 1024
 RETRY_SECONDS = 1
 
 
@@ -67,14 +70,34 @@ class PageStore:
         self._on_load = on_load
         self._pages: OrderedDict[ChunkReference, bytes] = OrderedDict()
         self._size = 0
+        self._readahead_count = 0
         self._loads: dict[ChunkReference, PageLoad] = {}
         self._preload_bytes = capacity_bytes * 3 // 4
-        self._decode_page = functools.lru_cache(DECODED_PAGE_COUNT)(
-            lambda chunk: decode_page(self.get_data(chunk))
-        )
+        self._decode_page = functools.lru_cache(DECODED_PAGE_COUNT)(self._decode_loaded_page)
+        self._successors = self._find_successors(self._root_page)
 
     def get_page(self, chunk: ChunkReference) -> Page:
         return self._root_page if chunk == self._root else self._decode_page(chunk)
+
+    def _decode_loaded_page(self, chunk: ChunkReference) -> Page:
+        page = decode_page(self.get_data(chunk))
+        if len(self._successors) > MAX_SUCCESSOR_COUNT:
+            self._successors = self._find_successors(self._root_page)
+        self._successors |= self._find_successors(page)
+        return page
+
+    @staticmethod
+    def _find_successors(parent: Page) -> dict[ChunkReference, ChunkReference]:
+        return dict(pairwise(child.chunk for child in parent.children))
+
+    def _read_ahead(self, chunk: ChunkReference) -> None:
+        """Listings and loops over files go through the pages in order."""
+        for _ in range(self._readahead_count):
+            if chunk not in self._successors:
+                return
+            chunk = self._successors[chunk]
+            if chunk not in self._pages:
+                self._get_load(chunk)
 
     def get_data(self, chunk: ChunkReference) -> bytes:
         """Return a page, or start to prefetch it and raise PageMissingError."""
@@ -82,8 +105,10 @@ class PageStore:
             return self._root_data
         if chunk not in self._pages:
             self._get_load(chunk)
+            self._read_ahead(chunk)
             raise PageMissingError(chunk)
         self._pages.move_to_end(chunk)
+        self._read_ahead(chunk)
         return self._pages[chunk]
 
     def call_after_load(
@@ -122,7 +147,11 @@ class PageStore:
             asyncio.get_running_loop().call_soon(callback)
         self._on_load()
 
-    def preload_children(self, parent: ChunkReference) -> None:
+    def start_prefetch(self) -> None:
+        self._readahead_count = min(READAHEAD_PAGE_COUNT, self.capacity_bytes // READAHEAD_SHARE_BYTES)
+        self._preload_children(self._root)
+
+    def _preload_children(self, parent: ChunkReference) -> None:
         """Load a fixed amount of the tree: the upper directories come first in it, and chunk digests last."""
         if parent != self._root and parent not in self._pages:
             return
@@ -130,4 +159,4 @@ class PageStore:
         for chunk in dict.fromkeys(chain.from_iterable(zip(children, reversed(children), strict=True))):
             if chunk.size <= self._preload_bytes and chunk not in self._pages:
                 self._preload_bytes -= chunk.size
-                self.call_after_load(chunk, functools.partial(self.preload_children, chunk), lambda: False)
+                self.call_after_load(chunk, functools.partial(self._preload_children, chunk), lambda: False)

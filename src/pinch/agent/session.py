@@ -16,7 +16,7 @@ from pinch.agent.settings import AgentSettings
 from pinch.agent.trace_exchange import TraceExchange
 from pinch.agent.warmup import ConnectionWarmer
 from pinch.errors import FormatError, PinchError
-from pinch.model.manifest import File, Manifest
+from pinch.model.manifest import File, Manifest, PageMissingError
 from pinch.model.placement import ClusterMap
 from pinch.model.protocol import RENEWAL_INTERVAL_SECONDS, Admission, Renewal
 from pinch.predictors.base import Context
@@ -26,6 +26,7 @@ from pinch.scheduler.limit import BlockSet, resolve_max_fetch
 from pinch.scheduler.scheduler import Scheduler
 
 FILE_CACHE_SIZE = 256
+DIRECTORY_CACHE_SIZE = 64
 MAP_REFRESH_SECONDS = 2
 MAP_POLL_SECONDS = 60
 MAP_TIMEOUT_SECONDS = 4
@@ -75,6 +76,7 @@ class Session:
         )
         self.manifest = Manifest(self.version.root, self.pages.get_page)
         self.get_file = functools.lru_cache(FILE_CACHE_SIZE)(self._get_file)
+        self._load_directory = functools.lru_cache(DIRECTORY_CACHE_SIZE)(self._load_directory_pages)
         self.traces = TraceExchange(self, services, run_id)
         context = Context(
             self.manifest,
@@ -98,7 +100,7 @@ class Session:
             return
         self.traces.library.add_summaries(admission.traces)
         is_same_command = False
-        self.pages.preload_children(self.version.root.chunk)
+        self.pages.start_prefetch()
         query = services.settings.trace_query
         if query and (best := next(iter(self.traces.library.summaries.values()), None)):
             is_same_command = best.query.command_key == query.command_key
@@ -126,7 +128,15 @@ class Session:
         file = self.manifest.get_file(ordinal)
         if file is None:
             raise FormatError(f"{self.version.label} has no file with ordinal {ordinal}")
+        self._load_directory(file.path.rpartition(b"/")[0])
         return file
+
+    def _load_directory_pages(self, path: bytes) -> None:
+        """The mount looks up each directory of a path, whose entry is in another page than the file's."""
+        if path and self._services.settings.is_prefetch_enabled:
+            with contextlib.suppress(PageMissingError):
+                self.manifest.find_file(path)
+            self._load_directory(path.rpartition(b"/")[0])
 
     async def _fetch_map(self) -> None:
         """Ask the metadata replicas, and then some storage nodes, so that a running job needs no replica."""

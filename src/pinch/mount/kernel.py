@@ -25,8 +25,11 @@ DIRECTORY_ENTRY = struct.Struct("<QQII")  # inode, next offset, name length, typ
 STATFS_OUT = struct.Struct("<QQQQQIII28x")
 
 FUSE_ASYNC_READ = 1 << 0
+FUSE_DO_READDIRPLUS = 1 << 13
+FUSE_READDIRPLUS_AUTO = 1 << 14
 FUSE_PARALLEL_DIROPS = 1 << 18
 FUSE_MAX_PAGES = 1 << 22
+FUSE_NO_OPENDIR_SUPPORT = 1 << 24
 FUSE_INIT_EXT = 1 << 30
 FUSE_DIRECT_IO_ALLOW_MMAP = 1 << 36
 
@@ -50,6 +53,7 @@ class Opcode(IntEnum):
     INTERRUPT = 36
     DESTROY = 38
     BATCH_FORGET = 42
+    READDIRPLUS = 44
 
 
 UNANSWERED_OPCODES = frozenset({Opcode.FORGET, Opcode.BATCH_FORGET, Opcode.INTERRUPT})

@@ -4,7 +4,6 @@ import functools
 import itertools
 import mmap
 import os
-import stat
 from collections.abc import Callable
 
 from pinch.client.reader import VersionReader
@@ -18,6 +17,7 @@ MAX_READ_BYTES = 1 << 20
 READAHEAD_BYTES = 32 << 10
 LIFETIME_SECONDS = 1 << 30  # A version never changes.
 FILE_CACHE_SIZE = 1024
+DIRECTORY_CACHE_SIZE = 16
 MAX_NAME_BYTES = 255
 
 Operation = Callable[[int, memoryview, int], bytes]  # (node ID, arguments, thread ID) -> reply
@@ -31,7 +31,10 @@ class Operations:
         self._allows_direct_io = allows_direct_io
         self._open_flags = kernel.FOPEN_KEEP_CACHE | kernel.FOPEN_NOFLUSH
         self._user_id, self._group_id = os.getuid(), os.getgid()
-        self._get_file = functools.lru_cache(FILE_CACHE_SIZE)(self._find_node)
+        self._files: dict[int, File] = {}
+        self._get_child_ordinals = functools.lru_cache(DIRECTORY_CACHE_SIZE)(
+            reader.manifest.get_child_ordinals
+        )
         self.table: dict[int, Operation] = {
             Opcode.INIT: self._initialize,
             Opcode.LOOKUP: self._look_up,
@@ -39,16 +42,23 @@ class Operations:
             Opcode.OPEN: self._open_file,
             Opcode.READ: self._read_file,
             Opcode.OPENDIR: self._open_directory,
-            Opcode.READDIR: self._read_directory,
+            Opcode.READDIR: functools.partial(self._read_directory, False),
+            Opcode.READDIRPLUS: functools.partial(self._read_directory, True),
             Opcode.STATFS: self._get_statistics,
             Opcode.RELEASE: self._release,
             Opcode.RELEASEDIR: self._release,
             Opcode.DESTROY: self._release,
         }
 
-    def _find_node(self, node_id: int) -> File:
-        file = self._reader.manifest.get_file(node_id - 1)
+    def _get_file(self, node_id: int) -> File:
+        file = self._files.get(node_id) or self._reader.manifest.get_file(node_id - 1)
         assert file is not None
+        return self._remember_file(file)
+
+    def _remember_file(self, file: File) -> File:
+        if len(self._files) >= FILE_CACHE_SIZE:
+            self._files.clear()
+        self._files[file.ordinal + 1] = file
         return file
 
     def _initialize(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
@@ -61,6 +71,9 @@ class Operations:
             | kernel.FUSE_MAX_PAGES
             | kernel.FUSE_INIT_EXT
         )
+        flags |= kernel.FUSE_DO_READDIRPLUS | kernel.FUSE_READDIRPLUS_AUTO
+        if offered & kernel.FUSE_NO_OPENDIR_SUPPORT:
+            del self.table[Opcode.OPENDIR]  # The kernel then opens directories itself, and caches listings.
         # Direct I/O keeps a second copy of the data out of the page cache and shows every read as it is.
         # Before Linux 6.6 it rules out shared mappings, so those kernels get buffered reads.
         if self._allows_direct_io and offered & kernel.FUSE_DIRECT_IO_ALLOW_MMAP:
@@ -103,6 +116,9 @@ class Operations:
         self._reader.client.check_run()
         directory, name = self._get_file(node_id).path, bytes(arguments[:-1])
         file = self._reader.manifest.find_file(b"%b/%b" % (directory, name) if directory else name)
+        return self._pack_entry(file and self._remember_file(file))
+
+    def _pack_entry(self, file: File | None) -> bytes:
         if file is None:  # Node ID 0 lets the kernel cache the absence.
             return kernel.ENTRY_OUT.pack(0, 0, LIFETIME_SECONDS, 0) + bytes(kernel.ATTRIBUTES.size)
         return kernel.ENTRY_OUT.pack(
@@ -124,24 +140,26 @@ class Operations:
     def _open_directory(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         return kernel.OPEN_OUT.pack(0, 0)
 
-    def _read_directory(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+    def _read_directory(
+        self, has_attributes: bool, node_id: int, arguments: memoryview, thread_id: int
+    ) -> bytes:
         self._reader.client.check_run()
         _, offset, size = kernel.READ_IN.unpack_from(arguments)
-        manifest, path = self._reader.manifest, self._get_file(node_id).path
-        parent = manifest.find_file(path.rpartition(b"/")[0])
-        assert parent is not None
-        special = [(node_id, b".", stat.S_IFDIR), (parent.ordinal + 1, b"..", stat.S_IFDIR)][offset:]
-        children = (
-            (file.ordinal + 1, file.path.rpartition(b"/")[2], file.entry.mode)
-            for file in manifest.iterate_files(manifest.get_child_ordinals(path)[max(offset - 2, 0) :])
-        )
+        manifest, directory = self._reader.manifest, self._get_file(node_id)
+        special = []
+        if offset < 2:
+            parent = manifest.find_file(directory.path.rpartition(b"/")[0]) or directory
+            special = [(b".", directory), (b"..", parent)][offset:]
+        ordinals = self._get_child_ordinals(directory.path)[max(offset - 2, 0) :]
+        children = ((file.path.rpartition(b"/")[2], file) for file in manifest.iterate_files(ordinals))
         reply = bytearray()
-        for next_offset, (inode, name, mode) in enumerate(itertools.chain(special, children), offset + 1):
-            record = (
-                kernel.DIRECTORY_ENTRY.pack(inode, next_offset, len(name), mode >> 12)
-                + name
-                + bytes(-len(name) % 8)
+        for next_offset, (name, file) in enumerate(itertools.chain(special, children), offset + 1):
+            # The kernel ignores the attributes of "." and "..".
+            record = self._pack_entry(self._remember_file(file)) if has_attributes else b""
+            record += kernel.DIRECTORY_ENTRY.pack(
+                file.ordinal + 1, next_offset, len(name), file.entry.mode >> 12
             )
+            record += name + bytes(-len(name) % 8)
             if len(reply) + len(record) > size:
                 break
             reply += record

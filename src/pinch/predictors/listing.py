@@ -52,7 +52,7 @@ class ListingPredictor:
             return
         if len(history) < MIN_FILE_COUNT or not context.scheduler.was_read_absent:
             return
-        if not any(run.length == run.file.entry.size for run in context.runs.get_kind_runs(file)):
+        if not any(run.is_whole_file for run in context.runs.get_kind_runs(file)):
             return
         ordinals = list(history)
         step = find_step(ordinals) or find_step(ordinals := ordinals[-MIN_FILE_COUNT:])

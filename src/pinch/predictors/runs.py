@@ -8,7 +8,7 @@ from collections import OrderedDict, deque
 from dataclasses import dataclass, field
 
 from pinch.model.access import Access
-from pinch.model.digest import BLOCK_SHIFT
+from pinch.model.digest import BLOCK_SHIFT, count_blocks
 from pinch.model.manifest import File
 from pinch.predictors.lru import touch_entry
 from pinch.predictors.paths import get_kind
@@ -33,6 +33,11 @@ class Run:
     @property
     def length(self) -> int:
         return self.end - self.start
+
+    @property
+    def is_whole_file(self) -> bool:
+        """Further reads of the last block are repeats, which do not extend the run."""
+        return self.start == 0 and count_blocks(self.end) == count_blocks(self.file.entry.size)
 
 
 @dataclass(slots=True)

@@ -37,10 +37,7 @@ class SequentialPredictor:
         # A run over a whole file predicts the whole of the next, whatever its size.
         earlier = [other for other in self._context.runs.get_kind_runs(run.file) if other is not run]
         remaining = run.file.entry.size - run.start
-        lengths = [
-            remaining if other.start == 0 and other.end == other.file.entry.size else other.length
-            for other in earlier
-        ]
+        lengths = [remaining if other.is_whole_file else other.length for other in earlier]
         comparable = [length for length in lengths if length + BLOCK_BYTES >= run.length]
         longer = [length for length in comparable if length > run.length + BLOCK_BYTES // 16]
         if len(longer) >= MIN_PROBABILITY * len(comparable) > 0:
