@@ -52,6 +52,7 @@ def build_parser() -> argparse.ArgumentParser:
     add("--mix", choices=MIXES, default="day", help="each needs its own data and cluster directories")
     add("--runs", nargs="+", metavar="NAME", help="analyses, kinds or full run names; all if omitted")
     add("--peer-configurations", nargs="+", metavar="NAME", help="names in systems/peers.py; all if omitted")
+    add("--config", type=parse_path, help="client.toml of a running cluster, to use over the real network")
     add("--link", choices=PROFILES, default="wan", help="link profile")
     add("--budget", type=parse_size, default="128MiB", help="cache budget; lfp_spectra always gets 48MiB")
     add("--repeats", type=parse_count, default=1, help="passes of the mix on each system, alternating")
@@ -101,7 +102,7 @@ def parse_options(arguments: list[str] | None = None) -> argparse.Namespace:
         options.pinch: PINCH_SYSTEMS,
         options.rclone: MOUNT_PEERS,
         "nginx": PEERS,
-        **dict.fromkeys(("gcc", "ip", "nsenter"), (*PINCH_SYSTEMS, *PEERS)),
+        **dict.fromkeys(("gcc", "ip", "nsenter"), PEERS if options.config else (*PINCH_SYSTEMS, *PEERS)),
     }
     for executable, systems in requirements.items():
         if set(systems) & set(options.systems) and not shutil.which(executable):

@@ -112,7 +112,8 @@ def format_headline(results: Results) -> str:
         if (summary := results.summarize(systems))
     ]
     local_figure = f"local {results.summarize((LOCAL,))['seconds']:.1f} s"
-    subject = f"Total of {len(results.workloads)} runs over the emulated {results.conditions['link']} link"
+    link = results.conditions["link"]
+    subject = f"Total of {len(results.workloads)} runs over the {link if link == 'real' else f'emulated {link}'} link"
     return f"{subject}: {'; '.join([local_figure, *figures])}"
 
 

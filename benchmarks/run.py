@@ -24,6 +24,7 @@ from benchmarks.systems.origin import open_origin
 from benchmarks.systems.peers import HandlePeer, RcloneMount
 from benchmarks.systems.pinch_cluster import open_cluster
 from benchmarks.systems.pinch_worker import PinchWorker
+from benchmarks.systems.remote_cluster import RemoteCluster
 from benchmarks.worker import Job, Status
 from benchmarks.workload import Workload
 
@@ -31,15 +32,18 @@ from benchmarks.workload import Workload
 def open_systems(options: argparse.Namespace, stack: contextlib.ExitStack) -> dict[str, System]:
     systems: dict[str, System] = {LOCAL: LocalCopy()}
     if names := [name for name in options.systems if name in PINCH_SYSTEMS]:
-        cluster = stack.enter_context(
-            open_cluster(
-                options.pinch,
-                options.cluster_directory,
-                options.storage_nodes,
-                options.link,
-                options.data_directory,
+        if options.config:
+            cluster = RemoteCluster(options.pinch, options.config, options.data_directory)
+        else:
+            cluster = stack.enter_context(
+                open_cluster(
+                    options.pinch,
+                    options.cluster_directory,
+                    options.storage_nodes,
+                    options.link,
+                    options.data_directory,
+                )
             )
-        )
         for name in names:
             systems[name] = PinchWorker(cluster, name.startswith("mount"), not name.endswith("no-prefetch"))
     if names := [name for name in options.systems if name in PEERS]:
@@ -78,7 +82,7 @@ def describe_conditions(options: argparse.Namespace) -> dict[str, Any]:
     return {
         "date": datetime.now(UTC).isoformat(timespec="seconds"),
         "mix": options.mix,
-        "link": options.link,
+        "link": "real" if options.config else options.link,
         "budget_bytes": options.budget,
         "dataset": json.loads((options.data_directory / "dataset.json").read_text()),
         "storage_nodes": options.storage_nodes,

@@ -5,11 +5,12 @@ import sys
 
 from benchmarks.systems import System
 from benchmarks.systems.pinch_cluster import PinchCluster
+from benchmarks.systems.remote_cluster import RemoteCluster
 from benchmarks.worker import Job, Measurement, Status, create_scratch_directory, measure_command
 
 
 class PinchWorker(System):
-    def __init__(self, cluster: PinchCluster, uses_mount: bool, uses_prefetch: bool) -> None:
+    def __init__(self, cluster: PinchCluster | RemoteCluster, uses_mount: bool, uses_prefetch: bool) -> None:
         self.cluster = cluster
         self.uses_mount = uses_mount
         self.options = ([] if uses_mount else ["--no-mount"]) + ([] if uses_prefetch else ["--no-prefetch"])
