@@ -113,7 +113,8 @@ def format_headline(results: Results) -> str:
     ]
     local_figure = f"local {results.summarize((LOCAL,))['seconds']:.1f} s"
     link = results.conditions["link"]
-    subject = f"Total of {len(results.workloads)} runs over the {link if link == 'real' else f'emulated {link}'} link"
+    link = link if link == "real" else f"emulated {link}"
+    subject = f"Total of {len(results.workloads)} runs over the {link} link"
     return f"{subject}: {'; '.join([local_figure, *figures])}"
 
 

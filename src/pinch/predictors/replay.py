@@ -24,7 +24,7 @@ MIN_STREAM_SCORE = 5
 HISTORY_LENGTH = 6
 PIECES_PER_HISTORY_ITEM = 8
 MIN_CONFIDENT_SCORE = 3
-UNCERTAIN_ACCURACY = 0.4  # A plan that few reads agree with has to earn its trust.
+UNCERTAIN_ACCURACY = 0.5  # A plan that few reads agree with has to earn its trust.
 CONTEXT_LENGTH = 24  # Longer than the history, since threads reorder reads.
 MAX_OCCURRENCE_COUNT = 8
 BLOCKS_PER_AGREEING_READ = 16
@@ -46,7 +46,10 @@ class ReplayPredictor:
         # If the trace is wrong, the first window is wasted: keep it a small part of the run.
         blocks = summary.distinct_bytes >> BLOCK_SHIFT >> 3 if is_same_command else 0
         self._start_plan(
-            Position(summary.run_id, 0, 0), min(max(blocks, MIN_INITIAL_BLOCKS), MAX_INITIAL_BLOCKS)
+            Position(summary.run_id, 0, 0),
+            min(max(blocks, MIN_INITIAL_BLOCKS), MAX_INITIAL_BLOCKS),
+            None,
+            is_same_command,
         )
 
     def observe(self, access: Access, matched_plans: list[Plan]) -> None:
@@ -84,9 +87,16 @@ class ReplayPredictor:
             for plan, stream in self._plans.items():
                 if stream is None:
                     self._context.scheduler.cancel_plan(plan)
-        self._start_plan(best, BLOCKS_PER_AGREEING_READ * max(best_score - 1, 0), best_stream)
+        self._start_plan(
+            best,
+            BLOCKS_PER_AGREEING_READ * max(best_score - 1, 0),
+            best_stream,
+            best_score >= HISTORY_LENGTH - 1,
+        )
 
-    def _start_plan(self, position: Position, initial_blocks: int, stream: int | None = None) -> None:
+    def _start_plan(
+        self, position: Position, initial_blocks: int, stream: int | None, is_certain: bool
+    ) -> None:
         self._plans = {plan: other for plan, other in self._plans.items() if plan.is_active}
         if len(self._plans) >= SPARE_PLAN_COUNT + min(self._context.scheduler.stream_count, MAX_STREAM_COUNT):
             weakest = min(self._plans, key=lambda plan: (plan.is_trusted, plan.last_access_index))
@@ -95,7 +105,7 @@ class ReplayPredictor:
         prediction = Prediction(
             "replay", Priority.REPLAY, extents, initial_blocks, is_exhaustive=True, knows_reuse=True
         )
-        if initial_blocks < MIN_INITIAL_BLOCKS:
+        if not is_certain:
             prediction.initial_accuracy = UNCERTAIN_ACCURACY
         self._plans[self._context.start_plan(prediction)] = stream
 

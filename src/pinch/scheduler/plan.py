@@ -60,6 +60,7 @@ class Plan:
         self.origin = origin  # The scheduler's block clock at position 0.
         self.last_access_index = access_index  # When it was started or last matched.
         self.credit: float = prediction.initial_blocks  # The most entries that may be pinned.
+        self.growth: float = CREDIT_PER_USED_BLOCK
         self.is_active = True
         self.is_paused = False
         self.is_exhausted = False
@@ -202,7 +203,7 @@ class Plan:
         Popular blocks confirm any plan that names them, so they earn no more than their expiry costs.
         """
         prediction = self.prediction
-        gain = CREDIT_PER_USED_BLOCK * used_count + prediction.credit_per_access * (used_count > 0)
+        gain = self.growth * used_count + prediction.credit_per_access * (used_count > 0)
         self.value += used_count + prediction.credit_per_access * (used_count > 0)
         self.wasted_count += wasted_count
         gain += cached_balance if self.is_trusted else min(cached_balance, 0)

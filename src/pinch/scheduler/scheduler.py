@@ -76,6 +76,8 @@ class Scheduler:
     def start_plan(self, prediction: Prediction, file_id_base: int) -> Plan:
         plan = Plan(prediction, file_id_base, self._recent_count, self._block_clock, self.access_index)
         statistics = self.statistics.setdefault(prediction.source, SourceStatistics())
+        # What a plan has prefetched when the reader leaves it is wasted, so short-lived plans grow slowly.
+        plan.growth *= min(max(statistics.accuracy / 0.8, 0.5), 1)
         if statistics.accuracy < MIN_SOURCE_ACCURACY:
             plan.credit = 0  # The plan is still followed, and earns credit if it is right.
         if len(self.plans) >= MAX_PLAN_COUNT:
