@@ -1,0 +1,121 @@
+# Checking the promises from outside
+
+The tests were written with the code and share its assumptions. `checker/` was written from the brief and the documents
+alone, and committed (506cd23) before its author read any source. The source was read afterwards, for the mutants and the
+fuzzer. `checker/README.md` describes the load, the faults and the checks.
+
+## What is promised
+
+| Source | Promise | Checked by |
+| --- | --- | --- |
+| Brief 1 | An acknowledged version survives the loss of any one node | durability; an audit with each node stopped; an empty disk right after a publish; power loss |
+| Guarantees 1 | A killed publish is complete or invisible; a retry makes no duplicate; concurrent publishers get distinct numbers | version numbers |
+| Guarantees 1 | Empty, rolled-back and corrupted disks recover with no operator, also after a total outage | availability |
+| Guarantees 1 | Collection removes nothing that a version, a run or a publish needs; nodes drain under load | durability, availability |
+| Reference | A reference without a version is the latest; numbers are never reused | durability, version numbers |
+| Brief 2 | Every byte matches the pinned version, from a server or from the disk tier; no run mixes versions | content, for every read of every run |
+| Brief 3 | The output equals the local copy's, or the run exits 69 and names the chunk, even if errors are swallowed | content, failure reporting |
+| Guarantees 3 | Sizes, modes, times and sorted listings are kept; a read is short only in a failed run | content |
+| Guarantees 3 | Runs survive any single fault, and a running job needs no metadata replica | availability |
+| Guarantees 3 | A dead agent or mount server fails the run; a killed launcher leaves nothing | failure reporting, cleanup |
+| Brief 4 | The cache never exceeds its budget | budget, from allocated blocks |
+| Brief 4 | Reads stall at `--max-fetch`, and every run states the share fetched | fetch limit |
+| Guarantees | A full disk is an error; bad tokens are refused; scrubbing; adding a node under load; handles without `pinch run` | Not by the checker |
+
+## Can it fail?
+
+Each mutant is a copy of the source outside the repository. The first three ran CI's 5-fault scenario.
+
+| Mutation | Result |
+| --- | --- |
+| `agent/transfer.py`: both digest comparisons always pass | 3 content violations: mount, `mmap` and handles got flipped bytes and exited 0 |
+| `publisher/uploader.py`: `_apply_to_owners` takes only a group's first owner | 16 durability violations and 1 failed run |
+| `agent/agent.py`: `divide_budget` gets 1 GiB whatever was asked | 65 budget violations, 31 of them from allocated blocks (16 MB against 4 MiB) |
+| `agent/disk.py`: blocks from the disk tier are not rehashed | Wrong bytes caught in 6 of 6 runs with a damaged disk tier |
+
+In a 25-fault run of the single-replica mutant, only 6 runs failed, presumably because repair soon made the second
+copy. Only a fault that follows an acknowledgment closely can show it.
+
+## Results
+
+Each cluster below ran on one machine, with TLS, two or three clusters to an 8-core virtual machine. Node faults include
+outages. Client faults are killed publishers, launchers, agents and mount servers, and damaged disk tiers.
+
+| Build | Clusters | Node faults | Client faults | Violations (numbers of the next table) |
+| --- | --- | --- | --- | --- |
+| 506cd23 | 24 | 354 | 865 | 1, 2, 3, 4, 5 |
+| fb6d96a | 27 | 641 | 1,502 | 1, 2, 3 |
+| 8c860dc, 3 and 8 storage nodes | 18 | 347 | 837 | 1 |
+| 4d54bd7 | 27 | 935 | 2,193 | 9, once |
+| 3b36f95 | 22 | 355 | 784 | 9, once |
+
+No run received a wrong byte or mixed versions, no acknowledged version was lost, and no cache exceeded its budget.
+
+On real machines (4d54bd7; 3 replicas and 6 storage nodes, one to a 2-core virtual machine, TLS, 3 client machines), the
+load ran through 5 power losses (one storage node, one replica, all storage nodes, all replicas, everything), 5 partitions,
+5 clock steps, and a destroyed and replaced replica and storage node. Of 682 acknowledged publishes none was lost, and all
+333 audit reads, with each of the 9 nodes killed in turn, were whole. The only violations were number 8. No build without
+`fsync` was run through the power losses, so their sensitivity is unmeasured.
+
+| | Finding | Outcome |
+| --- | --- | --- |
+| 1 | One flipped bit in `identity.json` or `member.json` kept a node from starting | Checksums |
+| 2 | A mount read is short when a later piece of it fails | The kernel's behavior, now a stated limit. The check accepts only a correct prefix in a failed run |
+| 3 | The mount server made its own admission request; when that failed, the analysis saw an empty directory | Fixed |
+| 4 | A publisher killed between ending its registration and printing made a duplicate on retry | Fixed. After `gc --force` it is a stated limit |
+| 5 | Cached blocks are read beyond `--max-fetch` | The bound, limit plus budget, is stated and checked |
+| 6 | About 30 queued publishes of one dataset saturated all replicas for minutes; 48 of 562 failed | A lock for each dataset; then 0 of 210 failed |
+| 7 | An analysis that ended before the mount server attached failed, once in 626 | Fixed |
+| 8 | A replica 400 days slow issued expired capabilities, which failed 7 runs. A storage node 40 days fast failed all 73 publishes | Open |
+| 9 | Damaged garbage with no other copy stays quarantined, even after `pinch gc --force`, so the cluster never becomes healthy | Open |
+| 10 | Running jobs never returned to a node that had been declared dead | They poll the map |
+
+atheris ran for 120 s on each parser (`tests/fuzz/fuzz_parsers.py`): 2.6 million manifests, 8.7 million trace segments,
+26 million request bodies and 0.3 million connections, in at most 78 MB. It found a negative file size in a trace. Bodies are
+parsed in C, where it sees no coverage; boundary values sent to a live cluster found an identifier with a trailing newline.
+
+## Losing a node under 200 readers
+
+Real machines, TLS: 3 replicas and 6 storage nodes on 2-core virtual machines, and 200 mount readers on 11 8-core ones. The
+network is tunnelled through the machines' cores, and their speeds differ by up to a factor of 2. Each reader reads and checks
+a random 256 KiB record of a 2 GiB file about every 0.25 s, 210 MB/s in all, with a 32 MiB budget that starts empty. A twelfth
+machine starts 2 runs and 2 small publishes a second.
+
+```sh
+python benchmarks/cluster/node_loss.py publish
+python benchmarks/cluster/node_loss.py read --readers 18 --seconds 285 > read.jsonl    # each worker
+python benchmarks/cluster/node_loss.py probe --seconds 165 > probe.jsonl
+python benchmarks/cluster/node_loss.py monitor --interface eth0 --seconds 320 > monitor.jsonl    # each storage machine
+python benchmarks/cluster/node_loss.py report */*.jsonl --window 12 --fault-times TIME...
+```
+
+Percentiles are over the readers. Added stall is a reader's total read time in the 12 or 13 s around the fault, less its mean
+before; its p99 is 0.05 to 0.23 s when no storage node fails. Of four trials, the first three are on 26f25c8 and the last on
+3b36f95. No reader failed.
+
+| Fault | Added stall, p99 (s) | Longest read, p99 (s) | Target |
+| --- | --- | --- | --- |
+| Storage node killed | 0.258, 0.258, 0.112, 0.208 | 0.137, 0.253, 0.053, 0.099 | 0.25 s: narrowly missed in two trials |
+| Storage node partitioned | 0.58, 0.62, 0.49, 0.57 | 0.37, 0.34, 0.31, 0.31 | 1 s: met |
+
+In the last kill, each survivor went from 35 to 42 MB/s, which is its share, with a one-second peak of 82 MB/s once repair
+began. In most other trials a node that had just returned was not yet in the readers' map (finding 10). Publishes wait for
+the 10 s failure timeout: up to 11.3 s in a sample of the last trials, and 14 to 27 s or more before finding 6 was fixed.
+
+| Replica lost (3b36f95) | Longest new run (s) | Longest publish (s) | Readers' longest read, p99 (s) |
+| --- | --- | --- | --- |
+| None, median | 0.29 to 0.34 | 0.69 to 0.81 | |
+| Leader killed | 1.35 | 1.96 | 0.050 |
+| Leader stopped | 1.21 | 2.01 | 0.067 |
+| Each of the three partitioned | 1.06, 1.14, 1.11 | 1.82, 1.05, 2.01 | 0.035, 0.029, 0.054 |
+
+None of 330 runs and 330 publishes failed, and the pause is at most 1.3 s against a target of 3 s.
+
+## Mistakes
+
+- The first checker stopped at finding 1, after about 8 faults a cluster. It now records the violation, replaces the disk
+  and goes on.
+- The first benchmark sent all its publishes to one dataset. That found number 6, and voided its metadata figures.
+- Damage that a node has not noticed makes the next node's fault a double fault, so the checker undoes it.
+- The disk-tier mutant first seemed to escape. Its edit kept the file's size and fell in the second in which the copy was
+  compiled, so Python ran the stale bytecode. With that file deleted it was caught.
