@@ -66,8 +66,8 @@ load ran through 5 power losses (one storage node, one replica, all storage node
 | 5 | Cached blocks are read beyond `--max-fetch` | The bound, limit plus budget, is stated and checked |
 | 6 | About 30 queued publishes of one dataset saturated all replicas for minutes; 48 of 562 failed | A lock for each dataset; then 0 of 210 failed |
 | 7 | An analysis that ended before the mount server attached failed, once in 626 | Fixed |
-| 8 | A replica 400 days slow issued expired capabilities, which failed 7 runs. A storage node 40 days fast failed all 73 publishes | Open |
-| 9 | Damaged garbage with no other copy stays quarantined, even after `pinch gc --force`, so the cluster never becomes healthy | Open |
+| 8 | A replica 400 days slow issued expired capabilities, which failed 7 runs. A storage node 40 days fast failed all 73 publishes | Stated as a limit: clocks must be within 30 days |
+| 9 | Damaged garbage with no other copy stays quarantined, even after `pinch gc --force`, so the cluster never becomes healthy | Fixed: garbage collection lists quarantined files too |
 | 10 | Running jobs never returned to a node that had been declared dead | They poll the map |
 
 atheris ran for 120 s on each parser (`tests/fuzz/fuzz_parsers.py`): 2.6 million manifests, 8.7 million trace segments,

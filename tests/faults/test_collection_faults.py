@@ -7,7 +7,7 @@ from pinch.cluster.administration import call_cluster
 from pinch.cluster.collector import begin_collection
 from pinch.model.digest import CHUNK_BYTES, create_chunk_reference
 from pinch.model.manifest import CHUNKS_PER_SEGMENT
-from tests.support.faults import count_replicas, list_chunks
+from tests.support.faults import count_replicas, list_chunks, replace_disk
 from tests.support.trees import create_random_bytes, create_random_files, write_tree
 from tests.support.waiting import wait_until
 from tests.support.wire import Run, call_metadata
@@ -124,3 +124,21 @@ def test_node_that_is_down_is_reported_and_collected_later(cluster):
     wait_until(
         lambda: cluster.run_pinch("gc") and not list_stored_digests(cluster, version), "no chunks to remain"
     )
+
+
+def test_collection_removes_quarantined_garbage_and_keeps_a_quarantined_live_chunk(create_cluster):
+    cluster = create_cluster(2)
+    cluster.publish_files(OLD_FILES, "study")
+    version = cluster.publish_files(NEW_FILES, "study")
+    cluster.run_pinch("delete", "study@1")
+    cluster.kill_nodes("storage-1")
+    replace_disk(cluster, "storage-1")
+    for files in (OLD_FILES, NEW_FILES):
+        digest = create_chunk_reference(files["changed"]).digest
+        (path,) = cluster.find_chunk_files(version.dataset_id, digest)["storage-0"]
+        path.write_bytes(path.read_bytes()[:-1])
+    cluster.start_nodes()
+    cluster.wait_for_status(lambda status: status.storage_nodes[0].quarantined_chunk_count == 2)
+    cluster.run_pinch("gc")
+    (path,) = (cluster.get_data_directory("storage-0") / "quarantine").iterdir()
+    assert path.name.endswith(digest.hex())

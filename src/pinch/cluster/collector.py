@@ -80,11 +80,9 @@ async def sweep_nodes(
         node = ChunkClient(metadata.http, address)
         try:
             inventory = await node.list_chunks(InventoryRequest(dataset_id=collection.dataset_id), epoch)
-            garbage = [
-                item
-                for item in inventory.chunks.get(collection.dataset_id, [])
-                if item.digest not in live_digests
-            ]
+            stored = inventory.chunks.get(collection.dataset_id, [])
+            stored += [ChunkReference(digest, 1) for digest in inventory.quarantined_digests]
+            garbage = [item for item in stored if item.digest not in live_digests]
             await node.delete_chunks(collection.dataset_id, garbage, epoch)
             deleted.extend(reference.size for reference in garbage)
         except PinchError as error:

@@ -38,6 +38,8 @@ class Inventory(msgspec.Struct, frozen=True):
     chunks: dict[Identifier, list[ChunkReference]]  # By dataset ID.
     is_reconciled: bool = False  # The node is an owner and has every committed chunk of the group.
     is_intact: bool = False  # The node has every chunk of the group that it ever acknowledged.
+    # For a request that names a dataset: its damaged files, whose sizes are unknown.
+    quarantined_digests: list[bytes] = []
 
 
 class Heartbeat(msgspec.Struct, frozen=True):

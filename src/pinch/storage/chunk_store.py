@@ -75,9 +75,13 @@ class ChunkStore:
                 self._clear_quarantine(dataset_id, [digest_hex])
         self.free_bytes = shutil.disk_usage(self.root).free
 
-    def list_quarantined_digests(self) -> list[bytes]:
+    def list_quarantined_digests(self, dataset_id: str = "") -> list[bytes]:
         """Return the chunks that await repair. Does not block."""
-        return [bytes.fromhex(name.partition("-")[2]) for name in tuple(self._quarantined_names)]
+        return [
+            bytes.fromhex(name.partition("-")[2])
+            for name in tuple(self._quarantined_names)
+            if name.startswith(dataset_id)
+        ]
 
     def get_path(self, dataset_id: str, digest_hex: str) -> str:
         return f"{self.root}/{dataset_id}/{digest_hex[:2]}/{digest_hex}"

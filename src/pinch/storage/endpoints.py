@@ -142,6 +142,9 @@ class ChunkEndpoints:
             self._fence.check_epoch(epoch)
         return create_response(
             Inventory(
-                chunks, before.is_reconciled and after.is_reconciled, before.is_intact and after.is_intact
+                chunks,
+                before.is_reconciled and after.is_reconciled,
+                before.is_intact and after.is_intact,
+                self._store.list_quarantined_digests(selection.dataset_id) if selection.dataset_id else [],
             )
         )
