@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from pinch.model.digest import BLOCK_BYTES, BLOCKS_PER_CHUNK
 
-NODE_COUNT = 16
+STORAGE_NODE_COUNT = 16
 NODE_BYTES_PER_SECOND = 120e6
 TIME_SLOT_SECONDS = 0.001
 
@@ -27,12 +27,12 @@ class Link:
 
     def __init__(self, profile: LinkProfile) -> None:
         self._profile = profile
-        self._node_free_times = [0.0] * NODE_COUNT
+        self._node_free_times = [0.0] * STORAGE_NODE_COUNT
         self._used_bytes: dict[int, float] = {}  # For each time slot of the worker's link.
 
     def send_block(self, key: int, now: float) -> float:
         """Request a block from its less busy replica, and return the time at which it arrives."""
-        replicas = random.Random(key // BLOCKS_PER_CHUNK).sample(range(NODE_COUNT), 2)
+        replicas = random.Random(key // BLOCKS_PER_CHUNK).sample(range(STORAGE_NODE_COUNT), 2)
         node = min(replicas, key=self._node_free_times.__getitem__)
         sent = self._node_free_times[node] = (
             max(self._node_free_times[node], now) + BLOCK_BYTES / NODE_BYTES_PER_SECOND
