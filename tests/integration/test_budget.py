@@ -117,3 +117,13 @@ def test_corrupt_disk_cache_is_fetched_again(cluster, tmp_path):
     assert int(outcome.stdout) == zlib.crc32(content)
     # Every other block on disk was corrupt, and the rest were not fetched again.
     assert 110 * MIB < outcome.report["bytes_fetched"] < 160 * MIB
+
+
+def test_disk_tier_in_a_tmpfs_that_exceeds_the_memory_limit_is_refused(cluster, tmp_path):
+    version = cluster.publish_files({"data.bin": b"content"})
+    options, variables = ["--cache-budget", "300MiB"], {"PINCH_CACHE_DIR": "/dev/shm"}
+    with create_memory_cgroup(MEMORY_LIMIT_BYTES) as cgroup:
+        analysis = Analysis(
+            cluster, version.label, "", tmp_path, options, (), cgroup.build_prefix(), variables
+        )
+        assert "of scratch space in /dev/shm" in analysis.finish(75).stderr

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from pinch.model.digest import CHUNK_BYTES
+from tests.support.cluster import PINCH_COMMAND
 from tests.support.runs import Analysis, write_script
 from tests.support.trees import create_random_bytes, write_tree
 from tests.support.waiting import wait_until
@@ -268,3 +269,23 @@ def test_analysis_may_end_before_the_mount_server_has_attached(cluster, version,
     """
     command = [sys.executable, write_script(tmp_path, code), "run", version.label, "--", "true"]
     assert subprocess.run(command, env=cluster.environment).returncode == 0
+
+
+@pytest.mark.parametrize(
+    "analysis, exit_status, output",
+    [
+        ("import pinch; print(pinch.open().listdir('deep/é'))", 0, "small.bin"),
+        ("print('{data}')", 75, "--no-mount"),
+    ],
+)
+def test_without_fuse_only_handles_work(cluster, version, analysis, exit_status, output):
+    script = 'mount -t tmpfs none /dev && touch /dev/null && exec "$@"'
+    command = ["unshare", "--mount", "sh", "-c", script, "sh", *PINCH_COMMAND, "run", version.label]
+    result = subprocess.run(
+        [*command, "--", sys.executable, "-c", analysis],
+        env=cluster.environment,
+        capture_output=True,
+        text=True,
+    )
+    assert result.returncode == exit_status, result.stderr
+    assert output in result.stdout + result.stderr

@@ -6,11 +6,20 @@ import os
 import tempfile
 from pathlib import Path
 
+from pinch.agent.resources import get_memory_limit
 from pinch.errors import AdmissionError
 from pinch.ipc.arena import ArenaWriter, create_seal
 from pinch.model.digest import BLOCK_BYTES, hash_block
 from pinch.model.names import format_size
 from pinch.scheduler.instructions import Load, Spill
+
+
+def is_in_memory(descriptor: int) -> bool:
+    try:
+        fcntl.fcntl(descriptor, fcntl.F_GET_SEALS)  # Only tmpfs and hugetlbfs have seals.
+    except OSError:
+        return False
+    return True
 
 
 class DiskTier:
@@ -26,6 +35,8 @@ class DiskTier:
             if (free_bytes := status.f_bavail * status.f_frsize) < size:
                 raise OSError(0, f"only {format_size(free_bytes)} are free")
             self._file = tempfile.TemporaryFile(dir=directory, buffering=0)  # noqa: SIM115
+            if is_in_memory(self._file.fileno()) and size > get_memory_limit() // 4:
+                raise OSError(0, "it is a tmpfs, whose files count towards the memory limit")
             os.posix_fallocate(self._file.fileno(), 0, size)
         except OSError as error:
             raise AdmissionError(

@@ -22,10 +22,7 @@ def create_key(*parts: bytes) -> bytes:
 
 def create_trace_query(command: list[str]) -> TraceQuery:
     program = find_program(command)
-    code = b""
-    if os.path.isfile(program) and os.access(program, os.R_OK):
-        with open(program, "rb") as file:
-            code = file.read(MAX_PROGRAM_BYTES)
+    code = read_program(command)
     name = os.fsencode(os.path.basename(program))
     # The same script may be in another directory, and run by another interpreter, on the next worker.
     arguments = [os.fsencode(argument) for argument in command[command.index(program) + 1 :]]
@@ -34,6 +31,15 @@ def create_trace_query(command: list[str]) -> TraceQuery:
         program_key=create_key(name),
         argument_keys=[create_key(name, argument) for argument in arguments[:MAX_KEY_COUNT]],
     )
+
+
+def read_program(command: list[str]) -> bytes:
+    """Return the start of the script that the command runs, if it names one."""
+    program = find_program(command)
+    if not (os.path.isfile(program) and os.access(program, os.R_OK)):
+        return b""
+    with open(program, "rb") as file:
+        return file.read(MAX_PROGRAM_BYTES)
 
 
 def find_program(command: list[str]) -> str:

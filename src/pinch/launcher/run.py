@@ -2,9 +2,11 @@
 
 import contextlib
 import os
+import re
 
+from pinch.agent.identity import read_program
 from pinch.agent.settings import AgentSettings
-from pinch.errors import UnavailableError
+from pinch.errors import AdmissionError, UnavailableError
 from pinch.ipc.channel import Channel, finish_agent
 from pinch.ipc.messages import (
     AGENT_ADDRESS_VARIABLE,
@@ -31,16 +33,22 @@ def launch_run(settings: AgentSettings, reference: str, command: list[str], is_m
         environment = {**os.environ, AGENT_ADDRESS_VARIABLE: address}
         environment.pop("PINCH_DATA", None)
         with contextlib.ExitStack() as mount_stack:
-            if is_mounted:
-                mount, directory = start_mount(address)
+            try:
+                mount, directory = start_mount(address) if is_mounted else (None, "")
+            except AdmissionError:
+                if not uses_only_handles(command):
+                    raise
+                mount = None
+            if mount is not None:
+                stop_mount = mount.stop
                 mount_stack.callback(remove_mount, directory)
-                mount_stack.callback(lambda: mount_statuses.append(mount.stop()))
+                mount_stack.callback(lambda: mount_statuses.append(stop_mount()))
                 environment["PINCH_DATA"] = directory
                 command = [word.replace(DATA_PLACEHOLDER, directory) for word in command]
             channel = Channel(address)
             channel.close_descriptors()
             version = channel.call(OpenVersion(reference), OpenedVersion).version
-            if is_mounted:
+            if mount is not None:
                 mount.send(version.label.encode())
             environment["PINCH_VERSION"] = version.label
             exit_status = run_analysis(command, environment, lambda: interrupt_reads(channel))
@@ -51,6 +59,12 @@ def launch_run(settings: AgentSettings, reference: str, command: list[str], is_m
             f"the mount server exited with status {mount_statuses[0]}, so reads may have failed"
         )
     return report
+
+
+def uses_only_handles(command: list[str]) -> bool:
+    """Whether the command and its script name Pinch's handles, and neither names the mount."""
+    text = b" ".join([*map(os.fsencode, command), read_program(command)])
+    return bool(re.search(rb"pinch(\.open|://)", text)) and not re.search(rb"\{data\}|PINCH_DATA", text)
 
 
 def interrupt_reads(channel: Channel) -> None:
