@@ -60,8 +60,8 @@ What remains is FUSE's cost for each request.
   chunk, to stay near the bytes of a whole-chunk cache. Sparse ascending passes that no index explains therefore still
   miss (`memmap_waveforms` without its index: 7.1 s against 8.1 on demand). Where it does stream, up to 95% of the bytes are
   unused, and it can take an index-driven run over 25% unused before the fit arrives.
-- **Bytes against a whole-chunk LRU** exceed 1.1 on small traces, where one wasted window is a large share: up to 1.7 for
-  `pynapple_psth`, which reads 14 MB.
+- **Bytes against a whole-chunk LRU** exceed 1.1 on small traces, where one wasted window is a large share: 7 of the 64
+  traces, up to 1.8 for `pynapple_psth`, which reads 14 MB.
 - **A new version** whose curation moved 8% of the spikes still misses 140 times. Replay explains the other 92%, and the
   index predictor sees too few unexplained reads to take over.
 - **Fixed costs** now exceed the stalls of most runs: 0.35 s to launch and exit, and through the mount 50 µs for a small

@@ -102,6 +102,14 @@ In the last kill, each survivor went from 35 to 42 MB/s, which is its share, wit
 began. In most other trials a node that had just returned was not yet in the readers' map (finding 10). Publishes wait for
 the 10 s failure timeout: up to 11.3 s in a sample of the last trials, and 14 to 27 s or more before finding 6 was fixed.
 
+Repeated later with 16 storage nodes (13 for the second row) that also held 80 GB to repair, 200 readers and no probe, three
+kills each. The longest reads took 0.26 s with or without a fault: a lost last packet, which waited for the hedge at 0.25 s.
+
+| Hedge after a silence of | Added stall, p99 (s) | Longest read, p99 (s) | Failed readers |
+| --- | --- | --- | --- |
+| 0.25 s | 0.109, 0.248, 0.294 | 0.053, 0.260, 0.262 | 0 |
+| 0.1 s, the default | 0.243, 0.106, 0.159 | 0.086, 0.061, 0.108 | 0 |
+
 | Replica lost (3b36f95) | Longest new run (s) | Longest publish (s) | Readers' longest read, p99 (s) |
 | --- | --- | --- | --- |
 | None, median | 0.29 to 0.34 | 0.69 to 0.81 | |

@@ -12,8 +12,8 @@ from pinch.model.placement import ClusterMap
 from pinch.transport.connection import Connection
 
 MAX_IDLE_CONNECTION_COUNT = 48
-CHECK_INTERVAL_SECONDS = 0.05
-MIN_SILENCE_SECONDS = 0.25
+CHECK_INTERVAL_SECONDS = 0.025
+MIN_SILENCE_SECONDS = 0.1  # Below the 0.2 s that TCP takes to retransmit a lost last packet.
 CONNECTION_TIMEOUT_SECONDS = 5
 STALL_NOTICE_SECONDS = 5
 # Nodes that all answer "absent" or "corrupt" get this long to repair, or to publish a newer map.
