@@ -49,3 +49,16 @@ ones too. Stall times are mostly round trips, and are less affected.
 
 Reruns of the scattered-read analyses against `--no-prefetch`: `cell_tuning` (64 KiB reads) 15.6 times faster through
 the mount and 21.9 through handles, `widefield_response` (4 MiB reads) 4.7 and 2.2, `cell_cutouts` (Zipf) 3.4 and 2.8.
+
+## Against later commits
+
+The whole mix through the mount on `wan`, alternately, three passes each, on a 32-core machine that ran nothing else:
+
+| Commit | Seconds | Local seconds | Slowdown |
+| --- | --- | --- | --- |
+| `49bd4bd`, the baseline | 557.4, 566.9, 561.5 | 74.2, 73.5, 72.8 | 7.52, 7.71, 7.71 |
+| `db0528e`, with all predictors | 134.6, 131.0, 153.5 | 72.0, 79.1, 78.1 | 1.87, 1.66, 1.96 |
+
+The benchmark's local pass precedes Pinch's by a minute or two, and the host's speed changes within that time: one
+analysis took 1.6 to 6.2 s locally in twenty alternating trials on four machines. Interleaving each run with its local
+counterpart would make the ratios steadier.

@@ -49,6 +49,8 @@ outages. Client faults are killed publishers, launchers, agents and mount server
 | 4d54bd7 | 27 | 935 | 2,193 | 9, once |
 | 3b36f95 | 22 | 355 | 784 | 9, once |
 
+After the last fix (9cfa800), one more 300 s run on one machine, with the seed that had shown number 9, found no violation.
+
 No run received a wrong byte or mixed versions, no acknowledged version was lost, and no cache exceeded its budget.
 
 On real machines (4d54bd7; 3 replicas and 6 storage nodes, one to a 2-core virtual machine, TLS, 3 client machines), the
