@@ -46,10 +46,6 @@ class ReadTracker:
         self._deferred_records: deque[Record] = deque(maxlen=MAX_DEFERRED_RECORD_COUNT)
         self._last_keys = range(0)
 
-    @property
-    def has_misses(self) -> bool:
-        return bool(self._misses)
-
     def add_hits(self, records: list[Record]) -> None:
         record = self._services.record
         record.read_count += len(records)

@@ -17,7 +17,6 @@ INIT_OUT = struct.Struct("<IIIIHHIIHHI28x")
 ATTRIBUTES = struct.Struct("<QQQqqqIIIIIIIIII")
 ENTRY_OUT = struct.Struct("<QQQQ8x")  # node ID, generation, entry and attribute lifetimes; ATTRIBUTES follow
 ATTRIBUTES_OUT = struct.Struct("<Q8x")  # lifetime; ATTRIBUTES follow
-OPEN_IN = struct.Struct("<I")  # flags
 OPEN_OUT = struct.Struct("<QI4x")  # handle, flags
 READ_IN = struct.Struct("<QQI")  # handle, offset, size
 DIRECTORY_ENTRY = struct.Struct("<QQII")  # inode, next offset, name length, type; the padded name follows

@@ -68,7 +68,6 @@ class Plan:
         self.pinned_count = 0
         self.confirmed_count = 0
         self.wasted_count = 0
-        self.matched_access_count = 0
         self.has_explained_read = False  # Its last match named every block that was not cached already.
         self.value = 0.0  # The blocks that it predicted usefully, and the worth of the misses avoided.
         self.redundant_count = 0  # Consecutive matches that a trusted plan explained too.
@@ -222,7 +221,6 @@ class Plan:
 
     def _record_progress(self, block_count: int, time: float) -> None:
         self.confirmed_count += block_count
-        self.matched_access_count += 1
         if self._last_match_time is not None:
             # A pause counts as one window at most, so that the pace is that of the bursts between pauses.
             elapsed = min(max(time - self._last_match_time, 1e-6), PACE_WINDOW_SECONDS)

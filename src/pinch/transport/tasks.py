@@ -10,7 +10,6 @@ from typing import Any, Generic, TypeVar
 from pinch.errors import PinchError
 
 T = TypeVar("T")
-R = TypeVar("R")
 
 logger = logging.getLogger(__name__)
 
