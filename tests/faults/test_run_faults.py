@@ -44,6 +44,16 @@ def published(create_cluster):
     return cluster, cluster.publish_files({"data.bin": CONTENT})
 
 
+def start_stalled_analysis(cluster, version, tmp_path):
+    analysis = Analysis(cluster, version.label, READ_TWICE, tmp_path, OPTIONS)
+    analysis.process.stdout.readline()
+    cluster.kill_nodes(*cluster.storage_names)
+    analysis.process.stdin.write("\n")
+    analysis.process.stdin.flush()
+    assert "waiting for chunk" in analysis.process.stderr.readline()
+    return analysis
+
+
 def damage_file(path, damage):
     content = bytearray(path.read_bytes())
     if damage == "truncated":
@@ -75,12 +85,7 @@ def test_run_survives_the_loss_of_a_storage_node_and_of_all_metadata(published, 
 
 def test_run_waits_for_both_replicas_to_return(published, tmp_path):
     cluster, version = published
-    analysis = Analysis(cluster, version.label, READ_TWICE, tmp_path, OPTIONS)
-    analysis.process.stdout.readline()
-    cluster.kill_nodes(*cluster.storage_names)
-    analysis.process.stdin.write("\n")
-    analysis.process.stdin.flush()
-    assert "waiting for chunk" in analysis.process.stderr.readline()
+    analysis = start_stalled_analysis(cluster, version, tmp_path)
     cluster.start_nodes()
     assert analysis.finish().stdout.strip() == hashlib.sha256(CONTENT).hexdigest()
 
@@ -143,12 +148,7 @@ def test_failed_prefetch_does_not_fail_the_run(published, tmp_path):
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
 def test_signal_ends_a_stalled_run(published, tmp_path, signal_number):
     cluster, version = published
-    analysis = Analysis(cluster, version.label, READ_TWICE, tmp_path, OPTIONS)
-    analysis.process.stdout.readline()
-    cluster.kill_nodes(*cluster.storage_names)
-    analysis.process.stdin.write("\n")
-    analysis.process.stdin.flush()
-    assert "waiting for chunk" in analysis.process.stderr.readline()
+    analysis = start_stalled_analysis(cluster, version, tmp_path)
     os.kill(analysis.process.pid, signal_number)
     analysis.process.wait(60)
     assert analysis.process.returncode in (69, 128 + signal_number)

@@ -99,6 +99,10 @@ class File(NamedTuple):
         return self.entry.size <= MAX_INLINE_BYTES
 
 
+def join_path(directory: bytes, name: bytes) -> bytes:
+    return b"%b/%b" % (directory, name) if directory else name
+
+
 def create_listing_prefix(directory: bytes) -> bytes:
     depth = directory.count(b"/") + 2 if directory else 1
     return b"%b%b%b\0" % (ENTRY_PREFIX, depth.to_bytes(2), directory)
@@ -115,7 +119,7 @@ def create_segment_key(path: bytes, segment_index: int) -> bytes:
 
 def parse_entry_key(key: bytes) -> bytes:
     directory, _, name = key[3:].partition(b"\0")
-    return b"%b/%b" % (directory, name) if directory else name
+    return join_path(directory, name)
 
 
 def validate_entry(key: bytes, entry: Entry) -> None:

@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 from pinch.client.reader import VersionReader
 from pinch.model.digest import BLOCK_BYTES
-from pinch.model.manifest import File
+from pinch.model.manifest import File, join_path
 from pinch.mount import kernel
 from pinch.mount.kernel import Opcode
 
@@ -115,7 +115,7 @@ class Operations:
     def _look_up(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         self._reader.client.check_run()
         directory, name = self._get_file(node_id).path, bytes(arguments[:-1])
-        file = self._reader.manifest.find_file(b"%b/%b" % (directory, name) if directory else name)
+        file = self._reader.manifest.find_file(join_path(directory, name))
         return self._pack_entry(file and self._remember_file(file))
 
     def _pack_entry(self, file: File | None) -> bytes:

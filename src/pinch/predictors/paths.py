@@ -4,7 +4,7 @@ import functools
 import re
 from typing import NamedTuple
 
-from pinch.model.manifest import File, Manifest
+from pinch.model.manifest import File, Manifest, join_path
 
 DIGITS = re.compile(rb"(\d+)")
 MAX_SEARCHED_CHILD_COUNT = 256
@@ -29,10 +29,6 @@ def is_analogous(first: bytes, second: bytes) -> bool:
 
 def get_extension(path: bytes) -> bytes:
     return get_kind(path.rpartition(b"/")[2].partition(b".")[2])
-
-
-def join_path(directory: bytes, name: bytes) -> bytes:
-    return b"%b/%b" % (directory, name) if directory else name
 
 
 class Substitution(NamedTuple):

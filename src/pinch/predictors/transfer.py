@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 from pinch.model.access import Access, Extent
 from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES
-from pinch.model.manifest import File
+from pinch.model.manifest import File, join_path
 from pinch.model.trace import Segment
 from pinch.predictors.base import Context, Priority, is_covered, wait_for_pages
 from pinch.predictors.lru import touch_entry
@@ -22,7 +22,6 @@ from pinch.predictors.paths import (
     find_next_name,
     find_substitution,
     is_analogous,
-    join_path,
     shift_path,
 )
 from pinch.scheduler.plan import Plan, Prediction

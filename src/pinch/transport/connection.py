@@ -17,6 +17,8 @@ from typing import Protocol
 
 import httptools
 
+from pinch.errors import UsageError
+from pinch.transport.addresses import parse_address
 from pinch.transport.tls import requires_tls
 
 MAX_HEAD_BYTES = 16 << 10
@@ -118,16 +120,15 @@ class Connection:
             self.handlers.popleft().fail(reason)
 
     async def _connect(self, tls_context: ssl.SSLContext) -> None:
-        host, _, port = self.address.rpartition(":")
-        host = host.strip("[]")
         try:
-            self._socket = await self._open_socket(host, int(port))
+            host, port = parse_address(self.address)
+            self._socket = await self._open_socket(host, port)
             if requires_tls(host):
                 self._socket = tls_context.wrap_socket(
                     self._socket, server_hostname=host, do_handshake_on_connect=False
                 )
                 await self._complete_handshake(self._socket)
-        except (OSError, ValueError, OverflowError) as error:
+        except (OSError, ValueError, UsageError) as error:
             self.close(describe_error(error))
             return
         self.is_connected = True
