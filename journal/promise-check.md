@@ -64,7 +64,7 @@ load ran through 5 power losses (one storage node, one replica, all storage node
 | 1 | One flipped bit in `identity.json` or `member.json` kept a node from starting | Checksums |
 | 2 | A mount read is short when a later piece of it fails | The kernel's behavior, now a stated limit. The check accepts only a correct prefix in a failed run |
 | 3 | The mount server made its own admission request; when that failed, the analysis saw an empty directory | Fixed |
-| 4 | A publisher killed between ending its registration and printing made a duplicate on retry | Fixed. After `gc --force` it is a stated limit |
+| 4 | A publisher killed between ending its registration and printing made a duplicate on retry | Fixed, also after `gc --force`. That case was first made a stated limit and excused in the checker; the strict check is back, and a 120 s run with the same seed is clean |
 | 5 | Cached blocks are read beyond `--max-fetch` | The bound, limit plus budget, is stated and checked |
 | 6 | About 30 queued publishes of one dataset saturated all replicas for minutes; 48 of 562 failed | A lock for each dataset; then 0 of 210 failed |
 | 7 | An analysis that ended before the mount server attached failed, once in 626 | Fixed |

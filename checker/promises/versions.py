@@ -43,19 +43,6 @@ def check_durability(events: list[Event]) -> Violations:
                 yield run, f"the latest version resolved to {version} after {newer} were acknowledged"
 
 
-def may_be_duplicated(events: list[Event], versions: set[str]) -> bool:
-    """The documented limit: a forced collection ran between two attempts of the publish."""
-    trees = {publish["tree"] for publish in select_acknowledged(events) if publish["version"] in versions}
-    attempts = [publish for publish in select_events(events, "publish") if publish["tree"] in trees]
-    return len(attempts) > 1 and any(
-        "--force" in gc["arguments"]
-        and attempts[0]["start"] < gc["end"]
-        and gc["start"] < attempts[-1]["end"]
-        for gc in select_events(events, "gc")
-        if gc["arguments"][1] == split_version(min(versions))[0]
-    )
-
-
 def check_version_numbers(events: list[Event]) -> Violations:
     publishes = select_acknowledged(events)
     claims = [(publish, "tree", publish["version"], publish["tree"]) for publish in publishes]
@@ -78,7 +65,7 @@ def check_version_numbers(events: list[Event]) -> Violations:
         values, versions = values_by_version[name, version], versions_by_value[value]
         if values and value not in values:
             yield event, f"{version} has the {name} {value!r} and also {sorted(values)}"
-        if versions and version not in versions and not may_be_duplicated(events, versions | {version}):
+        if versions and version not in versions:
             yield event, f"{version} duplicates {sorted(versions)}: both have the {name} {value!r}"
         values.add(value)
         versions.add(version)

@@ -168,7 +168,10 @@ def test_full_disk_is_a_clear_error(create_cluster, tmp_path):
     assert cluster.run_pinch("publish", source, "study").stdout == "study@1\n"
 
 
-def test_publisher_killed_before_it_prints_the_version_creates_no_duplicate(create_cluster, tmp_path):
+@pytest.mark.parametrize("is_collected", [False, True])
+def test_publisher_killed_before_it_prints_the_version_creates_no_duplicate(
+    create_cluster, tmp_path, is_collected
+):
     cluster = create_cluster()
     source = write_tree(tmp_path / "source", {"file": b"first"})
 
@@ -177,5 +180,7 @@ def test_publisher_killed_before_it_prints_the_version_creates_no_duplicate(crea
 
     with pytest.raises(BrokenPipeError):
         cluster.publish_directory(source, "study", acknowledge=fail_to_print)
+    if is_collected:
+        cluster.run_pinch("gc", "--force")
     assert cluster.publish_files({"file": b"second"}, "study").number == 2
     assert cluster.publish_directory(source, "study").number == 1

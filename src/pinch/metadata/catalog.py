@@ -42,6 +42,8 @@ class DatasetRecord(msgspec.Struct, frozen=True):
     next_number: int = 1
     collection_epoch: int = 0  # The epoch in which garbage collection last began.
     publishes: dict[str, PublishRecord] = {}
+    # Those that a forced collection unregistered. A retry still has to recognize its own version.
+    evicted_publishes: dict[str, PublishRecord] = {}
     format_version: Literal[1] = 1
 
 
@@ -195,10 +197,12 @@ class Catalog:
             if not placement.groups:
                 raise ConflictError("publishing needs storage nodes in at least 2 failure domains")
             publishes = dict(dataset.record.publishes)
-            publishes.setdefault(publish_id, PublishRecord(dataset.record.next_number, subject, time.time()))
+            evicted = dict(dataset.record.evicted_publishes)
+            new_publish = PublishRecord(dataset.record.next_number, subject, time.time())
+            publishes.setdefault(publish_id, evicted.pop(publish_id, new_publish))
             if len(publishes) > MAX_PUBLISH_COUNT:
                 del publishes[next(iter(publishes))]
-            record = replace(dataset.record, publishes=publishes)
+            record = replace(dataset.record, publishes=publishes, evicted_publishes=evicted)
             expected_revisions = {dataset.key: dataset.revision}
             puts: dict[str, object] = {dataset.key: record}
             if placement.epoch <= record.collection_epoch:
@@ -209,11 +213,13 @@ class Catalog:
 
     @_serialize_by_dataset
     async def end_publish(self, name: str, publish_id: str) -> None:
-        while publish_id in (dataset := await self.load_dataset(name)).record.publishes:
-            publishes = {key: value for key, value in dataset.record.publishes.items() if key != publish_id}
-            if await self._commit(
-                {dataset.key: dataset.revision}, {dataset.key: replace(dataset.record, publishes=publishes)}
-            ):
+        while True:
+            dataset = await self.load_dataset(name)
+            publishes, evicted = dict(dataset.record.publishes), dict(dataset.record.evicted_publishes)
+            if not (publishes.pop(publish_id, None) or evicted.pop(publish_id, None)):
+                return
+            record = replace(dataset.record, publishes=publishes, evicted_publishes=evicted)
+            if await self._commit({dataset.key: dataset.revision}, {dataset.key: record}):
                 return
 
     @_serialize_by_dataset
@@ -297,7 +303,10 @@ class Catalog:
                     "wait for them, or pass --force, after which they upload their chunks again"
                 )
             placement_revision, placement = await self._load_placement()
-            record = replace(dataset.record, collection_epoch=placement.epoch, publishes={})
+            evicted = dict(list((dataset.record.evicted_publishes | publishes).items())[-MAX_PUBLISH_COUNT:])
+            record = replace(
+                dataset.record, collection_epoch=placement.epoch, publishes={}, evicted_publishes=evicted
+            )
             if await self._commit(
                 {dataset.key: dataset.revision, PLACEMENT_KEY: placement_revision}, {dataset.key: record}
             ):
