@@ -1,38 +1,22 @@
-"""The `pinch` command. Each subcommand is the `command` attribute of one module, imported on use."""
+"""The `pinch` command. Each subcommand is the `command` attribute of one public module, imported on use."""
 
 import importlib
+import os
 import sys
 
 import click
 
 from pinch.errors import PinchError
 
-COMMAND_NAMES = [
-    "cat",
-    "cluster",
-    "delete",
-    "demo",
-    "gc",
-    "limit",
-    "ls",
-    "metadata",
-    "node",
-    "publish",
-    "run",
-    "storage",
-    "token",
-    "versions",
-]
-
 
 class LazyGroup(click.Group):
     """Imports only the subcommand that runs, which keeps a worker's start-up time and memory low."""
 
     def list_commands(self, ctx: click.Context) -> list[str]:
-        return COMMAND_NAMES
+        return sorted(name.removesuffix(".py") for name in os.listdir(__path__[0]) if name[0].isalpha())
 
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
-        if cmd_name not in COMMAND_NAMES:
+        if cmd_name not in self.list_commands(ctx):
             return None
         command: click.Command = importlib.import_module(f"pinch.cli.{cmd_name}").command
         return command

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import click
 
-from pinch.cli.tables import print_json, print_table
+from pinch.cli._tables import print_json, print_table
 from pinch.cluster.administration import call_cluster, fetch_status
 from pinch.cluster.files import lock_directory
 from pinch.cluster.launcher import DEFAULT_HOST, DEFAULT_STORAGE_NODE_COUNT, start_cluster, stop_cluster

@@ -6,7 +6,7 @@ import time
 
 import click
 
-from pinch.cli.paths import open_location
+from pinch.cli._paths import open_location
 
 
 @click.command()
