@@ -1,0 +1,90 @@
+"""The user's most recent runs on this machine, one JSON report each. No other user can read them."""
+
+import contextlib
+import os
+import time
+from collections.abc import Iterator, Sequence
+
+import msgspec
+
+from pinch.errors import NotFoundError, UsageError
+from pinch.ipc.messages import Report
+
+MAX_RUN_COUNT = 500
+MAX_COMMAND_CHARACTERS = 8192
+MAX_REPORT_BYTES = 4 << 20
+
+
+class RecordedRun(Report):
+    """The agent's report, and what only the run's owner knows."""
+
+    run_id: str = ""
+    command: list[str] = msgspec.field(default_factory=list)
+    started_at: float = 0  # Unix time.
+    wall_seconds: float = 0
+
+
+def get_history_directory() -> str:
+    state_directory = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")
+    return os.path.join(state_directory, "pinch", "runs")
+
+
+def record_run(report: Report, command: Sequence[str], started_at: float) -> RecordedRun:
+    """Add a run to the history, unless its directory is read-only or full."""
+    text = "\0".join(command).encode(errors="backslashreplace").decode()
+    run = RecordedRun(
+        **msgspec.structs.asdict(report),
+        run_id=os.urandom(4).hex(),
+        command=(text[:MAX_COMMAND_CHARACTERS] + "…" * (len(text) > MAX_COMMAND_CHARACTERS)).split("\0"),
+        started_at=started_at,
+        wall_seconds=time.time() - started_at,
+    )
+    directory = get_history_directory()
+    with contextlib.suppress(OSError):
+        os.makedirs(directory, 0o700, exist_ok=True)
+        for expired_path in list_run_files()[MAX_RUN_COUNT - 1 :]:
+            with contextlib.suppress(FileNotFoundError):  # Another run has removed it.
+                os.remove(expired_path)
+        path = os.path.join(directory, f"{time.time_ns():020}-{run.run_id}.json")
+        with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
+            file.write(msgspec.json.encode(run))
+    return run
+
+
+def list_run_files() -> list[str]:
+    """Return the paths of the history's reports, the run that ended last first."""
+    directory = get_history_directory()
+    try:
+        names = os.listdir(directory)
+    except OSError:
+        return []
+    return [f"{directory}/{name}" for name in sorted(names, reverse=True) if name.endswith(".json")]
+
+
+def iterate_runs(id_prefix: str = "") -> Iterator[RecordedRun]:
+    for path in list_run_files():
+        if path.rpartition("-")[2].startswith(id_prefix):
+            with contextlib.suppress(UsageError):  # It is being written, or the disk was full.
+                yield load_run(path)
+
+
+def load_run(path: str) -> RecordedRun:
+    try:
+        with open(path, "rb") as file:
+            return msgspec.json.decode(file.read(MAX_REPORT_BYTES), type=RecordedRun)
+    except (OSError, ValueError) as error:
+        raise UsageError(f"cannot read {path} as a report of `pinch run --report`: {error}") from None
+
+
+def find_run(selector: str | None) -> RecordedRun:
+    """`selector` is a report file, the start of a run ID, or None for the last run."""
+    if selector is not None and os.path.exists(selector):
+        return load_run(selector)
+    runs = iterate_runs(selector or "")
+    run = next(runs, None)
+    if run is None:
+        expected = "no run" if selector is None else f"no report file and no run ID {selector!r}"
+        raise NotFoundError(f"found {expected} in the history {get_history_directory()}")
+    if selector is not None and (other := next(runs, None)):
+        raise UsageError(f"{selector!r} starts several run IDs, such as {run.run_id} and {other.run_id}")
+    return run
