@@ -13,9 +13,10 @@ class MixDefinition:
     runs: tuple[Run, ...]
     # The systems that can execute the runs.
     systems: tuple[str, ...]
-    # Arguments: data directory, scale.
-    generate_dataset: Callable[[Path, float], None]
+    # Arguments: data directory, scale, seed.
+    generate_dataset: Callable[[Path, float, int], None]
     # Arguments: run, version directory, budget in bytes.
     characterize_run: Callable[[Run, Path, int], Workload]
     # How many runs are characterized at a time.
     concurrent_run_count: int
+    default_seed: int

@@ -8,7 +8,7 @@ import sys
 from pathlib import Path
 
 from benchmarks.emulated_link import PROFILES
-from benchmarks.generate import generate_dataset
+from benchmarks.generate import DEFAULT_SEED, generate_dataset
 from benchmarks.mix import MIB, MIX, select_runs
 from benchmarks.mix_definition import MixDefinition
 from benchmarks.second_mix.mix import SECOND_MIX
@@ -19,7 +19,14 @@ DEFAULT_DIRECTORY = Path(__file__).parent.parent / "build" / "benchmark"
 SYSTEM_GROUPS = {"pinch": PINCH_SYSTEMS, "peers": PEERS}
 ALL_SYSTEMS = (LOCAL, *PINCH_SYSTEMS, *PEERS)
 MIXES = {
-    "day": MixDefinition(MIX, ALL_SYSTEMS, generate_dataset, characterize_run, concurrent_run_count=8),
+    "day": MixDefinition(
+        MIX,
+        ALL_SYSTEMS,
+        generate_dataset,
+        characterize_run,
+        concurrent_run_count=8,
+        default_seed=DEFAULT_SEED,
+    ),
     "second": SECOND_MIX,
 }
 
@@ -68,6 +75,7 @@ def build_parser() -> argparse.ArgumentParser:
     add("--output", type=parse_path, default=DEFAULT_DIRECTORY / "results.json", help="JSON results")
     add("--prepare-only", action="store_true", help="generate and publish the dataset, then exit")
     add("--scale", type=float, default=1.0, help="1 gives 20 GB; 0 gives the smallest dataset")
+    add("--seed", type=int, help="of the dataset; another needs empty data and cluster directories")
     add("--storage-nodes", type=parse_count, default=16, help="size of the Pinch cluster")
     for name, purpose in (
         ("data", "the local copy"),
@@ -86,6 +94,8 @@ def parse_options(arguments: list[str] | None = None) -> argparse.Namespace:
     options = parser.parse_args(arguments)
     selected = {LOCAL, *(system for name in options.systems for system in SYSTEM_GROUPS.get(name, (name,)))}
     mix = options.mix_definition = MIXES[options.mix]
+    if options.seed is None:
+        options.seed = mix.default_seed
     if unsupported := sorted(set(options.systems) - {*mix.systems, *SYSTEM_GROUPS}):
         parser.error(f"--mix {options.mix} does not run on {', '.join(unsupported)}")
     options.systems = [system for system in mix.systems if system in selected]

@@ -81,7 +81,7 @@ def build_peer_row(results: Results, best: Measurement) -> Row:
     return row | {
         "best": f"{best.system}, {best.configuration}",
         # Peers report no stall time, so this is wall time minus local time.
-        "stall s": f"{best.seconds - results.get_local_seconds(best.run):.1f}",
+        "stall s": f"{best.seconds - best.local_seconds:.1f}",
         "link MB": f"{best.link_bytes / 1e6:.0f}",
         "disk cache MiB": f"{best.peak_cache_bytes / MIB:.0f}",
     }
@@ -106,7 +106,7 @@ def build_summary_rows(results: Results) -> list[Row]:
 def format_headline(results: Results) -> str:
     groups = {f"Pinch {system}": (system,) for system in PINCH_SYSTEMS} | BEST_PEER_GROUPS
     figures = [
-        f"{name} {summary['total']:.2f}x local"
+        f"{name} {summary['total']:.2f}x local, median {summary['median']:.2f}x"
         + (f" ({summary['run_count']} runs only)" if summary["run_count"] < len(results.workloads) else "")
         for name, systems in groups.items()
         if (summary := results.summarize(systems))

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-from benchmarks.systems import LOCAL, PEERS
+from benchmarks.systems import PEERS
 from benchmarks.worker import Measurement, Status
 from benchmarks.workload import Workload
 
@@ -27,8 +27,10 @@ class Results:
         return [item for item in self.measurements if (item.system, item.run) == (system, run)]
 
     def get_typical(self, system: str, run: str) -> Measurement | None:
-        """Return a failed repeat if there is one, otherwise the repeat with the median time."""
-        repeats = sorted(self.get_repeats(system, run), key=lambda repeat: repeat.seconds)
+        """Return a failed repeat if there is one, otherwise the repeat with the median slowdown."""
+        repeats = sorted(
+            self.get_repeats(system, run), key=lambda item: (self.get_slowdown(item), item.seconds)
+        )
         failures = [repeat for repeat in repeats if repeat.status != Status.OK]
         return failures[0] if failures else repeats[len(repeats) // 2] if repeats else None
 
@@ -36,14 +38,11 @@ class Results:
         candidates = [typical for system in systems if (typical := self.get_typical(system, run))]
         return min(candidates, key=self.get_slowdown, default=None)
 
-    def get_local_seconds(self, run: str) -> float:
-        return self.get_typical(LOCAL, run).seconds
-
     def get_slowdown(self, measurement: Measurement) -> float:
         """Return wall time over local time. A failed run is infinitely slow."""
         if measurement.status != Status.OK:
             return math.inf
-        return measurement.seconds / self.get_local_seconds(measurement.run)
+        return measurement.seconds / measurement.local_seconds
 
     def summarize(self, systems: tuple[str, ...]) -> dict[str, float] | None:
         """Summarize the best of the systems in each run that any of them can execute."""
@@ -57,7 +56,7 @@ class Results:
             "run_count": len(chosen),
             "failure_count": failure_count,
             "seconds": seconds,
-            "total": seconds / sum(self.get_local_seconds(measurement.run) for measurement in chosen),
+            "total": seconds / sum(measurement.local_seconds for measurement in chosen),
             "median": statistics.median(slowdowns),
             "worst": max(slowdowns),
         }

@@ -25,12 +25,12 @@ from benchmarks.systems.peers import HandlePeer, RcloneMount
 from benchmarks.systems.pinch_cluster import open_cluster
 from benchmarks.systems.pinch_worker import PinchWorker
 from benchmarks.systems.remote_cluster import RemoteCluster
-from benchmarks.worker import Job, Status
+from benchmarks.worker import Job, Measurement, Status
 from benchmarks.workload import Workload
 
 
 def open_systems(options: argparse.Namespace, stack: contextlib.ExitStack) -> dict[str, System]:
-    systems: dict[str, System] = {LOCAL: LocalCopy()}
+    systems: dict[str, System] = {}
     if names := [name for name in options.systems if name in PINCH_SYSTEMS]:
         if options.config:
             cluster = RemoteCluster(options.pinch, options.config, options.data_directory)
@@ -64,7 +64,7 @@ def open_systems(options: argparse.Namespace, stack: contextlib.ExitStack) -> di
             for version in VERSIONS:
                 source = get_version_directory(options.data_directory, version)
                 build_repository(origin.icechunk_directory / source.name, source)
-    return systems
+    return systems or {LOCAL: LocalCopy()}
 
 
 def characterize_runs(options: argparse.Namespace) -> dict[str, Workload]:
@@ -94,7 +94,10 @@ def describe_conditions(options: argparse.Namespace) -> dict[str, Any]:
 
 
 def measure_pass(name: str, system: System, options: argparse.Namespace, results: Results) -> None:
-    """Run the selected runs once, in order, and save the results after each."""
+    """Run the selected runs once, in order, and save the results after each.
+
+    Each follows the same run on the local copy, so that a drift in CPU speed affects both alike.
+    """
     system.begin_pass()
     with tempfile.TemporaryDirectory(dir=options.work_directory) as script_directory:
         for run in options.runs:
@@ -107,20 +110,27 @@ def measure_pass(name: str, system: System, options: argparse.Namespace, results
                 budget_bytes=run.get_budget_bytes(options.budget),
                 timeout_seconds=options.timeout,
             )
-            if measurement := system.measure_job(job):
-                measurement.system = name
-                results.measurements.append(measurement)
+            if system.can_run(job):
+                local = LocalCopy().measure_job(job)
+                record_measurement(results, LOCAL, local, local.seconds)
+                if name != LOCAL:
+                    record_measurement(results, name, system.measure_job(job), local.seconds)
                 results.save(options.output)
-                outcome = f"{measurement.seconds:6.2f} s  {measurement.status}  {measurement.configuration}"
-                print(f"{name:20}{run.name:30}{outcome}", file=sys.stderr)
-                if measurement.status != Status.OK:
-                    print(measurement.stderr, file=sys.stderr)
+
+
+def record_measurement(results: Results, system: str, measurement: Measurement, local_seconds: float) -> None:
+    measurement.system, measurement.local_seconds = system, local_seconds
+    results.measurements.append(measurement)
+    outcome = f"{measurement.seconds:6.2f} s  {measurement.status}  {measurement.configuration}"
+    print(f"{system:20}{measurement.run:30}{outcome}", file=sys.stderr)
+    if measurement.status != Status.OK:
+        print(measurement.stderr, file=sys.stderr)
 
 
 def main(arguments: list[str] | None = None) -> int:
     """Return 1 if a run on the local copy or on Pinch failed. A peer's failure is only reported."""
     options = parse_options(arguments)
-    options.mix_definition.generate_dataset(options.data_directory, options.scale)
+    options.mix_definition.generate_dataset(options.data_directory, options.scale, options.seed)
     options.work_directory.mkdir(parents=True, exist_ok=True)
     with contextlib.ExitStack() as stack:
         systems = open_systems(options, stack)

@@ -58,6 +58,8 @@ class Measurement:
     load_average: float
     stderr: str
     system: str = ""
+    # The time of the same run on the local copy, measured immediately before.
+    local_seconds: float = 0
     # Peers: the chosen configuration, and the seconds or the status of each one that was tried.
     configuration: str = ""
     attempts: dict[str, float | str] = field(default_factory=dict)

@@ -11,8 +11,6 @@ from benchmarks.mix_definition import MixDefinition
 from benchmarks.systems import LOCAL, MOUNT_PEERS
 from benchmarks.workload import Workload, parse_digest
 
-SEED = 4100
-
 
 class PathRun(Run):
     """A run that reads by path only, so it needs no Pinch package and uses the harness's interpreter."""
@@ -56,13 +54,13 @@ RUNS = (
 )
 
 
-def generate_second_dataset(data_directory: Path, scale: float) -> None:
+def generate_second_dataset(data_directory: Path, scale: float, seed: int) -> None:
     # The writers need the libraries in requirements.txt, so they are imported only when selected.
     from benchmarks.second_mix.dataset import write_dataset
 
     if scale != 1:
         raise SystemExit(f"the second mix has one size: expected --scale 1, got {scale}")
-    generate_dataset(data_directory, scale, SEED, lambda: write_dataset(data_directory, SEED))
+    generate_dataset(data_directory, scale, seed, lambda: write_dataset(data_directory, seed))
 
 
 def characterize_path_run(run: Run, version_directory: Path, budget_bytes: int) -> Workload:
@@ -82,4 +80,5 @@ SECOND_MIX = MixDefinition(
     characterize_run=characterize_path_run,
     # A run has up to three workers.
     concurrent_run_count=2,
+    default_seed=4100,
 )

@@ -16,6 +16,9 @@ class System(ABC):
     def begin_pass(self) -> None:  # noqa: B027
         """Discard what the system learned in earlier passes of the mix. Most systems keep no state."""
 
+    def can_run(self, job: Job) -> bool:
+        """Whether the system can read the job's format."""
+        return True
+
     @abstractmethod
-    def measure_job(self, job: Job) -> Measurement | None:
-        """Return None if the system cannot read the job's format."""
+    def measure_job(self, job: Job) -> Measurement: ...

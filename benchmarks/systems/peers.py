@@ -65,14 +65,18 @@ class Peer(System):
     @abstractmethod
     def measure_configuration(self, job: Job, configuration: Any, scratch_directory: Path) -> Measurement: ...
 
-    def measure_job(self, job: Job) -> Measurement | None:
-        configurations = {
+    def select_configurations(self, job: Job) -> dict[str, Any]:
+        return {
             name: configuration
             for name, configuration in self.get_configurations(job).items()
             if self.configuration_names is None or name in self.configuration_names
         }
-        if not configurations:
-            return None
+
+    def can_run(self, job: Job) -> bool:
+        return bool(self.select_configurations(job))
+
+    def measure_job(self, job: Job) -> Measurement:
+        configurations = self.select_configurations(job)
         warm_page_cache(job)
         measurements = []
         # An attempt is stopped once it is slower than the best so far, so the likely winner goes first.

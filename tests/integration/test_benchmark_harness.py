@@ -111,5 +111,5 @@ def test_harness_runs_pinch_over_the_link(data_directory, tmp_path):
     shutil.rmtree(tmp_path / "cluster")
     assert "Pinch handles" in output.splitlines()[-1]
     measurements = load_results(tmp_path / "results.json").measurements
-    assert len(measurements) == 6
+    assert len(measurements) == 8
     assert all(item.link_bytes > 0 for item in measurements if item.system != "local")

@@ -101,10 +101,11 @@ def create_results(*rows, link="wan"):
     """Each row is (system, run, seconds) or (system, run, seconds, status)."""
     conditions = {"link": link, "budget_bytes": MIB, "dataset": {}, "date": "2027-01-01"}
     results = Results(conditions, {run: Workload("digest", 1, 1, 0.01, 1, []) for run in "ab"})
-    for system, run, seconds, *status in [("local", "a", 1), ("local", "b", 3), *rows]:
+    local_seconds = {"a": 1, "b": 3}
+    for system, run, seconds, *status in [*(("local", *item) for item in local_seconds.items()), *rows]:
         status = status[0] if status else Status.OK
         results.measurements.append(
-            Measurement(run, status, seconds, "digest", MIB, 0, 0, 0, 0, 0, "", system)
+            Measurement(run, status, seconds, "digest", MIB, 0, 0, 0, 0, 0, "", system, local_seconds[run])
         )
     return results
 
@@ -113,7 +114,13 @@ def test_total_is_the_ratio_of_sums_of_median_repeats():
     results = create_results(("mount", "a", 9), ("mount", "a", 3), ("mount", "a", 2), ("mount", "b", 3))
     summary = results.summarize(("mount",))
     assert (summary["total"], summary["median"], summary["worst"]) == (1.5, 2, 3)
-    assert format_headline(results).endswith("Pinch mount 1.50x local")
+    assert format_headline(results).endswith("Pinch mount 1.50x local, median 2.00x")
+
+
+def test_each_run_is_compared_with_its_own_local_run():
+    results = create_results(("mount", "a", 4), ("mount", "b", 3))
+    results.get_typical("mount", "a").local_seconds = 4
+    assert results.summarize(("mount",))["total"] == 1
 
 
 def test_one_failed_repeat_makes_the_total_infinite(capsys):
