@@ -7,7 +7,9 @@ import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from typing import Any, Generic, TypeVar
 
-from pinch.errors import PinchError
+from pinch.errors import PinchError, UnavailableError
+
+TRANSIENT_FAILURE_SECONDS = 30
 
 T = TypeVar("T")
 
@@ -50,17 +52,42 @@ async def wait_for_event(event: asyncio.Event, timeout_seconds: float) -> None:
             await event.wait()
 
 
+class FailureLog:
+    """Logs a retried operation's errors, each once, and its recovery.
+
+    Peers are briefly unavailable at every start, so an UnavailableError is logged only if it persists.
+    """
+
+    def __init__(self, operation: str) -> None:
+        self._operation = operation
+        self._failing_since: float | None = None
+        self._logged_message = ""
+
+    def record_outcome(self, error: Exception | None) -> None:
+        if error is None:
+            if self._logged_message:
+                logger.info("%s works again", self._operation)
+            self._failing_since, self._logged_message = None, ""
+            return
+        self._failing_since = self._failing_since or time.monotonic()
+        is_transient = (
+            isinstance(error, UnavailableError)
+            and time.monotonic() - self._failing_since < TRANSIENT_FAILURE_SECONDS
+        )
+        if not is_transient and str(error) != self._logged_message:
+            logger.warning("%s failed and will be retried: %s", self._operation, error)
+            self._logged_message = str(error)
+
+
 async def repeat_forever(function: Callable[[], Awaitable[object]], interval_seconds: float) -> None:
-    """Call `function`, sleep, and repeat. An error is logged unless it equals the previous one."""
-    previous_message = ""
+    """Call `function`, sleep, and repeat."""
+    failures = FailureLog("a background task")
     while True:
         try:
             await function()
-            previous_message = ""
+            failures.record_outcome(None)
         except (PinchError, OSError) as error:
-            if str(error) != previous_message:
-                logger.warning("background task failed and will be retried: %s", error)
-            previous_message = str(error)
+            failures.record_outcome(error)
         await asyncio.sleep(interval_seconds)
 
 

@@ -17,6 +17,7 @@ from pinch.errors import UnavailableError, UsageError
 from pinch.metadata.store.directory import SOCKET_NAME, MemberDirectory
 from pinch.metadata.store.interface import MAX_TRANSACTION_KEYS
 from pinch.metadata.store.settings import MemberSettings
+from pinch.transport.addresses import format_address, parse_address
 from pinch.transport.certificates import get_common_name
 
 StartMode = Literal["create", "recover", "join"]
@@ -169,9 +170,10 @@ def _get_common_arguments(settings: MemberSettings) -> list[str]:
 
 
 def _get_listen_address(settings: MemberSettings) -> str:
-    host, _, port = settings.peer_addresses[settings.name].rpartition(":")
-    host = (settings.listen_host or host).strip("[]")
+    host, port = parse_address(settings.peer_addresses[settings.name])
+    host = settings.listen_host or host
     try:
-        return f"[{host}]:{port}" if ipaddress.ip_address(host).version == 6 else f"{host}:{port}"
-    except ValueError:
-        return f"localhost:{port}" if host == "localhost" else f"0.0.0.0:{port}"
+        ipaddress.ip_address(host)
+    except ValueError:  # etcd binds no DNS name except localhost.
+        host = host if host == "localhost" else "0.0.0.0"
+    return format_address(host, port)
