@@ -11,6 +11,14 @@ pytest.register_assert_rewrite("tests.support")
 from tests.support.cluster import Cluster  # noqa: E402
 
 
+@pytest.fixture(scope="session", autouse=True)
+def isolate_user_state(tmp_path_factory):
+    """Keep the tests' runs out of the user's history."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
+        yield
+
+
 @pytest.fixture(scope="session")
 def cluster(tmp_path_factory):
     """One cluster for all tests of an xdist worker. Publish under new names, and inject no faults."""
