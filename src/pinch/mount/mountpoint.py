@@ -3,13 +3,12 @@
 import contextlib
 import ctypes
 import errno
+import fcntl
 import os
 import re
 import socket
-import subprocess
-import tempfile
 
-from pinch.errors import AdmissionError
+from pinch.errors import AdmissionError, UsageError
 
 DIRECTORY_PREFIX = "pinch-mount-"
 MS_RDONLY, MS_NOSUID, MS_NODEV = 1, 2, 4
@@ -19,23 +18,40 @@ REMEDY = "or pass --no-mount and read through pinch.open"
 libc = ctypes.CDLL(None, use_errno=True)
 
 
-def create_mount() -> tuple[str, int]:
-    """Mount on a new private directory. Return the directory and the /dev/fuse descriptor to serve."""
+def create_mount(path: str | None = None) -> tuple[str, int]:
+    """Mount on `path`, or on a new private directory. Return the directory and the descriptor to serve."""
     remove_stale_mounts()
     try:
-        directory = os.path.realpath(tempfile.mkdtemp(prefix=f"{DIRECTORY_PREFIX}{os.getpid()}-"))
+        if path is None:
+            parent = os.path.realpath(os.environ.get("TMPDIR") or "/tmp")
+            directory = f"{parent}/{DIRECTORY_PREFIX}{os.getpid()}-{os.urandom(4).hex()}"
+            os.mkdir(directory, 0o700)
+        else:
+            directory = path
+            if is_mounted(directory) and is_stale(directory):
+                detach_mount(directory)
+            os.makedirs(directory, 0o700, exist_ok=True)
+        lock = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
     except OSError as error:
-        raise AdmissionError(
-            f"cannot create a mount point: {error}. Set TMPDIR to a writable directory"
-        ) from None
+        remedy = "Set TMPDIR to a writable directory" if path is None else "Choose another path"
+        raise AdmissionError(f"cannot create the mount point: {error}. {remedy}") from None
     try:
+        # A second mount on top would show the first analysis another version.
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if is_mounted(directory):
+            raise UsageError(f"{directory} is in use by another run or `pinch mount`")
+        if os.listdir(lock):
+            raise UsageError(f"the mount point {directory} is not empty")
         return directory, mount_as_root(directory) if os.geteuid() == 0 else mount_as_user(directory)
     except OSError as error:
-        os.rmdir(directory)
+        if path is None:
+            os.rmdir(directory)
         raise AdmissionError(
             f"cannot mount the dataset: {error}. Install fuse3 and make /dev/fuse readable and writable "
             f"(in a container: --device /dev/fuse --cap-add SYS_ADMIN), {REMEDY}"
         ) from None
+    finally:
+        os.close(lock)
 
 
 def mount_as_root(directory: str) -> int:
@@ -49,6 +65,8 @@ def mount_as_root(directory: str) -> int:
 
 
 def mount_as_user(directory: str) -> int:
+    import subprocess
+
     receiver, sender = socket.socketpair()
     with receiver, sender:
         result = subprocess.run(
@@ -66,26 +84,48 @@ def mount_as_user(directory: str) -> int:
     return descriptor
 
 
-def remove_mount(directory: str) -> None:
+def detach_mount(directory: str) -> None:
+    if os.geteuid() == 0:
+        libc.umount2(os.fsencode(directory), MNT_DETACH)
+    else:
+        import subprocess
+
+        subprocess.run(["fusermount3", "-uzq", "--", directory], stdin=subprocess.DEVNULL, check=False)
+
+
+def remove_mount(directory: str, keeps_directory: bool = False) -> None:
     """Detach the mount, if it is still there, and remove its directory."""
     with contextlib.suppress(OSError):
-        if os.geteuid() == 0:
-            libc.umount2(os.fsencode(directory), MNT_DETACH)
-        elif os.path.basename(directory) in os.listdir(os.path.dirname(directory)):
-            subprocess.run(["fusermount3", "-uzq", "--", directory], stdin=subprocess.DEVNULL, check=False)
-        os.rmdir(directory)
+        if is_mounted(directory):
+            detach_mount(directory)
+        if not keeps_directory:
+            os.rmdir(directory)
+
+
+def list_mounts() -> list[str]:
+    with open("/proc/self/mounts", "rb") as mounts:
+        paths = [line.split()[1] for line in mounts if b" fuse.pinch " in line]
+    return [
+        os.fsdecode(re.sub(rb"\\([0-7]{3})", lambda match: bytes([int(match[1], 8)]), path)) for path in paths
+    ]
+
+
+def is_mounted(directory: str) -> bool:
+    return directory in list_mounts()
+
+
+def is_stale(directory: str) -> bool:
+    """Whether the mount's server has died."""
+    try:
+        os.statvfs(directory)
+    except OSError as error:
+        return error.errno == errno.ENOTCONN
+    return False
 
 
 def remove_stale_mounts() -> None:
     """Remove the mounts of runs whose processes were all killed at once."""
-    with open("/proc/self/mounts", "rb") as mounts:
-        fields = [line.split() for line in mounts if b" fuse.pinch " in line]
-    for _, escaped, *_ in fields:
-        directory = os.fsdecode(re.sub(rb"\\([0-7]{3})", lambda match: bytes([int(match[1], 8)]), escaped))
+    for directory in list_mounts():
         match = re.match(rf"{DIRECTORY_PREFIX}(\d+)-", os.path.basename(directory))
-        if match and not os.path.exists(f"/proc/{match[1]}"):
-            try:
-                os.statvfs(directory)
-            except OSError as error:
-                if error.errno == errno.ENOTCONN:
-                    remove_mount(directory)
+        if match and not os.path.exists(f"/proc/{match[1]}") and is_stale(directory):
+            remove_mount(directory)

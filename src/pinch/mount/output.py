@@ -1,0 +1,121 @@
+"""The output directory, which receives everything that is written through a mount (docs/mount.md)."""
+
+import contextlib
+import fcntl
+import os
+import time
+
+import msgspec
+
+from pinch.errors import UsageError
+from pinch.model.protocol import Version
+
+FORMAT_VERSION = 1
+STATE_DIRECTORY_NAME = ".pinch-overlay"
+
+
+class Change(msgspec.Struct, omit_defaults=True):
+    """A path that differs from the version in a way that ordinary files cannot show.
+
+    Paths are percent-encoded, since they need not be UTF-8.
+    """
+
+    path: str
+    source: str | None = None  # The version's entry that is now at `path`. None if `path` is deleted.
+    mode: int = 0
+    size: int = 0
+    mtime_ns: int = 0
+    inherited: list[int] = []  # Start and end offsets of the ranges that still come from `source`.
+    has_patch: bool = False
+
+
+class State(msgspec.Struct):
+    format_version: int
+    version: str
+    manifest_digest: str
+    changes: list[Change]
+
+
+class OutputDirectory:
+    def __init__(self, path: str | None, mount_directory: str | None) -> None:
+        """Without `path`, the directory is a new one in the working directory, created by the first write."""
+        self._is_default = path is None
+        if path is None:
+            parent = os.path.realpath(os.curdir)
+            parent = os.path.dirname(parent) if parent == mount_directory else parent
+            path = f"{parent}/pinch-output-{time.strftime('%Y%m%d-%H%M%S')}-{os.urandom(3).hex()}"
+        self.path = os.path.realpath(path)
+        if mount_directory and os.path.commonpath([self.path, mount_directory]) in (
+            self.path,
+            mount_directory,
+        ):
+            raise UsageError(
+                f"neither the output directory {self.path} nor the mount point {mount_directory} "
+                "may contain the other"
+            )
+        self.state_directory = f"{self.path}/{STATE_DIRECTORY_NAME}"
+        self._state_path = f"{self.state_directory}/changes.json"
+        self._existed = os.path.exists(self.path)
+        self._lock: int | None = None
+
+    @property
+    def has_state(self) -> bool:
+        return os.path.exists(self._state_path)
+
+    def acquire(self, version: Version) -> None:
+        """Lock a directory that the user has named, and check that its contents belong to `version`."""
+        if self._is_default:
+            return
+        try:
+            os.makedirs(self.path, 0o700, exist_ok=True)
+            lock = os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)
+            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            self._lock = lock
+            state = self.load_state()
+        except BlockingIOError:
+            os.close(lock)
+            raise UsageError(f"the output directory {self.path} is in use by another mount") from None
+        except (OSError, msgspec.DecodeError) as error:
+            raise UsageError(f"cannot use the output directory {self.path}: {error}") from None
+        if state is None:
+            if os.listdir(self.path):  # Its files would hide the version's.
+                raise UsageError(
+                    f"the output directory {self.path} is not empty, and no mount has written it"
+                )
+        elif state.format_version != FORMAT_VERSION:
+            raise UsageError(f"{self._state_path} has the unsupported format version {state.format_version}")
+        elif state.manifest_digest != version.manifest_digest:
+            raise UsageError(
+                f"the output directory {self.path} holds changes to {state.version}, "
+                f"whose content differs from that of {version.label}"
+            )
+
+    def release(self) -> None:
+        if self._lock is not None:
+            if not self._existed:
+                with contextlib.suppress(OSError):  # Something was written.
+                    os.rmdir(self.path)
+            os.close(self._lock)
+            self._lock = None
+
+    def load_state(self) -> State | None:
+        if not self.has_state:
+            return None
+        with open(self._state_path, "rb") as file:
+            return msgspec.json.decode(file.read(), type=State)
+
+    def save_state(self, version: Version, changes: list[Change]) -> None:
+        for directory in (self.path, self.state_directory):
+            os.makedirs(directory, 0o700, exist_ok=True)
+        state = State(FORMAT_VERSION, version.label, version.manifest_digest, changes)
+        with open(f"{self._state_path}.new", "wb") as file:
+            file.write(msgspec.json.encode(state) + b"\n")
+            file.flush()
+            os.fsync(file.fileno())
+        os.replace(file.name, self._state_path)
+
+    def remove_state(self) -> None:
+        os.unlink(self._state_path)
+        os.rmdir(self.state_directory)
+        if self._is_default:
+            os.rmdir(self.path)

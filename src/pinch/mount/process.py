@@ -1,0 +1,77 @@
+"""One mount and its server process, as the launcher and `pinch mount` see them."""
+
+import mmap
+import os
+import select
+
+from pinch.errors import PinchError
+from pinch.ipc.messages import Report
+from pinch.launcher.children import Child
+from pinch.model.protocol import Version
+from pinch.mount.mountpoint import create_mount, remove_mount
+from pinch.mount.output import OutputDirectory
+
+BUFFERED_MOUNT_VARIABLE = "PINCH_BUFFERED_MOUNT"
+MAX_FAILURE_BYTES = 16 << 10
+
+
+class Mount:
+    """Create it, call `serve` once the version is known, and `close` before the agent finishes.
+
+    Raises AdmissionError if this machine cannot mount, and UsageError if a directory is unusable.
+    """
+
+    def __init__(
+        self,
+        agent_address: str,
+        mount_path: str | None = None,
+        output_directory: str | None = None,
+        is_standalone: bool = False,
+    ) -> None:
+        mount_path = None if mount_path is None else os.path.realpath(mount_path)
+        self._agent_address = agent_address
+        self._is_standalone = is_standalone
+        self._output = OutputDirectory(output_directory, mount_path)
+        self._keeps_directory = mount_path is not None and os.path.lexists(mount_path)
+        self._write_failure = mmap.mmap(-1, MAX_FAILURE_BYTES)  # Shared with the server.
+        self._exit_status: int | None = None
+        self.directory, self._descriptor = create_mount(mount_path)
+        try:
+            self.server = Child(self._run_server, self._descriptor)
+        finally:
+            os.close(self._descriptor)
+
+    def serve(self, version: Version) -> None:
+        self._output.acquire(version)
+        self.server.send(version.label.encode())
+
+    def close(self) -> None:
+        """Save what was written and unmount. Further calls do nothing."""
+        if self._exit_status is None:
+            self._exit_status = self.server.stop()
+            if self._exit_status:
+                remove_mount(self.directory, self._keeps_directory)
+            self._output.release()
+
+    def update_report(self, report: Report) -> None:
+        """After `close`, fail the run if the server died or a write failed."""
+        if self._exit_status:
+            report.mark_unavailable(
+                f"the mount server exited with status {self._exit_status}, so reads may have failed"
+            )
+        if (failure := self._write_failure[:].rstrip(b"\0")) and report.failure is None:
+            report.status, report.exit_status = "failed", os.EX_IOERR
+            report.failure = failure.decode(errors="replace")
+
+    def _run_server(self, owner_descriptor: int) -> None:
+        from pinch.mount.server import FuseServer
+
+        # After a failure the mount stays, so that the analysis gets errors and not an empty directory.
+        if label := os.read(owner_descriptor, select.PIPE_BUF).decode():
+            allows_direct_io = not os.environ.get(BUFFERED_MOUNT_VARIABLE)
+            try:
+                FuseServer(self._descriptor, self._agent_address, label, allows_direct_io).start_thread()
+            except PinchError:  # The run has ended already, or failed, which its record tells.
+                os.close(self._descriptor)
+            os.read(owner_descriptor, 1)
+        remove_mount(self.directory, self._keeps_directory)
