@@ -1,15 +1,18 @@
 """`pinch node`."""
 
 import re
+from collections import Counter
 from pathlib import Path
+from typing import TextIO
 
 import click
 
 from pinch.cluster.administration import call_cluster
-from pinch.cluster.provisioning import load_credentials, write_node_directory
+from pinch.cluster.provisioning import add_node_directories, get_node_directory, load_credentials
+from pinch.cluster.settings import SETTINGS_FILE_NAME
 from pinch.errors import NotFoundError, UsageError
 from pinch.model.names import NAME_PATTERN
-from pinch.model.ownership import Member
+from pinch.model.ownership import MAX_NODE_COUNT, Member, Placement
 from pinch.storage.client import fetch_placement
 from pinch.transport.addresses import format_address, parse_address
 from pinch.transport.client import MetadataClient
@@ -31,26 +34,56 @@ def command() -> None:
 
 @command.command("add")
 @click.argument("directory", type=click.Path(path_type=Path, file_okay=False))
-@NAME_ARGUMENT
-@click.argument("address", metavar="HOST:PORT")
+@click.argument("arguments", metavar="[NAME HOST:PORT]...", nargs=-1)
+@click.option(
+    "--file",
+    type=click.File(encoding="utf-8-sig", errors="replace"),
+    help="More nodes, one on each line: NAME HOST:PORT [FAILURE_DOMAIN], separated by spaces or commas.",
+)
 @click.option("--failure-domain", callback=validate_name, help="A rack, for example.  [default: HOST]")
-def add_node(directory: Path, name: str, address: str, failure_domain: str | None) -> None:
-    """Add a storage node to the cluster in DIRECTORY, and print the node directory to copy to it.
+def add_nodes(
+    directory: Path, arguments: tuple[str, ...], file: TextIO | None, failure_domain: str | None
+) -> None:
+    """Add storage nodes to the cluster in DIRECTORY, and print the node directory to copy to each.
 
-    The node receives data once it is started.
+    All are added in one change of the cluster map, or none is. A node receives data once it is started.
     """
     credentials = load_credentials(directory)
-    host, port = parse_address(address)
-    if any(replica.name == name for replica in credentials.replicas):
-        raise UsageError(f"{name} is the name of a metadata replica")
-    member = Member(
-        name, format_address(host, port), failure_domain or f"host-{host.replace(':', '-')}"[:128]
-    )
-    call_cluster(
-        lambda metadata: metadata.send_request("POST", "/v1/nodes", [member]),
-        credentials.create_admin_config(),
-    )
-    click.echo(write_node_directory(directory, credentials, name, "storage", member.address))
+    rows = [list(arguments[start : start + 2]) for start in range(0, len(arguments), 2)]
+    rows += filter(None, (line.partition("#")[0].replace(",", " ").split() for line in file or ()))
+    if not 0 < len(rows) <= MAX_NODE_COUNT:
+        raise UsageError(f"expected 1 to {MAX_NODE_COUNT} nodes, as NAME HOST:PORT or in --file")
+    members = [parse_member(row, failure_domain) for row in rows]
+    name, count = Counter(item.name for item in (*members, *credentials.replicas)).most_common(1)[0]
+    if count > 1:
+        raise UsageError(f"{name} is listed twice, or is the name of a metadata replica")
+
+    async def register_members(metadata: MetadataClient) -> Placement:
+        previous_placement = await fetch_placement(metadata)
+        await metadata.send_request("POST", "/v1/nodes", members)
+        return previous_placement
+
+    known_names = call_cluster(register_members, credentials.create_admin_config()).member_indexes
+    new_members = [
+        member
+        for member in members
+        if member.name not in known_names
+        or not (get_node_directory(directory, member.name) / SETTINGS_FILE_NAME).exists()
+    ]
+    add_node_directories(directory, credentials, new_members)
+    for member in members:
+        click.echo(get_node_directory(directory, member.name))
+
+
+def parse_member(row: list[str], default_domain: str | None) -> Member:
+    if len(row) not in (2, 3) or not all(re.fullmatch(NAME_PATTERN, name) for name in row[::2]):
+        raise UsageError(
+            f"invalid node {' '.join(row)[:400]!r}: expected NAME HOST:PORT, "
+            "with names of up to 128 letters, digits, '.', '_' and '-'"
+        )
+    host, port = parse_address(row[1])
+    domain = row[2] if len(row) == 3 else default_domain or f"host-{host.replace(':', '-')}"[:128]
+    return Member(row[0], format_address(host, port), domain)
 
 
 @command.command("drain")

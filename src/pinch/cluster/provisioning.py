@@ -5,6 +5,7 @@ client.toml        a client configuration with an administrator's token
 nodes/NAME/        everything that the node NAME needs
 """
 
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Literal
 
@@ -14,12 +15,14 @@ from pinch.cluster.files import write_private_file
 from pinch.cluster.settings import SETTINGS_FILE_NAME, NodeRole, NodeSettings, Replica, Tuning
 from pinch.config import ClientConfig
 from pinch.errors import UsageError
+from pinch.model.ownership import Member
 from pinch.transport.addresses import parse_address
 from pinch.transport.certificates import Credentials, create_certificate_authority, issue_node_certificate
 from pinch.transport.tokens import Claims, TokenSigner, create_signing_key
 
 CREDENTIALS_FILE_NAME = "credentials.json"
 CLIENT_CONFIG_FILE_NAME = "client.toml"
+WRITE_THREAD_COUNT = 16  # Each file is synced.
 
 
 class ClusterCredentials(msgspec.Struct, frozen=True):
@@ -63,6 +66,15 @@ def load_credentials(directory: Path) -> ClusterCredentials:
 
 def get_node_directory(directory: Path, name: str) -> Path:
     return directory / "nodes" / name
+
+
+def add_node_directories(directory: Path, credentials: ClusterCredentials, members: list[Member]) -> None:
+    with ThreadPoolExecutor(WRITE_THREAD_COUNT) as executor:
+        for future in [
+            executor.submit(write_node_directory, directory, credentials, item.name, "storage", item.address)
+            for item in members
+        ]:
+            future.result()
 
 
 def write_node_directory(
