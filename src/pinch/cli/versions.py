@@ -7,6 +7,27 @@ import click
 from pinch.cli._tables import print_json, print_table
 from pinch.cluster.administration import call_cluster, fetch_datasets, fetch_versions, parse_dataset_name
 from pinch.model.names import format_size
+from pinch.model.protocol import Version
+from pinch.transport.client import MetadataClient, decode_message
+
+
+async def fetch_tagged_versions(
+    metadata: MetadataClient, name: str | None
+) -> list[tuple[Version, list[str]]]:
+    if name is None:
+        versions = [version for versions in (await fetch_datasets(metadata)).values() for version in versions]
+    else:
+        versions = await fetch_versions(metadata, parse_dataset_name(name))
+    tags = decode_message(await metadata.send_request("GET", "/v1/tags"), dict[str, dict[str, int]])
+    return [
+        (
+            version,
+            sorted(
+                tag for tag, number in tags.get(version.dataset_name, {}).items() if number == version.number
+            ),
+        )
+        for version in versions
+    ]
 
 
 @click.command()
@@ -14,10 +35,7 @@ from pinch.model.names import format_size
 @click.option("--json", "as_json", is_flag=True, help="Print a JSON array.")
 def command(name: str | None, as_json: bool) -> None:
     """List the versions of the dataset NAME, or of every dataset that the token grants."""
-    if name is None:
-        versions = [version for versions in call_cluster(fetch_datasets).values() for version in versions]
-    else:
-        versions = call_cluster(lambda metadata: fetch_versions(metadata, parse_dataset_name(name)))
+    versions = call_cluster(lambda metadata: fetch_tagged_versions(metadata, name))
     if as_json:
         print_json(
             [
@@ -27,13 +45,14 @@ def command(name: str | None, as_json: bool) -> None:
                     "size": version.size,
                     "file_count": version.file_count,
                     "manifest_digest": version.manifest_digest,
+                    "tags": tags,
                 }
-                for version in versions
+                for version, tags in versions
             ]
         )
         return
     print_table(
-        ("VERSION", "PUBLISHED", "SIZE", "FILES", "MANIFEST DIGEST"),
+        ("VERSION", "PUBLISHED", "SIZE", "FILES", "MANIFEST DIGEST", "TAGS"),
         (
             (
                 version.label,
@@ -41,7 +60,8 @@ def command(name: str | None, as_json: bool) -> None:
                 format_size(version.size),
                 version.file_count,
                 version.manifest_digest,
+                ",".join(tags),
             )
-            for version in versions
+            for version, tags in versions
         ),
     )

@@ -19,13 +19,14 @@ from msgspec.structs import replace
 from pinch.errors import FormatError, NotFoundError
 from pinch.metadata.store.interface import ABSENT, MAX_TRANSACTION_KEYS, KeyValueStore, Record
 from pinch.model import messages
-from pinch.model.messages import CommitRequest, CommitResult
+from pinch.model.messages import CommitRequest, CommitResult, TagRequest
 from pinch.model.ownership import Placement
 from pinch.model.protocol import AdmissionRequest, Version
 from pinch.transport.status import ConflictError, ForbiddenError, StaleEpochError
 
 PLACEMENT_KEY = "placement"
 MAX_PUBLISH_COUNT = 1024
+MAX_TAG_COUNT = 1024
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -44,6 +45,7 @@ class DatasetRecord(msgspec.Struct, frozen=True):
     publishes: dict[str, PublishRecord] = {}
     # Those that a forced collection unregistered. A retry still has to recognize its own version.
     evicted_publishes: dict[str, PublishRecord] = {}
+    tags: dict[str, int] = {}  # Tag -> version number.
     format_version: Literal[1] = 1
 
 
@@ -81,6 +83,8 @@ class DatasetSnapshot(NamedTuple):
             raise NotFoundError(f"the dataset {self.name!r} does not exist or has no versions")
         if not version:
             return self.versions[max(self.versions)]
+        if self.record.tags.get(version) in self.versions:
+            return self.versions[self.record.tags[version]]
         if version.isascii() and version.isdigit() and len(version) < 19 and int(version) in self.versions:
             return self.versions[int(version)]
         raise NotFoundError(
@@ -260,6 +264,37 @@ class Catalog:
             ):
                 return CommitResult(version, is_new=True)
 
+    @_serialize_by_dataset
+    async def set_tag(self, name: str, tag: str, request: TagRequest) -> Version:
+        while True:
+            dataset = await self.load_dataset(name)
+            version = dataset.find_version(request.version).version
+            tags = dataset.record.tags | {tag: version.number}
+            if (
+                number := dataset.record.tags.get(tag, version.number)
+            ) != version.number and not request.force:
+                raise ConflictError(f"the tag {name}@{tag} names {name}@{number}: pass --force to move it")
+            if len(tags) > MAX_TAG_COUNT:
+                raise ConflictError(
+                    f"a dataset may have at most {MAX_TAG_COUNT} tags: delete one of {name!r}"
+                )
+            if await self._commit_tags(dataset, tags):
+                return version
+
+    @_serialize_by_dataset
+    async def delete_tag(self, name: str, tag: str) -> None:
+        """Deleting a tag that does not exist succeeds, so that a retry does."""
+        while True:
+            dataset = await self.load_dataset(name)
+            dataset.find_version("")
+            tags = dict(dataset.record.tags)
+            if not tags.pop(tag, None) or await self._commit_tags(dataset, tags):
+                return
+
+    async def _commit_tags(self, dataset: DatasetSnapshot, tags: dict[str, int]) -> bool:
+        record = replace(dataset.record, tags=tags)
+        return await self._commit({dataset.key: dataset.revision}, {dataset.key: record})
+
     async def delete_version(self, name: str, number: int, force: bool) -> None:
         """Deleting a version that is already deleted succeeds, so that a retry does."""
         while True:
@@ -267,6 +302,11 @@ class Catalog:
             if number not in dataset.versions and 0 < number < dataset.record.next_number:
                 return
             dataset.find_version(str(number))
+            if tags := [tag for tag, target in dataset.record.tags.items() if target == number]:
+                raise ConflictError(
+                    f"{name}@{number} is tagged {', '.join(tags[:10])}: "
+                    f"first run `pinch tag --delete {name}@{tags[0]}`"
+                )
             admission_key = f"admissions/{dataset.record.dataset_id}"
             admission = await self._store.get(admission_key)
             runs = {

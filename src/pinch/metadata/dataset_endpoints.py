@@ -1,4 +1,4 @@
-"""Publishing, listing and deleting versions, and the start of garbage collection."""
+"""Publishing, listing, tagging and deleting versions, and the start of garbage collection."""
 
 import asyncio
 from functools import partial
@@ -6,9 +6,10 @@ from functools import partial
 from aiohttp import web
 
 from pinch.errors import PinchError, UnavailableError
-from pinch.metadata.catalog import Catalog
+from pinch.metadata.catalog import Catalog, DatasetSnapshot
 from pinch.metadata.manifests import ManifestStore
-from pinch.model.messages import CommitRequest, PublishRegistration, Role
+from pinch.model.messages import CommitRequest, PublishRegistration, Role, TagRequest
+from pinch.model.names import validate_tag
 from pinch.transport.client import HttpClient
 from pinch.transport.server import (
     DATASET_ID,
@@ -47,6 +48,9 @@ class DatasetEndpoints:
             web.get(f"/v1/datasets/{NAME}/versions", self._list_versions),
             web.post(f"/v1/datasets/{NAME}/versions", self._commit_version),
             web.delete(f"/v1/datasets/{NAME}/versions/{{number:[0-9]{{1,18}}}}", self._delete_version),
+            web.get("/v1/tags", self._list_tags),
+            web.put(f"/v1/datasets/{NAME}/tags/{{tag}}", self._set_tag),
+            web.delete(f"/v1/datasets/{NAME}/tags/{{tag}}", self._delete_tag),
             web.put(publish_path, self._register_publish),
             web.delete(publish_path, self._end_publish),
             web.post(f"/v1/datasets/{NAME}/collections", self._begin_collection),
@@ -54,16 +58,32 @@ class DatasetEndpoints:
         ]
 
     async def _list_datasets(self, request: web.Request) -> web.Response:
-        """Return the versions of each dataset that the token grants."""
-        claims = get_claims(request)
-        claims.require_role("read")
         return create_response(
             {
                 dataset.name: [record.version for record in dataset.versions.values()]
-                for dataset in await self._catalog.list_datasets()
-                if claims.grants_dataset_name(dataset.name)
+                for dataset in await self._list_granted_datasets(request)
             }
         )
+
+    async def _list_tags(self, request: web.Request) -> web.Response:
+        return create_response(
+            {dataset.name: dataset.record.tags for dataset in await self._list_granted_datasets(request)}
+        )
+
+    async def _list_granted_datasets(self, request: web.Request) -> list[DatasetSnapshot]:
+        claims = get_claims(request)
+        claims.require_role("read")
+        return [item for item in await self._catalog.list_datasets() if claims.grants_dataset_name(item.name)]
+
+    async def _set_tag(self, request: web.Request) -> web.Response:
+        name, tag = _authorize_dataset(request, "publish"), validate_tag(request.match_info["tag"])
+        return create_response(
+            await self._catalog.set_tag(name, tag, await read_message(request, TagRequest))
+        )
+
+    async def _delete_tag(self, request: web.Request) -> web.Response:
+        await self._catalog.delete_tag(_authorize_dataset(request, "publish"), request.match_info["tag"])
+        return create_response()
 
     async def _list_versions(self, request: web.Request) -> web.Response:
         dataset = await self._catalog.load_dataset(_authorize_dataset(request, "read"))

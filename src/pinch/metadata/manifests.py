@@ -25,6 +25,7 @@ INVENTORY_TIMEOUT_SECONDS = 10
 CATCH_UP_SLICE_COUNT = 16
 COPY_CONCURRENCY = 3
 COPY_RETENTION_SECONDS = 60
+MIN_REPAIR_INTERVAL_SECONDS = 60
 
 
 class ManifestStore:
@@ -45,6 +46,12 @@ class ManifestStore:
         self._root_pages: dict[tuple[str, ChunkReference], bytes] = {}
         self._verified_versions: set[tuple[str, int]] = set()
         self._verified_since = time.monotonic()
+        self._needs_repair = False
+        self._next_repair_time = 0.0
+        store.on_quarantine = store.on_missing = self._schedule_repair
+
+    def _schedule_repair(self, digest: bytes) -> None:
+        self._needs_repair = True
 
     async def get_root_page(self, dataset_id: str, root: ChunkReference) -> bytes:
         if (dataset_id, root) not in self._root_pages:
@@ -98,10 +105,14 @@ class ManifestStore:
             peers = list(inventories)
 
     async def verify_versions(self, catalog: Catalog) -> None:
-        """Copy the manifests of new versions, and verify all of them once in each scrub interval."""
-        if time.monotonic() - self._verified_since > self._tuning.scrub_interval_seconds:
+        """Copy the manifests of new versions, and verify all after damage and in each scrub interval."""
+        now = time.monotonic()
+        is_repair_due = self._needs_repair and now >= self._next_repair_time
+        if is_repair_due or now - self._verified_since > self._tuning.scrub_interval_seconds:
             self._verified_versions.clear()
-            self._verified_since = time.monotonic()
+            self._verified_since = now
+            self._needs_repair = False
+            self._next_repair_time = now + MIN_REPAIR_INTERVAL_SECONDS
         errors = []
         for dataset in await catalog.list_datasets():
             dataset_id = dataset.record.dataset_id
@@ -126,6 +137,7 @@ class ManifestStore:
         async def copy_pages(batch: list[ChunkReference]) -> None:
             for data in (await self._load_pages(dataset_id, batch)).values():
                 children.update(child.chunk for child in decode_page(data).children)
+                await asyncio.sleep(0)  # Decoding a whole batch would delay admissions.
             if await asyncio.to_thread(self._store.confirm_chunks, dataset_id, batch):
                 raise UnavailableError(f"a page of manifest {root.digest.hex()} was deleted during the copy")
 

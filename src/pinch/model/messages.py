@@ -12,6 +12,7 @@ from pinch.model.protocol import Count, Identifier, TraceSummary, Version
 MAX_BATCH_BYTES = 2 * CHUNK_BYTES
 MAX_BATCH_CHUNK_COUNT = 512
 MAX_REFERENCE_COUNT = 8192
+MAX_VERIFICATION_BYTES = 16 * CHUNK_BYTES
 
 Role = Literal["read", "publish", "admin", "node"]
 NodeState = Literal["live", "reconciling", "unreachable", "dead", "draining", "drained"]
@@ -26,12 +27,22 @@ class Chunk(msgspec.Struct, frozen=True, array_like=True, gc=False):
 Chunks = Annotated[list[Chunk], msgspec.Meta(max_length=MAX_BATCH_CHUNK_COUNT)]
 
 
-class InventoryRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class VerificationResult(msgspec.Struct, frozen=True):
+    """The requested chunks of which the node has no valid copy."""
+
+    damaged: list[ChunkReference]
+    missing: list[ChunkReference]
+
+
+class InventoryRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """Selects one of group_count equal ranges of digests, in one dataset or in all."""
 
     group_index: Count = 0
     group_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_GROUP_COUNT)] = 1
     dataset_id: Identifier | None = None
+    # Pagination by the digest's first byte: the listing ends with the byte at which it reaches page_size.
+    start_byte: Count = 0
+    page_size: Count | None = None
 
 
 class Inventory(msgspec.Struct, frozen=True):
@@ -104,6 +115,11 @@ class CommitRequest(msgspec.Struct, frozen=True):
 class CommitResult(msgspec.Struct, frozen=True):
     version: Version
     is_new: bool
+
+
+class TagRequest(msgspec.Struct, frozen=True):
+    version: Annotated[str, msgspec.Meta(max_length=128)]  # A number or a tag; empty for the latest.
+    force: bool  # Permits moving the tag from another version.
 
 
 class Collection(msgspec.Struct, frozen=True):

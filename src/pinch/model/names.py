@@ -8,6 +8,7 @@ from decimal import Decimal
 from pinch.errors import UsageError
 
 NAME_PATTERN = r"[A-Za-z0-9][A-Za-z0-9._-]{0,127}"
+LATEST_TAG = "latest"
 SIZE_PATTERN = re.compile(r"(\d+\.?\d*|\.\d+)\s*(?:([kmgtp])(ib?|b)?|b)?", re.IGNORECASE | re.ASCII)
 
 
@@ -19,7 +20,16 @@ def parse_reference(reference: str) -> tuple[str, str]:
             f"invalid dataset reference {reference!r}: expected NAME or NAME@VERSION, each of up to 128 "
             "letters, digits, '.', '_' and '-', starting with a letter or digit"
         )
-    return match[1], match[2] or ""
+    return match[1], "" if match[2] in (None, LATEST_TAG) else match[2]
+
+
+def validate_tag(tag: str) -> str:
+    if not re.fullmatch(NAME_PATTERN, tag) or tag.isdigit() or tag == LATEST_TAG:
+        raise UsageError(
+            f"invalid tag {tag!r}: expected up to 128 letters, digits, '.', '_' and '-', starting with a "
+            f"letter or digit, that are neither a number nor {LATEST_TAG!r}"
+        )
+    return tag
 
 
 def normalize_path(path: str | bytes | os.PathLike[str]) -> bytes:

@@ -54,6 +54,7 @@ class ChunkStore:
         self.data_directory = data_directory
         self.root = str(data_directory / "chunks")
         self.on_quarantine: Callable[[bytes], object] = lambda digest: None
+        self.on_missing: Callable[[bytes], object] = lambda digest: None  # A reader expected the chunk here.
         self._incoming_directory = data_directory / "incoming"
         self._quarantine_directory = data_directory / "quarantine"
         shutil.rmtree(self._incoming_directory, ignore_errors=True)
@@ -162,11 +163,14 @@ class ChunkStore:
         start, stop = (256 * (request.group_index + offset) for offset in (0, 1))
         first_bytes = range(start // request.group_count, min(-(-stop // request.group_count), 256))
         chunks: dict[str, list[ChunkReference]] = {}
-        for dataset_id in [request.dataset_id] if request.dataset_id else self._list_dataset_ids():
-            for first_byte in first_bytes:
+        dataset_ids = [request.dataset_id] if request.dataset_id else self._list_dataset_ids()
+        for first_byte in range(max(first_bytes.start, request.start_byte), first_bytes.stop):
+            for dataset_id in dataset_ids:
                 for reference in _list_directory(f"{self.root}/{dataset_id}/{first_byte:02x}"):
                     if get_group_index(reference.digest, request.group_count) == request.group_index:
                         chunks.setdefault(dataset_id, []).append(reference)
+            if request.page_size and sum(map(len, chunks.values())) >= request.page_size:
+                break
         return chunks
 
     def list_first_bytes(self) -> set[int]:

@@ -10,6 +10,7 @@ from pinch.model.messages import (
     Chunk,
     Inventory,
     InventoryRequest,
+    VerificationResult,
 )
 from pinch.model.ownership import Placement
 from pinch.transport.client import REQUEST_TIMEOUT_SECONDS, HttpClient, MetadataClient, decode_message
@@ -77,6 +78,13 @@ class ChunkClient:
         """Return the chunks of one batch that the node holds. The caller verifies them."""
         body = await self._post(f"/v1/chunks/{dataset_id}/fetch", batch, timeout_seconds=timeout_seconds)
         return decode_message(body, list[Chunk])
+
+    async def verify_chunks(
+        self, dataset_id: str, batch: Sequence[ChunkReference], timeout_seconds: float
+    ) -> VerificationResult:
+        """Have the node hash its copies of one batch, and repair those that fail."""
+        body = await self._post(f"/v1/chunks/{dataset_id}/verify", batch, timeout_seconds=timeout_seconds)
+        return decode_message(body, VerificationResult)
 
     async def delete_chunks(self, dataset_id: str, references: Sequence[ChunkReference], epoch: int) -> None:
         # A deletion delays the node's next epoch, so each is short.

@@ -63,6 +63,9 @@ class Reconciler:
         loop = asyncio.get_running_loop()
         fence.on_change = self._apply_placement
         store.on_quarantine = lambda digest: loop.call_soon_threadsafe(self._record_damage, digest)
+        store.on_missing = lambda digest: loop.call_soon_threadsafe(
+            self._schedule_group, get_group_index(digest, len(fence.placement.groups))
+        )
 
     def describe_group(self, selection: InventoryRequest) -> Inventory:
         if selection.group_count != len(self._fence.placement.groups):
