@@ -54,7 +54,8 @@ def add_nodes(
     if not 0 < len(rows) <= MAX_NODE_COUNT:
         raise UsageError(f"expected 1 to {MAX_NODE_COUNT} nodes, as NAME HOST:PORT or in --file")
     members = [parse_member(row, failure_domain) for row in rows]
-    name, count = Counter(item.name for item in (*members, *credentials.replicas)).most_common(1)[0]
+    names = [member.name for member in members] + [replica.name for replica in credentials.replicas]
+    name, count = Counter(names).most_common(1)[0]
     if count > 1:
         raise UsageError(f"{name} is listed twice, or is the name of a metadata replica")
 

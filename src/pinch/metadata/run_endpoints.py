@@ -1,20 +1,19 @@
-"""What workers call: admission, renewal, the end of a run and the cluster map."""
+"""What workers call: admission, renewal and the end of a run."""
 
 import asyncio
 import contextlib
-import time
 
 from aiohttp import web
 
 from pinch.errors import UnavailableError
-from pinch.metadata.catalog import Catalog
 from pinch.metadata.manifests import ManifestStore
+from pinch.metadata.run_registry import RunRegistry
 from pinch.metadata.trace_store import TraceStore
 from pinch.model.names import parse_reference
 from pinch.model.protocol import Admission, AdmissionRequest, Renewal
 from pinch.storage.epoch import EpochFence
 from pinch.transport.server import DATASET_ID, RUN_ID, create_response, get_claims, read_message
-from pinch.transport.tokens import CAPABILITY_LIFETIME_SECONDS, TokenSigner
+from pinch.transport.tokens import TokenSigner
 
 TRACE_SEARCH_TIMEOUT_SECONDS = 2
 
@@ -22,35 +21,24 @@ TRACE_SEARCH_TIMEOUT_SECONDS = 2
 class RunEndpoints:
     def __init__(
         self,
-        catalog: Catalog,
+        registry: RunRegistry,
         fence: EpochFence,
         manifests: ManifestStore,
         traces: TraceStore,
         signer: TokenSigner,
     ) -> None:
-        self._catalog = catalog
+        self._registry = registry
         self._fence = fence
         self._manifests = manifests
         self._traces = traces
         self._signer = signer
-        self._first_seen: dict[tuple[str, int], float] = {}
 
     def get_routes(self) -> list[web.RouteDef]:
         return [
             web.post("/v1/runs", self._admit_run),
             web.post(f"/v1/runs/{DATASET_ID}/{RUN_ID}/renew", self._renew_run),
             web.delete(f"/v1/runs/{DATASET_ID}/{RUN_ID}", self._end_run),
-            web.get("/v1/map", self._get_cluster_map),
         ]
-
-    async def expire_runs(self) -> None:
-        """Unregister runs that were not renewed within a capability's lifetime on this monotonic clock."""
-        now = time.monotonic()
-        runs = (await self._catalog.list_run_revisions()).items()
-        self._first_seen = {run: self._first_seen.get(run, now) for run in runs}
-        for (key, revision), seen_at in self._first_seen.items():
-            if now - seen_at > CAPABILITY_LIFETIME_SECONDS:
-                await self._catalog.expire_run(key, revision)
 
     async def _admit_run(self, request: web.Request) -> web.Response:
         claims = get_claims(request)
@@ -58,7 +46,7 @@ class RunEndpoints:
         admission = await read_message(request, AdmissionRequest)
         parse_reference(admission.dataset_name[:300])
         claims.require_dataset_name("read", admission.dataset_name)
-        record = await self._catalog.admit_run(admission, claims.subject)
+        record = await self._registry.admit_run(admission, claims.subject)
         dataset_id = record.version.dataset_id
         await self._fence.reach_epoch(record.epoch)
         root_page = await self._manifests.get_root_page(dataset_id, record.version.root.chunk)
@@ -74,15 +62,12 @@ class RunEndpoints:
 
     async def _renew_run(self, request: web.Request) -> web.Response:
         dataset_id, run_id = _authorize_run(request)
-        await self._catalog.renew_run(dataset_id, run_id)
+        await self._registry.renew_run(dataset_id, run_id)
         return create_response(Renewal(self._signer.create_capability("read", dataset_id, run_id)))
 
     async def _end_run(self, request: web.Request) -> web.Response:
-        await self._catalog.end_run(*_authorize_run(request))
+        await self._registry.end_run(*_authorize_run(request))
         return create_response()
-
-    async def _get_cluster_map(self, request: web.Request) -> web.Response:
-        return create_response((await self._fence.refresh_placement()).cluster_map)
 
 
 def _authorize_run(request: web.Request) -> tuple[str, str]:

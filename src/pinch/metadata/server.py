@@ -11,7 +11,9 @@ from pinch.metadata.cluster_endpoints import ClusterEndpoints
 from pinch.metadata.dataset_endpoints import DatasetEndpoints
 from pinch.metadata.manifests import ManifestStore
 from pinch.metadata.monitor import Monitor
+from pinch.metadata.placement_endpoints import PlacementEndpoints
 from pinch.metadata.run_endpoints import RunEndpoints
+from pinch.metadata.run_registry import RunRegistry
 from pinch.metadata.store.embedded import EmbeddedStore
 from pinch.metadata.store.interface import KeyValueStore
 from pinch.metadata.store.replicated import EtcdStore
@@ -88,10 +90,11 @@ async def serve_metadata(settings: NodeSettings, data_directory: Path, bootstrap
         traces = TraceStore(data_directory / "traces", settings.tuning)
         monitor = Monitor(catalog, fence, http, peer_addresses, settings.tuning)
         reader = ChunkReader(pages, verifier, create_missing_error)
-        run_endpoints = RunEndpoints(catalog, fence, manifests, traces, signer)
+        registry = RunRegistry(store, catalog)
         trace_endpoints = TraceEndpoints(traces, http, peer_addresses)
         routes = [
-            *run_endpoints.get_routes(),
+            *RunEndpoints(registry, fence, manifests, traces, signer).get_routes(),
+            *PlacementEndpoints(fence).get_routes(),
             *trace_endpoints.get_routes(),
             *ChunkEndpoints(pages, reader, fence).get_routes(),
             *DatasetEndpoints(catalog, manifests, signer, http, metadata.addresses).get_routes(),
@@ -108,7 +111,7 @@ async def serve_metadata(settings: NodeSettings, data_directory: Path, bootstrap
                         repeat_forever(
                             partial(manifests.verify_versions, catalog), MANIFEST_CHECK_INTERVAL_SECONDS
                         ),
-                        repeat_forever(run_endpoints.expire_runs, RUN_EXPIRY_INTERVAL_SECONDS),
+                        repeat_forever(registry.expire_runs, RUN_EXPIRY_INTERVAL_SECONDS),
                     ]
                 )
             finally:

@@ -10,9 +10,9 @@ from aiohttp import web
 from pinch.cluster.settings import NodeSettings
 from pinch.errors import UnavailableError
 from pinch.storage.chunk_store import ChunkStore
-from pinch.storage.client import fetch_placement
 from pinch.storage.endpoints import ChunkEndpoints
 from pinch.storage.epoch import EpochFence
+from pinch.storage.placement_follower import PlacementFollower
 from pinch.storage.read_protocol import ReadProtocol
 from pinch.storage.reader import ChunkReader
 from pinch.storage.reconciler import Reconciler
@@ -33,7 +33,7 @@ async def serve_storage(settings: NodeSettings, data_directory: Path) -> None:
     store = ChunkStore(data_directory)
     verifier = TokenVerifier(settings.public_key)
     async with connect_cluster(settings.create_client_config()) as metadata:
-        fence = EpochFence(partial(fetch_placement, metadata))
+        fence = EpochFence(PlacementFollower(metadata).fetch_placement)
         reconciler = Reconciler(settings, store, fence, metadata.http)
         reader = ChunkReader(store, verifier, reconciler.create_missing_error)
         endpoints = ChunkEndpoints(store, reader, fence, reconciler.describe_group)
