@@ -17,6 +17,7 @@ import msgspec
 from msgspec.structs import replace
 
 from pinch.errors import FormatError, NotFoundError
+from pinch.metadata.restores import check_collection_hold, get_first_version_number
 from pinch.metadata.store.interface import ABSENT, MAX_TRANSACTION_KEYS, KeyValueStore, Record
 from pinch.model import messages
 from pinch.model.messages import CommitRequest, CommitResult, TagRequest
@@ -245,7 +246,7 @@ class Catalog:
             if placement.epoch != request.epoch:
                 raise StaleEpochError(f"epoch {request.epoch} is stale; the latest is {placement.epoch}")
             await replicate_manifest(dataset.record.dataset_id)
-            number = dataset.record.next_number
+            number = max(dataset.record.next_number, get_first_version_number(placement.epoch))
             version = Version(
                 name,
                 dataset.record.dataset_id,
@@ -332,6 +333,7 @@ class Catalog:
                 return
 
     async def begin_collection(self, name: str, ignore_publishes: bool) -> messages.Collection:
+        await check_collection_hold(self._store)
         while True:
             dataset = await self.load_dataset(name)
             if dataset.revision == ABSENT:

@@ -14,7 +14,7 @@ MAX_BATCH_CHUNK_COUNT = 512
 MAX_REFERENCE_COUNT = 8192
 MAX_VERIFICATION_BYTES = 16 * CHUNK_BYTES
 
-Role = Literal["read", "publish", "admin", "node"]
+Role = Literal["read", "publish", "admin", "node", "metrics"]
 NodeState = Literal["live", "reconciling", "unreachable", "dead", "draining", "drained"]
 References = Annotated[list[ChunkReference], msgspec.Meta(max_length=MAX_REFERENCE_COUNT)]
 

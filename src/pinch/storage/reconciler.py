@@ -1,7 +1,6 @@
 """Keeps a storage node's groups complete. journal/repair.md has the safety argument."""
 
 import asyncio
-import logging
 import time
 
 from pinch.cluster.settings import NodeSettings
@@ -18,12 +17,17 @@ from pinch.storage.replication import pull_missing_chunks
 from pinch.transport.client import HttpClient
 from pinch.transport.server import convert_disk_error
 from pinch.transport.status import StaleEpochError
-from pinch.transport.tasks import RateLimiter, capture_error, gather_all, run_for_each, wait_for_event
+from pinch.transport.tasks import (
+    FailureLog,
+    RateLimiter,
+    capture_error,
+    gather_all,
+    run_for_each,
+    wait_for_event,
+)
 
 GROUP_CONCURRENCY = 4
 RETRY_SECONDS = 0.5
-
-logger = logging.getLogger(__name__)
 
 
 def is_union_complete(is_intact: bool, inventories: list[Inventory], silent_holder_count: int) -> bool:
@@ -48,6 +52,7 @@ class Reconciler:
         self._reconciled_groups: dict[int, int] = {}
         self._damaged_groups: set[int] = set()
         self._error = ""
+        self._failures = FailureLog("reconciliation")
         self._settings = settings
         self._store = store
         self._fence = fence
@@ -188,10 +193,9 @@ class Reconciler:
                 errors.append(error)
             except OSError as error:
                 errors.append(convert_disk_error(self._settings.name, error))
-        message = next((str(error) for error in errors if not isinstance(error, StaleEpochError)), "")
-        if message and message != self._error:
-            logger.warning("reconciliation is incomplete: %s", message)
-        self._error = message
+        failure = next((error for error in errors if not isinstance(error, StaleEpochError)), None)
+        self._failures.record_outcome(failure)
+        self._error = str(failure or "")
 
     async def _reconcile_group(self, index: int) -> None:
         placement = self._fence.placement
