@@ -4,6 +4,7 @@ import contextlib
 import os
 import time
 from collections.abc import Iterator, Sequence
+from typing import Annotated
 
 import msgspec
 
@@ -18,9 +19,9 @@ MAX_REPORT_BYTES = 4 << 20
 class RecordedRun(Report):
     """The agent's report, and what only the run's owner knows."""
 
-    run_id: str = ""
+    run_id: Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]*\Z")] = ""
     command: list[str] = msgspec.field(default_factory=list)
-    started_at: float = 0  # Unix time.
+    started_at: Annotated[float, msgspec.Meta(ge=0, le=1 << 34)] = 0  # Unix time.
     wall_seconds: float = 0
 
 
@@ -71,9 +72,12 @@ def iterate_runs(id_prefix: str = "") -> Iterator[RecordedRun]:
 def load_run(path: str) -> RecordedRun:
     try:
         with open(path, "rb") as file:
-            return msgspec.json.decode(file.read(MAX_REPORT_BYTES), type=RecordedRun)
-    except (OSError, ValueError) as error:
+            run = msgspec.json.decode(file.read(MAX_REPORT_BYTES), type=RecordedRun)
+        if run.version is None and run.failure is None:
+            raise ValueError("it has neither a version nor a failure")
+    except (OSError, ValueError, RecursionError) as error:
         raise UsageError(f"cannot read {path} as a report of `pinch run --report`: {error}") from None
+    return run
 
 
 def find_run(selector: str | None) -> RecordedRun:

@@ -1,7 +1,7 @@
 """The course of one run in bounded space: counters at regular intervals, and a sample of the accesses."""
 
 import zlib
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -24,6 +24,11 @@ class Counters(msgspec.Struct, array_like=True, gc=False):
     memory_bytes: int
     disk_bytes: int
 
+    def get_wait_counts(self) -> tuple[int, int]:
+        """Return the late reads and the misses. `late_count` includes retries, and `wait_count` does not."""
+        late_count = min(self.late_count, self.wait_count)
+        return late_count, self.wait_count - late_count
+
 
 class SampledAccess(msgspec.Struct, array_like=True, gc=False):
     milliseconds: int
@@ -44,7 +49,7 @@ class AccessSample(msgspec.Struct):
 
 
 class Timeline(msgspec.Struct):
-    counters: list[Counters]
+    counters: Annotated[list[Counters], msgspec.Meta(min_length=1)]
     samples: dict[Outcome, AccessSample]
     round_trip_seconds: float
     bytes_per_second: float
@@ -56,7 +61,10 @@ class Timeline(msgspec.Struct):
         return zlib.compress(msgspec.msgpack.encode(self), 1)
 
 
-def decode_timeline(data: bytes) -> Timeline:
+def decode_timeline(data: bytes) -> Timeline | None:
+    """Return None for the empty timeline of a run that was refused or lost its agent."""
+    if not data:
+        return None
     try:
         return msgspec.msgpack.decode(zlib.decompressobj().decompress(data, MAX_DECODED_BYTES), type=Timeline)
     except (zlib.error, msgspec.DecodeError) as error:

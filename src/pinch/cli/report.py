@@ -1,0 +1,31 @@
+"""`pinch report`."""
+
+import click
+
+from pinch.errors import UsageError
+from pinch.reports.history import find_run
+
+
+@click.command()
+@click.argument("selector", metavar="[RUN]", required=False)
+@click.option(
+    "-o", "--output", metavar="FILE", help="Write here, or to - for stdout. [default: pinch-run-ID.html]"
+)
+def command(selector: str | None, output: str | None) -> None:
+    """Write one self-contained HTML page about a run, and print its path.
+
+    RUN is the start of an ID from `pinch runs`, or a file from `pinch run --report`. The default is the last
+    run. The page shows the run's command and some of the paths that it read.
+    """
+    from pinch.reports.page import render_page
+
+    run = find_run(selector)
+    page = render_page(run)
+    output = output or f"pinch-run-{run.run_id or 'report'}.html"
+    try:
+        with click.open_file(output, "wb") as file:
+            file.write(page.encode())
+    except OSError as error:
+        raise UsageError(f"cannot write {output}: {error.strerror}") from None
+    if output != "-":
+        click.echo(output)

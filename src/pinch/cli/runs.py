@@ -1,0 +1,90 @@
+"""`pinch runs`."""
+
+import itertools
+
+import click
+import msgspec
+
+from pinch.cli._tables import print_json, print_table
+from pinch.model.names import format_size
+from pinch.reports.advice import create_advice
+from pinch.reports.formatting import (
+    format_command,
+    format_duration,
+    format_share,
+    format_time,
+    print_fields,
+)
+from pinch.reports.history import RecordedRun, find_run, iterate_runs
+from pinch.reports.timeline import decode_timeline
+
+MAX_COMMAND_WIDTH = 60
+
+
+@click.command()
+@click.argument("selector", metavar="[RUN]", required=False)
+@click.option(
+    "-n", "--count", metavar="N", type=click.IntRange(1), default=20, show_default=True, help="Runs to list."
+)
+@click.option("--json", "as_json", is_flag=True, help="Print reports as JSON, without their timelines.")
+def command(selector: str | None, count: int, as_json: bool) -> None:
+    """List your last runs on this machine, or show one with the version digest to cite.
+
+    RUN is the start of an ID from the list, or a file from `pinch run --report`.
+    """
+    if selector is not None:
+        run = find_run(selector)
+        if as_json:
+            print_json(remove_timeline(run))
+        else:
+            print_run(run)
+        return
+    runs = list(itertools.islice(iterate_runs(), count))
+    if as_json:
+        print_json([remove_timeline(run) for run in runs])
+    else:
+        headings = ("RUN", "STARTED", "VERSION", "STATUS", "TIME", "STALLED", "FETCHED", "COMMAND")
+        print_table(headings, map(create_row, runs))
+
+
+def remove_timeline(run: RecordedRun) -> dict[str, object]:
+    return {name: value for name, value in msgspec.structs.asdict(run).items() if name != "timeline"}
+
+
+def create_row(run: RecordedRun) -> list[str]:
+    text = format_command(run.command)
+    return [
+        run.run_id,
+        format_time(run.started_at),
+        run.version or "-",
+        run.status,
+        format_duration(run.wall_seconds),
+        format_duration(run.stall_seconds),
+        format_size(run.bytes_fetched),
+        text if len(text) <= MAX_COMMAND_WIDTH else text[: MAX_COMMAND_WIDTH - 3] + "...",
+    ]
+
+
+def print_run(run: RecordedRun) -> None:
+    fields = [
+        ("Run", run.run_id and f"{run.run_id}, started {format_time(run.started_at)}"),
+        ("Command", format_command(run.command)),
+        ("Cite as", run.version and f"{run.version}, manifest digest {run.manifest_digest}"),
+        ("Status", f"{run.status}, exit status {run.exit_status}"),
+        ("Failure", run.failure),
+    ]
+    if run.cache_budget_bytes:
+        hit_share = format_share(run.read_count - run.miss_count, run.read_count)
+        fields += [
+            ("Time", f"{format_duration(run.wall_seconds)}, stalled {format_duration(run.stall_seconds)}"),
+            ("Read", f"{format_size(run.bytes_read)} in {run.read_count:,} reads, {hit_share} hits"),
+            (
+                "Fetched",
+                f"{format_share(run.distinct_bytes_fetched, run.version_bytes)} of "
+                f"{format_size(run.version_bytes)}; {format_size(run.bytes_fetched)} transferred, "
+                f"{format_size(run.unused_prefetch_bytes)} of it unused",
+            ),
+            ("Cache", f"at most {format_size(run.peak_cache_bytes)} of {format_size(run.cache_budget_bytes)}"),
+        ]
+    advice = create_advice(run, decode_timeline(run.timeline))
+    print_fields([*fields, *(("To change", f"{action}. {reason}") for action, reason in advice)])

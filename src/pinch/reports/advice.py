@@ -1,0 +1,109 @@
+"""What a user could change about a run, each with the figures that suggest it."""
+
+import math
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from pinch.model.names import format_size
+from pinch.reports.formatting import format_duration, format_share
+from pinch.reports.history import RecordedRun
+from pinch.reports.timeline import Timeline
+
+MIN_STALL_SHARE = 0.05
+MIN_STALL_SECONDS = 0.1
+MIN_WASTED_SHARE = 0.25
+NEAR_LIMIT_SHARE = 0.8
+MIN_READ_AMPLIFICATION = 4
+MIN_WINDOW_BYTES = 64 << 20  # With less, the prefetch window cannot cover a slow link's latency.
+MIN_EXCESS_BUDGET_BYTES = 4 << 30
+BUDGET_SLACK = 1.25
+
+
+class Advice(NamedTuple):
+    action: str
+    reason: str
+
+
+def create_advice(run: RecordedRun, timeline: Timeline | None) -> list[Advice]:
+    advice = list(iterate_limit_advice(run, timeline))
+    if timeline and run.stall_seconds > max(MIN_STALL_SECONDS, MIN_STALL_SHARE * run.wall_seconds):
+        advice += iterate_stall_advice(run, timeline)
+    if advice or timeline is None:
+        return advice
+    reason = f"Reads waited for {format_duration(run.stall_seconds)} of {format_duration(run.wall_seconds)}."
+    return [Advice("Nothing", reason)]
+
+
+def format_budget_option(cached_bytes: int) -> str:
+    return f"--cache-budget {max(math.ceil(cached_bytes * BUDGET_SLACK / (1 << 20)), 8)}MiB"
+
+
+def iterate_limit_advice(run: RecordedRun, timeline: Timeline | None) -> Iterator[Advice]:
+    if any(chunk.nodes_tried for chunk in run.missing_chunks):
+        yield Advice(
+            "Run pinch doctor on the worker",
+            "No storage node delivered a chunk. If every node is reachable, send the failure to the operator.",
+        )
+    if timeline is None:
+        return
+    is_blocked = any(not chunk.nodes_tried for chunk in run.missing_chunks)
+    is_near_limit = run.distinct_bytes_fetched > NEAR_LIMIT_SHARE * timeline.max_fetch_bytes
+    if timeline.max_fetch_bytes < run.version_bytes and (is_blocked or is_near_limit):
+        yield Advice(
+            "Raise --max-fetch, if the analysis is meant to read this much",
+            f"It fetched {format_size(run.distinct_bytes_fetched)}, and the limit is "
+            f"{format_size(timeline.max_fetch_bytes)}. At the limit, prefetch stops and then reads stall.",
+        )
+    if run.status == "succeeded" and run.cache_budget_bytes - run.peak_cache_bytes > MIN_EXCESS_BUDGET_BYTES:
+        yield Advice(
+            f"Pass {format_budget_option(run.peak_cache_bytes)} to free space for other jobs",
+            f"The cache held at most {format_size(run.peak_cache_bytes)} of its "
+            f"{format_size(run.cache_budget_bytes)}.",
+        )
+
+
+def iterate_stall_advice(run: RecordedRun, timeline: Timeline) -> Iterator[Advice]:
+    if not timeline.is_prefetch_enabled:
+        yield Advice("Remove --no-prefetch", f"{run.miss_count:,} reads each waited for a round trip.")
+        return
+    late_count, miss_count = timeline.counters[-1].get_wait_counts()
+    repeated_bytes = run.bytes_fetched - run.distinct_bytes_fetched
+    is_cache_full = run.distinct_bytes_fetched * BUDGET_SLACK > run.cache_budget_bytes
+    is_thrashing = is_cache_full and repeated_bytes > MIN_WASTED_SHARE * run.bytes_fetched
+    if is_thrashing:
+        yield Advice(
+            f"Pass {format_budget_option(run.distinct_bytes_fetched)}, or make fewer passes over the data",
+            f"{format_size(repeated_bytes)} were fetched again after eviction, because the working set of "
+            f"{format_size(run.distinct_bytes_read)} does not fit in {format_size(run.cache_budget_bytes)}.",
+        )
+    if miss_count >= late_count:
+        replay = run.predictors.get("replay")
+        is_replayed = replay is not None and replay.used_blocks > miss_count
+        yield Advice(
+            "Announce the reads with dataset.prefetch, and seed any random choice of them",
+            f"Nothing had requested {miss_count:,} reads ({format_share(miss_count, run.read_count)}), and "
+            f"each waited for a round trip of {timeline.round_trip_seconds * 1000:.1f} ms or more. "
+            + (
+                "The run departed from the trace that it followed."
+                if is_replayed
+                else "A rerun with the same reads needs no change: it follows this run's trace."
+            ),
+        )
+    elif is_cache_full and run.cache_budget_bytes < MIN_WINDOW_BYTES and not is_thrashing:
+        yield Advice(
+            f"Pass {format_budget_option(MIN_WINDOW_BYTES)}",
+            f"{late_count:,} reads were predicted but arrived late. A budget of "
+            f"{format_size(run.cache_budget_bytes)} limits how far ahead Pinch can fetch.",
+        )
+    else:
+        yield Advice(
+            "Use a worker with a faster link to the cluster, or a spare core for the agent",
+            f"{late_count:,} reads were predicted but arrived late: at times, the analysis read faster than "
+            "data came in.",
+        )
+    if run.distinct_bytes_read > MIN_READ_AMPLIFICATION * run.bytes_read:
+        yield Advice(
+            "Read larger contiguous ranges, or publish the data chunked along the axis that is read",
+            f"Reading {format_size(run.bytes_read)} took {format_size(run.distinct_bytes_read)}, because "
+            "data is fetched in blocks of 64 KiB.",
+        )
