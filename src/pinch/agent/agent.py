@@ -203,7 +203,8 @@ class Agent:
         reply: messages.Reply = Done()
         try:
             if isinstance(request, messages.Finish):
-                reply = messages.Finished(create_report(services, self._sessions, request.exit_status))
+                report = create_report(services, self._sessions, self._reads.timeline, request.exit_status)
+                reply = messages.Finished(report)
                 await self.close(request.exit_status)
             elif isinstance(request, messages.ReportFailure):
                 services.record.fail(request.failure.create_error())

@@ -11,6 +11,7 @@ from pinch.agent.driver import describe_block
 from pinch.agent.record import print_notice
 from pinch.agent.server import Reader
 from pinch.agent.session import Services, Session
+from pinch.agent.timeline import TimelineRecorder
 from pinch.ipc.access_log import Record
 from pinch.ipc.messages import Demand, Done, Failure
 from pinch.model.access import ORDINAL_BITS, ORDINAL_MASK, Access, get_block_keys
@@ -37,6 +38,7 @@ class Miss:
 class ReadTracker:
     def __init__(self, services: Services, sessions: list[Session], raise_command: str) -> None:
         self.start_demands: Callable[[], None] = services.schedule_step
+        self.timeline = TimelineRecorder(services.record, services.scheduler, services.budget)
         self._services = services
         self._sessions = sessions
         self._raise_command = raise_command
@@ -108,6 +110,7 @@ class ReadTracker:
 
     def check_misses(self) -> None:
         """Take back old pins, and retry or fail the misses that --max-fetch blocks."""
+        self.timeline.poll_counters()
         now = time.monotonic()
         for miss in list(self._misses.values()):
             if miss.reply_time is not None and now - miss.reply_time > PIN_LEASE_SECONDS:
@@ -141,6 +144,7 @@ class ReadTracker:
             return
         file = session.get_file(file_id & ORDINAL_MASK)
         self._last_keys = keys
+        self.timeline.add_access(wall_time, file, offset, keys, send_demand is not None)
         session.read_blocks.add_blocks(keys, file.entry.size)
         compute_time = self._services.record.get_compute_seconds(wall_time)
         session.predictors.observe(Access(stream, file, offset, length, compute_time), send_demand)

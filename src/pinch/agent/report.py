@@ -3,10 +3,13 @@
 import time
 
 from pinch.agent.session import Services, Session
+from pinch.agent.timeline import TimelineRecorder
 from pinch.ipc.messages import Failure, PredictorReport, Report
 
 
-def create_report(services: Services, sessions: list[Session], exit_status: int) -> Report:
+def create_report(
+    services: Services, sessions: list[Session], timeline: TimelineRecorder, exit_status: int
+) -> Report:
     record, scheduler = services.record, services.scheduler
     version = sessions[0].version if sessions else None
     report = Report(
@@ -30,6 +33,9 @@ def create_report(services: Services, sessions: list[Session], exit_status: int)
             source: PredictorReport(statistics.prefetched_blocks, statistics.used_blocks)
             for source, statistics in scheduler.statistics.items()
         },
+        timeline=timeline.encode_timeline(
+            sum(session.max_fetch_bytes for session in sessions), services.settings.is_prefetch_enabled
+        ),
     )
     if record.failure is not None:
         report.mark_unavailable(Failure.from_error(record.failure).text)

@@ -3,6 +3,7 @@
 import gc
 import os
 import sys
+import time
 from typing import BinaryIO
 
 import click
@@ -15,6 +16,7 @@ from pinch.errors import PinchError, UsageError
 from pinch.ipc.messages import Failure, Report
 from pinch.launcher.run import DATA_PLACEHOLDER, launch_run
 from pinch.model.names import parse_reference, parse_size
+from pinch.reports.history import record_run
 from pinch.scheduler.limit import resolve_max_fetch
 
 
@@ -57,6 +59,7 @@ def command(
     {data} in an argument, and $PINCH_DATA, are the mounted version. The exit status is COMMAND's own, 69 if
     data was unavailable, or 75 if the run was refused.
     """
+    started_at = time.time()
     try:
         parse_reference(reference)
         resolve_max_fetch(max_fetch, 0, 0)
@@ -70,12 +73,11 @@ def command(
         gc.freeze()
         report = launch_run(settings, reference, list(analysis), not no_mount)
     except PinchError as error:
-        write_report(
-            Report(exit_status=error.exit_status, failure=Failure.from_error(error).text), report_file
-        )
+        report = Report(exit_status=error.exit_status, failure=Failure.from_error(error).text)
+        write_report(record_run(report, analysis, started_at), report_file)
         raise
     click.echo(report.format_summary(), err=True)
-    write_report(report, report_file)
+    write_report(record_run(report, analysis, started_at), report_file)
     sys.stderr.flush()
     os._exit(report.exit_status)  # Finalizing the interpreter would add to every run's time.
 

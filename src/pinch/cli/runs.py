@@ -84,7 +84,10 @@ def print_run(run: RecordedRun) -> None:
                 f"{format_size(run.version_bytes)}; {format_size(run.bytes_fetched)} transferred, "
                 f"{format_size(run.unused_prefetch_bytes)} of it unused",
             ),
-            ("Cache", f"at most {format_size(run.peak_cache_bytes)} of {format_size(run.cache_budget_bytes)}"),
+            (
+                "Cache",
+                f"at most {format_size(run.peak_cache_bytes)} of {format_size(run.cache_budget_bytes)}",
+            ),
         ]
     advice = create_advice(run, decode_timeline(run.timeline))
     print_fields([*fields, *(("To change", f"{action}. {reason}") for action, reason in advice)])

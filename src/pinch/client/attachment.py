@@ -5,6 +5,7 @@ import os
 import subprocess
 import sys
 import threading
+import time
 
 import msgspec
 
@@ -15,6 +16,7 @@ from pinch.config import load_client_config
 from pinch.errors import UsageError
 from pinch.ipc.channel import AgentLostError, finish_agent
 from pinch.ipc.messages import AGENT_ADDRESS_VARIABLE, create_listener
+from pinch.reports.history import record_run
 
 
 class Attachment:
@@ -95,11 +97,11 @@ def start_agent(options: dict[str, int | float | str | None]) -> AgentClient:
         raise
     # Child processes share the agent, and so its budget, its versions and its failure record.
     os.environ[AGENT_ADDRESS_VARIABLE] = address
-    atexit.register(finish_run, address, process, os.getpid())
+    atexit.register(finish_run, address, process, os.getpid(), time.time())
     return client
 
 
-def finish_run(address: str, process: "subprocess.Popen[bytes]", owner_pid: int) -> None:
+def finish_run(address: str, process: "subprocess.Popen[bytes]", owner_pid: int, started_at: float) -> None:
     """End the process with status 69 if a read failed, whatever the analysis did with the exception."""
     if os.getpid() != owner_pid:
         return
@@ -109,6 +111,7 @@ def finish_run(address: str, process: "subprocess.Popen[bytes]", owner_pid: int)
     process.stdin.close()
     if report.version is not None or report.failure is not None:
         print(report.format_summary(), file=sys.stderr)
+        record_run(report, sys.orig_argv, started_at)
     if report.failure is not None:
         sys.stdout.flush()
         sys.stderr.flush()

@@ -42,7 +42,7 @@ def iterate_limit_advice(run: RecordedRun, timeline: Timeline | None) -> Iterato
     if any(chunk.nodes_tried for chunk in run.missing_chunks):
         yield Advice(
             "Run pinch doctor on the worker",
-            "No storage node delivered a chunk. If every node is reachable, send the failure to the operator.",
+            "No storage node delivered a chunk. If every node is reachable, show the failure to an operator.",
         )
     if timeline is None:
         return
