@@ -1,46 +1,54 @@
-"""The agent's process. It lives until its owner closes a pipe or dies.
-
-`python -m pinch.agent.process LISTENER_FD` reads its settings from standard input, which is that pipe.
-"""
+"""The agent's process. `python -m pinch.agent.process` has the connection to its owner as standard input."""
 
 import asyncio
 import gc
 import os
 import resource
 import socket
-import sys
 import traceback
 from typing import Any, NoReturn
 
-import msgspec
 import uvloop
 
 from pinch.agent.agent import Agent
 from pinch.agent.record import print_notice
-from pinch.agent.settings import AgentSettings
 from pinch.agent.signals import ignore_job_signals
 from pinch.errors import PinchError
+from pinch.ipc.launch import Launch, receive_launch
 from pinch.ipc.messages import Failure, encode_packet
 
 
-def run_agent(settings: AgentSettings, listener: socket.socket, owner_descriptor: int) -> NoReturn:
+def run_private_agent(owner_descriptor: int) -> NoReturn:
     ignore_job_signals()
+    owner = socket.socket(fileno=owner_descriptor)
+    if (received := receive_launch(owner)) is None:
+        os._exit(0)
+    run_agent(owner, *received)
+
+
+def run_agent(owner: socket.socket, launch: Launch, descriptors: list[int]) -> NoReturn:
+    listener_descriptor, error_descriptor = descriptors
+    os.dup2(error_descriptor, 2)
+    os.close(error_descriptor)
+    for descriptor in (listener_descriptor, owner.fileno()):
+        os.set_inheritable(descriptor, False)
     _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
-    gc.freeze()
-    gc.set_threshold(20_000)
     loop = uvloop.new_event_loop()
     loop.set_exception_handler(exit_on_exception)
-    loop.run_until_complete(serve(settings, listener, owner_descriptor))
+    loop.run_until_complete(serve(launch, socket.socket(fileno=listener_descriptor), owner.fileno()))
     os._exit(0)
 
 
-async def serve(settings: AgentSettings, listener: socket.socket, owner_descriptor: int) -> None:
+async def serve(launch: Launch, listener: socket.socket, owner_descriptor: int) -> None:
     loop = asyncio.get_running_loop()
     owner_exit = asyncio.Event()
     loop.add_reader(owner_descriptor, owner_exit.set)
+    gc.freeze()
+    gc.set_threshold(20_000)
+    gc.enable()
     try:
-        agent = Agent(settings, listener)
+        agent = Agent(launch.settings, listener)
     except PinchError as error:
         loop.add_reader(listener.fileno(), refuse_reader, listener, Failure.from_error(error))
         await owner_exit.wait()
@@ -66,8 +74,4 @@ def exit_on_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) 
 
 
 if __name__ == "__main__":
-    run_agent(
-        msgspec.json.decode(sys.stdin.buffer.readline(), type=AgentSettings),
-        socket.socket(fileno=int(sys.argv[1])),
-        sys.stdin.fileno(),
-    )
+    run_private_agent(0)

@@ -1,36 +1,21 @@
 """The `pinch` command. Each subcommand is the `command` attribute of one public module, imported on use."""
 
-import importlib
-import os
+import gc
 import sys
-
-import click
 
 from pinch.errors import PinchError
 
 
-class LazyGroup(click.Group):
-    """Imports only the subcommand that runs, which keeps a worker's start-up time and memory low."""
-
-    def list_commands(self, ctx: click.Context) -> list[str]:
-        return sorted(name.removesuffix(".py") for name in os.listdir(__path__[0]) if name[0].isalpha())
-
-    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
-        if cmd_name not in self.list_commands(ctx):
-            return None
-        command: click.Command = importlib.import_module(f"pinch.cli.{cmd_name}").command
-        return command
-
-
-@click.group(cls=LazyGroup)
-@click.version_option(package_name="pinchfs")
-def group() -> None:
-    """Run unmodified analyses on workers far smaller than their datasets."""
-
-
 def main() -> None:
+    if sys.argv[1:2] == ["run"]:
+        gc.disable()  # The launcher allocates little but modules.
+        from pinch.launcher.children import fork_spare_agent
+
+        fork_spare_agent()
+    from pinch.cli._group import group
+
     try:
         group(prog_name="pinch")
     except PinchError as error:
-        click.echo(f"pinch: {error}", err=True)
+        print(f"pinch: {error}", file=sys.stderr)
         sys.exit(error.exit_status)

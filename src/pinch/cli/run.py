@@ -1,6 +1,5 @@
 """`pinch run`."""
 
-import gc
 import os
 import sys
 import time
@@ -43,6 +42,16 @@ from pinch.scheduler.limit import resolve_max_fetch
 )
 @click.option("--no-prefetch", is_flag=True, help="Fetch on demand only.")
 @click.option("--no-mount", is_flag=True, help="Do not mount; the analysis reads through pinch.open.")
+@click.option(
+    "--mount-path",
+    metavar="DIRECTORY",
+    help="Mount on this empty or absent directory, for tools that store absolute paths.",
+)
+@click.option(
+    "--output-directory",
+    metavar="DIRECTORY",
+    help="Keep what is written under {data} here. [default: a new ./pinch-output-*, if anything is written]",
+)
 @click.option("--report", "report_file", type=click.File("wb", lazy=False), help="Write a JSON report here.")
 def command(
     reference: str,
@@ -52,6 +61,8 @@ def command(
     stall_timeout: float,
     no_prefetch: bool,
     no_mount: bool,
+    mount_path: str | None,
+    output_directory: str | None,
     report_file: BinaryIO | None,
 ) -> None:
     """Run COMMAND against one version of a dataset.
@@ -65,13 +76,14 @@ def command(
         resolve_max_fetch(max_fetch, 0, 0)
         if no_mount and any(DATA_PLACEHOLDER in word for word in analysis):
             raise UsageError(f"{DATA_PLACEHOLDER} needs the mount: remove --no-mount")
+        if no_mount and (mount_path or output_directory):
+            raise UsageError("--mount-path and --output-directory need the mount: remove --no-mount")
         budget_bytes = None if cache_budget is None else parse_size(cache_budget)
         query = create_trace_query(list(analysis))
         settings = AgentSettings(
             load_client_config(), query, budget_bytes, max_fetch, stall_timeout, not no_prefetch
         )
-        gc.freeze()
-        report = launch_run(settings, reference, list(analysis), not no_mount)
+        report = launch_run(settings, reference, list(analysis), not no_mount, mount_path, output_directory)
     except PinchError as error:
         report = Report(exit_status=error.exit_status, failure=Failure.from_error(error).text)
         write_report(record_run(report, analysis, started_at), report_file)

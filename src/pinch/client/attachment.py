@@ -2,6 +2,7 @@
 
 import atexit
 import os
+import socket
 import subprocess
 import sys
 import threading
@@ -15,7 +16,8 @@ from pinch.client.reader import AgentClient, VersionReader
 from pinch.config import load_client_config
 from pinch.errors import UsageError
 from pinch.ipc.channel import AgentLostError, finish_agent
-from pinch.ipc.messages import AGENT_ADDRESS_VARIABLE, create_listener
+from pinch.ipc.launch import AgentHandle, Launch
+from pinch.ipc.messages import AGENT_ADDRESS_VARIABLE
 from pinch.reports.history import record_run
 
 
@@ -43,7 +45,7 @@ def get_reader(
     with _attachment.lock:
         if _attachment.client is None:
             options = {"budget_bytes": budget_bytes, "max_fetch": max_fetch, "stall_timeout": stall_timeout}
-            _attachment.client = connect_to_agent() or start_agent(options)
+            _attachment.client = connect_to_agent() or start_agent(reference, options)
         if reference not in _attachment.readers:
             _attachment.readers[reference] = VersionReader(_attachment.client, reference)
         _attachment.client.check_run()
@@ -72,43 +74,41 @@ def connect_to_agent() -> AgentClient | None:
     return None
 
 
-def start_agent(options: dict[str, int | float | str | None]) -> AgentClient:
+def start_agent(reference: str, options: dict[str, int | float | str | None]) -> AgentClient:
     settings = msgspec.structs.replace(
         AgentSettings(load_client_config(), create_trace_query(sys.orig_argv)),
         **{name: value for name, value in options.items() if value is not None},
     )
-    listener, address = create_listener()
-    with listener:
+    connection, agent_end = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+    with agent_end:
+        for end in (connection, agent_end):
+            end.settimeout(None)  # The analysis may have set a default.
         process = subprocess.Popen(
-            [sys.executable, "-P", "-m", "pinch.agent.process", str(listener.fileno())],
-            stdin=subprocess.PIPE,
+            [sys.executable, "-P", "-m", "pinch.agent.process"],
+            stdin=agent_end.fileno(),
             stdout=subprocess.DEVNULL,
-            pass_fds=[listener.fileno()],
             start_new_session=True,
-            bufsize=0,
         )
-    assert process.stdin is not None
+    agent = AgentHandle(connection, process.wait)
     try:
-        process.stdin.write(msgspec.json.encode(settings) + b"\n")
+        address = agent.launch(Launch(settings, reference))
         client = AgentClient(address)
     except BaseException:
-        process.stdin.close()
-        process.wait()
+        agent.stop()
         raise
     # Child processes share the agent, and so its budget, its versions and its failure record.
     os.environ[AGENT_ADDRESS_VARIABLE] = address
-    atexit.register(finish_run, address, process, os.getpid(), time.time())
+    atexit.register(finish_run, address, agent, os.getpid(), time.time())
     return client
 
 
-def finish_run(address: str, process: "subprocess.Popen[bytes]", owner_pid: int, started_at: float) -> None:
+def finish_run(address: str, agent: AgentHandle, owner_pid: int, started_at: float) -> None:
     """End the process with status 69 if a read failed, whatever the analysis did with the exception."""
     if os.getpid() != owner_pid:
         return
     exit_status = int(hasattr(sys, "last_value"))
     report = finish_agent(address, exit_status)
-    assert process.stdin is not None
-    process.stdin.close()
+    agent.stop()
     if report.version is not None or report.failure is not None:
         print(report.format_summary(), file=sys.stderr)
         record_run(report, sys.orig_argv, started_at)

@@ -3,9 +3,6 @@
 A reader sends (request ID, message). The agent answers with (request ID, reply), except to notifications.
 """
 
-import os
-import socket
-
 import msgspec
 
 from pinch import errors
@@ -136,6 +133,7 @@ class Report(msgspec.Struct):
     status: str = "refused"  # Or "succeeded", "failed" (by the analysis's exit status) or "unavailable".
     exit_status: int = 0
     failure: str | None = None
+    output_directory: str | None = None  # Set if the analysis wrote under the mount.
     missing_chunks: list[MissingChunk] = []
     read_count: int = 0
     miss_count: int = 0
@@ -196,12 +194,3 @@ Reply = Greeting | OpenedVersion | PageData | Done | Failure | Finished
 encode_packet = msgspec.msgpack.Encoder().encode
 decode_request = msgspec.msgpack.Decoder(tuple[int, Request]).decode
 decode_reply = msgspec.msgpack.Decoder(tuple[int, Reply]).decode
-
-
-def create_listener() -> tuple[socket.socket, str]:
-    """Return a listening socket for an agent, and its address. Being abstract, it leaves no file."""
-    address = f"pinch-{os.urandom(8).hex()}"
-    listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
-    listener.bind("\0" + address)
-    listener.listen(socket.SOMAXCONN)
-    return listener, address

@@ -15,49 +15,52 @@ from pinch.ipc.messages import (
     OpenVersion,
     Report,
 )
-from pinch.launcher.children import start_agent, start_mount
+from pinch.launcher.children import start_agent
 
 DATA_PLACEHOLDER = "{data}"
 
 
-def launch_run(settings: AgentSettings, reference: str, command: list[str], is_mounted: bool) -> Report:
+def launch_run(
+    settings: AgentSettings,
+    reference: str,
+    command: list[str],
+    is_mounted: bool,
+    mount_path: str | None,
+    output_directory: str | None,
+) -> Report:
     """Run `command` and return the final record. Raises PinchError if the command was never started."""
-    mount_statuses: list[int] = []
     with contextlib.ExitStack() as stack:
-        agent, address = start_agent(settings)
+        agent, address = start_agent(settings, reference)
         stack.callback(agent.stop)
-        # These imports overlap with the agent's start.
+        # These imports overlap with admission.
         from pinch.launcher.analysis import run_analysis
-        from pinch.mount.mountpoint import remove_mount
+        from pinch.mount.process import Mount
 
         environment = {**os.environ, AGENT_ADDRESS_VARIABLE: address}
         environment.pop("PINCH_DATA", None)
-        with contextlib.ExitStack() as mount_stack:
-            try:
-                mount, directory = start_mount(address) if is_mounted else (None, "")
-            except AdmissionError:
-                if not uses_only_handles(command):
-                    raise
-                mount = None
-            if mount is not None:
-                stop_mount = mount.stop
-                mount_stack.callback(remove_mount, directory)
-                mount_stack.callback(lambda: mount_statuses.append(stop_mount()))
-                environment["PINCH_DATA"] = directory
-                command = [word.replace(DATA_PLACEHOLDER, directory) for word in command]
-            channel = Channel(address)
-            channel.close_descriptors()
-            version = channel.call(OpenVersion(reference), OpenedVersion).version
-            if mount is not None:
-                mount.send(version.label.encode())
-            environment["PINCH_VERSION"] = version.label
-            exit_status = run_analysis(command, environment, lambda: interrupt_reads(channel))
-            report = finish_agent(address, exit_status)
-            report.version, report.manifest_digest = version.label, version.manifest_digest
-    if any(mount_statuses):
-        report.mark_unavailable(
-            f"the mount server exited with status {mount_statuses[0]}, so reads may have failed"
-        )
+        try:
+            mount = Mount(address, mount_path, output_directory) if is_mounted else None
+        except AdmissionError:
+            if mount_path or output_directory or not uses_only_handles(command):
+                raise
+            mount = None
+        if mount is not None:
+            stack.callback(mount.close)
+            environment["PINCH_DATA"] = mount.directory
+            command = [word.replace(DATA_PLACEHOLDER, mount.directory) for word in command]
+        channel = Channel(address)
+        channel.close_descriptors()
+        version = channel.call(OpenVersion(reference), OpenedVersion).version
+        if mount is not None:
+            mount.serve(version)
+        environment["PINCH_VERSION"] = version.label
+        exit_status = run_analysis(command, environment, lambda: interrupt_reads(channel))
+        if mount is not None:
+            mount.close()  # Saving what was written may read the version.
+        report = finish_agent(address, exit_status)
+    report.version, report.manifest_digest = version.label, version.manifest_digest
+    if mount is not None:
+        mount.update_report(report)
     return report
 
 

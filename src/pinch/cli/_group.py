@@ -1,0 +1,26 @@
+"""The group of subcommands."""
+
+import importlib
+import os
+
+import click
+
+
+class LazyGroup(click.Group):
+    """Imports only the subcommand that runs, which keeps a worker's start-up time and memory low."""
+
+    def list_commands(self, ctx: click.Context) -> list[str]:
+        names = os.listdir(os.path.dirname(__file__))
+        return sorted(name.removesuffix(".py") for name in names if name[0].isalpha())
+
+    def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
+        if cmd_name not in self.list_commands(ctx):
+            return None
+        command: click.Command = importlib.import_module(f"pinch.cli.{cmd_name}").command
+        return command
+
+
+@click.group(cls=LazyGroup)
+@click.version_option(package_name="pinchfs")
+def group() -> None:
+    """Run unmodified analyses on workers far smaller than their datasets."""
