@@ -18,7 +18,7 @@ from pinch.errors import UsageError
 from pinch.model.ownership import Member
 from pinch.transport.addresses import parse_address
 from pinch.transport.certificates import Credentials, create_certificate_authority, issue_node_certificate
-from pinch.transport.tokens import Claims, TokenSigner, create_signing_key
+from pinch.transport.tokens import Claims, TokenSigner, create_claims, create_signing_key
 
 CREDENTIALS_FILE_NAME = "credentials.json"
 CLIENT_CONFIG_FILE_NAME = "client.toml"
@@ -39,7 +39,7 @@ class ClusterCredentials(msgspec.Struct, frozen=True):
         )
 
     def create_admin_config(self) -> ClientConfig:
-        return self.create_client_config(Claims("admin", subject="admin"))
+        return self.create_client_config(create_claims("admin", "admin"))
 
 
 def create_cluster_directory(directory: Path, replicas: list[Replica], tuning: Tuning) -> ClusterCredentials:
@@ -89,7 +89,7 @@ def write_node_directory(
         address=address,
         public_key=signer.public_key,
         signing_key=credentials.signing_key if role == "metadata" else None,
-        token=signer.sign_claims(Claims("admin" if role == "metadata" else "node", subject=name)),
+        token=signer.sign_claims(create_claims("admin" if role == "metadata" else "node", name)),
         replicas=credentials.replicas,
         tuning=credentials.tuning,
     )

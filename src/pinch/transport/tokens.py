@@ -1,13 +1,16 @@
 """Tokens and capabilities: JSON Web Tokens signed with Ed25519.
 
-Only metadata replicas hold the signing key. Every node verifies offline with the public key.
+Only metadata replicas hold the signing key. Every node verifies offline with the public key and its copy of
+the revocations.
 """
 
+import secrets
 import time
 from functools import lru_cache
 
 import jwt
 import msgspec
+from blake3 import blake3
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from jwt.algorithms import OKPAlgorithm
 
@@ -17,12 +20,17 @@ from pinch.transport.status import ForbiddenError
 
 CAPABILITY_LIFETIME_SECONDS = 30 * 86400
 VERIFICATION_CACHE_SIZE = 8192
+TOKEN_ID_BYTES = 8
+
+Revocations = dict[str, int]
+"""A token ID or get_user_key(subject) -> a Unix time. A user's tokens issued until then are revoked."""
 
 _GRANTED_ROLES: dict[Role, tuple[Role, ...]] = {
     "read": ("read",),
     "publish": ("read", "publish"),
     "node": ("node",),
-    "admin": ("read", "publish", "node", "admin"),
+    "metrics": ("metrics",),
+    "admin": ("read", "publish", "node", "metrics", "admin"),
 }
 
 
@@ -35,6 +43,14 @@ class Claims(msgspec.Struct, frozen=True, omit_defaults=True):
     run_id: str | None = msgspec.field(name="u", default=None)
     subject: str = msgspec.field(name="sub", default="")
     expires_at: int | None = msgspec.field(name="exp", default=None)  # Unix time.
+    # A capability has the subject, token_id and issued_at of the token that obtained it.
+    token_id: str = msgspec.field(name="i", default="")
+    issued_at: int = msgspec.field(name="t", default=0)
+
+    def is_revoked(self, revocations: Revocations) -> bool:
+        return self.token_id in revocations or (
+            self.role != "node" and self.issued_at <= revocations.get(get_user_key(self.subject), -1)
+        )
 
     def require_role(self, role: Role) -> None:
         if role not in _GRANTED_ROLES[self.role]:
@@ -60,6 +76,19 @@ class Claims(msgspec.Struct, frozen=True, omit_defaults=True):
             raise ForbiddenError(f"the token is not the capability of the run {run_id}")
 
 
+def get_user_key(subject: str) -> str:
+    return f"user:{subject}"
+
+
+def create_token_id() -> str:
+    return secrets.token_hex(TOKEN_ID_BYTES)
+
+
+def create_claims(role: Role, subject: str) -> Claims:
+    """Return the claims of a new token that does not expire."""
+    return Claims(role, subject=subject, token_id=create_token_id(), issued_at=int(time.time()))
+
+
 class TokenSigner:
     def __init__(self, signing_key: str) -> None:
         key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(signing_key))
@@ -69,15 +98,31 @@ class TokenSigner:
     def sign_claims(self, claims: Claims) -> str:
         return jwt.encode(msgspec.to_builtins(claims), self._key, "EdDSA", headers={"typ": None})
 
-    def create_capability(self, role: Role, dataset_id: str, run_id: str | None = None) -> str:
-        expires_at = int(time.time()) + CAPABILITY_LIFETIME_SECONDS
-        return self.sign_claims(Claims(role, dataset_id=dataset_id, run_id=run_id, expires_at=expires_at))
+    def create_capability(
+        self, role: Role, dataset_id: str, run_id: str | None = None, holder: Claims | None = None
+    ) -> str:
+        """`holder` is the requester. Revoking its token revokes the capability."""
+        capability = msgspec.structs.replace(
+            holder or Claims(role),
+            role=role,
+            dataset_names=None,
+            dataset_id=dataset_id,
+            run_id=run_id,
+            expires_at=int(time.time()) + CAPABILITY_LIFETIME_SECONDS,
+        )
+        return self.sign_claims(capability)
 
 
 class TokenVerifier:
     def __init__(self, public_key: str) -> None:
         self._key = _convert_key(Ed25519PublicKey.from_public_bytes(bytes.fromhex(public_key)))
         self._get_claims = lru_cache(VERIFICATION_CACHE_SIZE)(self._decode_header)
+        self.revocations: Revocations = {}  # Replaced, never modified.
+
+    def add_revocations(self, revocations: Revocations) -> None:
+        if changes := {key: at for key, at in revocations.items() if at > self.revocations.get(key, -1)}:
+            self.revocations = self.revocations | changes
+            self._get_claims.cache_clear()
 
     def verify_header(self, authorization: str) -> Claims:
         """Return the claims of an Authorization header's value."""
@@ -90,9 +135,18 @@ class TokenVerifier:
         scheme, _, token = authorization.partition(" ")
         if scheme.lower() != "bearer":
             raise AuthorizationError("the request has no bearer token")
+        claims = self.decode_token(token)
+        if claims.is_revoked(self.revocations):
+            raise AuthorizationError("the token has been revoked")
+        return claims
+
+    def decode_token(self, token: str) -> Claims:
+        """Verify only the signature."""
         try:
             payload = jwt.decode(token, self._key, ["EdDSA"], options={"verify_exp": False})
-            return msgspec.convert(payload, Claims)
+            # A token without an ID is known by its signed part, since a signature has several encodings.
+            default_id = blake3(token.rpartition(".")[0].encode()).hexdigest(TOKEN_ID_BYTES)
+            return msgspec.convert({"i": default_id, **payload}, Claims)
         except (jwt.PyJWTError, ValueError):
             raise AuthorizationError("the token is not valid for this cluster") from None
 
