@@ -105,11 +105,6 @@ def test_mount_works_through_fusermount(cluster, version, tmp_path):
     assert subprocess.check_output(command, env=cluster.environment) == b"0"
 
 
-def test_mount_is_read_only(cluster, version, tmp_path):
-    code = "import os; open(os.environ['PINCH_DATA'] + '/empty', 'w')"
-    assert "Read-only file system" in Analysis(cluster, version.label, code, tmp_path).finish(1).stderr
-
-
 def test_analysis_owns_its_streams_and_exit_status(cluster, version, tmp_path):
     analysis = Analysis(cluster, version.dataset_name, "print(input().upper()); exit(7)", tmp_path)
     outcome = analysis.finish(7, "text\n")

@@ -1,10 +1,12 @@
 """The FUSE wire format, from the kernel's include/uapi/linux/fuse.h."""
 
 import struct
+from collections.abc import Callable
 from enum import IntEnum
 
 MAJOR_VERSION = 7
 MINOR_VERSION = 39
+MAX_NAME_BYTES = 255
 
 IN_HEADER = struct.Struct("<IIQQIII4x")  # length, opcode, unique, node ID, user, group, thread ID
 OUT_HEADER = struct.Struct("<IiQ")  # length, negative errno, unique
@@ -19,11 +21,26 @@ ENTRY_OUT = struct.Struct("<QQQQ8x")  # node ID, generation, entry and attribute
 ATTRIBUTES_OUT = struct.Struct("<Q8x")  # lifetime; ATTRIBUTES follow
 OPEN_OUT = struct.Struct("<QI4x")  # handle, flags
 READ_IN = struct.Struct("<QQI")  # handle, offset, size
+READ_FLAGS = struct.Struct("<20xI")
+OPEN_IN = struct.Struct("<I")  # flags
+HANDLE = NODE_ID = UNIQUE = struct.Struct("<Q")
+CREATE_IN = struct.Struct("<4xI8x")  # mode; the name follows
+MKNOD_IN = struct.Struct("<I12x")  # mode; the name follows
+MKDIR_IN = struct.Struct("<I4x")  # mode; the name follows
+WRITE_IN = struct.Struct("<8xQI20x")  # offset, size; the data follows
+WRITE_OUT = struct.Struct("<I4x")  # size
+# valid fields, size, mtime in seconds and nanoseconds, mode, user, group
+SETATTR_IN = struct.Struct("<I12xQ16xq12xI4xI4xII")
+BATCH_FORGET_IN_BYTES = 8
+FORGET_ONE = struct.Struct("<Q8x")  # node ID
+NOTIFY_INVALIDATE_INODE = 2
+INVALIDATE_INODE_OUT = struct.Struct("<Qqq")  # node ID, offset, length
 DIRECTORY_ENTRY = struct.Struct("<QQII")  # inode, next offset, name length, type; the padded name follows
 # blocks, free, available, files, free files, block size, name length, fragment size
 STATFS_OUT = struct.Struct("<QQQQQIII28x")
 
 FUSE_ASYNC_READ = 1 << 0
+FUSE_BIG_WRITES = 1 << 5
 FUSE_DO_READDIRPLUS = 1 << 13
 FUSE_READDIRPLUS_AUTO = 1 << 14
 FUSE_PARALLEL_DIROPS = 1 << 18
@@ -36,19 +53,50 @@ FOPEN_DIRECT_IO = 1 << 0
 FOPEN_KEEP_CACHE = 1 << 1
 FOPEN_NOFLUSH = 1 << 5
 
+FUSE_READ_LOCKOWNER = 1 << 1
+
+FATTR_MODE = 1 << 0
+FATTR_UID = 1 << 1
+FATTR_GID = 1 << 2
+FATTR_SIZE = 1 << 3
+FATTR_MTIME = 1 << 5
+FATTR_MTIME_NOW = 1 << 8
+
+Operation = Callable[[int, memoryview, int], bytes]  # (node ID, arguments, thread ID) -> reply
+
+
+class OperationError(Exception):
+    """The reply to a request is this errno."""
+
+    def __init__(self, error_number: int) -> None:
+        self.error_number = error_number
+
 
 class Opcode(IntEnum):
     LOOKUP = 1
     FORGET = 2
     GETATTR = 3
+    SETATTR = 4
+    READLINK = 5
+    SYMLINK = 6
+    MKNOD = 8
+    MKDIR = 9
+    UNLINK = 10
+    RMDIR = 11
+    RENAME = 12
+    LINK = 13
     OPEN = 14
     READ = 15
+    WRITE = 16
     STATFS = 17
     RELEASE = 18
+    FSYNC = 20
     INIT = 26
     OPENDIR = 27
     READDIR = 28
     RELEASEDIR = 29
+    FSYNCDIR = 30
+    CREATE = 35
     INTERRUPT = 36
     DESTROY = 38
     BATCH_FORGET = 42

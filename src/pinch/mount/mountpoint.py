@@ -11,7 +11,7 @@ import socket
 from pinch.errors import AdmissionError, UsageError
 
 DIRECTORY_PREFIX = "pinch-mount-"
-MS_RDONLY, MS_NOSUID, MS_NODEV = 1, 2, 4
+MS_NOSUID, MS_NODEV, MS_NOATIME = 2, 4, 1024
 MNT_DETACH = 2
 REMEDY = "or pass --no-mount and read through pinch.open"
 
@@ -57,7 +57,7 @@ def create_mount(path: str | None = None) -> tuple[str, int]:
 def mount_as_root(directory: str) -> int:
     descriptor = os.open("/dev/fuse", os.O_RDWR)
     options = f"fd={descriptor},rootmode=40000,user_id={os.getuid()},group_id={os.getgid()}"
-    flags = ctypes.c_ulong(MS_RDONLY | MS_NOSUID | MS_NODEV)
+    flags = ctypes.c_ulong(MS_NOSUID | MS_NODEV | MS_NOATIME)
     if libc.mount(b"pinch", os.fsencode(directory), b"fuse.pinch", flags, options.encode()):
         os.close(descriptor)
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
@@ -70,7 +70,7 @@ def mount_as_user(directory: str) -> int:
     receiver, sender = socket.socketpair()
     with receiver, sender:
         result = subprocess.run(
-            ["fusermount3", "-o", "ro,nosuid,nodev,fsname=pinch,subtype=pinch", "--", directory],
+            ["fusermount3", "-o", "nosuid,nodev,noatime,fsname=pinch,subtype=pinch", "--", directory],
             env={**os.environ, "_FUSE_COMMFD": str(sender.fileno())},
             pass_fds=[sender.fileno()],
             stdin=subprocess.DEVNULL,

@@ -1,41 +1,42 @@
-"""A read-only file system over one version. A node ID is the file's manifest ordinal plus 1."""
+"""The FUSE operations that read a version and the overlay above it."""
 
 import functools
-import itertools
 import mmap
 import os
-from collections.abc import Callable
+from collections.abc import Iterator
 
 from pinch.client.reader import VersionReader
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.manifest import File, join_path
 from pinch.mount import kernel
-from pinch.mount.kernel import Opcode
+from pinch.mount.attributes import get_mode, get_node_id, pack_attributes_reply, pack_entry
+from pinch.mount.kernel import Opcode, Operation
+from pinch.mount.nodes import FIRST_CREATED_NODE_ID, Node
+from pinch.mount.writes import COUNTED_HANDLE, CREATED_FILE_FLAGS, WriteOperations
 
 MAX_READ_BYTES = 1 << 20
+MAX_WRITE_BYTES = 256 << 10
 # What a page fault reads around itself. The predictors, not the kernel, hide the network's latency.
 READAHEAD_BYTES = 32 << 10
-LIFETIME_SECONDS = 1 << 30  # A version never changes.
 FILE_CACHE_SIZE = 1024
 DIRECTORY_CACHE_SIZE = 16
-MAX_NAME_BYTES = 255
-
-Operation = Callable[[int, memoryview, int], bytes]  # (node ID, arguments, thread ID) -> reply
 
 
 class Operations:
-    """The kernel handles flock and POSIX locks."""
+    """The kernel handles flock and POSIX locks. Only node IDs in `_nodes` involve the overlay."""
 
-    def __init__(self, reader: VersionReader, allows_direct_io: bool) -> None:
+    def __init__(self, reader: VersionReader, writes: WriteOperations, allows_direct_io: bool) -> None:
         self._reader = reader
+        self._writes = writes
+        self._nodes = writes.overlay.nodes
         self._allows_direct_io = allows_direct_io
         self._open_flags = kernel.FOPEN_KEEP_CACHE | kernel.FOPEN_NOFLUSH
-        self._user_id, self._group_id = os.getuid(), os.getgid()
         self._files: dict[int, File] = {}
         self._get_child_ordinals = functools.lru_cache(DIRECTORY_CACHE_SIZE)(
             reader.manifest.get_child_ordinals
         )
         self.table: dict[int, Operation] = {
+            **writes.table,
             Opcode.INIT: self._initialize,
             Opcode.LOOKUP: self._look_up,
             Opcode.GETATTR: self._get_attributes,
@@ -47,7 +48,9 @@ class Operations:
             Opcode.STATFS: self._get_statistics,
             Opcode.RELEASE: self._release,
             Opcode.RELEASEDIR: self._release,
-            Opcode.DESTROY: self._release,
+            Opcode.DESTROY: lambda *_: b"",
+            Opcode.FORGET: self._forget_node,
+            Opcode.BATCH_FORGET: self._forget_nodes,
         }
 
     def _get_file(self, node_id: int) -> File:
@@ -67,6 +70,7 @@ class Operations:
             offered |= kernel.INIT_FLAGS2.unpack_from(arguments, kernel.INIT_IN.size)[0] << 32
         flags = (
             kernel.FUSE_ASYNC_READ
+            | kernel.FUSE_BIG_WRITES
             | kernel.FUSE_PARALLEL_DIROPS
             | kernel.FUSE_MAX_PAGES
             | kernel.FUSE_INIT_EXT
@@ -87,77 +91,80 @@ class Operations:
             flags & 0xFFFFFFFF,
             64,
             48,
-            mmap.PAGESIZE,
+            MAX_WRITE_BYTES,
             1,
             MAX_READ_BYTES // mmap.PAGESIZE,
             0,
             flags >> 32,
         )
 
-    def _pack_attributes(self, file: File) -> bytes:
-        size = file.entry.size
-        seconds, nanoseconds = divmod(file.entry.mtime_ns, 10**9)
-        return kernel.ATTRIBUTES.pack(
-            file.ordinal + 1,
-            size,
-            -(-size // 512),
-            *(seconds,) * 3,
-            *(nanoseconds,) * 3,
-            file.entry.mode,
-            1,
-            self._user_id,
-            self._group_id,
-            0,
-            mmap.PAGESIZE,  # Buffered readers size their reads by it.
-            0,
-        )
-
     def _look_up(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         self._reader.client.check_run()
-        directory, name = self._get_file(node_id).path, bytes(arguments[:-1])
-        file = self._reader.manifest.find_file(join_path(directory, name))
-        return self._pack_entry(file and self._remember_file(file))
-
-    def _pack_entry(self, file: File | None) -> bytes:
-        if file is None:  # Node ID 0 lets the kernel cache the absence.
-            return kernel.ENTRY_OUT.pack(0, 0, LIFETIME_SECONDS, 0) + bytes(kernel.ATTRIBUTES.size)
-        return kernel.ENTRY_OUT.pack(
-            file.ordinal + 1, 0, LIFETIME_SECONDS, LIFETIME_SECONDS
-        ) + self._pack_attributes(file)
+        name = bytes(arguments[:-1])
+        if directory := self._nodes.get(node_id):
+            file = self._writes.overlay.find_child(directory, name)
+        else:
+            file = self._reader.manifest.find_file(join_path(self._get_file(node_id).path, name))
+        return pack_entry(self._remember_file(file) if isinstance(file, File) else file)
 
     def _get_attributes(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         self._reader.client.check_run()
-        return kernel.ATTRIBUTES_OUT.pack(LIFETIME_SECONDS) + self._pack_attributes(self._get_file(node_id))
+        return pack_attributes_reply(self._nodes.get(node_id) or self._get_file(node_id))
 
     def _open_file(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         self._reader.client.check_run()
-        return kernel.OPEN_OUT.pack(0, self._open_flags)
+        if node_id not in self._nodes and not kernel.OPEN_IN.unpack_from(arguments)[0] & os.O_ACCMODE:
+            return kernel.OPEN_OUT.pack(0, self._open_flags)
+        self._writes.open_file(node_id)
+        flags = CREATED_FILE_FLAGS if node_id >= FIRST_CREATED_NODE_ID else self._open_flags
+        return kernel.OPEN_OUT.pack(COUNTED_HANDLE, flags)
 
     def _read_file(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         _, offset, size = kernel.READ_IN.unpack_from(arguments)
-        return self._reader.read(self._get_file(node_id), offset, size, thread_id)
+        if node_id not in self._nodes:
+            return self._reader.read(self._get_file(node_id), offset, size, thread_id)
+        with self._writes.lock_overlay() as overlay:
+            pieces = overlay.read_pieces(self._nodes[node_id], offset, size)
+        return b"".join(
+            [piece if isinstance(piece, bytes) else self._reader.read(*piece, thread_id) for piece in pieces]
+        )
 
     def _open_directory(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         return kernel.OPEN_OUT.pack(0, 0)
+
+    def _iterate_directory(self, node_id: int, offset: int) -> Iterator[tuple[bytes, File | Node | None]]:
+        """Yield one name for each offset from `offset` on, with None if that entry is deleted."""
+        manifest, node = self._reader.manifest, self._nodes.get(node_id)
+        source = node.source if node else self._get_file(node_id)
+        if offset < 2:
+            directory: File | Node = node or self._get_file(node_id)
+            if isinstance(directory, File):
+                parent: File | Node | None = manifest.find_file(directory.path.rpartition(b"/")[0])
+            else:
+                parent = directory.links[0][0] if directory.links else directory
+            yield from [(b".", directory), (b"..", parent)][offset:]
+        index = max(offset - 2, 0)
+        ordinals = self._get_child_ordinals(source.path) if source else range(0)
+        for file in manifest.iterate_files(ordinals[index:]):
+            name = file.path.rpartition(b"/")[2]
+            yield name, node.children[name] if node and name in node.children else self._remember_file(file)
+        if node:
+            for added_index in range(max(index - len(ordinals), 0), len(node.added_names)):
+                yield node.added_names[added_index], node.children[node.added_names[added_index]]
 
     def _read_directory(
         self, has_attributes: bool, node_id: int, arguments: memoryview, thread_id: int
     ) -> bytes:
         self._reader.client.check_run()
         _, offset, size = kernel.READ_IN.unpack_from(arguments)
-        manifest, directory = self._reader.manifest, self._get_file(node_id)
-        special = []
-        if offset < 2:
-            parent = manifest.find_file(directory.path.rpartition(b"/")[0]) or directory
-            special = [(b".", directory), (b"..", parent)][offset:]
-        ordinals = self._get_child_ordinals(directory.path)[max(offset - 2, 0) :]
-        children = ((file.path.rpartition(b"/")[2], file) for file in manifest.iterate_files(ordinals))
         reply = bytearray()
-        for next_offset, (name, file) in enumerate(itertools.chain(special, children), offset + 1):
+        for next_offset, (name, file) in enumerate(self._iterate_directory(node_id, offset), offset + 1):
+            if file is None:
+                continue
             # The kernel ignores the attributes of "." and "..".
-            record = self._pack_entry(self._remember_file(file)) if has_attributes else b""
+            record = pack_entry(file) if has_attributes else b""
             record += kernel.DIRECTORY_ENTRY.pack(
-                file.ordinal + 1, next_offset, len(name), file.entry.mode >> 12
+                get_node_id(file), next_offset, len(name), get_mode(file) >> 12
             )
             record += name + bytes(-len(name) % 8)
             if len(reply) + len(record) > size:
@@ -167,10 +174,31 @@ class Operations:
 
     def _get_statistics(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         version = self._reader.version
-        block_count = -(-version.size // BLOCK_BYTES)
+        free_count = self._writes.overlay.output.get_free_bytes() // BLOCK_BYTES
+        block_count = -(-version.size // BLOCK_BYTES) + free_count
         return kernel.STATFS_OUT.pack(
-            block_count, 0, 0, version.file_count, 0, BLOCK_BYTES, MAX_NAME_BYTES, BLOCK_BYTES
+            block_count,
+            free_count,
+            free_count,
+            version.file_count + free_count,
+            free_count,
+            BLOCK_BYTES,
+            kernel.MAX_NAME_BYTES,
+            BLOCK_BYTES,
         )
 
     def _release(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        if kernel.HANDLE.unpack_from(arguments)[0] == COUNTED_HANDLE:
+            self._writes.release_file(node_id)
+        return b""
+
+    def _forget_node(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        if node_id in self._nodes:
+            with self._writes.lock_overlay() as overlay:
+                overlay.forget_node(node_id)
+        return b""
+
+    def _forget_nodes(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        for (forgotten_id,) in kernel.FORGET_ONE.iter_unpack(arguments[kernel.BATCH_FORGET_IN_BYTES :]):
+            self._forget_node(forgotten_id, arguments, thread_id)
         return b""

@@ -98,6 +98,13 @@ class OutputDirectory:
             os.close(self._lock)
             self._lock = None
 
+    def get_free_bytes(self) -> int:
+        for path in (self.path, os.path.dirname(self.path)):
+            with contextlib.suppress(OSError):
+                statistics = os.statvfs(path)
+                return statistics.f_bavail * statistics.f_frsize
+        return 0
+
     def load_state(self) -> State | None:
         if not self.has_state:
             return None
@@ -113,9 +120,18 @@ class OutputDirectory:
             file.flush()
             os.fsync(file.fileno())
         os.replace(file.name, self._state_path)
+        sync_directory(self.state_directory)
 
     def remove_state(self) -> None:
         os.unlink(self._state_path)
         os.rmdir(self.state_directory)
         if self._is_default:
             os.rmdir(self.path)
+
+
+def sync_directory(path: str | bytes) -> None:
+    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

@@ -4,6 +4,7 @@ import mmap
 import os
 import select
 
+from pinch.agent.record import print_notice
 from pinch.errors import PinchError
 from pinch.ipc.messages import Report
 from pinch.launcher.children import Child
@@ -13,6 +14,7 @@ from pinch.mount.output import OutputDirectory
 
 BUFFERED_MOUNT_VARIABLE = "PINCH_BUFFERED_MOUNT"
 MAX_FAILURE_BYTES = 16 << 10
+SAVE_INTERVAL_MILLISECONDS = 1000
 
 
 class Mount:
@@ -59,19 +61,42 @@ class Mount:
             report.mark_unavailable(
                 f"the mount server exited with status {self._exit_status}, so reads may have failed"
             )
+        if self._output.has_state:
+            report.output_directory = self._output.path.encode(errors="backslashreplace").decode()
         if (failure := self._write_failure[:].rstrip(b"\0")) and report.failure is None:
             report.status, report.exit_status = "failed", os.EX_IOERR
             report.failure = failure.decode(errors="replace")
 
     def _run_server(self, owner_descriptor: int) -> None:
+        from pinch.mount.kernel import OperationError
         from pinch.mount.server import FuseServer
 
         # After a failure the mount stays, so that the analysis gets errors and not an empty directory.
         if label := os.read(owner_descriptor, select.PIPE_BUF).decode():
-            allows_direct_io = not os.environ.get(BUFFERED_MOUNT_VARIABLE)
             try:
-                FuseServer(self._descriptor, self._agent_address, label, allows_direct_io).start_thread()
-            except PinchError:  # The run has ended already, or failed, which its record tells.
+                server = FuseServer(
+                    self._descriptor,
+                    self._agent_address,
+                    label,
+                    self._output,
+                    self._record_write_failure,
+                    allows_direct_io=not os.environ.get(BUFFERED_MOUNT_VARIABLE),
+                    is_interruptible=self._is_standalone,
+                )
+            except (PinchError, OperationError):  # The run has ended already, or its failure is recorded.
                 os.close(self._descriptor)
-            os.read(owner_descriptor, 1)
+                os.read(owner_descriptor, 1)
+            else:
+                server.start_thread()
+                poller = select.poll()
+                poller.register(owner_descriptor, select.POLLIN)
+                while not poller.poll(SAVE_INTERVAL_MILLISECONDS):
+                    server.save_changes()
+                server.close()
         remove_mount(self.directory, self._keeps_directory)
+
+    def _record_write_failure(self, text: str) -> None:
+        if not self._write_failure.tell():
+            self._write_failure.write(text.encode(errors="backslashreplace")[:MAX_FAILURE_BYTES])
+            if self._is_standalone:
+                print_notice(text)

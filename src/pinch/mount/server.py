@@ -4,46 +4,92 @@ One thread at a time leads: it reads and answers requests, so hits involve no th
 leader has to wait for the agent, it passes the lead to another thread first.
 """
 
+import contextlib
 import errno
+import gc
+import mmap
 import os
+import resource
 import signal
 import threading
 import traceback
-from pathlib import Path
+from collections.abc import Callable
 
+from pinch.agent.record import print_notice
 from pinch.client.reader import AgentClient, VersionReader
 from pinch.errors import PinchError
 from pinch.mount import kernel
+from pinch.mount.kernel import Opcode, OperationError
 from pinch.mount.mountpoint import libc
-from pinch.mount.operations import Operations
+from pinch.mount.operations import MAX_WRITE_BYTES, Operations
+from pinch.mount.output import OutputDirectory
+from pinch.mount.overlay import Overlay
+from pinch.mount.persistence import close_overlay, restore_overlay, save_changes
 from pinch.mount.polling import RequestPoller
+from pinch.mount.writes import WriteOperations
 
 M_ARENA_MAX = -8
 MAX_THREAD_COUNT = 128
-REQUEST_BUFFER_BYTES = 16 << 10
-
-
-class RequesterKilledError(Exception):
-    pass
+REQUEST_BUFFER_BYTES = MAX_WRITE_BYTES + mmap.PAGESIZE
 
 
 class ThreadState(threading.local):
     is_leader = False
-    requester_id = 0
+    request: memoryview | None = None  # The buffer that holds the thread's current request.
 
 
 class FuseServer:
-    def __init__(self, descriptor: int, agent_address: str, reference: str, allows_direct_io: bool) -> None:
+    def __init__(
+        self,
+        descriptor: int,
+        agent_address: str,
+        reference: str,
+        output: OutputDirectory,
+        on_write_failure: Callable[[str], None],
+        allows_direct_io: bool,
+        is_interruptible: bool,
+    ) -> None:
         # With one heap for all threads, the replies' buffers are reused and memory does not grow with them.
         libc.mallopt(M_ARENA_MAX, 1)
+        gc.enable()
+        # Each open file of the overlay takes a descriptor here, whichever process has opened it.
+        resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
         self._descriptor = descriptor
+        self._is_interruptible = is_interruptible
         self._poller = RequestPoller(descriptor)
         self._state = ThreadState()
         self._lead = threading.Lock()
         self._idle_threads = threading.Semaphore(0)
         self._thread_count = 0
-        self._client = AgentClient(agent_address, self._handle_wait)
-        self._operations = Operations(VersionReader(self._client, reference), allows_direct_io).table
+        self._is_closing = False
+        # The requests that are waiting for the agent, and whether a signal has interrupted each.
+        self._waiting_requests: dict[int, bool] = {}
+        reader = VersionReader(AgentClient(agent_address, self._handle_wait), reference)
+        self._overlay = Overlay(reader.manifest, reader.version, output)
+        self._writes = WriteOperations(self._overlay, self._pass_lead, on_write_failure)
+        self._operations = Operations(reader, self._writes, allows_direct_io).table
+        self._operations[Opcode.INTERRUPT] = self._interrupt_request
+        with self._writes.lock_overlay():
+            restore_overlay(self._overlay)
+
+    def save_changes(self) -> None:
+        if self._overlay.has_unsaved_changes:
+            with contextlib.suppress(OperationError), self._writes.lock_overlay():
+                save_changes(self._overlay)
+
+    def close(self) -> None:
+        """Save what has been written. Later writes get no reply, and fail when this process exits."""
+        self._is_closing = True
+        for node in list(self._overlay.nodes.values()):
+            if node.open_count:  # Invalidation makes the kernel write back a mapping's dirty pages.
+                with contextlib.suppress(OSError):
+                    arguments = kernel.INVALIDATE_INODE_OUT.pack(node.node_id, 0, 0)
+                    length = kernel.OUT_HEADER.size + len(arguments)
+                    header = kernel.OUT_HEADER.pack(length, kernel.NOTIFY_INVALIDATE_INODE, 0)
+                    os.write(self._descriptor, header + arguments)
+        with contextlib.suppress(OperationError), self._writes.lock_overlay(is_last=True):
+            if summary := close_overlay(self._overlay):
+                print_notice(summary)
 
     def start_thread(self) -> None:
         self._thread_count += 1
@@ -59,7 +105,7 @@ class FuseServer:
 
     def _serve_requests(self) -> None:
         state = self._state
-        buffer = memoryview(bytearray(REQUEST_BUFFER_BYTES))
+        buffer = state.request = memoryview(mmap.mmap(-1, REQUEST_BUFFER_BYTES, mmap.MAP_PRIVATE))
         while True:
             self._lead.acquire()
             state.is_leader = True
@@ -79,19 +125,19 @@ class FuseServer:
     def _answer_request(self, request: memoryview) -> None:
         _, opcode, unique, node_id, _, _, thread_id = kernel.IN_HEADER.unpack_from(request)
         operation = self._operations.get(opcode)
-        if operation is None and opcode in kernel.UNANSWERED_OPCODES:
-            return
-        self._state.requester_id = thread_id
         reply, error_number = b"", 0
         try:
             if operation is None:
                 error_number = errno.ENOSYS
             else:
                 reply = operation(node_id, request[kernel.IN_HEADER.size :], thread_id)
-        except RequesterKilledError:
-            error_number = errno.EINTR
+        except OperationError as error:
+            error_number = error.error_number
         except PinchError:  # The agent has recorded it on the run, or is itself lost.
             error_number = errno.EIO
+        self._waiting_requests.pop(unique, None)
+        if opcode in kernel.UNANSWERED_OPCODES:
+            return
         header = kernel.OUT_HEADER.pack(kernel.OUT_HEADER.size + len(reply), -error_number, unique)
         try:
             os.writev(self._descriptor, (header, reply))
@@ -99,25 +145,51 @@ class FuseServer:
             if error.errno not in (errno.ENOENT, errno.ENODEV):  # Withdrawn, or unmounted.
                 raise
 
-    def _handle_wait(self) -> None:
-        state = self._state
-        if state.is_leader:
-            state.is_leader = False
+    def _interrupt_request(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        if (unique := kernel.UNIQUE.unpack_from(arguments)[0]) in self._waiting_requests:
+            self._waiting_requests[unique] = True
+        return b""
+
+    def _pass_lead(self) -> None:
+        if self._state.is_leader:
+            self._state.is_leader = False
             if not self._idle_threads.acquire(blocking=False) and self._thread_count < MAX_THREAD_COUNT:
                 self.start_thread()
             self._lead.release()
-        elif state.requester_id and is_being_killed(state.requester_id):
-            raise RequesterKilledError
+
+    def _handle_wait(self) -> None:
+        """End the request on a fatal signal, which the kernel cannot deliver until the reply, or on Ctrl-C.
+
+        Other signals never end a request: libraries turn an interrupted read into a truncated result.
+        """
+        if (request := self._state.request) is None:
+            return
+        _, opcode, unique, _, _, _, thread_id = kernel.IN_HEADER.unpack_from(request)
+        is_interrupted = self._waiting_requests.setdefault(unique, False)
+        if self._state.is_leader:
+            self._pass_lead()
+            return
+        if self._is_closing:
+            raise OperationError(errno.ENOTCONN)
+        pending = get_pending_signals(thread_id)
+        if pending & 1 << signal.SIGKILL - 1:
+            raise OperationError(errno.EINTR)
+        if self._is_interruptible and is_interrupted and pending & 1 << signal.SIGINT - 1:
+            # A read without a lock owner fills the page cache, and its failure would be a SIGBUS.
+            arguments = request[kernel.IN_HEADER.size :]
+            if (
+                opcode != Opcode.READ
+                or kernel.READ_FLAGS.unpack_from(arguments)[0] & kernel.FUSE_READ_LOCKOWNER
+            ):
+                print_notice(f"SIGINT has interrupted a stalled read of thread {thread_id}")
+                raise OperationError(errno.EINTR)
 
 
-def is_being_killed(thread_id: int) -> bool:
-    """Whether a fatal signal is pending, which the kernel cannot deliver until the request is answered.
-
-    Other signals never end a request: libraries turn an interrupted read into a truncated result.
-    """
+def get_pending_signals(thread_id: int) -> int:
+    """Return a mask with bit N - 1 set for each signal N that is pending for the thread or its process."""
     try:
-        status = Path(f"/proc/{thread_id}/status").read_bytes()
+        with open(f"/proc/{thread_id}/status", "rb") as file:
+            fields = file.read().partition(b"\nSigPnd:")[2].split()
     except OSError:
-        return False
-    pending = int(status.partition(b"\nSigPnd:")[2].split()[0], 16)
-    return bool(pending >> (signal.SIGKILL - 1) & 1)
+        return 0
+    return (int(fields[0], 16) | int(fields[2], 16)) & ~int(fields[4], 16)  # SigPnd, ShdPnd, SigBlk.

@@ -1,0 +1,102 @@
+"""Files and directories that a mount has created or opened for writing, and their ancestors."""
+
+import os
+import stat
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterator
+
+from pinch.model.manifest import File, join_path
+
+ROOT_NODE_ID = 1
+# The node ID of a version's entry is its manifest ordinal plus 1, which is always less than this.
+FIRST_CREATED_NODE_ID = 1 << 30
+
+
+class Node:
+    """A node without a `source` is an ordinary file, link or directory in the output directory."""
+
+    __slots__ = (
+        "added_names",
+        "children",
+        "descriptor",
+        "has_patch",
+        "hidden_names",
+        "inherited",
+        "is_at_source_path",
+        "is_stored",
+        "links",
+        "mode",
+        "mtime_ns",
+        "node_id",
+        "open_count",
+        "size",
+        "source",
+    )
+
+    def __init__(self, node_id: int, mode: int, size: int, mtime_ns: int, source: File | None = None) -> None:
+        self.node_id, self.mode, self.size, self.mtime_ns, self.source = node_id, mode, size, mtime_ns, source
+        self.links: list[tuple[Node, bytes]] = []  # Parent and name; empty for the root and once deleted.
+        self.is_at_source_path = False  # Its parent inherits it from the version.
+        self.is_stored = False  # It exists at its path in the output directory.
+        self.has_patch = False
+        self.descriptor: int | None = None
+        self.open_count = 0
+        # Ascending start and end offsets of the ranges that still come from `source`.
+        self.inherited = [0, size] if source and size else []
+        if self.is_directory:
+            self.children: dict[bytes, Node | None] = {}  # They override the source's. None is deleted.
+            self.hidden_names: set[bytes] = (
+                set()
+            )  # The source's children that are moved, replaced or deleted.
+            self.added_names: list[bytes] = []  # Only appended to, so that listing offsets stay valid.
+
+    @classmethod
+    def from_file(cls, file: File) -> "Node":
+        return cls(file.ordinal + 1, file.entry.mode, file.entry.size, file.entry.mtime_ns, file)
+
+    @property
+    def is_directory(self) -> bool:
+        return stat.S_ISDIR(self.mode)
+
+    @property
+    def exists(self) -> bool:
+        return bool(self.links) or self.node_id == ROOT_NODE_ID
+
+    @property
+    def path(self) -> bytes:
+        return join_path(self.links[0][0].path, self.links[0][1]) if self.links else b""
+
+    def attach_child(self, name: bytes, child: "Node") -> None:
+        if name not in self.children and not child.is_at_source_path:
+            self.added_names.append(name)
+        self.children[name] = child
+        child.links.append((self, name))
+
+    def detach_child(self, name: bytes) -> None:
+        if child := self.children.get(name):
+            child.hide_source()
+            child.links.remove((self, name))
+            self.children[name] = None
+
+    def hide_source(self) -> None:
+        if self.is_at_source_path:
+            parent, name = self.links[0]
+            parent.hidden_names.add(name)
+            self.is_at_source_path = False
+
+    def remove_inherited_range(self, start: int, end: int) -> None:
+        first, last = bisect_left(self.inherited, start), bisect_right(self.inherited, end)
+        self.inherited[first:last] = [start] * (first % 2) + [end] * (last % 2)
+
+    def split_range(self, start: int, end: int) -> Iterator[tuple[int, int, bool]]:
+        """Yield the offset and length of each piece of a range, and whether it is inherited."""
+        index = bisect_right(self.inherited, start)
+        while start < end:
+            stop = min(self.inherited[index], end) if index < len(self.inherited) else end
+            yield start, stop - start, bool(index % 2)
+            start, index = stop, index + 1
+
+    def close_descriptor(self) -> None:
+        descriptor, self.descriptor = self.descriptor, None
+        if descriptor is not None:
+            os.close(descriptor)
