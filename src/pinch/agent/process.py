@@ -27,16 +27,17 @@ def run_private_agent(owner_descriptor: int) -> NoReturn:
 
 
 def run_agent(owner: socket.socket, launch: Launch, descriptors: list[int]) -> NoReturn:
-    listener_descriptor, error_descriptor = descriptors
+    listener_descriptor, error_descriptor, *pidfds = descriptors
+    owner_descriptor = pidfds[0] if pidfds else owner.fileno()
     os.dup2(error_descriptor, 2)
     os.close(error_descriptor)
-    for descriptor in (listener_descriptor, owner.fileno()):
+    for descriptor in (listener_descriptor, owner.fileno(), *pidfds):
         os.set_inheritable(descriptor, False)
     _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
     loop = uvloop.new_event_loop()
     loop.set_exception_handler(exit_on_exception)
-    loop.run_until_complete(serve(launch, socket.socket(fileno=listener_descriptor), owner.fileno()))
+    loop.run_until_complete(serve(launch, socket.socket(fileno=listener_descriptor), owner_descriptor))
     os._exit(0)
 
 

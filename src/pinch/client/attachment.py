@@ -1,6 +1,9 @@
 """Finds this process's agent: the launcher's or the parent's, or else a new one that this process owns."""
 
 import atexit
+import contextlib
+import errno
+import functools
 import os
 import socket
 import subprocess
@@ -12,6 +15,7 @@ import msgspec
 
 from pinch.agent.identity import create_trace_query
 from pinch.agent.settings import AgentSettings
+from pinch.client.process_tree import call_after_workers, get_parent_pid, get_tree_address, read_command
 from pinch.client.reader import AgentClient, VersionReader
 from pinch.config import load_client_config
 from pinch.errors import UsageError
@@ -71,12 +75,18 @@ def connect_to_agent() -> AgentClient | None:
             # Outside a launcher, this process may have outlived the one that owned the agent.
             if "PINCH_VERSION" in os.environ:
                 raise
+    if address := get_tree_address():
+        with contextlib.suppress(AgentLostError):
+            return join_run(address, None)
     return None
 
 
 def start_agent(reference: str, options: dict[str, int | float | str | None]) -> AgentClient:
+    """An agent that a multiprocessing worker starts lives as long as the worker's parent."""
+    parent_pid = get_parent_pid()
+    command = sys.orig_argv if parent_pid is None else read_command(parent_pid)
     settings = msgspec.structs.replace(
-        AgentSettings(load_client_config(), create_trace_query(sys.orig_argv)),
+        AgentSettings(load_client_config(), create_trace_query(command)),
         **{name: value for name, value in options.items() if value is not None},
     )
     connection, agent_end = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
@@ -90,25 +100,38 @@ def start_agent(reference: str, options: dict[str, int | float | str | None]) ->
             start_new_session=True,
         )
     agent = AgentHandle(connection, process.wait)
+    pidfds = [] if parent_pid is None else [os.pidfd_open(parent_pid)]
+    address = get_tree_address()
     try:
-        address = agent.launch(Launch(settings, reference))
-        client = AgentClient(address)
-    except BaseException:
+        return join_run(agent.launch(Launch(settings, reference), address, pidfds), agent)
+    except BaseException as error:
+        if pidfds:
+            process.kill()  # It ignores the end of the connection.
         agent.stop()
+        if address and isinstance(error, OSError) and error.errno == errno.EADDRINUSE:
+            return join_run(address, None)  # Another process of the tree was first.
         raise
+    finally:
+        for descriptor in pidfds:
+            os.close(descriptor)
+
+
+def join_run(address: str, agent: AgentHandle | None) -> AgentClient:
+    client = AgentClient(address)
     # Child processes share the agent, and so its budget, its versions and its failure record.
     os.environ[AGENT_ADDRESS_VARIABLE] = address
-    atexit.register(finish_run, address, agent, os.getpid(), time.time())
+    if get_parent_pid() is None:
+        finish = functools.partial(finish_run, address, agent, time.time())
+        atexit.register(call_after_workers, finish, os.getpid())
     return client
 
 
-def finish_run(address: str, agent: AgentHandle, owner_pid: int, started_at: float) -> None:
+def finish_run(address: str, agent: AgentHandle | None, started_at: float) -> None:
     """End the process with status 69 if a read failed, whatever the analysis did with the exception."""
-    if os.getpid() != owner_pid:
-        return
     exit_status = int(hasattr(sys, "last_value"))
     report = finish_agent(address, exit_status)
-    agent.stop()
+    if agent is not None:
+        agent.stop()
     if report.version is not None or report.failure is not None:
         print(report.format_summary(), file=sys.stderr)
         record_run(report, sys.orig_argv, started_at)

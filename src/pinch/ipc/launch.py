@@ -1,13 +1,14 @@
 """How an agent is started and stopped: the connection between it and the process that owns its run.
 
 The owner sends one Launch with two descriptors: the run's listener and the owner's standard error. The agent
-lives until the owner ends the connection or dies.
+lives until the owner ends the connection or dies. Given a pidfd as a third descriptor, it lives until that
+process exits.
 """
 
 import contextlib
 import os
 import socket
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import msgspec
 
@@ -25,12 +26,12 @@ class AgentHandle:
         self.connection = connection
         self._reap_process = reap_process
 
-    def launch(self, message: Launch, address: str | None = None) -> str:
+    def launch(self, message: Launch, address: str | None = None, pidfds: Sequence[int] = ()) -> str:
         """Return the address at which the run's readers reach the agent."""
         address = address or f"pinch-{os.urandom(8).hex()}"
         # If the agent has died, the first reader finds the address closed.
         with create_listener(address) as listener, contextlib.suppress(ConnectionError):
-            socket.send_fds(self.connection, [encode_packet(message)], [listener.fileno(), 2])
+            socket.send_fds(self.connection, [encode_packet(message)], [listener.fileno(), 2, *pidfds])
         return address
 
     def stop(self) -> None:
@@ -54,5 +55,5 @@ def create_listener(address: str) -> socket.socket:
 
 
 def receive_launch(owner: socket.socket) -> tuple[Launch, list[int]] | None:
-    packet, descriptors, _, _ = socket.recv_fds(owner, MAX_MESSAGE_BYTES, 2)
+    packet, descriptors, _, _ = socket.recv_fds(owner, MAX_MESSAGE_BYTES, 3)
     return (msgspec.msgpack.decode(packet, type=Launch), descriptors) if packet else None

@@ -1,0 +1,78 @@
+"""A script without a launcher and its multiprocessing workers are one run."""
+
+import pytest
+
+from tests.support.runs import run_script
+
+PREAMBLE = """
+    import contextlib, multiprocessing, os, sys
+    import pinch
+
+    def read_file(_=None):
+        dataset = pinch.open(sys.argv[1], max_fetch=sys.argv[3], stall_timeout=int(sys.argv[4]))
+        with contextlib.suppress(Exception):
+            dataset.open("data.bin").read()
+        return dataset.version, os.environ["PINCH_AGENT"]
+
+    if __name__ == "__main__":
+        context = multiprocessing.get_context(sys.argv[2])
+"""
+START_METHODS = ["fork", "spawn", "forkserver"]
+
+
+@pytest.fixture
+def name(cluster):
+    return cluster.publish_files({"data.bin": bytes(1_000_000)}).dataset_name
+
+
+@pytest.mark.parametrize("method", START_METHODS)
+def test_workers_that_open_first_share_one_agent_and_version(cluster, name, tmp_path, method):
+    code = """
+        import subprocess
+        with context.Pool(3) as pool:
+            results = pool.map(read_file, range(3))
+        subprocess.run([sys.executable, "-m", "pinch", "publish", os.path.dirname(__file__), sys.argv[1]])
+        with context.Pool(3) as pool:
+            results += pool.map(read_file, range(3))
+        print(len({*results, read_file()}), results[0][0])
+    """
+    result = run_script(cluster, PREAMBLE + code, tmp_path, name, method, "100%", 300)
+    assert (result.returncode, result.stdout) == (0, f"{name}@2\n1 {name}@1\n"), result.stderr
+    assert result.stderr.count("fetched") == 1
+
+
+@pytest.mark.parametrize("method", START_METHODS)
+def test_failure_that_a_worker_swallows_fails_the_script(cluster, name, tmp_path, method):
+    code = """
+        with context.Pool(1) as pool:
+            pool.apply(read_file)
+    """
+    result = run_script(cluster, PREAMBLE + code, tmp_path, name, method, "100kB", 1)
+    assert result.returncode == 69, result.stderr
+    assert "chunk 0 of data.bin" in result.stderr
+
+
+def test_run_lasts_until_unjoined_workers_have_exited(cluster, name, tmp_path):
+    code = """
+        def read_late():
+            exit_event.wait()
+            print(len(dataset.open("data.bin").read()))
+
+        import multiprocessing.util
+        exit_event = context.Event()
+        multiprocessing.util.Finalize(None, exit_event.set, exitpriority=1)
+        dataset = pinch.open(sys.argv[1])
+        context.Process(target=read_late).start()
+    """
+    result = run_script(cluster, PREAMBLE + code, tmp_path, name, "fork")
+    assert (result.returncode, result.stdout) == (0, "1000000\n"), result.stderr
+
+
+def test_refusal_reaches_a_worker(cluster, name, tmp_path):
+    code = """
+        import functools, pytest
+        with context.Pool(1) as pool, pytest.raises(pinch.AdmissionError):
+            pool.apply(functools.partial(pinch.open, sys.argv[1], cache_budget="1kB"))
+    """
+    result = run_script(cluster, PREAMBLE + code, tmp_path, name, "fork")
+    assert result.returncode == 0, result.stderr
