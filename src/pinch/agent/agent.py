@@ -70,7 +70,7 @@ class Agent:
             settings,
             budget,
             scheduler,
-            Fetcher(tls_context, settings.stall_timeout, scheduler.record_transfer),
+            Fetcher(tls_context, settings.stall_timeout, budget.memory_slot_count, scheduler.record_transfer),
             MetadataClient(settings.config.metadata_addresses, tls_context),
             RunRecord(self._announce_failure),
             self._schedule_step,

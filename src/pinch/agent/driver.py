@@ -63,6 +63,9 @@ class BlockReceiver:
         if services.scheduler.complete_block(key, len(block)):
             services.schedule_step()
 
+    def get_block_view(self, block_index: int) -> memoryview:
+        return self._driver.arena.get_slot_view(self._slots[block_index - self._first_index])
+
     def is_awaited(self, block_index: int) -> bool:
         return self._driver.services.scheduler.is_awaited(self._chunk_key + block_index)
 
@@ -149,7 +152,11 @@ class Driver:
         size = -(-len(keys) // max(transfer_count, 1 + fetch.is_demand))
         for start in range(0, len(keys), size):
             indexes = {key % BLOCKS_PER_CHUNK for key in keys[start : start + size]}
-            self.services.fetcher.start_transfer(Transfer(session, chunk, indexes, receiver, fetch.is_demand))
+            self.services.fetcher.start_transfer(
+                Transfer(
+                    session, chunk, indexes, receiver, fetch.is_demand, get_block_view=receiver.get_block_view
+                )
+            )
 
     async def _load_blocks(self, disk: DiskTier, loads: list[Load]) -> None:
         await self._loop.run_in_executor(self._disk_threads, disk.read_blocks, loads)

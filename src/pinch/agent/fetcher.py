@@ -1,17 +1,22 @@
-"""Chooses a node for each transfer, and handles failover, hedging and backoff."""
+"""Chooses a source for each transfer, and handles redirects, failover, hedging and backoff."""
 
 import asyncio
+import math
 import random
 import ssl
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
 
-from pinch.agent.transfer import Attempt, Transfer, create_chunk_target
+from pinch.agent.corruption import CorruptionReporter
+from pinch.agent.sharing import Sharing
+from pinch.agent.sources import Source, SourcePool
+from pinch.agent.transfer import Attempt, Route, Transfer
+from pinch.model.chunk_request import ACCEPTS_PEERS, IS_REDIRECTED, TOO_EARLY_STATUS, Redirect
 from pinch.model.placement import ClusterMap
+from pinch.model.token_bucket import TokenBucket
 from pinch.transport.connection import Connection
 
-MAX_IDLE_CONNECTION_COUNT = 48
+MAX_EAGER_CONNECTION_COUNT = 48
 CHECK_INTERVAL_SECONDS = 0.025
 MIN_SILENCE_SECONDS = 0.1  # Below the 0.2 s that TCP takes to retransmit a lost last packet.
 CONNECTION_TIMEOUT_SECONDS = 5
@@ -24,47 +29,49 @@ COLD_CONNECTION_BLOCKS = 32
 MAX_RETRY_BLOCKS = 512
 RETRY_BLOCKS_PER_SECOND = 128
 RETRY_BLOCKS_PER_FETCHED_BLOCK = 0.1
-
-
-@dataclass(slots=True)
-class Node:
-    connection: Connection | None = None
-    queued_blocks: int = 0
-    failure_count: int = 0
-    avoid_until: float = 0
+# A herd that gave up on its holders as soon as on a replica would all return to the replica.
+MIN_HOLDER_SILENCE_SECONDS = 0.3
+MIN_POLL_SECONDS = 0.005
+HOLDER_TIMEOUT_SECONDS = 10
+HOLDER_AVOIDANCE_SECONDS = 30
 
 
 class Fetcher:
-    """A round tries each source of a chunk once. Hedges and further rounds share one token bucket."""
+    """A round tries each source of a chunk once. Hedges and further rounds share one token bucket.
+
+    A replica may redirect a transfer to holders, once. If they all fail, the replicas serve it.
+    """
 
     def __init__(
         self,
         tls_context: ssl.SSLContext,
         stall_timeout: float,
+        memory_slot_count: int,
         on_transfer: Callable[[int, float, float], None],
     ) -> None:
-        self._tls_context = tls_context
+        self.sharing = Sharing(memory_slot_count)
+        self._sources = SourcePool(tls_context)
+        self._corruption_reporter = CorruptionReporter(tls_context)
         self._stall_timeout = stall_timeout
         self._on_transfer = on_transfer
         self._loop = asyncio.get_running_loop()
-        self._nodes: dict[str, Node] = {}
         self._transfers: dict[Transfer, None] = {}
         self._retry_times: dict[Transfer, float] = {}
-        self._retry_blocks: float = MAX_RETRY_BLOCKS
+        self._retry_budget = TokenBucket(MAX_RETRY_BLOCKS, RETRY_BLOCKS_PER_SECOND)
         self._latency_seconds = 0.05
-        self._is_checking = False
+        self._check_time: float | None = None
 
     def open_connections(self, cluster_map: ClusterMap) -> list[Connection]:
         """Connect to every node of a small cluster while the analysis is still starting."""
-        nodes = cluster_map.nodes if len(cluster_map.nodes) <= MAX_IDLE_CONNECTION_COUNT else []
-        return [self._get_connection(node.address) for node in nodes]
+        nodes = cluster_map.nodes if len(cluster_map.nodes) <= MAX_EAGER_CONNECTION_COUNT else []
+        return [self._sources.get_connection(self._sources.get_source(node.address)) for node in nodes]
 
     def start_transfer(self, transfer: Transfer) -> None:
         self._transfers[transfer] = None
+        self.sharing.record_fetch(len(transfer.missing_indexes), transfer.start_time)
         self._start_attempt(transfer)
-        if not self._is_checking:
-            self._is_checking = True
-            self._loop.call_later(CHECK_INTERVAL_SECONDS, self._check_transfers)
+        if self._check_time is None:
+            self._schedule_check()
 
     def expire_awaited_transfers(self, delay_seconds: float) -> None:
         """Fail the transfers that are awaited now unless they complete within `delay_seconds`."""
@@ -72,97 +79,144 @@ class Fetcher:
             if transfer.is_awaited:
                 transfer.awaited_since = time.monotonic() + delay_seconds - self._stall_timeout
 
-    def _get_node(self, address: str) -> Node:
-        return self._nodes.get(address) or self._nodes.setdefault(address, Node())
-
-    def _get_connection(self, address: str) -> Connection:
-        node = self._get_node(address)
-        if node.connection is None or node.connection.is_closed:
-            idle = [
-                other.connection
-                for other in self._nodes.values()
-                if other.connection and not other.connection.is_closed and not other.connection.handlers
-            ]
-            if len(idle) >= MAX_IDLE_CONNECTION_COUNT:
-                min(idle, key=lambda connection: connection.last_activity).close("idle")
-            node.connection = Connection(address, self._tls_context)
-        return node.connection
-
-    def _choose_source(self, transfer: Transfer) -> tuple[str, str] | None:
+    def _choose_route(self, transfer: Transfer, now: float) -> Route | None:
+        for holder in transfer.holders:
+            source = self._sources.get_source(holder.address, holder.fingerprint)
+            is_paused = holder.fingerprint and self.sharing.are_peers_paused(now)
+            if not (source in transfer.tried_sources or source.avoid_until > now or is_paused):
+                return Route(source, None, holder.ticket or transfer.origin.capability)
         nodes = transfer.origin.cluster_map.get_read_nodes(transfer.chunk.digest)
-        sources = [(node.name, node.address) for node in nodes]
-        sources += [(address, address) for address in transfer.extra_addresses]
-        now = time.monotonic()
-        best, best_cost = None, (True, len(sources), 0.0)
-        for index, source in enumerate(sources):
-            if source[1] in transfer.tried_addresses or source[1] in transfer.active_addresses:
+        names = {node.address: node.name for node in nodes} | {
+            address: address for address in transfer.extra_addresses
+        }
+        # In a herd, one replica is asked for the whole chunk, so that it knows every holder.
+        preferred_count = min(1 if transfer.may_redirect and self.sharing.is_active(now) else 2, len(nodes))
+        best, best_cost = None, (True, len(names), 0.0)
+        for index, (address, name) in enumerate(names.items()):
+            source = self._sources.get_source(address)
+            if source in transfer.tried_sources or source in transfer.active_sources:
                 continue
-            node = self._get_node(source[1])
-            is_warm = node.connection is not None and not node.connection.is_closed
-            is_preferred = index < min(2, len(nodes))
             # A node that has failed gets one request at a time until it answers.
-            is_avoided = node.failure_count > 0 and (node.avoid_until > now or node.queued_blocks > 0)
-            load = node.queued_blocks + (0 if is_warm else COLD_CONNECTION_BLOCKS) + random.random()
-            cost = (is_avoided, 0 if is_preferred else index, load)
+            is_avoided = source.failure_count > 0 and (source.avoid_until > now or source.queued_blocks > 0)
+            load = source.queued_blocks + (0 if source.is_warm else COLD_CONNECTION_BLOCKS) + random.random()
+            cost = (is_avoided, 0 if index < preferred_count else index, load)
             if cost < best_cost:
-                best, best_cost = source, cost
+                best, best_cost = Route(source, name, transfer.origin.capability), cost
         return best
 
     def _start_attempt(self, transfer: Transfer) -> bool:
-        source = self._choose_source(transfer)
-        if source is None:
+        now = time.monotonic()
+        route = self._choose_route(transfer, now)
+        if route is None:
             return False
-        attempt = Attempt(transfer, *source, self._end_attempt)
-        transfer.tried_addresses.add(attempt.address)
-        transfer.active_addresses.add(attempt.address)
-        transfer.errors.setdefault(attempt.name, "no answer")
-        transfer.last_send_time = time.monotonic()
-        self._get_node(attempt.address).queued_blocks += attempt.block_count
-        origin = transfer.origin
-        target = create_chunk_target(
-            origin, transfer.chunk.digest.hex(), attempt.first_index, attempt.block_count, transfer.is_demand
-        )
-        connection = self._get_connection(attempt.address)
-        connection.send("GET", target, origin.capability, None, attempt)
-        if transfer.is_demand:
-            connection.flush()
+        transfer.tried_sources.add(route.source)
+        transfer.active_sources.add(route.source)
+        if route.replica_name is not None:
+            transfer.errors.setdefault(route.replica_name, "no answer")
+        transfer.last_send_time = now
+        self._send_request(transfer, route, now)
         return True
 
+    def _send_request(self, transfer: Transfer, route: Route, now: float) -> None:
+        request, headers = transfer.create_request(), ""
+        if route.replica_name is None:
+            request = request._replace(sharing=IS_REDIRECTED)
+        elif transfer.may_redirect:
+            request = self.sharing.add_offer(transfer, request, now)
+            headers = self.sharing.offer_header if request.sharing & ACCEPTS_PEERS else ""
+        route.source.queued_blocks += request.block_count
+        connection = self._sources.get_connection(route.source)
+        attempt = Attempt(transfer, route, request, self._end_attempt)
+        connection.send("GET", request.format_target(), route.token, None, attempt, headers)
+        if transfer.is_demand:
+            connection.flush()
+
     def _end_attempt(self, attempt: Attempt) -> None:
-        transfer, node = attempt.transfer, self._get_node(attempt.address)
-        node.queued_blocks -= attempt.block_count
-        transfer.active_addresses.discard(attempt.address)
-        if attempt.error is None:
-            node.failure_count = 0
-            self._retry_blocks += RETRY_BLOCKS_PER_FETCHED_BLOCK * attempt.block_count
-            if not transfer.round_count and len(transfer.tried_addresses) == 1:
-                latency = time.monotonic() - transfer.start_time
-                self._latency_seconds += (latency - self._latency_seconds) / 16
-                self._on_transfer(attempt.block_count, transfer.start_time, transfer.start_time + latency)
+        transfer, route, now = attempt.transfer, attempt.route, time.monotonic()
+        route.source.queued_blocks -= attempt.request.block_count
+        if route.replica_name is None:
+            self._record_holder_outcome(attempt, now)
+            waited_seconds = now - transfer.last_send_time
+            if attempt.status == TOO_EARLY_STATUS and waited_seconds < HOLDER_TIMEOUT_SECONDS:
+                delay = MIN_POLL_SECONDS + min(waited_seconds / 4, MIN_SILENCE_SECONDS)
+                self._loop.call_later(delay, self._poll_holder, transfer, route)
+                return
+        elif attempt.error is None:
+            route.source.failure_count = 0
         else:
-            transfer.errors[attempt.name] = attempt.error
-            transfer.has_transient_error |= attempt.is_transient
-            transfer.origin.refresh_map()
-            if attempt.is_transient:
-                self._avoid_node(node)
+            self._record_replica_failure(attempt, route.replica_name, attempt.error, now)
+        transfer.active_sources.discard(route.source)
+        if attempt.redirect is not None:
+            self._accept_redirect(transfer, route.source, attempt.redirect, now)
+        elif attempt.error is None:
+            self._record_success(attempt, now)
+        self._continue_transfer(transfer)
+
+    def _continue_transfer(self, transfer: Transfer) -> None:
         if not transfer.missing_indexes:
             self._transfers.pop(transfer, None)
+            self._retry_times.pop(transfer, None)
             return
         transfer.is_demand = transfer.is_demand or transfer.is_awaited
-        if not self._start_attempt(transfer) and not transfer.active_addresses:
+        if not self._start_attempt(transfer) and not transfer.active_sources:
             self._end_round(transfer)
 
-    def _avoid_node(self, node: Node) -> None:
-        now = time.monotonic()
-        if node.avoid_until <= now or not node.failure_count:
-            node.failure_count += 1
-            node.avoid_until = now + random.uniform(0.5, 1) * min(0.25 * 2 ** min(node.failure_count, 8), 30)
+    def _poll_holder(self, transfer: Transfer, route: Route) -> None:
+        """Waiting inside the holder would delay the responses behind this one, and could deadlock."""
+        if transfer.missing_indexes:
+            self._send_request(transfer, route, time.monotonic())
+
+    def _accept_redirect(self, transfer: Transfer, source: Source, redirect: Redirect, now: float) -> None:
+        assert source.connection is not None
+        self.sharing.accept_redirect(redirect, source.connection.local_host, now)
+        transfer.tried_sources.discard(source)
+        transfer.holders = redirect.holders
+        transfer.redirect_count += 1
+
+    def _record_success(self, attempt: Attempt, now: float) -> None:
+        transfer, block_count = attempt.transfer, attempt.request.block_count
+        self._retry_budget.add_tokens(RETRY_BLOCKS_PER_FETCHED_BLOCK * block_count)
+        if not transfer.round_count and len(transfer.tried_sources) == 1:
+            self._latency_seconds += (now - transfer.start_time - self._latency_seconds) / 16
+            self._on_transfer(block_count, transfer.start_time, now)
+        if attempt.has_delivered:
+            for source in transfer.active_sources:
+                if source.fingerprint:  # The peer has lost to a hedge.
+                    source.avoid_until = max(source.avoid_until, now + HOLDER_AVOIDANCE_SECONDS)
+
+    def _record_replica_failure(self, attempt: Attempt, name: str, error: str, now: float) -> None:
+        transfer, source = attempt.transfer, attempt.route.source
+        transfer.errors[name] = error
+        transfer.has_transient_error |= attempt.is_transient
+        transfer.origin.refresh_map()
+        if attempt.is_transient:
+            source.record_failure(now)
+        elif attempt.status == 200:
+            self._corruption_reporter.report_chunk(source.address, transfer)
+
+    def _record_holder_outcome(self, attempt: Attempt, now: float) -> None:
+        source = attempt.route.source
+        if source.fingerprint:
+            if attempt.status:
+                self.sharing.record_peer_answer()
+            elif source.avoid_until <= now:
+                self.sharing.record_unreachable_peer(now)
+        if attempt.error is not None and attempt.status not in (404, 503, TOO_EARLY_STATUS):
+            is_corrupt = source.fingerprint and attempt.status == 200 and not attempt.is_transient
+            if source.fingerprint:
+                source.avoid_until = math.inf if is_corrupt else now + HOLDER_AVOIDANCE_SECONDS
+            else:
+                source.record_failure(now)
 
     def _end_round(self, transfer: Transfer) -> None:
         now = time.monotonic()
+        # A standalone mount has no exit status to fail with, so it has no stall timeout and waits.
+        is_grace_over = (
+            now - transfer.start_time > FINAL_ERROR_GRACE_SECONDS and self._stall_timeout < math.inf
+        )
         if not transfer.is_awaited:
             self._end_transfer(transfer)
-        elif not transfer.has_transient_error and now - transfer.start_time > FINAL_ERROR_GRACE_SECONDS:
+        elif not transfer.has_transient_error and is_grace_over:
             transfer.receiver.report_stall(transfer.errors, is_final=True)
             self._end_transfer(transfer)
         else:
@@ -171,39 +225,39 @@ class Fetcher:
             transfer.round_count += 1
 
     def _end_transfer(self, transfer: Transfer) -> None:
-        del self._transfers[transfer]
+        self._transfers.pop(transfer, None)
         self._retry_times.pop(transfer, None)
         while transfer.missing_indexes:
             transfer.receiver.abandon_block(transfer.missing_indexes.pop())
 
-    def _spend_retry_budget(self, transfer: Transfer) -> bool:
-        if self._retry_blocks < len(transfer.missing_indexes):
-            return False
-        self._retry_blocks -= len(transfer.missing_indexes)
-        return True
+    def _schedule_check(self) -> None:
+        self._check_time = time.monotonic() + CHECK_INTERVAL_SECONDS
+        self._loop.call_later(CHECK_INTERVAL_SECONDS, self._check_transfers)
 
     def _check_transfers(self) -> None:
         now = time.monotonic()
-        self._retry_blocks = min(
-            self._retry_blocks + RETRY_BLOCKS_PER_SECOND * CHECK_INTERVAL_SECONDS, MAX_RETRY_BLOCKS
-        )
-        silence_limit = max(MIN_SILENCE_SECONDS, 3 * self._latency_seconds)
-        silent_addresses = set()
-        for address, node in list(self._nodes.items()):
-            if node.connection is not None and node.connection.handlers:
-                silence = now - node.connection.last_activity
-                if silence > CONNECTION_TIMEOUT_SECONDS + 4 * silence_limit:
-                    node.connection.close("timed out")
-                elif silence > silence_limit:
-                    silent_addresses.add(address)
-                    self._avoid_node(node)
+        # While this process waited for a CPU, responses may have arrived that it has not read.
+        lag_seconds = max(now - (self._check_time or now), 0)
+        silence_limit = max(MIN_SILENCE_SECONDS, 3 * self._latency_seconds) + lag_seconds
+        silent_sources = set()
+        for source, connection, silence in self._sources.list_silences():
+            if source.fingerprint:
+                if silence > max(silence_limit, MIN_HOLDER_SILENCE_SECONDS + lag_seconds):
+                    connection.close("timed out")
+            elif silence > CONNECTION_TIMEOUT_SECONDS + 4 * silence_limit:
+                connection.close("timed out")
+            elif silence > silence_limit:
+                silent_sources.add(source)
+                source.record_failure(now)
         for transfer in sorted(self._transfers, key=lambda transfer: not transfer.is_awaited):
-            self._check_transfer(transfer, now, silence_limit, silent_addresses)
-        self._is_checking = bool(self._transfers)
-        if self._is_checking:
-            self._loop.call_later(CHECK_INTERVAL_SECONDS, self._check_transfers)
+            self._check_transfer(transfer, now, silence_limit, silent_sources)
+        self._check_time = None
+        if self._transfers:
+            self._schedule_check()
 
-    def _check_transfer(self, transfer: Transfer, now: float, silence_limit: float, silent: set[str]) -> None:
+    def _check_transfer(
+        self, transfer: Transfer, now: float, silence_limit: float, silent: set[Source]
+    ) -> None:
         is_awaited = transfer.is_awaited
         if is_awaited:
             transfer.is_demand = True
@@ -214,19 +268,29 @@ class Fetcher:
             if is_final:
                 self._end_transfer(transfer)
                 return
+        block_count = len(transfer.missing_indexes)
         if transfer in self._retry_times:
-            if self._retry_times[transfer] <= now and self._spend_retry_budget(transfer):
+            if self._retry_times[transfer] <= now and self._retry_budget.take_tokens(block_count, now):
                 del self._retry_times[transfer]
-                transfer.tried_addresses.clear()
+                transfer.tried_sources.clear()
+                transfer.holders = []
                 transfer.has_transient_error = False
                 self._start_attempt(transfer)
             return
+        if transfer.holders:
+            silence_limit = max(silence_limit, MIN_HOLDER_SILENCE_SECONDS)
         is_late = is_awaited and now - transfer.last_send_time > 2 * silence_limit
-        needs_hedge = transfer.missing_indexes and (is_late or transfer.active_addresses <= silent)
-        if not needs_hedge:
+        is_abandoned = all(
+            source in silent or (source.fingerprint and source.avoid_until > now)
+            for source in transfer.active_sources
+        )
+        if not (block_count and (is_late or is_abandoned)):
             return
-        if self._choose_source(transfer) is None and now - transfer.last_send_time > MAX_BACKOFF_SECONDS / 2:
+        if (
+            self._choose_route(transfer, now) is None
+            and now - transfer.last_send_time > MAX_BACKOFF_SECONDS / 2
+        ):
             # A silent node must not keep the round open while the other one has recovered.
-            transfer.tried_addresses &= transfer.active_addresses
-        if self._choose_source(transfer) is not None and self._spend_retry_budget(transfer):
+            transfer.tried_sources &= transfer.active_sources
+        if self._choose_route(transfer, now) is not None and self._retry_budget.take_tokens(block_count, now):
             self._start_attempt(transfer)

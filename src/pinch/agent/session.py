@@ -7,6 +7,7 @@ import random
 import time
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
+from typing import cast
 
 from pinch.agent.fetcher import Fetcher
 from pinch.agent.metadata_client import MetadataClient
@@ -147,10 +148,12 @@ class Session:
         with contextlib.closing(storage):
             for client in (self._services.metadata, storage):
                 with contextlib.suppress(PinchError):
+                    target = f"/v1/map?epoch={self.cluster_map.epoch}"
+                    reply_type = cast(type[ClusterMap | None], ClusterMap | None)
                     cluster_map = await client.call(
-                        "GET", "/v1/map", self.capability, None, ClusterMap, MAP_TIMEOUT_SECONDS
+                        "GET", target, self.capability, None, reply_type, MAP_TIMEOUT_SECONDS
                     )
-                    if cluster_map.epoch >= self.cluster_map.epoch:
+                    if cluster_map is not None and cluster_map.epoch >= self.cluster_map.epoch:
                         self.cluster_map = cluster_map
                     return
 

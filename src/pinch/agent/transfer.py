@@ -4,11 +4,23 @@ This is the only path from the network to a reader: a block is delivered once th
 manifest's chunk digest and the block matches the table.
 """
 
+import contextlib
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
+import msgspec
+
+from pinch.agent.sources import Source
+from pinch.model.chunk_request import (
+    ACCEPTS_CACHES,
+    ACCEPTS_PEERS,
+    REDIRECT_STATUS,
+    Holder,
+    RangeRequest,
+    Redirect,
+)
 from pinch.model.digest import (
     BLOCK_BYTES,
     DIGEST_BYTES,
@@ -19,9 +31,10 @@ from pinch.model.digest import (
     hash_block_table,
 )
 from pinch.model.placement import ClusterMap
-from pinch.transport.connection import ResponseError
+from pinch.transport.connection import Head, ResponseError
 
 MAX_ERROR_BYTES = 4096
+MAX_REDIRECT_COUNT = 2  # An invitation to serve, then the holders.
 # Retrying the same node does not change these answers.
 FINAL_STATUSES = (400, 401, 403, 404)
 
@@ -34,15 +47,6 @@ class Origin(Protocol):
     cluster_map: ClusterMap
 
     def refresh_map(self) -> None: ...
-
-
-def create_chunk_target(
-    origin: Origin, digest_hex: str, first_index: int, block_count: int, is_demand: bool
-) -> str:
-    return (
-        f"/v1/chunks/{origin.dataset_id}/{digest_hex}?first={first_index}&count={block_count}"
-        f"&epoch={origin.cluster_map.epoch}{'' if is_demand else '&prefetch=1'}"
-    )
 
 
 class Receiver(Protocol):
@@ -65,43 +69,70 @@ class Transfer:
     receiver: Receiver
     is_demand: bool
     extra_addresses: list[str] = field(default_factory=list)  # Tried after the storage nodes.
+    get_block_view: Callable[[int], memoryview] | None = None  # A block's slot, if peers may read it.
     start_time: float = field(default_factory=time.monotonic)
     last_send_time: float = 0
     awaited_since: float | None = None
-    active_addresses: set[str] = field(default_factory=set)
-    tried_addresses: set[str] = field(default_factory=set)  # In this round.
-    errors: dict[str, str] = field(default_factory=dict)
+    active_sources: set[Source] = field(default_factory=set)
+    tried_sources: set[Source] = field(default_factory=set)  # In this round.
+    holders: list[Holder] = field(default_factory=list)
+    redirect_count: int = 0
+    errors: dict[str, str] = field(default_factory=dict)  # By replica.
     round_count: int = 0
     has_transient_error: bool = False  # In this round.
+    block_table: bytes = b""  # Verified.
 
     @property
     def is_awaited(self) -> bool:
         return any(map(self.receiver.is_awaited, self.missing_indexes))
 
+    @property
+    def may_redirect(self) -> bool:
+        return (
+            self.get_block_view is not None and not self.holders and self.redirect_count < MAX_REDIRECT_COUNT
+        )
+
+    def create_request(self) -> RangeRequest:
+        first_index = min(self.missing_indexes)
+        return RangeRequest(
+            self.origin.dataset_id,
+            self.chunk.digest.hex(),
+            first_index,
+            max(self.missing_indexes) - first_index + 1,
+            self.origin.cluster_map.epoch,
+            not self.is_demand,
+        )
+
+
+class Route(NamedTuple):
+    source: Source
+    replica_name: str | None  # None for a holder that a replica has redirected to.
+    token: str
+
 
 class Attempt:
-    """One request for a transfer's missing blocks. `on_end` gets it with `error` set, or None on success."""
+    """One request for a transfer's missing blocks. `on_end` gets it, with any `error` or `redirect`."""
 
     def __init__(
-        self, transfer: Transfer, name: str, address: str, on_end: Callable[["Attempt"], None]
+        self, transfer: Transfer, route: Route, request: RangeRequest, on_end: Callable[["Attempt"], None]
     ) -> None:
         self.transfer = transfer
-        self.name = name
-        self.address = address
-        self.first_index = min(transfer.missing_indexes)
-        self.block_count = max(transfer.missing_indexes) - self.first_index + 1
+        self.route = route
+        self.request = request
         self.status = 0
         self.error: str | None = None
+        self.redirect: Redirect | None = None
         self.is_transient = False
+        self.has_delivered = False
         self._on_end = on_end
-        self._index = self.first_index
+        self._index = request.first_block
         self._table = b""
 
-    def start(self, status: int, length: int) -> int:
-        size = self.transfer.chunk.size
+    def start(self, head: Head) -> int:
+        size, request, length = self.transfer.chunk.size, self.request, head.length
         table_bytes = count_blocks(size) * DIGEST_BYTES
-        data_bytes = min(self.block_count * BLOCK_BYTES, size - self.first_index * BLOCK_BYTES)
-        self.status = status
+        data_bytes = min(request.block_count * BLOCK_BYTES, size - request.first_block * BLOCK_BYTES)
+        self.status = status = head.status
         if status == 200 and length == table_bytes + data_bytes:
             return table_bytes
         if length > table_bytes + data_bytes + MAX_ERROR_BYTES:
@@ -118,10 +149,12 @@ class Attempt:
         transfer, index = self.transfer, self._index
         if self.error is not None:
             if self.status != 200 and len(part) < BLOCK_BYTES:
-                self.error += f": {bytes(part[:200]).decode(errors='replace')}"
+                self._receive_message(part)
         elif not self._table:
             self._table = bytes(part)
-            if hash_block_table(transfer.chunk.size, part) != transfer.chunk.digest:
+            if hash_block_table(transfer.chunk.size, part) == transfer.chunk.digest:
+                transfer.block_table = self._table
+            else:
                 self.error = "block table does not match the chunk digest"
         else:
             self._index += 1
@@ -130,9 +163,17 @@ class Attempt:
                 if digest == self._table[index * DIGEST_BYTES : (index + 1) * DIGEST_BYTES]:
                     transfer.missing_indexes.remove(index)
                     transfer.receiver.receive_block(index, part, digest)
+                    self.has_delivered = True
                 else:
                     self.error = f"block {index} does not match its digest"
         return BLOCK_BYTES
+
+    def _receive_message(self, body: memoryview) -> None:
+        if self.status == REDIRECT_STATUS and self.request.sharing & (ACCEPTS_PEERS | ACCEPTS_CACHES):
+            with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
+                self.redirect, self.error = msgspec.msgpack.decode(body, type=Redirect), None
+        else:
+            self.error = f"{self.error}: {bytes(body[:200]).decode(errors='replace')}"
 
     def finish(self) -> None:
         self._on_end(self)

@@ -10,7 +10,8 @@ import contextlib
 from collections.abc import Callable, Coroutine, Iterator
 
 from pinch.agent.record import RunRecord
-from pinch.agent.transfer import Origin, create_chunk_target
+from pinch.agent.transfer import Origin
+from pinch.model.chunk_request import RangeRequest
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.protocol import PADDING_DIGEST_HEX
 from pinch.transport.connection import Connection, DiscardedResponse, ResponseError
@@ -77,8 +78,16 @@ class ConnectionWarmer:
             await asyncio.sleep(connection.connect_seconds / 2)
         if connection.is_connected and connection.received_bytes < warm_blocks * BLOCK_BYTES:
             response = DiscardedResponse(block_count * BLOCK_BYTES)
-            target = create_chunk_target(self._origin, PADDING_DIGEST_HEX, 0, block_count, is_demand=False)
-            connection.send("GET", target, self._origin.capability, None, response)
-            self._record.bytes_fetched += block_count * BLOCK_BYTES
+            origin = self._origin
+            request = RangeRequest(
+                origin.dataset_id,
+                PADDING_DIGEST_HEX,
+                0,
+                block_count,
+                origin.cluster_map.epoch,
+                is_prefetch=True,
+            )
+            connection.send("GET", request.format_target(), origin.capability, None, response)
             with contextlib.suppress(ResponseError):
-                await response.future
+                status, _ = await response.future
+                self._record.bytes_fetched += block_count * BLOCK_BYTES * (status == 200)

@@ -20,11 +20,12 @@ from pinch.metadata.store.replicated import EtcdStore
 from pinch.metadata.store.settings import JoinHook, MemberSettings
 from pinch.metadata.trace_endpoints import TraceEndpoints
 from pinch.metadata.trace_store import TraceStore
+from pinch.model.chunk_request import RangeRequest
 from pinch.storage.chunk_store import ChunkStore
 from pinch.storage.endpoints import ChunkEndpoints
 from pinch.storage.epoch import EpochFence
 from pinch.storage.read_protocol import ReadProtocol
-from pinch.storage.reader import ChunkReader, RangeRequest
+from pinch.storage.reader import ChunkReader
 from pinch.transport.addresses import parse_address
 from pinch.transport.client import HttpClient, connect_cluster
 from pinch.transport.server import serve_routes

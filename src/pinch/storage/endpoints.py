@@ -7,6 +7,7 @@ from functools import partial
 from aiohttp import web
 
 from pinch.errors import UsageError
+from pinch.model.chunk_request import RangeRequest
 from pinch.model.digest import CHUNK_BYTES
 from pinch.model.messages import (
     MAX_BATCH_BYTES,
@@ -20,7 +21,8 @@ from pinch.model.messages import (
 )
 from pinch.storage.chunk_store import ChunkStore
 from pinch.storage.epoch import EpochFence
-from pinch.storage.reader import ChunkReader, RangeRequest
+from pinch.storage.reader import ChunkReader
+from pinch.storage.verification import ChunkVerifier
 from pinch.transport.server import (
     DATASET_ID,
     create_response,
@@ -52,6 +54,7 @@ class ChunkEndpoints:
             web.post(f"/v1/chunks/{DATASET_ID}/fetch", self._fetch_chunks),
             web.post(f"/v1/chunks/{DATASET_ID}/delete", self._delete_chunks),
             web.post("/v1/inventory", self._list_chunks),
+            *ChunkVerifier(self._store).get_routes(),
         ]
 
     def get_upload_routes(self) -> list[web.RouteDef]:
@@ -71,6 +74,7 @@ class ChunkEndpoints:
             bool(get_integer_parameter(request, "prefetch", 0)),
         )
         self._reader.admit_request(request.headers["Authorization"], range_request)
+        self._reader.admit_response(range_request)
 
         def read_body() -> bytearray:
             block_range = self._reader.open_range(self._reader.blocking_io, range_request)

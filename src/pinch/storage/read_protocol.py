@@ -6,14 +6,25 @@ connection to aiohttp, which serves every endpoint, this one included.
 
 import asyncio
 import contextlib
-import re
 import socket
+import time
 from functools import lru_cache, partial
-from http import HTTPStatus
 from typing import cast
 
+import msgspec
+
 from pinch.errors import PinchError
-from pinch.storage.reader import BlockRange, ChunkReader, FileIO, RangeRequest
+from pinch.model.chunk_request import (
+    IS_REDIRECTED,
+    OFFER_HEADER,
+    REDIRECT_STATUS,
+    TOO_EARLY_STATUS,
+    Offer,
+    RangeRequest,
+    format_response_head,
+    parse_request_line,
+)
+from pinch.storage.reader import BlockRange, ChunkReader, FileIO, MemoryRange
 from pinch.transport.server import ProtocolFactory
 from pinch.transport.status import get_error_status
 
@@ -21,26 +32,37 @@ MAX_HEAD_BYTES = 16 << 10
 MAX_QUEUED_REQUEST_BYTES = 256 << 10
 WRITE_BYTES = 256 << 10
 BYTES_PER_TURN = 1 << 20
+MESSAGE_COST_BYTES = 32 << 10  # The share of a turn that a response without blocks uses.
+# More in the kernel would hide a congested link from load shedding, and let greedy clients fill its queue.
+MAX_UNSENT_BYTES = 512 << 10
 FIRST_REQUEST_TIMEOUT_SECONDS = 3600
 STALLED_CLIENT_TIMEOUT_MILLISECONDS = 120_000
 
-_REQUEST_LINE = re.compile(
-    rb"GET /v1/chunks/([0-9a-f]{32})/([0-9a-f]{64})"
-    rb"\?first=(\d{1,2})&count=(\d{1,2})&epoch=(\d{1,18})(&prefetch=1)? HTTP/1\.1\r\n"
-)
-_SIMPLE_HEADERS = {"accept", "accept-encoding", "authorization", "host", "user-agent"}
+_SIMPLE_HEADERS = {"accept", "accept-encoding", "authorization", "host", "user-agent", OFFER_HEADER}
 
 
 @lru_cache(maxsize=4096)
-def _parse_authorization(header_lines: bytes) -> str | None:
-    """Return the Authorization value, or None if any header could change how the request is handled."""
+def _parse_headers(header_lines: bytes) -> tuple[str, Offer | None] | None:
+    """Return the Authorization value and the offer, or None if the request needs aiohttp."""
     headers = {}
     for line in header_lines.decode("latin-1").split("\r\n"):
         name, _, value = line.partition(":")
         headers[name.lower()] = value.strip()
     if headers.get("content-length") == "0":
         del headers["content-length"]
-    return headers.get("authorization") if headers.keys() <= _SIMPLE_HEADERS else None
+    if "authorization" not in headers or not headers.keys() <= _SIMPLE_HEADERS:
+        return None
+    try:
+        return headers["authorization"], msgspec.json.decode(
+            headers.get(OFFER_HEADER, "null"), type=Offer | None
+        )
+    except msgspec.DecodeError:
+        return None
+
+
+def format_prefix(block_range: BlockRange) -> bytes:
+    table = block_range.block_table
+    return format_response_head(200, len(table) + block_range.remaining_bytes) + table
 
 
 class ReadProtocol(asyncio.Protocol):
@@ -65,6 +87,7 @@ class ReadProtocol(asyncio.Protocol):
         connection.setsockopt(
             socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, STALLED_CLIENT_TIMEOUT_MILLISECONDS
         )
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
         # Under CUBIC, a connection that idles for 0.2 s starts slowly again, and a worker's often do.
         with contextlib.suppress(OSError):
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
@@ -99,40 +122,52 @@ class ReadProtocol(asyncio.Protocol):
                 end = self._input.find(b"\r\n\r\n", 0, MAX_HEAD_BYTES)
                 if end < 0 and len(self._input) < MAX_HEAD_BYTES:
                     break
-                match = _REQUEST_LINE.match(self._input)
-                authorization = (
-                    match and end > 0 and _parse_authorization(bytes(self._input[match.end() : end]))
-                )
-                if not (match and authorization):
+                self._request, headers_offset = parse_request_line(self._input) or (None, end)
+                headers = headers_offset < end and _parse_headers(bytes(self._input[headers_offset:end]))
+                if not (self._request and headers):
                     self._switch_to_fallback()
                     return
-                dataset_id, digest_hex, first, count, epoch, prefetch = match.groups()
-                self._request = RangeRequest(
-                    dataset_id.decode(),
-                    digest_hex.decode(),
-                    int(first),
-                    int(count),
-                    int(epoch),
-                    bool(prefetch),
-                )
                 del self._input[: end + 4]
             else:
-                authorization = None
+                headers = None
+            request = self._request
             try:
-                if authorization:
-                    self._reader.admit_request(authorization, self._request)
-                    self._first_request_timer.cancel()
-                sent_bytes += self._send_data(
-                    *self._read_data(self._reader.cached_io, self._request, self._range)
-                )
+                if headers and not self._start_response(request, *headers):
+                    sent_bytes += MESSAGE_COST_BYTES
+                    continue
+                sent_bytes += self._send_data(*self._read_data(self._reader.cached_io, request, self._range))
             except BlockingIOError:
                 self._is_waiting = True
-                read_data = partial(self._read_data, self._reader.blocking_io, self._request, self._range)
+                read_data = partial(self._read_data, self._reader.blocking_io, request, self._range)
                 self._reader.run_in_thread(read_data).add_done_callback(self._finish_blocking_read)
             except (OSError, PinchError) as error:
                 self._send_error(error)
         self._set_counted(self._request is not None and not self._transport.is_closing())
         self._set_reading_paused(len(self._input) > MAX_QUEUED_REQUEST_BYTES)
+
+    def _start_response(self, request: RangeRequest, authorization: str, offer: Offer | None) -> bool:
+        """Return whether blocks are to be sent. If not, the response is complete."""
+        reader = self._reader
+        reader.admit_request(authorization, request)
+        self._first_request_timer.cancel()
+        if request.sharing == IS_REDIRECTED and reader.remote_cache is not None:
+            reader.admit_response(request)
+            if (chunk := reader.remote_cache.get_chunk(request)) is None:
+                self._send_message(TOO_EARLY_STATUS, b"")
+                return False
+            self._range = MemoryRange(chunk, request)
+            reader.statistics.cached_bytes += self._range.remaining_bytes
+            self._transport.write(format_prefix(self._range))
+            return True
+        hot_chunks = reader.hot_chunks if request.sharing else None
+        if hot_chunks and (
+            redirect := hot_chunks.route_request(request, authorization, offer, time.monotonic())
+        ):
+            reader.statistics.redirect_count += 1
+            self._send_message(REDIRECT_STATUS, msgspec.msgpack.encode(redirect))
+            return False
+        reader.admit_response(request)
+        return True
 
     def _read_data(
         self, io: FileIO, request: RangeRequest, block_range: BlockRange | None
@@ -140,8 +175,7 @@ class ReadProtocol(asyncio.Protocol):
         prefix = b""
         if block_range is None:
             block_range = self._reader.open_range(io, request)
-            length = len(block_range.block_table) + block_range.remaining_bytes
-            prefix = b"HTTP/1.1 200 OK\r\nContent-Length: %d\r\n\r\n%b" % (length, block_range.block_table)
+            prefix = format_prefix(block_range)
         return block_range, block_range.read_data(io, prefix, WRITE_BYTES)
 
     def _send_data(self, block_range: BlockRange, data: bytearray) -> int:
@@ -150,6 +184,7 @@ class ReadProtocol(asyncio.Protocol):
         else:
             self._request = self._range = None
         self._transport.write(data)
+        self._reader.statistics.sent_bytes += len(data)
         return len(data)
 
     def _send_error(self, error: OSError | PinchError) -> None:
@@ -159,13 +194,11 @@ class ReadProtocol(asyncio.Protocol):
         if self._range is not None:
             self._transport.abort()  # The head promised more bytes.
             return
+        self._send_message(get_error_status(error), str(error).encode())
+
+    def _send_message(self, status: int, body: bytes) -> None:
         self._request = None
-        status = HTTPStatus(get_error_status(error))
-        body = str(error).encode()
-        self._transport.write(
-            b"HTTP/1.1 %d %b\r\nContent-Length: %d\r\n\r\n%b"
-            % (status, status.phrase.encode(), len(body), body)
-        )
+        self._transport.write(format_response_head(status, len(body)) + body)
 
     def _finish_blocking_read(self, future: "asyncio.Future[tuple[BlockRange, bytearray]]") -> None:
         error = future.exception()

@@ -3,32 +3,55 @@
 import asyncio
 import errno
 import os
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from typing import NamedTuple, TypeVar
+from typing import TypeVar
+
+import msgspec
 
 from pinch.errors import PinchError, UnavailableError, UsageError
-from pinch.model.digest import BLOCK_BYTES, BLOCKS_PER_CHUNK, count_blocks
+from pinch.model.chunk_request import RangeRequest
+from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES, count_blocks
 from pinch.model.protocol import PADDING_DIGEST_HEX
+from pinch.model.token_bucket import TokenBucket
 from pinch.storage.cached_io import BlockingIO, CachedIO
 from pinch.storage.chunk_store import HEADER, MAGIC, ChunkStore, get_data_size, get_file_size
+from pinch.storage.hot_chunks import HotChunks
+from pinch.storage.remote_cache import CachedChunk, RemoteCache
 from pinch.transport.tokens import TokenVerifier
 
 READ_THREAD_COUNT = 32
 MAX_ACTIVE_RESPONSES = 1024
 MAX_ACTIVE_RESPONSES_FOR_PREFETCH = 256
+# Zeros, with which a worker opens a new connection's congestion window. A herd gets little of them.
+PADDING = CachedChunk(b"", memoryview(bytes(CHUNK_BYTES)))
+PADDING_BURST_BLOCKS = 256
+PADDING_BLOCKS_PER_SECOND = 32
 
 T = TypeVar("T")
 FileIO = CachedIO | BlockingIO
 
 
-class RangeRequest(NamedTuple):
-    dataset_id: str
-    digest_hex: str
-    first_block: int
-    block_count: int
-    epoch: int
-    is_prefetch: bool
+class ReadStatistics(msgspec.Struct):
+    """Counters since the node started."""
+
+    request_count: int = 0
+    sent_bytes: int = 0
+    cached_bytes: int = 0  # The part of sent_bytes that came from copies of other nodes' hot chunks.
+    redirect_count: int = 0
+    shed_request_count: int = 0
+
+
+def locate_blocks(request: RangeRequest, chunk_size: int) -> range:
+    """Return the offsets in the chunk that the request covers."""
+    stop_block = request.first_block + request.block_count
+    if request.block_count < 1 or stop_block > count_blocks(chunk_size):
+        raise UsageError(
+            f"first={request.first_block} and count={request.block_count} are outside the "
+            f"{count_blocks(chunk_size)} blocks of chunk {request.digest_hex}"
+        )
+    return range(request.first_block * BLOCK_BYTES, min(stop_block * BLOCK_BYTES, chunk_size))
 
 
 class BlockRange:
@@ -47,15 +70,10 @@ class BlockRange:
         io.read_into(self.descriptor, header, 0)
         if HEADER.unpack_from(header) != (MAGIC, size):
             raise OSError(errno.EIO, "the chunk file has an invalid header")
-        if request.block_count < 1 or request.first_block + request.block_count > count_blocks(size):
-            raise UsageError(
-                f"first={request.first_block} and count={request.block_count} are outside the "
-                f"{count_blocks(size)} blocks of chunk {request.digest_hex}"
-            )
-        start = request.first_block * BLOCK_BYTES
+        offsets = locate_blocks(request, size)
         self.block_table = bytes(header[HEADER.size :])
-        self.offset = len(header) + start
-        self.remaining_bytes = min(request.block_count * BLOCK_BYTES, size - start)
+        self.offset = len(header) + offsets.start
+        self.remaining_bytes = len(offsets)
 
     def __del__(self) -> None:
         # A thread may still be reading when the connection closes, so the last reference closes the file.
@@ -75,18 +93,22 @@ class BlockRange:
         return buffer
 
 
-class PaddingRange(BlockRange):
-    """Zeros, with which a worker opens a new connection's congestion window."""
+class MemoryRange(BlockRange):
+    """Blocks of a cached chunk, or of padding."""
 
-    def __init__(self, request: RangeRequest) -> None:
+    def __init__(self, chunk: CachedChunk, request: RangeRequest) -> None:
         self.descriptor = -1
-        self.block_table = b""
-        self.remaining_bytes = min(request.block_count, BLOCKS_PER_CHUNK) * BLOCK_BYTES
+        self.block_table, self._data = chunk
+        offsets = locate_blocks(request, len(chunk.data))
+        self.offset, self.remaining_bytes = offsets.start, len(offsets)
 
     def read_data(self, io: FileIO, prefix: bytes, max_bytes: int) -> bytearray:
         size = min(self.remaining_bytes, max_bytes)
+        buffer = bytearray(prefix)
+        buffer += self._data[self.offset : self.offset + size]
+        self.offset += size
         self.remaining_bytes -= size
-        return bytearray(prefix) + bytes(size)
+        return buffer
 
 
 class ChunkReader:
@@ -97,7 +119,13 @@ class ChunkReader:
         store: ChunkStore,
         verifier: TokenVerifier,
         create_missing_error: Callable[[RangeRequest], PinchError],
+        hot_chunks: HotChunks | None = None,
+        remote_cache: RemoteCache | None = None,
     ) -> None:
+        self.hot_chunks = hot_chunks
+        self.remote_cache = remote_cache
+        self.statistics = ReadStatistics()
+        self._padding_blocks = TokenBucket(PADDING_BURST_BLOCKS, PADDING_BLOCKS_PER_SECOND)
         self.cached_io = CachedIO(store.data_directory)
         self.blocking_io = BlockingIO()
         self.active_response_count = 0  # Responses that are waiting for the disk or for their client.
@@ -109,13 +137,21 @@ class ChunkReader:
 
     def admit_request(self, authorization: str, request: RangeRequest) -> None:
         self._verifier.verify_header(authorization).require_dataset_id("read", request.dataset_id)
+        self.statistics.request_count += 1
+
+    def admit_response(self, request: RangeRequest) -> None:
+        """Shed padding first, then prefetch. A redirect costs less than a refusal, so none is shed."""
         limit = MAX_ACTIVE_RESPONSES_FOR_PREFETCH if request.is_prefetch else MAX_ACTIVE_RESPONSES
-        if self.active_response_count >= limit:
+        if self.active_response_count >= limit or (
+            request.digest_hex == PADDING_DIGEST_HEX
+            and not self._padding_blocks.take_tokens(request.block_count, time.monotonic())
+        ):
+            self.statistics.shed_request_count += 1
             raise UnavailableError(f"the node is busy: {self.active_response_count} responses are waiting")
 
     def open_range(self, io: FileIO, request: RangeRequest) -> BlockRange:
         if request.digest_hex == PADDING_DIGEST_HEX:
-            return PaddingRange(request)
+            return MemoryRange(PADDING, request)
         return BlockRange(io, self._store.get_path(request.dataset_id, request.digest_hex), request)
 
     def run_in_thread(self, function: Callable[[], T]) -> "asyncio.Future[T]":

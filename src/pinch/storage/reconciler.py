@@ -5,6 +5,7 @@ import time
 
 from pinch.cluster.settings import NodeSettings
 from pinch.errors import NotFoundError, PinchError, UnavailableError
+from pinch.model.chunk_request import RangeRequest
 from pinch.model.messages import Heartbeat, Inventory, InventoryRequest
 from pinch.model.ownership import Placement
 from pinch.model.placement import get_group_index
@@ -12,7 +13,6 @@ from pinch.storage.chunk_store import ChunkStore
 from pinch.storage.client import ChunkClient
 from pinch.storage.epoch import EpochFence
 from pinch.storage.handoff import hand_off_surplus_chunks
-from pinch.storage.reader import RangeRequest
 from pinch.storage.replication import pull_missing_chunks
 from pinch.transport.client import HttpClient
 from pinch.transport.server import convert_disk_error

@@ -12,10 +12,12 @@ from pinch.errors import UnavailableError
 from pinch.storage.chunk_store import ChunkStore
 from pinch.storage.endpoints import ChunkEndpoints
 from pinch.storage.epoch import EpochFence
+from pinch.storage.hot_chunks import HotChunks
 from pinch.storage.placement_follower import PlacementFollower
 from pinch.storage.read_protocol import ReadProtocol
 from pinch.storage.reader import ChunkReader
 from pinch.storage.reconciler import Reconciler
+from pinch.storage.remote_cache import RemoteCache
 from pinch.storage.scrubber import run_scrub_pass
 from pinch.transport.client import connect_cluster
 from pinch.transport.server import create_response, get_claims, get_integer_parameter, serve_routes
@@ -35,7 +37,13 @@ async def serve_storage(settings: NodeSettings, data_directory: Path) -> None:
     async with connect_cluster(settings.create_client_config()) as metadata:
         fence = EpochFence(PlacementFollower(metadata).fetch_placement)
         reconciler = Reconciler(settings, store, fence, metadata.http)
-        reader = ChunkReader(store, verifier, reconciler.create_missing_error)
+        reader = ChunkReader(
+            store,
+            verifier,
+            reconciler.create_missing_error,
+            HotChunks(lambda: fence.placement.cluster_map),
+            RemoteCache(metadata.http, lambda: fence.placement.cluster_map),
+        )
         endpoints = ChunkEndpoints(store, reader, fence, reconciler.describe_group)
 
         async def get_heartbeat(request: web.Request) -> web.Response:

@@ -41,10 +41,19 @@ def get_common_name(role: str) -> str:
 
 def create_certificate_authority() -> Credentials:
     """Create a self-signed CA that can sign node certificates but no other CA."""
+    return _create_self_signed_certificate("ca", is_authority=True)
+
+
+def create_peer_certificate() -> Credentials:
+    """Create a worker's certificate, which no CA signs: its peers are told the fingerprint."""
+    return _create_self_signed_certificate("worker", is_authority=False)
+
+
+def _create_self_signed_certificate(role: str, is_authority: bool) -> Credentials:
     key = ec.generate_private_key(ec.SECP256R1())
     certificate = (
-        _create_builder("ca", key, issuer_key=key, is_authority=True)
-        .issuer_name(_create_name("ca"))
+        _create_builder(role, key, issuer_key=key, is_authority=is_authority)
+        .issuer_name(_create_name(role))
         .sign(key, hashes.SHA256())
     )
     return _encode_credentials(certificate, key)

@@ -8,6 +8,7 @@ over 256 KiB for every connection.
 import asyncio
 import contextlib
 import errno
+import hashlib
 import os
 import socket
 import ssl
@@ -19,6 +20,7 @@ import httptools
 
 from pinch.errors import UsageError
 from pinch.transport.addresses import parse_address
+from pinch.transport.sockets import call_when_ready, wait_for_socket
 from pinch.transport.tls import requires_tls
 
 MAX_HEAD_BYTES = 16 << 10
@@ -37,7 +39,7 @@ class ResponseHandler(Protocol):
     a body can be shorter. Both may raise ResponseError to close the connection.
     """
 
-    def start(self, status: int, length: int) -> int: ...
+    def start(self, head: "Head") -> int: ...
 
     def receive(self, part: memoryview) -> int:
         """`part` is valid only during the call."""
@@ -54,6 +56,7 @@ class ResponseError(Exception):
 class Head:
     def __init__(self, data: memoryview) -> None:
         self.length = 0
+        self.retry_after_seconds = 0.0
         parser = httptools.HttpResponseParser(self)
         try:
             parser.feed_data(data)
@@ -64,11 +67,15 @@ class Head:
     def on_header(self, name: bytes, value: bytes) -> None:
         if name.lower() == b"content-length":
             self.length = int(value)
+        elif name.lower() == b"retry-after":
+            self.retry_after_seconds = float(value)
 
 
 class Connection:
-    def __init__(self, address: str, tls_context: ssl.SSLContext) -> None:
+    def __init__(self, address: str, tls_context: ssl.SSLContext, fingerprint: bytes = b"") -> None:
+        """With `fingerprint`, TLS is always on, and the server's certificate must have that SHA-256."""
         self.address = address
+        self.local_host = ""
         self.handlers: deque[ResponseHandler] = deque()
         self.is_closed = False
         self.is_connected = False
@@ -82,10 +89,16 @@ class Connection:
         self._start = self._end = 0  # The received bytes in the buffer that no handler has seen.
         self._body_bytes = 0  # What remains of the current body. 0 while a head is expected.
         self._part_bytes = 0
-        self._connecting = self._loop.create_task(self._connect(tls_context))
+        self._connecting = self._loop.create_task(self._connect(tls_context, fingerprint))
 
     def send(
-        self, method: str, target: str, token: str, body: bytes | None, handler: ResponseHandler
+        self,
+        method: str,
+        target: str,
+        token: str,
+        body: bytes | None,
+        handler: ResponseHandler,
+        headers: str = "",
     ) -> None:
         head = f"{method} {target} HTTP/1.1\r\nHost: {self.address}\r\nAuthorization: Bearer {token}\r\n"
         if body is not None:
@@ -95,7 +108,7 @@ class Connection:
         self.handlers.append(handler)
         if not self._unsent and self.is_connected:
             self._loop.call_soon(self._write, False)
-        self._unsent += f"{head}\r\n".encode() + (body or b"")
+        self._unsent += f"{head}{headers}\r\n".encode() + (body or b"")
 
     def flush(self) -> None:
         """Send now instead of in the event loop's next iteration, which reports any error."""
@@ -119,15 +132,16 @@ class Connection:
         while self.handlers:
             self.handlers.popleft().fail(reason)
 
-    async def _connect(self, tls_context: ssl.SSLContext) -> None:
+    async def _connect(self, tls_context: ssl.SSLContext, fingerprint: bytes) -> None:
         try:
             host, port = parse_address(self.address)
             self._socket = await self._open_socket(host, port)
-            if requires_tls(host):
+            self.local_host = self._socket.getsockname()[0]
+            if fingerprint or requires_tls(host):
                 self._socket = tls_context.wrap_socket(
                     self._socket, server_hostname=host, do_handshake_on_connect=False
                 )
-                await self._complete_handshake(self._socket)
+                await self._complete_handshake(self._socket, fingerprint)
         except (OSError, ValueError, UsageError) as error:
             self.close(describe_error(error))
             return
@@ -146,7 +160,7 @@ class Connection:
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             if (error_number := connection.connect_ex(address)) == errno.EINPROGRESS:
                 start_time = time.monotonic()
-                await self._wait_for_socket(connection, is_writing=True)
+                await wait_for_socket(connection, is_writing=True)
                 self.connect_seconds = time.monotonic() - start_time
                 error_number = connection.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
             if not error_number:
@@ -156,20 +170,11 @@ class Connection:
             connection.close()
         raise failure
 
-    async def _complete_handshake(self, connection: ssl.SSLSocket) -> None:
-        while True:
-            self.last_activity = time.monotonic()
-            try:
-                connection.do_handshake()
-                return
-            except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as error:
-                await self._wait_for_socket(connection, isinstance(error, ssl.SSLWantWriteError))
-
-    async def _wait_for_socket(self, connection: socket.socket, is_writing: bool) -> None:
-        loop, is_ready = self._loop, asyncio.Event()
-        (loop.add_writer if is_writing else loop.add_reader)(connection.fileno(), is_ready.set)
-        await is_ready.wait()
-        (loop.remove_writer if is_writing else loop.remove_reader)(connection.fileno())
+    async def _complete_handshake(self, connection: ssl.SSLSocket, fingerprint: bytes) -> None:
+        self.last_activity = time.monotonic()
+        await call_when_ready(connection, connection.do_handshake)
+        if fingerprint and hashlib.sha256(connection.getpeercert(True) or b"").digest() != fingerprint:
+            raise ValueError("the certificate does not match its fingerprint")
 
     def _write(self, is_waiting: bool) -> None:
         if not self.is_connected:
@@ -230,7 +235,7 @@ class Connection:
                     break
                 head = Head(view[start:stop])
                 self._body_bytes = head.length
-                part_bytes = self.handlers[0].start(head.status, head.length)
+                part_bytes = self.handlers[0].start(head)
             start = stop
             self._part_bytes = min(part_bytes, self._body_bytes)
             if not self._body_bytes:
@@ -247,13 +252,14 @@ class BufferedResponse:
     def __init__(self, max_bytes: int) -> None:
         self.future: asyncio.Future[tuple[int, bytes]] = asyncio.get_running_loop().create_future()
         self._max_bytes = max_bytes
+        self.retry_after_seconds = 0.0
         self._status = 0
         self._body = bytearray()
 
-    def start(self, status: int, length: int) -> int:
-        if length > self._max_bytes:
-            raise ResponseError(f"response has {length} bytes; the limit is {self._max_bytes}")
-        self._status = status
+    def start(self, head: Head) -> int:
+        if head.length > self._max_bytes:
+            raise ResponseError(f"response has {head.length} bytes; the limit is {self._max_bytes}")
+        self._status, self.retry_after_seconds = head.status, head.retry_after_seconds
         return MAX_PART_BYTES
 
     def receive(self, part: memoryview) -> int:

@@ -1,6 +1,7 @@
 """TLS 1.3 contexts. Workers have little memory, so this module imports only the standard library."""
 
 import ipaddress
+import os
 import ssl
 from pathlib import Path
 
@@ -26,4 +27,22 @@ def create_server_context(certificate_file: Path, key_file: Path) -> ssl.SSLCont
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.load_cert_chain(certificate_file, key_file)
+    context.num_tickets = 0  # No client resumes a session.
+    return context
+
+
+def create_server_context_from_pem(certificate_and_key_pem: str) -> ssl.SSLContext:
+    """OpenSSL loads keys only from files, so this one passes through a file that exists only in memory."""
+    with open(os.memfd_create("pinch-key"), "w") as file:
+        print(certificate_and_key_pem, file=file, flush=True)
+        path = Path(f"/proc/self/fd/{file.fileno()}")
+        return create_server_context(path, path)
+
+
+def create_pinning_context() -> ssl.SSLContext:
+    """Create a context that verifies nothing, for a caller that compares the certificate's fingerprint."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.check_hostname = False
+    context.verify_mode = ssl.CERT_NONE
     return context

@@ -1,0 +1,120 @@
+"""Serves hot blocks to other workers over TLS, in bounded memory, to bearers of a storage node's ticket."""
+
+import asyncio
+import contextlib
+import hashlib
+import hmac
+import os
+import random
+import re
+import socket
+import ssl
+
+from pinch.agent.shared_blocks import SharedBlocks
+from pinch.errors import NotFoundError
+from pinch.model.chunk_request import (
+    MAX_PEER_REQUEST_BLOCKS,
+    TOO_EARLY_STATUS,
+    Offer,
+    Redirect,
+    format_response_head,
+    parse_request_line,
+)
+from pinch.transport.connection import MAX_HEAD_BYTES, TLS_RECORD_BYTES
+from pinch.transport.sockets import call_when_ready
+from pinch.transport.tls import create_server_context_from_pem
+
+MAX_CONNECTION_COUNT = 64
+MAX_RESPONSE_COUNT = 4  # Each holds a copy of at most MAX_PEER_REQUEST_BLOCKS blocks.
+MAX_UNSENT_BYTES = 256 << 10  # In the kernel, for each connection.
+HANDSHAKE_TIMEOUT_SECONDS = 5
+RESPONSE_TIMEOUT_SECONDS = 5
+
+_TICKET = re.compile(rb"\r\nAuthorization: Bearer (\w+)\r\n")
+
+
+def open_listener(host: str, ports: range) -> socket.socket:
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    for port in random.sample(ports, min(len(ports), 256)):
+        with contextlib.suppress(OSError):
+            return socket.create_server((host, port), family=family)
+    raise OSError(f"no port from {ports[0]} to {ports[-1]} is free on {host}")
+
+
+class PeerServer:
+    def __init__(self, host: str, ports: range, invitation: Redirect) -> None:
+        self.blocks = SharedBlocks()
+        self.sent_bytes = 0
+        self._tls_context = create_server_context_from_pem(invitation.certificate_pem + invitation.key_pem)
+        self._listener = open_listener(host, ports)
+        fingerprint = hashlib.sha256(ssl.PEM_cert_to_DER_cert(invitation.certificate_pem)).digest()
+        self.offer = Offer(host, self._listener.getsockname()[1], fingerprint, os.urandom(32))
+        self._tasks: dict[ssl.SSLSocket, asyncio.Task[None]] = {}  # Least recently authorized first.
+        self._response_slots = asyncio.Semaphore(MAX_RESPONSE_COUNT)
+        self._listener.setblocking(False)
+        asyncio.get_running_loop().add_reader(self._listener.fileno(), self._accept_connection)
+
+    def _accept_connection(self) -> None:
+        with contextlib.suppress(OSError):
+            connection = self._listener.accept()[0]
+            connection.setblocking(False)
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
+            connection = self._tls_context.wrap_socket(
+                connection, server_side=True, do_handshake_on_connect=False
+            )
+            if len(self._tasks) == MAX_CONNECTION_COUNT:
+                self._tasks.pop(next(iter(self._tasks))).cancel()
+            self._tasks[connection] = asyncio.create_task(self._serve_connection(connection))
+
+    async def _serve_connection(self, connection: ssl.SSLSocket) -> None:
+        with connection, contextlib.suppress(OSError):
+            async with asyncio.timeout(HANDSHAKE_TIMEOUT_SECONDS):
+                await call_when_ready(connection, connection.do_handshake)
+            data = bytearray()
+            while len(data) < MAX_HEAD_BYTES and (
+                part := await call_when_ready(connection, lambda: connection.recv(TLS_RECORD_BYTES))
+            ):
+                data += part
+                while end := data.find(b"\r\n\r\n") + 1:
+                    async with asyncio.timeout(RESPONSE_TIMEOUT_SECONDS):
+                        await self._answer_request(connection, data[: end + 3])
+                    del data[: end + 3]
+                    await asyncio.sleep(0)  # The worker's own reads come first.
+        self._tasks.pop(connection, None)
+
+    async def _answer_request(self, connection: ssl.SSLSocket, head: bytearray) -> None:
+        request, _ = parse_request_line(head) or (None, 0)
+        ticket = _TICKET.search(head)
+        if not (
+            request
+            and ticket
+            and 1 <= request.block_count <= MAX_PEER_REQUEST_BLOCKS
+            and hmac.compare_digest(ticket[1], self.offer.create_ticket(request).encode())
+        ):
+            await send_data(connection, format_response_head(403, 0))
+            raise PermissionError("the request is malformed, or its ticket is not valid")
+        self._tasks[connection] = self._tasks.pop(connection)
+        status = TOO_EARLY_STATUS
+        if not self._response_slots.locked():
+            async with self._response_slots:
+                try:
+                    if parts := self.blocks.copy_blocks(request):
+                        await self._send_blocks(connection, parts)
+                        return
+                except NotFoundError:
+                    status = 404
+        await send_data(connection, format_response_head(status, 0))
+
+    async def _send_blocks(self, connection: ssl.SSLSocket, parts: list[bytes]) -> None:
+        length = sum(map(len, parts))
+        parts[:2] = [format_response_head(200, length) + parts[0] + parts[1]]
+        for part in parts:
+            await send_data(connection, part)
+        self.sent_bytes += length
+
+
+async def send_data(connection: ssl.SSLSocket, data: bytes) -> None:
+    view = memoryview(data)
+    while view:
+        view = view[await call_when_ready(connection, lambda: connection.send(view)) :]  # noqa: B023

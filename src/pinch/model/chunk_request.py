@@ -1,0 +1,111 @@
+"""The request for a range of blocks, and the redirect that may answer it. See `protocol` for the endpoint."""
+
+import ipaddress
+import re
+from http import HTTPStatus
+from typing import Annotated, NamedTuple
+
+import msgspec
+from blake3 import blake3
+
+from pinch.model.digest import Digest
+
+REDIRECT_STATUS = 307
+TOO_EARLY_STATUS = 425
+MAX_HOLDER_COUNT = 3
+MAX_PEER_REQUEST_BLOCKS = 16
+OFFER_HEADER = "pinch-offer"
+
+# The bits of the `share` parameter.
+ACCEPTS_PEERS = 1
+ACCEPTS_CACHES = 2
+IS_REDIRECTED = 4
+
+_REQUEST_LINE = re.compile(
+    rb"GET /v1/chunks/([0-9a-f]{32})/([0-9a-f]{64})\?first=(\d{1,2})&count=(\d{1,2})&epoch=(\d{1,18})"
+    rb"(&prefetch=1)?(?:&share=(\d)&hold=(\d{1,6}))? HTTP/1\.1\r\n"
+)
+
+
+class RangeRequest(NamedTuple):
+    dataset_id: str
+    digest_hex: str
+    first_block: int
+    block_count: int
+    epoch: int
+    is_prefetch: bool
+    sharing: int = 0
+    hold_milliseconds: int = 0  # How long the worker expects to keep the blocks in memory.
+
+    @property
+    def block_mask(self) -> int:
+        return (1 << self.block_count) - 1 << self.first_block
+
+    def format_target(self) -> str:
+        return (
+            f"/v1/chunks/{self.dataset_id}/{self.digest_hex}?first={self.first_block}&count={self.block_count}"
+            f"&epoch={self.epoch}{'&prefetch=1' if self.is_prefetch else ''}"
+            f"{f'&share={self.sharing}&hold={self.hold_milliseconds}' if self.sharing else ''}"
+        )
+
+
+def parse_request_line(data: bytearray) -> tuple[RangeRequest, int] | None:
+    """Return the request at the start of `data` and the offset of its headers, if it is in canonical form."""
+    if not (match := _REQUEST_LINE.match(data)):
+        return None
+    dataset_id, digest_hex, first, count, epoch, prefetch, sharing, hold = match.groups(b"")
+    request = RangeRequest(
+        dataset_id.decode(),
+        digest_hex.decode(),
+        int(first),
+        int(count),
+        int(epoch),
+        bool(prefetch),
+        int(sharing or 0),
+        int(hold or 0),
+    )
+    return request, match.end()
+
+
+def format_response_head(status: int, length: int) -> bytes:
+    return b"HTTP/1.1 %d %b\r\nContent-Length: %d\r\n\r\n" % (
+        status,
+        HTTPStatus(status).phrase.encode(),
+        length,
+    )
+
+
+class Offer(msgspec.Struct, frozen=True, array_like=True):
+    """A worker's peer server. Only storage nodes see it, as JSON in OFFER_HEADER."""
+
+    host: str  # An IP address.
+    port: Annotated[int, msgspec.Meta(ge=1, le=65535)]
+    fingerprint: Digest  # The SHA-256 of its certificate.
+    ticket_key: Digest
+
+    def __post_init__(self) -> None:
+        if "%" in self.host:
+            raise ValueError(f"the host {self.host!r} has a scope ID")
+        ipaddress.ip_address(self.host)
+
+    def create_ticket(self, request: RangeRequest) -> str:
+        """Return the token that lets its bearer read the request's chunk, and no other, from this worker."""
+        return blake3(f"{request.dataset_id}/{request.digest_hex}".encode(), key=self.ticket_key).hexdigest(
+            16
+        )
+
+
+class Holder(msgspec.Struct, frozen=True, array_like=True):
+    """A worker that has or is fetching the blocks or, without a fingerprint, a caching storage node."""
+
+    address: str
+    fingerprint: bytes = b""
+    ticket: str = ""
+
+
+class Redirect(msgspec.Struct, frozen=True, array_like=True):
+    """Holders to try in order or, for a worker that has made no offer, the credentials to serve with."""
+
+    holders: Annotated[list[Holder], msgspec.Meta(max_length=MAX_HOLDER_COUNT)]
+    certificate_pem: str = ""
+    key_pem: str = ""

@@ -1,0 +1,121 @@
+"""Detects the chunks that many runs read at once, and redirects their readers (journal/hot-chunks.md)."""
+
+import math
+import random
+from collections import OrderedDict
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from functools import lru_cache
+
+from pinch.model.chunk_request import ACCEPTS_CACHES, ACCEPTS_PEERS, Holder, Offer, RangeRequest, Redirect
+from pinch.model.digest import BLOCKS_PER_CHUNK
+from pinch.model.placement import ClusterMap
+from pinch.model.token_bucket import TokenBucket
+from pinch.storage.holders import HolderTable
+from pinch.transport.addresses import format_address
+from pinch.transport.certificates import create_peer_certificate
+
+IDLE_SECONDS = 5  # A chunk that nobody has requested for this long is forgotten.
+MAX_CHUNK_COUNT = 8192
+MAX_TOTAL_HOLDER_COUNT = 100_000
+# A chunk is popular from this many runs on, and a node sends popular chunks only at the rate below.
+POPULAR_RUN_COUNT = 3
+POPULAR_BURST_BLOCKS = 512
+POPULAR_BLOCKS_PER_SECOND = 256
+# From this many runs on, it redirects even below that rate, unless serving costs little more.
+HOT_RUN_COUNT = 8
+SMALL_REQUEST_BLOCKS = 2
+MIN_COPIES_FOR_CACHES = 8
+
+
+@dataclass(slots=True)
+class Demand:
+    last_time: float = 0
+    runs: set[int] = field(default_factory=set)  # At most HOT_RUN_COUNT hashes of capabilities.
+    holders: HolderTable | None = None
+    cacheable_blocks: int = 0
+
+
+@lru_cache(maxsize=256)
+def create_invitation(authorization: str) -> Redirect:
+    """Workers cannot afford the library that makes certificates, so each run gets its own from a node."""
+    credentials = create_peer_certificate()
+    return Redirect([], credentials.certificate_pem, credentials.key_pem)
+
+
+class HotChunks:
+    def __init__(self, get_cluster_map: Callable[[], ClusterMap]) -> None:
+        self._get_cluster_map = get_cluster_map
+        self._demands: OrderedDict[tuple[str, str], Demand] = OrderedDict()
+        self._holder_count = 0
+        self._popular_blocks = TokenBucket(POPULAR_BURST_BLOCKS, POPULAR_BLOCKS_PER_SECOND)
+
+    def route_request(
+        self, request: RangeRequest, authorization: str, offer: Offer | None, now: float
+    ) -> Redirect | None:
+        """Return None if this node should send the blocks."""
+        demand = self._get_demand(request, now)
+        if len(demand.runs) < HOT_RUN_COUNT:
+            demand.runs.add(hash(authorization))
+        is_small = request.block_count <= SMALL_REQUEST_BLOCKS
+        is_hot = (len(demand.runs) == HOT_RUN_COUNT and not is_small) or (
+            len(demand.runs) >= POPULAR_RUN_COUNT
+            and not self._popular_blocks.take_tokens(request.block_count, now)
+        )
+        if request.sharing & ACCEPTS_PEERS:
+            if offer is not None:
+                return self._redirect_to_peers(demand, request, offer, is_hot, now)
+            return create_invitation(authorization) if is_hot else None
+        # A cache copies the whole chunk, which only large requests repay.
+        if is_hot and request.sharing & ACCEPTS_CACHES and not is_small:
+            return self._redirect_to_cache(demand, request, authorization)
+        return None
+
+    def _get_demand(self, request: RangeRequest, now: float) -> Demand:
+        demands = self._demands
+        while demands and (
+            next(iter(demands.values())).last_time < now - IDLE_SECONDS
+            or len(demands) > MAX_CHUNK_COUNT
+            or self._holder_count > MAX_TOTAL_HOLDER_COUNT
+        ):
+            self._holder_count -= len(demands.popitem(last=False)[1].holders or ())
+        key = request.dataset_id, request.digest_hex
+        demand = demands[key] = demands.get(key) or Demand()
+        demands.move_to_end(key)
+        demand.last_time = now
+        return demand
+
+    def _redirect_to_peers(
+        self, demand: Demand, request: RangeRequest, offer: Offer, is_hot: bool, now: float
+    ) -> Redirect | None:
+        if demand.holders is None:
+            demand.holders = HolderTable()
+        self._holder_count -= len(demand.holders)
+        sources = demand.holders.assign_sources(offer, request.block_mask, now) if is_hot else []
+        hold_seconds = request.hold_milliseconds / 1000
+        demand.holders.add_holder(
+            offer, request.block_mask, sources[0] if sources else None, hold_seconds, now
+        )
+        self._holder_count += len(demand.holders)
+        holders = [
+            Holder(
+                format_address(source.host, source.port), source.fingerprint, source.create_ticket(request)
+            )
+            for source in (worker.offer for worker in sources)
+        ]
+        return Redirect(holders) if holders else None
+
+    def _redirect_to_cache(
+        self, demand: Demand, request: RangeRequest, authorization: str
+    ) -> Redirect | None:
+        """With the square root of the copies as the number of caches, each sends as much as this node."""
+        demand.cacheable_blocks += request.block_count
+        copy_count = demand.cacheable_blocks // BLOCKS_PER_CHUNK
+        if copy_count < MIN_COPIES_FOR_CACHES or not (cluster_map := self._get_cluster_map()).nodes:
+            return None
+        # Every replica makes the same choices for a chunk, and the caches only ever grow in number.
+        cache_index = hash(authorization) % math.isqrt(copy_count)
+        node = random.Random(f"{request.digest_hex}/{cache_index}").choice(cluster_map.nodes)
+        if node in cluster_map.get_read_nodes(bytes.fromhex(request.digest_hex)):
+            return None
+        return Redirect([Holder(node.address)])

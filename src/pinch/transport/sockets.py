@@ -1,0 +1,28 @@
+"""Waiting on non-blocking sockets, TLS ones included, which asyncio's socket methods refuse."""
+
+import asyncio
+import socket
+import ssl
+from collections.abc import Callable
+from typing import TypeVar
+
+Result = TypeVar("Result")
+
+
+async def wait_for_socket(connection: socket.socket, is_writing: bool) -> None:
+    loop, is_ready, descriptor = asyncio.get_running_loop(), asyncio.Event(), connection.fileno()
+    (loop.add_writer if is_writing else loop.add_reader)(descriptor, is_ready.set)
+    try:
+        await is_ready.wait()
+    finally:
+        if connection.fileno() == descriptor:  # Whoever closes a socket has removed it from the loop.
+            (loop.remove_writer if is_writing else loop.remove_reader)(descriptor)
+
+
+async def call_when_ready(connection: ssl.SSLSocket, operation: Callable[[], Result]) -> Result:
+    while True:
+        try:
+            return operation()
+        except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as error:
+            is_writing = isinstance(error, ssl.SSLWantWriteError)
+        await wait_for_socket(connection, is_writing)
