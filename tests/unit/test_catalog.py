@@ -7,8 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from pinch.errors import NotFoundError, UnavailableError
-from pinch.metadata import run_endpoints
+from pinch.metadata import run_registry
 from pinch.metadata.catalog import Catalog
+from pinch.metadata.run_registry import RunRegistry
 from pinch.metadata.store.embedded import EmbeddedStore
 from pinch.model.digest import create_chunk_reference
 from pinch.model.manifest import PageReference
@@ -61,6 +62,11 @@ def other_catalog(store):
     return Catalog(store)
 
 
+@pytest.fixture
+def registry(store):
+    return RunRegistry(store, Catalog(store))
+
+
 async def prepare_commit(catalog, content):
     dataset, placement = await catalog.register_publish("study", content, "user")
     root = PageReference(create_chunk_reference(content.encode()), 1)
@@ -78,32 +84,31 @@ async def publish_version(catalog, content):
     return result.version
 
 
-async def admit_run(catalog, version=""):
-    return (
-        await catalog.admit_run(AdmissionRequest("study", version, uuid.uuid4().hex, None), "user")
-    ).version
+async def admit_run(registry, version=""):
+    request = AdmissionRequest("study", version, uuid.uuid4().hex, None)
+    return (await registry.admit_run(request, "user")).version
 
 
-async def test_warm_admission_is_one_operation_yet_sees_other_replicas(store, catalog, other_catalog):
+async def test_warm_admission_is_one_operation_yet_sees_other_replicas(store, registry, other_catalog):
     await publish_version(other_catalog, "first")
-    await admit_run(catalog)
+    await admit_run(registry)
     store.operation_count = 0
-    assert (await admit_run(catalog)).number == 1
+    assert (await admit_run(registry)).number == 1
     assert store.operation_count == 1
     await publish_version(other_catalog, "second")
-    assert (await admit_run(catalog)).number == 2
+    assert (await admit_run(registry)).number == 2
     await publish_version(other_catalog, "third")
-    assert (await admit_run(catalog, "3")).number == 3
+    assert (await admit_run(registry, "3")).number == 3
 
 
-async def test_repeated_admission_keeps_the_registered_version(catalog, other_catalog):
+async def test_repeated_admission_keeps_the_registered_version(store, catalog, registry):
     request = AdmissionRequest("study", "", uuid.uuid4().hex, None)
     version = await publish_version(catalog, "first")
-    await catalog.admit_run(request, "user")
+    await registry.admit_run(request, "user")
     await publish_version(catalog, "second")
-    assert (await other_catalog.admit_run(request, "user")).version == version
+    assert (await RunRegistry(store, catalog).admit_run(request, "user")).version == version
     with pytest.raises(ForbiddenError):
-        await catalog.admit_run(request, "another user")
+        await registry.admit_run(request, "another user")
     with pytest.raises(ConflictError):
         await catalog.delete_version("study", 1, force=False)
 
@@ -153,32 +158,31 @@ async def test_collection_and_publish_exclude_each_other(store, catalog, other_c
     assert (await catalog.read_placement()).epoch > collection.placement.epoch
 
 
-async def test_deletion_fails_if_a_run_is_admitted_first(store, catalog, other_catalog):
+async def test_deletion_fails_if_a_run_is_admitted_first(store, catalog, registry):
     await publish_version(catalog, "first")
-    store.before_commit = lambda: admit_run(other_catalog)
+    store.before_commit = lambda: admit_run(registry)
     with pytest.raises(ConflictError, match="1 registered run"):
         await catalog.delete_version("study", 1, force=False)
     await catalog.delete_version("study", 1, force=True)
-    assert await catalog.list_run_revisions() == {}
+    assert await store.get_range("runs/") == []
 
 
-async def test_admission_fails_if_the_version_is_deleted_first(store, catalog, other_catalog):
+async def test_admission_fails_if_the_version_is_deleted_first(store, catalog, other_catalog, registry):
     await publish_version(catalog, "first")
     store.before_commit = lambda: other_catalog.delete_version("study", 1, force=False)
     with pytest.raises(NotFoundError):
-        await admit_run(catalog, "1")
+        await admit_run(registry, "1")
     assert (await publish_version(catalog, "first")).number == 2
 
 
-async def test_only_a_run_without_renewals_expires(catalog, monkeypatch):
+async def test_only_a_run_without_renewals_expires(store, catalog, registry, monkeypatch):
     version = await publish_version(catalog, "first")
-    await admit_run(catalog)
-    await admit_run(catalog)
-    renewed_key, _ = await catalog.list_run_revisions()
-    endpoints = run_endpoints.RunEndpoints(catalog, None, None, None, None)
-    await endpoints.expire_runs()
-    assert len(await catalog.list_run_revisions()) == 2
-    await catalog.renew_run(version.dataset_id, renewed_key.rpartition("/")[2])
-    monkeypatch.setattr(run_endpoints, "CAPABILITY_LIFETIME_SECONDS", 0)
-    await endpoints.expire_runs()
-    assert list(await catalog.list_run_revisions()) == [renewed_key]
+    await admit_run(registry)
+    await admit_run(registry)
+    renewed, _ = await store.get_range("runs/")
+    await registry.expire_runs()
+    assert len(await store.get_range("runs/")) == 2
+    await registry.renew_run(version.dataset_id, renewed.key.rpartition("/")[2])
+    monkeypatch.setattr(run_registry, "CAPABILITY_LIFETIME_SECONDS", 0)
+    await registry.expire_runs()
+    assert [record.key for record in await store.get_range("runs/")] == [renewed.key]

@@ -5,7 +5,6 @@ also rewrites its `datasets/` record, whose revision therefore validates a whole
 """
 
 import asyncio
-import contextlib
 import functools
 import time
 import uuid
@@ -22,8 +21,8 @@ from pinch.metadata.store.interface import ABSENT, MAX_TRANSACTION_KEYS, KeyValu
 from pinch.model import messages
 from pinch.model.messages import CommitRequest, CommitResult, TagRequest
 from pinch.model.ownership import Placement
-from pinch.model.protocol import AdmissionRequest, Version
-from pinch.transport.status import ConflictError, ForbiddenError, StaleEpochError
+from pinch.model.protocol import Version
+from pinch.transport.status import ConflictError, StaleEpochError
 
 PLACEMENT_KEY = "placement"
 MAX_PUBLISH_COUNT = 1024
@@ -145,51 +144,6 @@ class Catalog:
     async def load_dataset(self, name: str) -> DatasetSnapshot:
         """An unknown dataset has the revision ABSENT and a new ID."""
         return await self._create_snapshot(name, await self._store.get(f"datasets/{name}"))
-
-    async def admit_run(self, request: AdmissionRequest, subject: str) -> VersionRecord:
-        """Resolve the version and register the run, in one round trip while the dataset is unchanged."""
-        dataset = self._snapshots.get(request.dataset_name)
-        with contextlib.suppress(NotFoundError):  # The snapshot may be stale.
-            if dataset and (record := await self._register_run(dataset, request, subject)):
-                return record
-        while True:
-            dataset = await self.load_dataset(request.dataset_name)
-            if record := await self._register_run(dataset, request, subject):
-                return record
-            if existing := await self._store.get(dataset.get_run_key(request.run_id)):
-                # A retry or a hedged request gets the registered version, even if there is a later one.
-                run = decode_record(existing, RunRecord)
-                if run.subject != subject:
-                    raise ForbiddenError(f"the run {request.run_id} belongs to another user")
-                return (await self.load_dataset(dataset.name)).find_version(str(run.version_number))
-
-    async def _register_run(
-        self, dataset: DatasetSnapshot, request: AdmissionRequest, subject: str
-    ) -> VersionRecord | None:
-        record = dataset.find_version(request.version)
-        run_key = dataset.get_run_key(request.run_id)
-        puts = {
-            run_key: RunRecord(record.version.number, subject, time.time()),
-            # Lets a deletion detect a concurrent admission.
-            f"admissions/{dataset.record.dataset_id}": request.run_id,
-        }
-        return record if await self._commit({dataset.key: dataset.revision, run_key: ABSENT}, puts) else None
-
-    async def renew_run(self, dataset_id: str, run_id: str) -> None:
-        """Rewrite the run's record, since an unchanged revision marks an abandoned run."""
-        record = await self._store.get(f"runs/{dataset_id}/{run_id}")
-        if record is None:
-            raise NotFoundError(f"the run {run_id} has ended, or its version was deleted")
-        await self._store.commit({record.key: record.revision}, {record.key: record.value})
-
-    async def end_run(self, dataset_id: str, run_id: str) -> None:
-        await self._store.commit(deletes=[f"runs/{dataset_id}/{run_id}"])
-
-    async def list_run_revisions(self) -> dict[str, int]:
-        return {record.key: record.revision for record in await self._store.get_range("runs/")}
-
-    async def expire_run(self, key: str, revision: int) -> None:
-        await self._store.commit({key: revision}, deletes=[key])
 
     @_serialize_by_dataset
     async def register_publish(

@@ -164,7 +164,7 @@ def build_manifest(
     `entries` has the root directory (path b"") and every path below it, in any order, with all chunk
     digests in `content`. Directories have size 0.
     """
-    items: list[tuple[bytes, Entry | PageReference]] = []
+    items: list[tuple[bytes, Entry]] = []
     segment_bytes = CHUNKS_PER_SEGMENT * DIGEST_BYTES
     for path, entry in entries:
         if count_chunks(entry.size) > CHUNKS_PER_SEGMENT:
@@ -172,45 +172,65 @@ def build_manifest(
                 digests = entry.content[start : start + segment_bytes]
                 items.append((create_segment_key(path, index), Entry(0, 0, 0, digests)))
             entry = msgspec.structs.replace(entry, content=b"")
-        key = create_entry_key(path)
-        validate_entry(key, entry)
-        items.append((key, entry))
-    if len(items) > MAX_ITEM_COUNT:
-        raise FormatError(f"manifest has {len(items)} items; the limit is {MAX_ITEM_COUNT}")
-    items.sort(key=lambda item: item[0])
-    for level in range(MAX_LEVEL):
-        parents = []
-        for group in split_items(items, level):
-            entries_of_page = [value for _, value in group if isinstance(value, Entry)]
-            children = [value for _, value in group if isinstance(value, PageReference)]
-            page = Page(FORMAT_VERSION, [key for key, _ in group], entries_of_page, children)
-            data = msgspec.msgpack.encode(page)
-            reference = PageReference(create_chunk_reference(data), page.item_count)
-            write_page(reference.chunk, data)
-            parents.append((group[0][0], reference))
-        if len(parents) == 1:
-            return parents[0][1]
-        items = list(parents)
-    raise FormatError("manifest has no root directory")
+        items.append((create_entry_key(path), entry))
+    builder = ManifestBuilder(write_page)
+    for key, entry in sorted(items, key=lambda item: item[0]):
+        builder.add_item(key, entry)
+    return builder.finish_manifest()
 
 
-def split_items(
-    items: list[tuple[bytes, Entry | PageReference]], level: int
-) -> Iterator[list[tuple[bytes, Entry | PageReference]]]:
-    """Cut after keys whose hash is small, so that an insertion changes only the pages around it."""
-    start = page_bytes = 0
-    for index, item in enumerate(items):
-        item_bytes = len(msgspec.msgpack.encode(item))
-        if page_bytes + item_bytes > MAX_PAGE_BYTES - 64:
-            yield items[start:index]
-            start, page_bytes = index, 0
-        page_bytes += item_bytes
-        key_hash = zlib.crc32(item[0], level) * 0x9E3779B1 >> 16
-        if page_bytes >= MIN_PAGE_BYTES and key_hash % MEAN_EXTRA_PAGE_BYTES < item_bytes:
-            yield items[start : index + 1]
-            start, page_bytes = index + 1, 0
-    if start < len(items):
-        yield items[start:]
+class ManifestBuilder:
+    """Builds the tree from items in key order, and holds one unfinished page for each level.
+
+    A page ends after a key whose hash is small, so that an insertion changes only the pages around it.
+    """
+
+    def __init__(self, write_page: Callable[[ChunkReference, bytes], None], level: int = 0) -> None:
+        self._write_page = write_page
+        self._level = level
+        self._parent: ManifestBuilder | None = None
+        self._page = Page(FORMAT_VERSION, [], [], [])
+        self._page_bytes = 0
+        self._last_key = b""
+
+    def add_item(self, key: bytes, value: Entry | PageReference) -> None:
+        if key <= self._last_key:
+            raise FormatError(f"the manifest key {key!r} is repeated or out of order")
+        self._last_key = key
+        item_bytes = len(msgspec.msgpack.encode((key, value)))
+        if self._page_bytes + item_bytes > MAX_PAGE_BYTES - 64:
+            self._end_page()
+        self._page_bytes += item_bytes
+        self._page.keys.append(key)
+        if isinstance(value, PageReference):
+            self._page.children.append(value)
+        else:
+            self._page.entries.append(value)
+            if key.startswith(ENTRY_PREFIX):
+                validate_entry(key, value)
+        key_hash = zlib.crc32(key, self._level) * 0x9E3779B1 >> 16
+        if self._page_bytes >= MIN_PAGE_BYTES and key_hash % MEAN_EXTRA_PAGE_BYTES < item_bytes:
+            self._end_page()
+
+    def finish_manifest(self) -> PageReference:
+        """Write the unfinished pages and return the root."""
+        if self._parent is None and len(self._page.children) == 1:
+            return self._page.children[0]
+        if self._page.keys:
+            self._end_page()
+        if self._parent is None:
+            raise FormatError("manifest has no root directory")
+        return self._parent.finish_manifest()
+
+    def _end_page(self) -> None:
+        page, self._page, self._page_bytes = self._page, Page(FORMAT_VERSION, [], [], []), 0
+        if page.item_count > MAX_ITEM_COUNT:
+            raise FormatError(f"manifest has more than the limit of {MAX_ITEM_COUNT} items")
+        data = msgspec.msgpack.encode(page)
+        reference = PageReference(create_chunk_reference(data), page.item_count)
+        self._write_page(reference.chunk, data)
+        self._parent = self._parent or ManifestBuilder(self._write_page, self._level + 1)
+        self._parent.add_item(page.keys[0], reference)
 
 
 class Manifest:

@@ -9,35 +9,38 @@
 import os
 import socket
 import uuid
-from collections.abc import Callable, Collection
+from collections.abc import AsyncIterable, Callable, Collection, Iterable
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 from pinch.cluster.administration import call_cluster, parse_dataset_name
+from pinch.cluster.process_pool import ProcessPool, chain_items, get_default_process_count
 from pinch.config import ClientConfig
-from pinch.model.digest import ChunkReference, count_chunks
-from pinch.model.manifest import MAX_INLINE_BYTES, Entry, PageReference, build_manifest
+from pinch.model.digest import ChunkReference
+from pinch.model.manifest import PageReference
 from pinch.model.messages import Chunk, CommitRequest, CommitResult, PublishRegistration
 from pinch.model.protocol import Version
 from pinch.publisher.batches import (
     BATCH_BYTES,
     BatchResult,
     Piece,
-    ProcessArguments,
+    create_batch_uploader,
     create_batches,
     iterate_pieces,
-    upload_batches,
 )
+from pinch.publisher.manifest_writer import ManifestWriter
 from pinch.publisher.source import (
-    SourceFile,
+    create_exclusion_filter,
     create_source_error,
     scan_tree,
     verify_tree,
     wait_for_timestamp_tick,
 )
-from pinch.publisher.uploader import Confirmation, Uploader, create_buckets
+from pinch.publisher.spool import FileTable, open_spool
+from pinch.publisher.uploader import Confirmation, Uploader
 from pinch.storage.client import split_into_batches
-from pinch.transport.client import MetadataClient, decode_message
+from pinch.transport.client import decode_message
 from pinch.transport.status import ConflictError, StaleEpochError
 from pinch.transport.tasks import capture_error, run_for_each
 
@@ -54,16 +57,12 @@ class PublishResult(NamedTuple):
     uploaded_bytes: int
 
 
-def get_default_process_count() -> int:
-    # A process waits for each batch's fsync, so even a small machine needs several.
-    return min(max(len(os.sched_getaffinity(0)), 4), 16)
-
-
 def publish_directory(
     config: ClientConfig,
     source_directory: Path,
     dataset_name: str,
     *,
+    exclude_patterns: Collection[str] = (),
     process_count: int | None = None,
     timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     report_progress: ProgressCallback = lambda step, done_bytes, total_bytes: None,
@@ -76,59 +75,63 @@ def publish_directory(
     """
     parse_dataset_name(dataset_name)
     root = os.fsencode(source_directory.absolute())
-    return call_cluster(
-        lambda metadata: _Publish(
+    is_excluded = create_exclusion_filter(exclude_patterns)
+    with open_spool() as database:
+        report_progress("scanning", 0, 0)
+        files = FileTable(database, scan_tree(root, is_excluded))
+        wait_for_timestamp_tick(files.latest_ctime_ns)
+        return call_cluster(
+            lambda metadata: _Publish(
+                ProcessPool(config, metadata, process_count or get_default_process_count()),
+                root,
+                files,
+                ManifestWriter(database),
+                dataset_name,
+                timeout_seconds,
+                report_progress,
+            ).run(is_excluded, acknowledge),
             config,
-            metadata,
-            root,
-            dataset_name,
-            process_count or get_default_process_count(),
-            timeout_seconds,
-            report_progress,
-        ).run(acknowledge),
-        config,
-    )
+        )
 
 
 class _Publish:
     def __init__(
         self,
-        config: ClientConfig,
-        metadata: MetadataClient,
+        pool: ProcessPool,
         root: bytes,
+        files: FileTable,
+        manifest: ManifestWriter,
         dataset_name: str,
-        process_count: int,
         timeout_seconds: float,
         report_progress: ProgressCallback,
     ) -> None:
-        self._config = config
-        self._metadata = metadata
+        self._pool = pool
+        self._metadata = pool.metadata
         self._root = root
+        self._files = files
+        self._manifest = manifest
         self._dataset_path = f"/v1/datasets/{dataset_name}"
-        self._process_count = process_count
         self._timeout_seconds = timeout_seconds
         self._report_progress = report_progress
         # The same command has the same ID, so a rerun finds the registration of a killed attempt.
         publish_id = uuid.uuid5(uuid.NAMESPACE_URL, f"{socket.gethostname()}{os.path.realpath(root)!r}")
         self._registration_path = f"{self._dataset_path}/publishes/{publish_id.hex}"
-        self._contents: dict[bytes, list[bytes]] = {}  # Path -> the content of each of its pieces.
-        self._pieces: dict[ChunkReference, Piece] = {}
-        self._pages: dict[ChunkReference, Chunk] = {}
         self._uploaded_bytes = 0
         self._may_be_committed = False
 
-    async def run(self, acknowledge: Callable[[PublishResult], None]) -> PublishResult:
-        self._report_progress("scanning", 0, 0)
-        files = scan_tree(self._root)
-        wait_for_timestamp_tick(files)
+    async def run(
+        self, is_excluded: Callable[[bytes], bool], acknowledge: Callable[[PublishResult], None]
+    ) -> PublishResult:
         await self._register_publish()
         try:
-            await self._upload_pieces(list(iterate_pieces(files)))
+            pieces = iterate_pieces(self._files.iterate_in_manifest_order())
+            await self._upload_pieces(pieces, self._files.size, self._manifest.add_piece)
             self._report_progress("saving the manifest", 0, 0)
-            root = self._build_manifest(files)
-            await self._upload_pages(self._pages)
-            verify_tree(self._root, files)
-            result = await self._commit_version(root, files)
+            root = self._manifest.finish_manifest()
+            pages = self._manifest.pages.iterate_items()
+            await self._upload_pages(ChunkReference(digest, len(data)) for digest, data in pages)
+            verify_tree(self._root, self._files.iterate_in_scan_order(), scan_tree(self._root, is_excluded))
+            result = await self._commit_version(root)
         except BaseException:
             if not self._may_be_committed:
                 await self._end_publish()
@@ -149,63 +152,60 @@ class _Publish:
     async def _end_publish(self) -> None:
         await capture_error(self._metadata.send_request("DELETE", self._registration_path, retry_seconds=10))
 
-    async def _upload_pieces(self, pieces: list[Piece]) -> None:
-        total_bytes = sum(piece.size for piece in pieces)
+    async def _upload_pieces(
+        self, pieces: AsyncIterable[Piece], total_bytes: int, record_content: Callable[[Piece, bytes], None]
+    ) -> None:
         done_bytes = 0
 
         def record_result(batch: list[Piece], result: BatchResult) -> None:
             nonlocal done_bytes
             for piece, content in zip(batch, result.contents, strict=True):
-                file = piece.file
-                if file.path not in self._contents:
-                    self._contents[file.path] = [b""] * count_chunks(file.size)
-                if self._contents[file.path][piece.chunk_index] not in (b"", content):
-                    raise create_source_error(self._root, file.path, "it changed during the publish")
-                self._contents[file.path][piece.chunk_index] = content
-                if file.size > MAX_INLINE_BYTES:
-                    self._pieces[ChunkReference(content, piece.size)] = piece
+                record_content(piece, content)
                 done_bytes += piece.size
             self._uploaded_bytes += result.uploaded_bytes
             self._report_progress("uploading", done_bytes, total_bytes)
 
         self._report_progress("uploading", 0, total_bytes)
-        arguments = ProcessArguments(self._config, self._registration, self._timeout_seconds)
-        batches = list(create_batches(pieces))
-        await upload_batches(
-            self._uploader, arguments, self._root, batches, self._process_count, record_result
-        )
+        create_handler = partial(create_batch_uploader, self._root, self._registration, self._timeout_seconds)
+        await self._pool.run_batches(create_handler, create_batches(pieces), record_result)
 
-    def _build_manifest(self, files: list[SourceFile]) -> PageReference:
-        def add_page(reference: ChunkReference, data: bytes) -> None:
-            self._pages[reference] = Chunk(reference, memoryview(data))
+    async def _upload_pages(self, references: Iterable[ChunkReference]) -> None:
+        """In digest order, a batch has few owners."""
 
-        entries = (
-            (
-                file.path,
-                Entry(file.mode, file.size, file.mtime_ns, b"".join(self._contents.get(file.path, ()))),
-            )
-            for file in files
-        )
-        return build_manifest(entries, add_page)
-
-    async def _upload_pages(self, references: Collection[ChunkReference]) -> None:
         async def upload_batch(batch: list[ChunkReference]) -> None:
-            uploaded_bytes = await self._uploader.upload_chunks({item: self._pages[item] for item in batch})
+            find_page = self._manifest.pages.find_value
+            pages = {item: Chunk(item, memoryview(find_page(item.digest) or b"")) for item in batch}
+            uploaded_bytes = await self._uploader.upload_chunks(pages)
             self._uploaded_bytes += uploaded_bytes
 
         await run_for_each(upload_batch, split_into_batches(references, BATCH_BYTES), 4)
 
-    async def _commit_version(self, root: PageReference, files: list[SourceFile]) -> CommitResult:
-        buckets = create_buckets(self._pieces.keys() | self._pages.keys())
-        size = sum(file.size for file in files)
-        file_count = sum(not file.is_directory for file in files)
+    async def _upload_missing_chunks(self, missing: set[ChunkReference]) -> None:
+        pages = []
+        digests: dict[Piece, bytes] = {}
+        for reference in sorted(missing, key=lambda reference: reference.digest):
+            path, chunk_index = self._manifest.chunks.get_location(reference)
+            if path is None:
+                pages.append(reference)
+            else:
+                digests[Piece(self._files.get_file(path), chunk_index, reference.size)] = reference.digest
+
+        def check_digest(piece: Piece, digest: bytes) -> None:
+            if digest != digests[piece]:
+                raise create_source_error(self._root, piece.file.path, "it changed during the publish")
+
+        await self._upload_pages(pages)
+        await self._upload_pieces(chain_items(digests), sum(piece.size for piece in digests), check_digest)
+
+    async def _commit_version(self, root: PageReference) -> CommitResult:
+        size, file_count = self._files.size, self._files.file_count
         first_number = self._registration.first_number
+        copy_seconds = COMMIT_TIMEOUT_SECONDS_PER_PAGE * self._manifest.pages.row_count
         while True:
             self._report_progress("confirming replicas", 0, 0)
-            epoch, missing = await self._uploader.confirm_chunks(buckets, self._confirmations)
+            epoch, missing = await self._uploader.confirm_chunks(self._manifest.chunks, self._confirmations)
             if missing:
-                await self._upload_pages(missing & self._pages.keys())
-                await self._upload_pieces([self._pieces[item] for item in missing - self._pages.keys()])
+                await self._upload_missing_chunks(missing)
                 continue
             self._report_progress("committing", 0, 0)
             request = CommitRequest(
@@ -217,7 +217,7 @@ class _Publish:
                     "POST",
                     f"{self._dataset_path}/versions",
                     request,
-                    retry_seconds=self._timeout_seconds + COMMIT_TIMEOUT_SECONDS_PER_PAGE * len(self._pages),
+                    retry_seconds=self._timeout_seconds + copy_seconds,
                 )
                 return decode_message(body, CommitResult)
             except StaleEpochError:

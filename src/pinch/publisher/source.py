@@ -1,9 +1,13 @@
 """Scans and reads the source tree, and detects changes to it."""
 
 import errno
+import fnmatch
 import os
+import re
 import stat
 import time
+from collections.abc import Callable, Collection, Iterable, Iterator
+from itertools import zip_longest
 from typing import NamedTuple
 
 from pinch.errors import UsageError
@@ -37,9 +41,22 @@ def create_source_error(root: bytes, path: bytes, problem: str) -> SourceError:
     return SourceError(f"cannot publish {os.fsdecode(os.path.join(root, path) if path else root)}: {problem}")
 
 
-def scan_tree(root: bytes) -> list[SourceFile]:
-    """Return the root and everything below it, following symlinks, in an order that depends on names only."""
-    files = []
+def create_exclusion_filter(patterns: Collection[str]) -> Callable[[bytes], bool]:
+    """Return whether a relative path is excluded. A glob without an inner slash matches any name."""
+    if not patterns:
+        return lambda path: False
+
+    def compile_globs(globs: Iterable[str]) -> re.Pattern[str]:
+        return re.compile("|".join(map(fnmatch.translate, globs)) or "(?!)")
+
+    globs = [pattern.rstrip("/") for pattern in patterns]
+    names = compile_globs(glob for glob in globs if "/" not in glob)
+    paths = compile_globs(glob.removeprefix("./").lstrip("/") for glob in globs if "/" in glob)
+    return lambda path: bool(paths.match(text := os.fsdecode(path)) or names.match(text.rpartition("/")[2]))
+
+
+def scan_tree(root: bytes, is_excluded: Callable[[bytes], bool]) -> Iterator[SourceFile]:
+    """Yield the root and everything below it, following symlinks, depth first and sorted by name."""
     stack: list[tuple[bytes, tuple[tuple[int, int], ...]]] = [(b"", ())]
     while stack:
         path, ancestors = stack.pop()
@@ -55,6 +72,8 @@ def scan_tree(root: bytes) -> list[SourceFile]:
             problem = str(error.strerror)
             if os.path.islink(full_path) and error.errno in (errno.ENOENT, errno.ELOOP):
                 problem = f"it is a {'dangling' if error.errno == errno.ENOENT else 'cyclic'} symlink"
+                if b"annex/objects/" in os.readlink(full_path):
+                    problem += " to annexed content: run `datalad get` or `git annex get`, or pass --exclude"
             raise create_source_error(root, path, problem) from None
         if len(path) > MAX_PATH_BYTES or status.st_size > MAX_FILE_BYTES:
             raise create_source_error(
@@ -68,27 +87,27 @@ def scan_tree(root: bytes) -> list[SourceFile]:
                 )
             ancestors = (*ancestors, identity)
             prefix = path + b"/" if path else b""
-            stack.extend((prefix + name, ancestors) for name in names)
+            stack.extend((prefix + name, ancestors) for name in names if not is_excluded(prefix + name))
         elif not stat.S_ISREG(status.st_mode):
             raise create_source_error(root, path, "it is a special file (a socket, device or named pipe)")
-        files.append(_describe_file(path, status))
-    return files
+        yield _describe_file(path, status)
 
 
-def wait_for_timestamp_tick(files: list[SourceFile]) -> None:
+def wait_for_timestamp_tick(latest_ctime_ns: int) -> None:
     """Ensure that any later write changes a ctime, which has the resolution of the kernel's tick."""
-    age_seconds = time.time() - max(file.ctime_ns for file in files) / 1e9
+    age_seconds = time.time() - latest_ctime_ns / 1e9
     time.sleep(min(max(TIMESTAMP_TICK_SECONDS - age_seconds, 0), TIMESTAMP_TICK_SECONDS))
 
 
-def verify_tree(root: bytes, files: list[SourceFile]) -> None:
-    """Raise SourceError unless the tree still equals `files`."""
-    current_files = scan_tree(root)
-    if current_files != files:
-        changed = max(
-            set(files).symmetric_difference(current_files),
-            key=lambda file: (not file.is_directory, file.path),
-        )
+def verify_tree(root: bytes, earlier_scan: Iterable[SourceFile], later_scan: Iterable[SourceFile]) -> None:
+    """Raise SourceError unless the scans are equal. It names a file rather than the file's directory."""
+    changed = None
+    for earlier, later in zip_longest(earlier_scan, later_scan):
+        if earlier != later:
+            changed = min(filter(None, (earlier, later)), key=lambda file: file.path.split(b"/"))
+            if not (changed.is_directory and earlier and later and earlier.path == later.path):
+                break
+    if changed is not None:
         raise create_source_error(root, changed.path, "it changed during the publish")
 
 

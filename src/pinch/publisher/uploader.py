@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable, Iterable, Mapping
 from pinch.errors import PinchError, UnavailableError
 from pinch.model.digest import ChunkReference
 from pinch.model.messages import Chunk, PublishRegistration
-from pinch.model.ownership import MAX_GROUP_COUNT, Member
+from pinch.model.ownership import MAX_GROUP_COUNT, Group, Member, Placement
 from pinch.model.placement import get_group_index
 from pinch.storage.client import ChunkClient, fetch_placement
 from pinch.transport.client import MetadataClient
@@ -16,21 +16,27 @@ from pinch.transport.tasks import CoalescedCall, capture_error
 
 PLACEMENT_CHECK_SECONDS = 2
 RETRY_DELAY_SECONDS = 0.25
+NODE_CONCURRENCY = 256
+REFERENCES_PER_OPERATION = 1024
 
 Confirmation = tuple[int, str, int]
 """(bucket, node name, the node's value in `Group.owners`). It holds for as long as that value stays."""
 
-Buckets = dict[int, list[ChunkReference]]
+Buckets = Mapping[int, list[ChunkReference]]
 """Chunks by their group at MAX_GROUP_COUNT. A retry's cost then depends on buckets, not on chunks."""
 
 NodeOperation = Callable[[ChunkClient, list[ChunkReference], int], Awaitable[None]]
 
 
 def create_buckets(references: Iterable[ChunkReference]) -> Buckets:
-    buckets: Buckets = {}
+    buckets: dict[int, list[ChunkReference]] = {}
     for reference in references:
         buckets.setdefault(get_group_index(reference.digest, MAX_GROUP_COUNT), []).append(reference)
     return buckets
+
+
+def get_bucket_group(placement: Placement, bucket: int) -> Group:
+    return placement.groups[bucket * len(placement.groups) // MAX_GROUP_COUNT]
 
 
 class Uploader:
@@ -81,16 +87,23 @@ class Uploader:
         async def apply_to_node(member: Member, pending: list[Confirmation], epoch: int) -> None:
             if not member.is_live:
                 raise UnavailableError(f"{member.name} is dead, and too few nodes are live to replace it")
-            references = [reference for bucket, _, _ in pending for reference in buckets[bucket]]
-            await operation(ChunkClient(self._http, member.address), references, epoch)
-            done.update(pending)
+            async with node_slots:
+                while pending:
+                    confirmations = []
+                    references: list[ChunkReference] = []
+                    while pending and len(references) < REFERENCES_PER_OPERATION:
+                        confirmations.append(pending.pop())
+                        references += buckets[confirmations[-1][0]]
+                    await operation(ChunkClient(self._http, member.address), references, epoch)
+                    done.update(confirmations)
 
+        node_slots = asyncio.Semaphore(NODE_CONCURRENCY)
         deadline = None
         while True:
             placement = self.placement
             pending: dict[Member, list[Confirmation]] = {}
-            for bucket, references in buckets.items():
-                for index, owner_epoch in placement.get_group(references[0].digest).owners.items():
+            for bucket in buckets:
+                for index, owner_epoch in get_bucket_group(placement, bucket).owners.items():
                     member = placement.members[index]
                     if (confirmation := (bucket, member.name, owner_epoch)) not in done:
                         pending.setdefault(member, []).append(confirmation)

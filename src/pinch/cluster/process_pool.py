@@ -1,0 +1,157 @@
+"""Runs batches of work in processes that each have their own connections to the cluster.
+
+Hashing 64 KiB blocks does not scale across threads, and TLS needs a core for each GB/s.
+"""
+
+import asyncio
+import contextlib
+import multiprocessing
+import os
+import signal
+import threading
+from collections import deque
+from collections.abc import (
+    AsyncGenerator,
+    AsyncIterable,
+    AsyncIterator,
+    Awaitable,
+    Callable,
+    Iterable,
+    Iterator,
+)
+from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures.process import BrokenProcessPool
+from multiprocessing.connection import Connection
+from typing import Any, NamedTuple, TypeVar
+
+import uvloop
+
+from pinch.agent.resources import get_memory_limit
+from pinch.cluster.allocator import retain_large_buffers
+from pinch.config import ClientConfig
+from pinch.errors import PinchError
+from pinch.transport.client import MetadataClient, connect_cluster
+
+BATCHES_PER_PROCESS = 2  # With fewer, starting a process takes longer than the work that it does.
+PROCESS_MEMORY_BYTES = 256 << 20
+
+T = TypeVar("T")
+R = TypeVar("R")
+HandlerFactory = Callable[[MetadataClient], Callable[[T], Awaitable[R]]]
+"""Called once in each process, so it must be picklable."""
+
+
+def get_default_process_count() -> int:
+    # A process waits for each batch's fsync, so even a small machine needs several.
+    return min(max(len(os.sched_getaffinity(0)), 4), 16, max(get_memory_limit() // PROCESS_MEMORY_BYTES, 1))
+
+
+async def chain_items(*iterables: Iterable[T] | AsyncIterable[T]) -> AsyncIterator[T]:
+    for iterable in iterables:
+        if isinstance(iterable, AsyncIterable):
+            async for item in iterable:
+                yield item
+        else:
+            for item in iterable:
+                yield item
+
+
+async def map_in_order(
+    function: Callable[[T], Awaitable[R]], items: AsyncIterable[T], concurrency: int
+) -> AsyncGenerator[tuple[T, R], None]:
+    """Yield each item with its result, while the next ones are in progress."""
+    pending: deque[tuple[T, asyncio.Future[R]]] = deque()
+    try:
+        async for item in items:
+            future: asyncio.Future[R] = asyncio.ensure_future(function(item))
+            # Only the first error is raised. This keeps asyncio from logging the others.
+            future.add_done_callback(lambda future: future.cancelled() or future.exception())
+            pending.append((item, future))
+            if len(pending) == concurrency:
+                item, future = pending.popleft()
+                yield item, await future
+        while pending:
+            item, future = pending.popleft()
+            yield item, await future
+    finally:
+        for _, future in pending:
+            future.cancel()
+
+
+class ProcessPool(NamedTuple):
+    config: ClientConfig
+    metadata: MetadataClient
+    max_process_count: int
+
+    async def run_batches(
+        self,
+        create_handler: HandlerFactory[T, R],
+        batches: AsyncIterator[T],
+        record_result: Callable[[T, R], object],
+    ) -> None:
+        """Call record_result in the order of `batches`. A few batches are handled in this process."""
+        first_batches = []
+        async for batch in batches:
+            first_batches.append(batch)
+            if len(first_batches) == self.max_process_count * BATCHES_PER_PROCESS:
+                break
+        process_count = len(first_batches) // BATCHES_PER_PROCESS
+        all_batches = chain_items(first_batches, batches)
+        with (
+            _start_processes(process_count, self.config, create_handler)
+            if process_count > 1
+            else contextlib.nullcontext(create_handler(self.metadata))
+        ) as handle_batch:
+            results = map_in_order(handle_batch, all_batches, max(3 * process_count, 2))
+            async with contextlib.aclosing(results):
+                async for batch, result in results:
+                    record_result(batch, result)
+
+
+@contextlib.contextmanager
+def _start_processes(
+    process_count: int, config: ClientConfig, create_handler: HandlerFactory[T, R]
+) -> Iterator[Callable[[T], Awaitable[R]]]:
+    context = multiprocessing.get_context("spawn")
+    # The processes exit when this pipe closes, which also happens if this process is killed.
+    reader, writer = context.Pipe(duplex=False)
+    executor = ProcessPoolExecutor(
+        process_count, context, _initialize_process, (reader, config, create_handler)
+    )
+    try:
+        yield lambda batch: asyncio.wrap_future(executor.submit(_handle_batch, batch))
+    except BrokenProcessPool:
+        raise PinchError("a transfer process was killed; run the command again to resume") from None
+    finally:
+        writer.close()
+        executor.shutdown(cancel_futures=True)
+        reader.close()
+
+
+class _ProcessState(NamedTuple):
+    runner: asyncio.Runner
+    handle_batch: Callable[[Any], Any]
+    exit_stack: contextlib.AsyncExitStack
+
+
+_process_state: _ProcessState
+
+
+def _initialize_process(pipe: Connection, config: ClientConfig, create_handler: HandlerFactory[T, R]) -> None:
+    global _process_state
+
+    def exit_when_closed() -> None:
+        pipe.poll(None)
+        os._exit(0)
+
+    retain_large_buffers()
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    threading.Thread(target=exit_when_closed, daemon=True).start()
+    runner = asyncio.Runner(loop_factory=uvloop.new_event_loop)
+    exit_stack = contextlib.AsyncExitStack()
+    metadata = runner.run(exit_stack.enter_async_context(connect_cluster(config)))
+    _process_state = _ProcessState(runner, create_handler(metadata), exit_stack)
+
+
+def _handle_batch(batch: object) -> Any:
+    return _process_state.runner.run(_process_state.handle_batch(batch))
