@@ -98,7 +98,7 @@ class DatasetEndpoints:
         return create_response(
             PublishRegistration(
                 dataset.dataset_id,
-                self._signer.create_capability("publish", dataset.dataset_id),
+                self._signer.create_capability("publish", dataset.dataset_id, holder=get_claims(request)),
                 placement,
                 dataset.collection_epoch,
                 dataset.publishes[publish_id].first_number,
