@@ -73,7 +73,7 @@ def run_shell(cluster, version, script, directory, *options):
     return cluster.run_pinch(*command, cwd=directory, check=False)
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("PINCH_TEST_SEED_COUNT", 4))))
+@pytest.mark.parametrize("seed", range(int(os.environ.get("PINCH_TEST_SEED_COUNT", 8))))
 def test_random_operations_equal_those_on_a_local_copy_across_runs(cluster, tmp_path, seed):
     sizes = {"a/a": 400_000, "a/b/a": 70_000, "a/b/b": 5, "a/c": 0, "b": 900_000, "c/a": 3000, "c/d": 200_000}
     files = {name: create_random_bytes(size, name) for name, size in sizes.items()} | {"c/b": None}

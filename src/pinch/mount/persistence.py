@@ -92,10 +92,9 @@ def restore_overlay(overlay: Overlay) -> None:
             if child is None or not child.is_directory:
                 raise FormatError(f"the parent directory of {os.fsdecode(path)} is missing")
             parent = child
-        node = overlay.get_child(parent, name)
         if isinstance(item, Change):
             restore_change(overlay, parent, name, item)
-        elif node and node.is_directory and stat.S_ISDIR(item.st_mode):
+        elif (node := overlay.get_child(parent, name)) and node.is_directory and stat.S_ISDIR(item.st_mode):
             node.is_stored = True
         else:
             node = linked_nodes.get(item.st_ino) or overlay.add_stored_node(item, item.st_mode)
@@ -107,16 +106,15 @@ def restore_overlay(overlay: Overlay) -> None:
 
 def restore_change(overlay: Overlay, parent: Node, name: bytes, change: Change) -> None:
     if change.source is None:
-        parent.detach_child(name)
+        parent.children[name] = None
+        parent.hidden_names.add(name)
         return
     source = overlay.manifest.find_file(unquote_to_bytes(change.source))
     if source is None:
         raise FormatError(f"{overlay.version.label} has no path {change.source}")
-    node = parent.children.get(name)
+    node = overlay.get_child(parent, name)
     if node is None:
-        node = overlay.nodes.get(source.ordinal + 1) or overlay.add_node(Node.from_file(source))
-        for old_parent, old_name in list(node.links):
-            old_parent.detach_child(old_name)
+        node = overlay.add_node(Node.from_file(source))
         parent.attach_child(name, node)
     node.mode, node.size, node.mtime_ns = change.mode, change.size, change.mtime_ns
     node.inherited, node.has_patch = change.inherited, change.has_patch
