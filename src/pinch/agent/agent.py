@@ -3,44 +3,48 @@
 import asyncio
 import contextlib
 import functools
-import os
 import socket
-import ssl
 from collections.abc import Coroutine
+from typing import TYPE_CHECKING
 
+from pinch.agent.admission import AdmissionClient
 from pinch.agent.disk import DiskTier
 from pinch.agent.driver import Driver
 from pinch.agent.fetcher import Fetcher
+from pinch.agent.guarded_arena import GuardedArena
 from pinch.agent.inference import InferenceHost
-from pinch.agent.metadata_client import MetadataClient
 from pinch.agent.reads import ReadTracker
 from pinch.agent.record import RunRecord
 from pinch.agent.report import create_report
-from pinch.agent.resources import get_cache_directory, get_memory_limit
+from pinch.agent.scratch import resolve_budget
 from pinch.agent.server import Reader, ReaderServer
 from pinch.agent.session import Services, Session
-from pinch.agent.settings import MAX_DEFAULT_BUDGET_BYTES, AgentSettings
+from pinch.agent.settings import AgentSettings
 from pinch.errors import PinchError, UnavailableError, UsageError
 from pinch.ipc import messages
-from pinch.ipc.arena import ArenaWriter
 from pinch.ipc.messages import Done, Failure, Request
 from pinch.model.access import MAX_OPEN_VERSION_COUNT, ORDINAL_BITS, ORDINAL_MASK
 from pinch.model.manifest import PageMissingError
 from pinch.model.names import parse_reference
-from pinch.model.protocol import Admission, AdmissionRequest
-from pinch.scheduler.budget import divide_budget
 from pinch.scheduler.limit import check_earlier_runs, resolve_max_fetch
 from pinch.scheduler.scheduler import Scheduler
-from pinch.transport.tls import create_client_context
 
-ADMISSION_TIMEOUT_SECONDS = 20
+if TYPE_CHECKING:
+    from pinch.shared_agent.cache import Lease
+
 MIN_POLL_SECONDS = 0.002
 MAX_POLL_SECONDS = 0.05
 INTERRUPT_GRACE_SECONDS = 1
 
 
 class Agent:
-    def __init__(self, settings: AgentSettings, listener: socket.socket) -> None:
+    def __init__(
+        self,
+        settings: AgentSettings,
+        listener: socket.socket,
+        admissions: AdmissionClient,
+        lease: "Lease | None",
+    ) -> None:
         self._loop = asyncio.get_running_loop()
         self._tasks: set[asyncio.Task[None]] = set()
         self._sessions: list[Session] = []
@@ -50,36 +54,31 @@ class Agent:
         self._is_finished = False
         self._poll_seconds = MIN_POLL_SECONDS
         self._page_requests: set[tuple[Reader, int]] = set()
-        memory_limit = get_memory_limit()
-        budget_bytes = settings.budget_bytes
-        if budget_bytes is None:
-            budget_bytes = min(memory_limit // 2, MAX_DEFAULT_BUDGET_BYTES)
-        budget = divide_budget(budget_bytes, memory_limit // 4)
-        try:
-            tls_context = create_client_context(settings.config.ca_certificate)
-        except (ssl.SSLError, ValueError, TypeError) as error:
-            raise UsageError(f"the client configuration has an invalid ca_certificate: {error}") from None
-        self._arena = ArenaWriter(budget.memory_slot_count)
-        disk = (
-            DiskTier(get_cache_directory(), budget.disk_slot_count, self._arena)
-            if budget.disk_slot_count
-            else None
-        )
+        self._admissions = admissions
+        budget = resolve_budget(settings.budget_bytes) if lease is None else lease.budget
+        self._arena = GuardedArena(budget.memory_slot_count)
+        is_reserved = settings.budget_bytes is not None
+        disk = DiskTier(budget.disk_slot_count, is_reserved, self._arena) if budget.disk_slot_count else None
         scheduler = Scheduler(budget)
         self._services = Services(
             settings,
             budget,
             scheduler,
-            Fetcher(tls_context, settings.stall_timeout, budget.memory_slot_count, scheduler.record_transfer),
-            MetadataClient(settings.config.metadata_addresses, tls_context),
+            Fetcher(
+                admissions.tls_context,
+                settings.stall_timeout,
+                budget.memory_slot_count,
+                scheduler.record_transfer,
+            ),
+            admissions.metadata,
             RunRecord(self._announce_failure),
             self._schedule_step,
             self._start_task,
         )
         address = listener.getsockname()[1:].decode()
-        self._reads = ReadTracker(self._services, self._sessions, f"pinch limit {address} 100%")
-        self._driver = Driver(self._services, self._sessions, self._arena, disk, self._reads.reply)
-        self._reads.start_demands = self._driver.start_demands
+        self._shared_cache = None if lease is None else lease.create_cache(self._arena, self._services)
+        self._driver = Driver(self._services, self._sessions, self._arena, disk, self._shared_cache)
+        self._reads = ReadTracker(self._services, self._sessions, self._driver, f"pinch limit {address} 100%")
         self._server = ReaderServer(
             listener, budget, self._arena.descriptor, self._handle_request, self._remove_reader
         )
@@ -92,6 +91,8 @@ class Agent:
             is_complete = exit_status == 0 and self._services.record.failure is None
             self._services.record.fail(UnavailableError("the run has ended, so no more data can be read"))
             await asyncio.gather(*(session.close(is_complete) for session in self._sessions))
+            if self._shared_cache is not None:
+                await self._shared_cache.flush_writes()
 
     def _start_task(self, coroutine: Coroutine[None, None, None]) -> asyncio.Task[None]:
         task = self._loop.create_task(coroutine)
@@ -111,7 +112,7 @@ class Agent:
 
     def _step(self) -> None:
         self._is_step_scheduled = False
-        self._driver.step()
+        self._driver.step(self._reads.reply)
 
     def _consume_logs(self) -> bool:
         records = self._server.consume_records()
@@ -230,13 +231,7 @@ class Agent:
             raise create_version_error(pinned, name, version)
         if len(self._sessions) == MAX_OPEN_VERSION_COUNT:
             raise UsageError(f"a run can open at most {MAX_OPEN_VERSION_COUNT} datasets")
-        run_id = os.urandom(16).hex()
-        query = services.settings.trace_query
-        request = AdmissionRequest(name, version, run_id, query)
-        token = services.settings.config.token
-        admission = await services.metadata.call(
-            "POST", "/v1/runs", token, request, Admission, ADMISSION_TIMEOUT_SECONDS
-        )
+        admission, run_id = await self._admissions.get_admission(name, version)
         session = Session(services, admission, run_id, len(self._sessions) << ORDINAL_BITS)
         if pinned is not None:
             await session.end_registration()
@@ -245,6 +240,7 @@ class Agent:
             self._pinned_references[name, version] = pinned
             return pinned
         try:
+            query = services.settings.trace_query
             check_earlier_runs(admission.traces, query, session.version.number, session.max_fetch_bytes)
         except PinchError:
             await session.end_registration()

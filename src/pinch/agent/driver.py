@@ -5,17 +5,20 @@ import functools
 import os
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from typing import TypeVar
+from typing import TYPE_CHECKING, TypeVar
 
 from pinch.agent.disk import DiskTier
+from pinch.agent.guarded_arena import GuardedArena
 from pinch.agent.session import Services, Session
 from pinch.agent.transfer import Transfer
-from pinch.ipc.arena import ArenaWriter
 from pinch.ipc.messages import MissingChunk
 from pinch.model.access import BLOCK_INDEX_BITS, BLOCK_INDEX_MASK, ORDINAL_BITS, ORDINAL_MASK
 from pinch.model.digest import BLOCKS_PER_CHUNK, Buffer, ChunkReference
-from pinch.model.manifest import File, PageMissingError
+from pinch.model.manifest import MAX_FILE_BYTES, File, PageMissingError
 from pinch.scheduler.instructions import Fetch, Instruction, Load, Reply, Spill
+
+if TYPE_CHECKING:
+    from pinch.shared_agent.cache import SharedCache
 
 # A fetch is cut into transfers of at most these sizes, so that both replicas of a chunk share it.
 DEMAND_TRANSFER_BLOCKS = 8
@@ -57,10 +60,17 @@ class BlockReceiver:
         self._chunk_key = fetch.first_key - self._first_index
 
     def receive_block(self, block_index: int, block: Buffer, digest: bytes) -> None:
+        self._driver.services.record.bytes_fetched += len(block)
+        self.store_block(block_index, block, digest, len(block))
+        if (shared_cache := self._driver.shared_cache) is not None:
+            name = self._session.dataset_id, self.location[2].digest, block_index
+            slot = self._slots[block_index - self._first_index]
+            shared_cache.add_block(name, digest, self._chunk_key + block_index, slot)
+
+    def store_block(self, block_index: int, block: Buffer, digest: bytes, fetched_bytes: int = 0) -> None:
         key, services = self._chunk_key + block_index, self._driver.services
         self._driver.arena.write_block(self._slots[block_index - self._first_index], key, block, digest)
-        services.record.bytes_fetched += len(block)
-        if services.scheduler.complete_block(key, len(block)):
+        if services.scheduler.complete_block(key, fetched_bytes):
             services.schedule_step()
 
     def get_block_view(self, block_index: int) -> memoryview:
@@ -84,19 +94,21 @@ class Driver:
         self,
         services: Services,
         sessions: list[Session],
-        arena: ArenaWriter,
+        arena: GuardedArena,
         disk: DiskTier | None,
-        on_reply: Callable[[int], None],
+        shared_cache: "SharedCache | None",
     ) -> None:
         self.services = services
         self.arena = arena
+        self.shared_cache = shared_cache
         self._sessions = sessions
         self._disk = disk
-        self._on_reply = on_reply
+        self._guarded_sessions: list[Session] = []
         self._loop = asyncio.get_running_loop()
         self._disk_threads = ThreadPoolExecutor(DISK_THREAD_COUNT)
 
-    def step(self) -> None:
+    def step(self, on_reply: Callable[[int], None]) -> None:
+        self._update_guard()
         scheduler = self.services.scheduler
         scheduler.is_prefetch_enabled = self.services.record.failure is None and all(
             session.fetched_blocks.size < session.max_fetch_bytes for session in self._sessions
@@ -106,16 +118,35 @@ class Driver:
             session.fetched_blocks.size - session.read_blocks.size < session.max_fetch_bytes / 2
             for session in self._sessions
         )
-        self._execute_instructions(scheduler.take_instructions())
+        self._execute_instructions(scheduler.take_instructions(), on_reply)
 
-    def start_demands(self) -> None:
-        self._execute_instructions(self.services.scheduler.take_demand_instructions())
+    def start_demands(self, admitted_keys: range, on_reply: Callable[[int], None]) -> None:
+        scheduler = self.services.scheduler
+        if self._guarded_sessions:
+            for key in admitted_keys:
+                if key in scheduler.cache.slots:
+                    self.arena.review_slot(scheduler.cache.slots[key])
+        self._execute_instructions(scheduler.take_demand_instructions(), on_reply)
 
-    def _execute_instructions(self, instructions: list[Instruction]) -> None:
+    def _update_guard(self) -> None:
+        """Once more than --max-fetch has been fetched, the first read of each block must be a demand."""
+        sessions = [
+            session for session in self._sessions if session.fetched_blocks.size > session.max_fetch_bytes
+        ]
+        if sessions != self._guarded_sessions:
+            self._guarded_sessions = sessions
+            self.arena.set_guard(self._is_withheld if sessions else None)
+
+    def _is_withheld(self, key: int) -> bool:
+        session = self._sessions[key >> BLOCK_INDEX_BITS >> ORDINAL_BITS]
+        is_unread = session.read_blocks.count_new_bytes(range(key, key + 1), MAX_FILE_BYTES) > 0
+        return is_unread and session in self._guarded_sessions
+
+    def _execute_instructions(self, instructions: list[Instruction], on_reply: Callable[[int], None]) -> None:
         loads, spills = [], []
         for instruction in instructions:
             if isinstance(instruction, Reply):
-                self._on_reply(instruction.request_id)
+                on_reply(instruction.request_id)
             elif isinstance(instruction, Fetch):
                 for slot in instruction.slots:
                     self.arena.invalidate_slot(slot)
@@ -145,6 +176,8 @@ class Driver:
             return
         file, _, chunk = receiver.location
         session.fetched_blocks.add_blocks(keys, file.entry.size)
+        if session.fetched_blocks.size > session.max_fetch_bytes:
+            self._update_guard()
         if fetch.is_demand and session.warmer is not None:
             session.warmer.note_miss()
         max_blocks = DEMAND_TRANSFER_BLOCKS if fetch.is_demand else PREFETCH_TRANSFER_BLOCKS
@@ -152,11 +185,13 @@ class Driver:
         size = -(-len(keys) // max(transfer_count, 1 + fetch.is_demand))
         for start in range(0, len(keys), size):
             indexes = {key % BLOCKS_PER_CHUNK for key in keys[start : start + size]}
-            self.services.fetcher.start_transfer(
-                Transfer(
-                    session, chunk, indexes, receiver, fetch.is_demand, get_block_view=receiver.get_block_view
-                )
+            transfer = Transfer(
+                session, chunk, indexes, receiver, fetch.is_demand, get_block_view=receiver.get_block_view
             )
+            if self.shared_cache is None:
+                self.services.fetcher.start_transfer(transfer)
+            else:
+                self.shared_cache.start_transfer(transfer, receiver.store_block)
 
     async def _load_blocks(self, disk: DiskTier, loads: list[Load]) -> None:
         await self._loop.run_in_executor(self._disk_threads, disk.read_blocks, loads)

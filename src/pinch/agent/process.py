@@ -1,34 +1,51 @@
 """The agent's process. `python -m pinch.agent.process` has the connection to its owner as standard input."""
 
 import asyncio
+import contextlib
 import gc
+import importlib
 import os
 import resource
 import socket
 import traceback
-from typing import Any, NoReturn
+from concurrent.futures import Future, ThreadPoolExecutor
+from typing import TYPE_CHECKING, Any, NoReturn
 
 import uvloop
 
-from pinch.agent.agent import Agent
+from pinch.agent.admission import AdmissionClient
 from pinch.agent.record import print_notice
 from pinch.agent.signals import ignore_job_signals
 from pinch.errors import PinchError
 from pinch.ipc.launch import Launch, receive_launch
-from pinch.ipc.messages import Failure, encode_packet
+from pinch.ipc.messages import MAX_MESSAGE_BYTES, Failure, encode_packet
+
+if TYPE_CHECKING:
+    from pinch.shared_agent.cache import Lease
 
 
 def run_private_agent(owner_descriptor: int) -> NoReturn:
     ignore_job_signals()
+    # Admission takes three round trips, during which most of the agent is imported (journal/launch.md).
+    importer = ThreadPoolExecutor(1)
+    imports = importer.submit(importlib.import_module, "pinch.agent.agent")
+    importer.shutdown(wait=False)
     owner = socket.socket(fileno=owner_descriptor)
-    if (received := receive_launch(owner)) is None:
+    launch, descriptors = receive_launch(owner)
+    if launch is None:
         os._exit(0)
-    run_agent(owner, *received)
+    run_agent(owner, launch, descriptors, imports=imports)
 
 
-def run_agent(owner: socket.socket, launch: Launch, descriptors: list[int]) -> NoReturn:
+def run_agent(
+    owner: socket.socket,
+    launch: Launch,
+    descriptors: list[int],
+    lease: "Lease | None" = None,
+    imports: Future[Any] | None = None,
+) -> NoReturn:
+    """Serve one run. `lease` is its part of a shared agent."""
     listener_descriptor, error_descriptor, *pidfds = descriptors
-    owner_descriptor = pidfds[0] if pidfds else owner.fileno()
     os.dup2(error_descriptor, 2)
     os.close(error_descriptor)
     for descriptor in (listener_descriptor, owner.fileno(), *pidfds):
@@ -37,30 +54,62 @@ def run_agent(owner: socket.socket, launch: Launch, descriptors: list[int]) -> N
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
     loop = uvloop.new_event_loop()
     loop.set_exception_handler(exit_on_exception)
-    loop.run_until_complete(serve(launch, socket.socket(fileno=listener_descriptor), owner_descriptor))
+    end = watch_owner(loop, owner, pidfds, lease)
+    loop.run_until_complete(serve(launch, socket.socket(fileno=listener_descriptor), end, lease, imports))
     os._exit(0)
 
 
-async def serve(launch: Launch, listener: socket.socket, owner_descriptor: int) -> None:
-    loop = asyncio.get_running_loop()
-    owner_exit = asyncio.Event()
-    loop.add_reader(owner_descriptor, owner_exit.set)
-    gc.freeze()
-    gc.set_threshold(20_000)
-    gc.enable()
-    try:
-        agent = Agent(launch.settings, listener)
-    except PinchError as error:
-        loop.add_reader(listener.fileno(), refuse_reader, listener, Failure.from_error(error))
-        await owner_exit.wait()
-        return
-    await owner_exit.wait()
-    loop.remove_reader(owner_descriptor)
-    await agent.close(exit_status=1)
+def watch_owner(
+    loop: asyncio.AbstractEventLoop, owner: socket.socket, pidfds: list[int], lease: "Lease | None"
+) -> asyncio.Event:
+    """Return an event that is set when the agent is to exit."""
+    end = asyncio.Event()
+
+    def handle_event(descriptor: int) -> None:
+        loop.remove_reader(descriptor)
+        if descriptor == owner.fileno():
+            packet = b""
+            with contextlib.suppress(ConnectionError):
+                packet = owner.recv(MAX_MESSAGE_BYTES)
+            if pidfds and not packet:
+                return
+        elif descriptor not in pidfds:
+            print_notice("the shared agent has exited, so this run can read no more data")
+        end.set()
+
+    for descriptor in (owner.fileno(), *pidfds, *([lease.supervisor_descriptor] if lease else [])):
+        loop.add_reader(descriptor, handle_event, descriptor)
+    return end
+
+
+async def serve(
+    launch: Launch,
+    listener: socket.socket,
+    end: asyncio.Event,
+    lease: "Lease | None",
+    imports: Future[Any] | None,
+) -> None:
+    async with contextlib.AsyncExitStack() as stack:
+        try:
+            admissions = AdmissionClient(launch.settings, launch.reference)
+            stack.push_async_callback(admissions.withdraw_unclaimed)
+            if imports is not None:
+                await asyncio.wrap_future(imports)
+            from pinch.agent.agent import Agent
+
+            gc.freeze()
+            gc.set_threshold(20_000)
+            gc.enable()
+            agent = Agent(launch.settings, listener, admissions, lease)
+            stack.push_async_callback(agent.close, exit_status=1)
+        except PinchError as error:
+            loop = asyncio.get_running_loop()
+            loop.add_reader(listener.fileno(), refuse_reader, listener, Failure.from_error(error))
+        await end.wait()
 
 
 def refuse_reader(listener: socket.socket, failure: Failure) -> None:
-    with listener.accept()[0] as connection:
+    with contextlib.suppress(ConnectionError), listener.accept()[0] as connection:
         connection.send(encode_packet((0, failure)), socket.MSG_NOSIGNAL)
 
 

@@ -7,7 +7,7 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from pinch.agent.driver import describe_block
+from pinch.agent.driver import Driver, describe_block
 from pinch.agent.record import print_notice
 from pinch.agent.server import Reader
 from pinch.agent.session import Services, Session
@@ -36,8 +36,10 @@ class Miss:
 
 
 class ReadTracker:
-    def __init__(self, services: Services, sessions: list[Session], raise_command: str) -> None:
-        self.start_demands: Callable[[], None] = services.schedule_step
+    def __init__(
+        self, services: Services, sessions: list[Session], driver: Driver, raise_command: str
+    ) -> None:
+        self._driver = driver
         self.timeline = TimelineRecorder(services.record, services.scheduler, services.budget)
         self._services = services
         self._sessions = sessions
@@ -179,7 +181,7 @@ class ReadTracker:
         miss.scheduler_id = next(self._scheduler_ids)
         self._scheduled_misses[miss.scheduler_id] = miss
         self._services.scheduler.request_blocks(miss.scheduler_id, keys)
-        self.start_demands()
+        self._driver.start_demands(keys, self.reply)
 
     def _block_miss(self, miss: Miss, session: Session, keys: range) -> None:
         chunk = describe_block(session, keys[-1], {})

@@ -34,6 +34,7 @@ class RunRecord:
         self.miss_count = 0
         self.bytes_read = 0
         self.bytes_fetched = 0
+        self.bytes_reused = 0
         self._on_failure = on_failure
         self._start_time = time.monotonic()
         self._stall_count = 0

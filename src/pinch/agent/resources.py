@@ -6,10 +6,6 @@ from collections.abc import Iterator
 from pathlib import Path
 
 
-def get_cache_directory() -> Path:
-    return Path(os.environ.get("PINCH_CACHE_DIR") or "/var/tmp")
-
-
 def iterate_limits(controller: str, v1_name: str, v2_name: str) -> Iterator[tuple[Path, int]]:
     """Yield the directory and limit of each cgroup that limits this process, ancestors included."""
     for line in Path("/proc/self/cgroup").read_text().splitlines():
@@ -35,7 +31,17 @@ def get_physical_memory() -> int:
 
 
 def get_memory_limit() -> int:
-    return min([get_physical_memory(), *(limit for _, limit in iterate_memory_limits())])
+    limits = (limit for _, limit in iterate_memory_limits())
+    return min([get_slurm_memory_limit() or get_physical_memory(), get_physical_memory(), *limits])
+
+
+def get_slurm_memory_limit() -> int:
+    """Return 0 if there is none. Some sites enforce it by sampling the job, without a cgroup."""
+    node_mib, cpu_mib, cpu_count = (
+        int(value) if (value := os.environ.get(name, "")).isdecimal() else 0
+        for name in ("SLURM_MEM_PER_NODE", "SLURM_MEM_PER_CPU", "SLURM_CPUS_ON_NODE")
+    )
+    return (node_mib or cpu_mib * cpu_count) << 20
 
 
 def get_memory_headroom() -> int:

@@ -5,15 +5,14 @@ import contextlib
 import mmap
 import os
 import socket
-import struct
 from collections import deque
 from collections.abc import Callable
 
 from pinch.ipc.access_log import LOG_BYTES, AccessLog, Record
+from pinch.ipc.launch import is_same_user
 from pinch.ipc.messages import MAX_MESSAGE_BYTES, Greeting, Reply, Request, decode_request, encode_packet
 from pinch.scheduler.budget import Budget
 
-CREDENTIALS = struct.Struct("iII")
 MAX_MESSAGES_PER_EVENT = 64
 
 
@@ -83,11 +82,7 @@ class ReaderServer:
             connection, _ = self._listener.accept()
         except (BlockingIOError, ConnectionError):
             return
-        # An abstract socket has no file permissions.
-        _, user_id, _ = CREDENTIALS.unpack(
-            connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, CREDENTIALS.size)
-        )
-        if user_id != os.geteuid():
+        if not is_same_user(connection):
             connection.close()
             return
         connection.setblocking(False)

@@ -1,4 +1,4 @@
-"""What an agent is started with, and the defaults that fit the machine."""
+"""What an agent is started with."""
 
 import msgspec
 
@@ -6,7 +6,6 @@ from pinch.config import ClientConfig
 from pinch.model.protocol import TraceQuery
 
 DEFAULT_STALL_TIMEOUT_SECONDS = 300.0
-MAX_DEFAULT_BUDGET_BYTES = 2 << 30
 
 
 class AgentSettings(msgspec.Struct, frozen=True):

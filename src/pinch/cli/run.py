@@ -25,7 +25,8 @@ from pinch.scheduler.limit import resolve_max_fetch
 @click.option(
     "--cache-budget",
     metavar="SIZE",
-    help="Limit on memory and scratch disk for the cache. [default: half of the memory limit, at most 2GiB]",
+    help="Limit on memory and scratch disk for the cache. "
+    "[default: the shared agent's, or else a quarter of the memory limit and half of the free scratch space]",
 )
 @click.option(
     "--max-fetch",

@@ -23,6 +23,7 @@ from pinch.ipc.channel import AgentLostError, finish_agent
 from pinch.ipc.launch import AgentHandle, Launch
 from pinch.ipc.messages import AGENT_ADDRESS_VARIABLE
 from pinch.reports.history import record_run
+from pinch.shared_agent.protocol import launch_shared_run
 
 
 class Attachment:
@@ -85,10 +86,33 @@ def start_agent(reference: str, options: dict[str, int | float | str | None]) ->
     """An agent that a multiprocessing worker starts lives as long as the worker's parent."""
     parent_pid = get_parent_pid()
     command = sys.orig_argv if parent_pid is None else read_command(parent_pid)
+    if hasattr(sys, "ps1"):  # Interactive sessions have the same command line, but are not identical runs.
+        command = [*command, os.urandom(8).hex()]
     settings = msgspec.structs.replace(
         AgentSettings(load_client_config(), create_trace_query(command)),
         **{name: value for name, value in options.items() if value is not None},
     )
+    launch, address, agent = Launch(settings, reference), get_tree_address(), None
+    pidfds = [] if parent_pid is None else [os.pidfd_open(parent_pid)]
+    try:
+        if shared := launch_shared_run(launch, address, pidfds):
+            agent, address = shared
+        else:
+            agent = spawn_private_agent()
+            address = agent.launch(launch, address, pidfds)
+        return join_run(address, agent)
+    except BaseException as error:
+        if agent is not None:
+            agent.stop()
+        if address and isinstance(error, OSError) and error.errno == errno.EADDRINUSE:
+            return join_run(address, None)  # Another process of the tree was first.
+        raise
+    finally:
+        for descriptor in pidfds:
+            os.close(descriptor)
+
+
+def spawn_private_agent() -> AgentHandle:
     connection, agent_end = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
     with agent_end:
         for end in (connection, agent_end):
@@ -99,21 +123,7 @@ def start_agent(reference: str, options: dict[str, int | float | str | None]) ->
             stdout=subprocess.DEVNULL,
             start_new_session=True,
         )
-    agent = AgentHandle(connection, process.wait)
-    pidfds = [] if parent_pid is None else [os.pidfd_open(parent_pid)]
-    address = get_tree_address()
-    try:
-        return join_run(agent.launch(Launch(settings, reference), address, pidfds), agent)
-    except BaseException as error:
-        if pidfds:
-            process.kill()  # It ignores the end of the connection.
-        agent.stop()
-        if address and isinstance(error, OSError) and error.errno == errno.EADDRINUSE:
-            return join_run(address, None)  # Another process of the tree was first.
-        raise
-    finally:
-        for descriptor in pidfds:
-            os.close(descriptor)
+    return AgentHandle(connection, process.wait)
 
 
 def join_run(address: str, agent: AgentHandle | None) -> AgentClient:

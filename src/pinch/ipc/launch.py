@@ -1,13 +1,14 @@
 """How an agent is started and stopped: the connection between it and the process that owns its run.
 
 The owner sends one Launch with two descriptors: the run's listener and the owner's standard error. The agent
-lives until the owner ends the connection or dies. Given a pidfd as a third descriptor, it lives until that
-process exits.
+lives until the owner sends None or dies. Given a pidfd as a third descriptor, that process's exit counts
+instead of the owner's.
 """
 
 import contextlib
 import os
 import socket
+import struct
 from collections.abc import Callable, Sequence
 
 import msgspec
@@ -15,10 +16,16 @@ import msgspec
 from pinch.agent.settings import AgentSettings
 from pinch.ipc.messages import MAX_MESSAGE_BYTES, encode_packet
 
+# Of these messages, the readers' messages and the shared memory. A shared agent may be another installation.
+PROTOCOL_VERSION = 1
+MAX_DESCRIPTOR_COUNT = 3
+CREDENTIALS = struct.Struct("iII")
+
 
 class Launch(msgspec.Struct, tag=True):
     settings: AgentSettings
     reference: str | None  # The version to ask admission for at once.
+    protocol_version: int = PROTOCOL_VERSION
 
 
 class AgentHandle:
@@ -37,7 +44,8 @@ class AgentHandle:
     def stop(self) -> None:
         """Return once the agent has exited."""
         with self.connection, contextlib.suppress(ConnectionError):
-            self.connection.shutdown(socket.SHUT_WR)  # Closing is not enough: forked processes have copies.
+            # Closing is not enough, since forked processes have copies.
+            self.connection.send(encode_packet(None), socket.MSG_NOSIGNAL)
             self.connection.recv(1)
         self._reap_process()
 
@@ -54,6 +62,16 @@ def create_listener(address: str) -> socket.socket:
     return listener
 
 
-def receive_launch(owner: socket.socket) -> tuple[Launch, list[int]] | None:
-    packet, descriptors, _, _ = socket.recv_fds(owner, MAX_MESSAGE_BYTES, 3)
-    return (msgspec.msgpack.decode(packet, type=Launch), descriptors) if packet else None
+def get_peer_credentials(connection: socket.socket) -> tuple[int, int, int]:
+    """Return the process, user and group IDs."""
+    return CREDENTIALS.unpack(connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, CREDENTIALS.size))
+
+
+def is_same_user(connection: socket.socket) -> bool:
+    """An abstract socket has no file permissions, so both ends must ask."""
+    return get_peer_credentials(connection)[1] == os.geteuid()
+
+
+def receive_launch(owner: socket.socket) -> tuple[Launch | None, list[int]]:
+    packet, descriptors, _, _ = socket.recv_fds(owner, MAX_MESSAGE_BYTES, MAX_DESCRIPTOR_COUNT)
+    return msgspec.msgpack.decode(packet, type=Launch | None) if packet else None, descriptors

@@ -139,6 +139,7 @@ class Report(msgspec.Struct):
     miss_count: int = 0
     bytes_read: int = 0
     bytes_fetched: int = 0
+    bytes_reused: int = 0  # From a shared agent's disk cache instead of the network.
     distinct_bytes_read: int = 0
     distinct_bytes_fetched: int = 0
     unused_prefetch_bytes: int = 0
@@ -157,9 +158,10 @@ class Report(msgspec.Struct):
         if not self.cache_budget_bytes:
             return f"pinch: the run failed: {self.failure}"
         share = self.distinct_bytes_fetched / max(self.version_bytes, 1)
+        reused = f", {format_size(self.bytes_reused)} from the shared cache" if self.bytes_reused else ""
         summary = (
             f"pinch: {self.version}: fetched {share:.2%} of {format_size(self.version_bytes)} "
-            f"({format_size(self.bytes_fetched)} transferred), read {format_size(self.bytes_read)}, "
+            f"({format_size(self.bytes_fetched)} transferred{reused}), read {format_size(self.bytes_read)}, "
             f"stalled {self.stall_seconds:.2f} s"
         )
         return f"pinch: the run failed: {self.failure}\n{summary}" if self.failure else summary

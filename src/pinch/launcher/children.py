@@ -6,6 +6,7 @@
 import contextlib
 import gc
 import os
+import signal
 import socket
 import sys
 from collections.abc import Callable
@@ -82,9 +83,17 @@ def fork_spare_agent() -> None:
 def start_agent(settings: "AgentSettings", reference: str | None = None) -> tuple["AgentHandle", str]:
     """Return the agent and its address. With a `reference`, its admission overlaps the agent's start."""
     from pinch.ipc.launch import AgentHandle, Launch
+    from pinch.shared_agent.protocol import launch_shared_run
 
+    launch = Launch(settings, reference)
+    if shared := launch_shared_run(launch):
+        for child in _spare_agents:
+            os.kill(child.pid, signal.SIGKILL)
+            child.stop()
+        _spare_agents.clear()
+        return shared
     if not _spare_agents:
         fork_spare_agent()
     child = _spare_agents.pop()
     agent = AgentHandle(child.connection, child.stop)
-    return agent, agent.launch(Launch(settings, reference))
+    return agent, agent.launch(launch)

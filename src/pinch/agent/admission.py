@@ -1,0 +1,54 @@
+"""Requests for admission. The first is sent while the rest of the agent is still being imported."""
+
+import asyncio
+import contextlib
+import os
+import ssl
+
+from pinch.agent.metadata_client import MetadataClient
+from pinch.agent.settings import AgentSettings
+from pinch.errors import PinchError, UsageError
+from pinch.model.names import parse_reference
+from pinch.model.protocol import Admission, AdmissionRequest
+from pinch.transport.tls import create_client_context
+
+ADMISSION_TIMEOUT_SECONDS = 20
+WITHDRAWAL_TIMEOUT_SECONDS = 1.5
+
+
+class AdmissionClient:
+    def __init__(self, settings: AgentSettings, first_reference: str | None) -> None:
+        try:
+            self.tls_context = create_client_context(settings.config.ca_certificate)
+        except (ssl.SSLError, ValueError, TypeError) as error:
+            raise UsageError(f"the client configuration has an invalid ca_certificate: {error}") from None
+        self.metadata = MetadataClient(settings.config.metadata_addresses, self.tls_context)
+        self._settings = settings
+        self._unclaimed: dict[tuple[str, str], asyncio.Task[tuple[Admission, str]]] = {}
+        if first_reference is not None:
+            reference = parse_reference(first_reference)
+            self._unclaimed[reference] = asyncio.create_task(self._request_admission(*reference))
+
+    async def get_admission(self, name: str, version: str) -> tuple[Admission, str]:
+        """Return the admission and the ID under which the run is registered."""
+        task = self._unclaimed.pop((name, version), None)
+        return await (task or self._request_admission(name, version))
+
+    async def withdraw_unclaimed(self) -> None:
+        """End the registration of a run that was refused locally or never opened its version."""
+        while self._unclaimed:
+            with contextlib.suppress(PinchError, TimeoutError):
+                async with asyncio.timeout(WITHDRAWAL_TIMEOUT_SECONDS):
+                    admission, run_id = await self._unclaimed.popitem()[1]
+                    target = f"/v1/runs/{admission.version.dataset_id}/{run_id}"
+                    await self.metadata.request(
+                        "DELETE", target, admission.capability, None, WITHDRAWAL_TIMEOUT_SECONDS
+                    )
+
+    async def _request_admission(self, name: str, version: str) -> tuple[Admission, str]:
+        run_id = os.urandom(16).hex()
+        request = AdmissionRequest(name, version, run_id, self._settings.trace_query)
+        admission = await self.metadata.call(
+            "POST", "/v1/runs", self._settings.config.token, request, Admission, ADMISSION_TIMEOUT_SECONDS
+        )
+        return admission, run_id

@@ -1,0 +1,109 @@
+"""The shared agent's socket. A client sends one request and gets one reply.
+
+After a Launch, the connection belongs to the run, as that of a private agent does.
+"""
+
+import os
+import socket
+from collections.abc import Sequence
+from typing import TypeVar
+
+import msgspec
+from blake3 import blake3
+
+from pinch.errors import UnavailableError
+from pinch.ipc.launch import AgentHandle, Launch, is_same_user
+from pinch.ipc.messages import MAX_MESSAGE_BYTES, Done, Failure, Message, encode_packet
+
+# A job's cgroup and lifetime are its own, so it uses no agent from outside, and lends its agent to nobody.
+SCOPE_VARIABLES = ("PINCH_CACHE_DIR", "SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID", "JOB_ID")
+REPLY_TIMEOUT_SECONDS = 30
+
+
+class GetStatus(msgspec.Struct, tag=True):
+    pass
+
+
+class Stop(msgspec.Struct, tag=True):
+    is_forced: bool
+
+
+class RunStatus(msgspec.Struct):
+    address: str  # What `pinch limit` takes.
+    reference: str | None
+    owner_pid: int
+    agent_pid: int
+
+
+class Status(msgspec.Struct):
+    pid: int
+    cache_budget_bytes: int
+    cache_directory: str
+    disk_bytes: int
+    cached_bytes: int
+    run_memory_bytes: int
+    max_run_count: int
+    runs: list[RunStatus]
+
+
+class StatusReply(Message):
+    status: Status
+
+
+Request = Launch | GetStatus | Stop
+Reply = Done | Failure | StatusReply
+ExpectedReply = TypeVar("ExpectedReply", bound=Reply)
+
+
+def get_address() -> str:
+    values = [os.path.normpath(os.environ.get(name, "")) for name in SCOPE_VARIABLES]
+    return f"pinch-agent-{os.geteuid()}-{blake3(ascii(values).encode()).hexdigest(8)}"
+
+
+def connect_to_shared_agent() -> socket.socket | None:
+    connection = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+    connection.settimeout(None)
+    # Any user can bind an abstract address, and a Launch holds a token.
+    if connection.connect_ex("\0" + get_address()) == 0 and is_same_user(connection):
+        return connection
+    connection.close()
+    return None
+
+
+def launch_shared_run(
+    message: Launch, address: str | None = None, pidfds: Sequence[int] = ()
+) -> tuple[AgentHandle, str] | None:
+    """Return the run's agent and address, or None if the run is to have a private agent."""
+    if message.settings.budget_bytes is not None or (connection := connect_to_shared_agent()) is None:
+        return None
+    agent = AgentHandle(connection)
+    try:
+        address = agent.launch(message, address, pidfds)
+        receive_reply(connection, Done)
+    except BaseException:
+        connection.close()
+        raise
+    return agent, address
+
+
+def call_shared_agent(
+    connection: socket.socket, request: Request, reply_type: type[ExpectedReply]
+) -> ExpectedReply:
+    connection.send(encode_packet(request))
+    return receive_reply(connection, reply_type)
+
+
+def receive_reply(connection: socket.socket, reply_type: type[ExpectedReply]) -> ExpectedReply:
+    connection.settimeout(REPLY_TIMEOUT_SECONDS)
+    try:
+        packet = connection.recv(MAX_MESSAGE_BYTES)
+    except OSError as error:
+        raise UnavailableError(f"the shared agent did not answer: {error}") from None
+    connection.settimeout(None)
+    if not packet:
+        raise UnavailableError("the shared agent exited before it answered")
+    reply = msgspec.msgpack.decode(packet, type=Reply)
+    if isinstance(reply, Failure):
+        raise reply.create_error()
+    assert isinstance(reply, reply_type)
+    return reply
