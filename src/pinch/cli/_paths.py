@@ -1,6 +1,7 @@
 """Opens the NAME[@VERSION][/PATH] argument of `ls` and `cat`."""
 
 import contextlib
+import os
 from collections.abc import Iterator
 
 from pinch.agent.resources import get_memory_limit
@@ -11,7 +12,7 @@ from pinch.config import load_client_config
 from pinch.errors import NotFoundError
 from pinch.launcher.children import start_agent
 from pinch.model.manifest import File
-from pinch.model.names import parse_reference
+from pinch.model.names import parse_location
 
 BUDGET_BYTES = 64 << 20
 
@@ -19,16 +20,14 @@ BUDGET_BYTES = 64 << 20
 @contextlib.contextmanager
 def open_location(location: str, path: str) -> Iterator[tuple[Dataset, File]]:
     """`path` continues `location`. The user has named what to read, so no --max-fetch limit applies."""
-    reference, _, prefix = location.removeprefix("pinch://").partition("/")
-    parse_reference(reference)
-    path = f"{prefix}/{path}".strip("/")
+    reference, full_path = parse_location(f"{location}/{path}")
     budget_bytes = min(BUDGET_BYTES, get_memory_limit() // 4)
     agent, address = start_agent(AgentSettings(load_client_config(), None, budget_bytes, "100%"))
     try:
         dataset = Dataset(VersionReader(AgentClient(address), reference))
-        file = dataset.find_file(path)
+        file = dataset.find_file(full_path)
         if file is None:
-            raise NotFoundError(f"{dataset.version} has no path {path!r}")
+            raise NotFoundError(f"{dataset.version} has no path {os.fsdecode(full_path)!r}")
         yield dataset, file
     finally:
         agent.stop()

@@ -26,7 +26,8 @@ def command(names: tuple[str, ...], force: bool) -> None:
         is_complete = True
         for name in [parse_dataset_name(name) for name in names] or await fetch_datasets(metadata):
             try:
-                file_count, size, errors = await collect_garbage(metadata, name, force)
+                result = await collect_garbage(metadata, name, force)
+                file_count, size, errors = result.deleted_file_count, result.deleted_bytes, result.errors
                 click.echo(f"{name}: deleted {file_count} chunk files, {format_size(size)}")
             except ConflictError as error:
                 errors = [str(error)]

@@ -1,75 +1,80 @@
 """`pinch publish`."""
 
-import signal
+import contextlib
 import time
 from pathlib import Path
 
 import click
-from rich.console import Console
-from rich.progress import BarColumn, DownloadColumn, Progress, TimeRemainingColumn, TransferSpeedColumn
 
+from pinch.cli._datasets import (
+    exclude_option,
+    interrupt_on_sigterm,
+    json_option,
+    processes_option,
+    show_progress,
+    timeout_option,
+)
+from pinch.cli._tables import print_json
 from pinch.config import load_client_config
 from pinch.model.names import format_size
-from pinch.publisher.publish import DEFAULT_TIMEOUT_SECONDS, PublishResult, publish_directory
+from pinch.publisher.publish import PublishResult, publish_directory
 
 
 @click.command()
 @click.argument("source_directory", type=click.Path(path_type=Path))
 @click.argument("name")
-@click.option(
-    "--processes",
-    type=click.IntRange(1, 256),
-    help="Upload processes; each needs about 150 MiB.  [default: the CPU count, from 4 to 16]",
-)
-@click.option(
-    "--timeout",
-    type=click.FloatRange(0),
-    default=DEFAULT_TIMEOUT_SECONDS,
-    show_default=True,
-    help="Seconds to retry while the cluster cannot store data.",
-)
-def command(source_directory: Path, name: str, processes: int | None, timeout: float) -> None:
+@exclude_option
+@processes_option
+@timeout_option
+@json_option
+def command(
+    source_directory: Path,
+    name: str,
+    exclude: tuple[str, ...],
+    processes: int | None,
+    timeout: float,
+    as_json: bool,
+) -> None:
     """Publish SOURCE_DIRECTORY as the next version of the dataset NAME, and print NAME@VERSION.
 
     Only chunks that the dataset lacks are uploaded, so running the command again resumes it. A tree that
     equals the latest version creates no new one.
     """
     config = load_client_config()
-    signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
+    interrupt_on_sigterm()
     started_at = time.monotonic()
-    console = Console(stderr=True)
-    columns = (
-        "{task.description}",
-        BarColumn(),
-        DownloadColumn(True),
-        TransferSpeedColumn(),
-        TimeRemainingColumn(),
-    )
-    with Progress(*columns, console=console, transient=True, disable=not console.is_terminal) as progress:
-        task = progress.add_task("", total=None)
 
-        def report_progress(step: str, done_bytes: int, total_bytes: int) -> None:
-            progress.update(task, description=step)
-            if total_bytes:
-                progress.update(task, completed=done_bytes, total=total_bytes)
-
-        def print_result(result: PublishResult) -> None:
-            version = result.version
-            progress.stop()
-            click.echo(
-                f"pinch: {'published' if result.is_new else 'already published as'} {version.label}: "
-                f"{version.file_count} files, {format_size(version.size)}; "
-                f"uploaded {format_size(result.uploaded_bytes)} in {time.monotonic() - started_at:.1f} s",
-                err=True,
+    def print_result(result: PublishResult) -> None:
+        version = result.version
+        progress_bar.close()
+        click.echo(
+            f"pinch: {'published' if result.is_new else 'already published as'} {version.label}: "
+            f"{version.file_count} files, {format_size(version.size)}; "
+            f"uploaded {format_size(result.uploaded_bytes)} in {time.monotonic() - started_at:.1f} s",
+            err=True,
+        )
+        if as_json:
+            print_json(
+                {
+                    "version": version.label,
+                    "manifest_digest": version.manifest_digest,
+                    "size": version.size,
+                    "file_count": version.file_count,
+                    "is_new": result.is_new,
+                    "uploaded_bytes": result.uploaded_bytes,
+                }
             )
+        else:
             click.echo(version.label)
 
+    with contextlib.ExitStack() as progress_bar:
         publish_directory(
             config,
             source_directory,
             name,
+            exclude_patterns=exclude,
             process_count=processes,
             timeout_seconds=timeout,
-            report_progress=report_progress,
+            report_progress=progress_bar.enter_context(show_progress()),
             acknowledge=print_result,
         )

@@ -122,6 +122,10 @@ def parse_entry_key(key: bytes) -> bytes:
     return join_path(directory, name)
 
 
+def parse_segment_path(key: bytes) -> bytes:
+    return key[len(SEGMENT_PREFIX) :].partition(b"\0")[0]
+
+
 def validate_entry(key: bytes, entry: Entry) -> None:
     path = parse_entry_key(key)
     if (

@@ -23,6 +23,13 @@ def parse_reference(reference: str) -> tuple[str, str]:
     return match[1], "" if match[2] in (None, LATEST_TAG) else match[2]
 
 
+def parse_location(location: str) -> tuple[str, bytes]:
+    """Split [pinch://]NAME[@VERSION][/PATH] into a valid reference and a normalized path."""
+    reference, _, path = location.removeprefix("pinch://").partition("/")
+    parse_reference(reference)
+    return reference, normalize_path(path)
+
+
 def validate_tag(tag: str) -> str:
     if not re.fullmatch(NAME_PATTERN, tag) or tag.isdigit() or tag == LATEST_TAG:
         raise UsageError(

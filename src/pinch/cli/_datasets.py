@@ -1,0 +1,117 @@
+"""Options and output that `publish`, `export`, `diff` and `verify` share."""
+
+import contextlib
+import json
+import os
+import signal
+import sys
+from collections.abc import Awaitable, Callable, Iterator, Mapping
+from typing import TypeVar
+
+import click
+from rich.console import Console
+from rich.progress import BarColumn, DownloadColumn, Progress, TimeRemainingColumn, TransferSpeedColumn
+
+from pinch.cluster.administration import call_cluster
+from pinch.cluster.process_pool import ProcessPool, get_default_process_count
+from pinch.config import load_client_config
+from pinch.datasets.fetcher import open_fetcher
+from pinch.datasets.tree import VersionTree
+from pinch.publisher.publish import DEFAULT_TIMEOUT_SECONDS, ProgressCallback
+from pinch.transport.client import MetadataClient
+
+T = TypeVar("T")
+
+exclude_option = click.option(
+    "--exclude",
+    metavar="GLOB",
+    multiple=True,
+    help="Skip files and directories with this name or, if GLOB has a slash, this path in the version.",
+)
+processes_option = click.option(
+    "--processes",
+    type=click.IntRange(1, 256),
+    help="Transfer processes; each needs about 150 MiB.  [default: the CPU count, from 4 to 16]",
+)
+timeout_option = click.option(
+    "--timeout",
+    type=click.FloatRange(0, min_open=True),
+    default=DEFAULT_TIMEOUT_SECONDS,
+    show_default=True,
+    help="Seconds to retry while the cluster is unavailable.",
+)
+json_option = click.option("--json", "as_json", is_flag=True, help="Print a JSON object.")
+
+
+def interrupt_on_sigterm() -> None:
+    """Let the command end its registration, as it does after Ctrl-C."""
+    signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
+
+
+def call_with_version(
+    function: Callable[[ProcessPool, VersionTree], Awaitable[T]],
+    reference: str,
+    timeout_seconds: float,
+    process_count: int | None = None,
+) -> T:
+    config = load_client_config()
+    interrupt_on_sigterm()
+
+    async def call_function(metadata: MetadataClient) -> T:
+        pool = ProcessPool(config, metadata, process_count or get_default_process_count())
+        async with open_fetcher(metadata, reference, timeout_seconds) as fetcher:
+            return await function(pool, VersionTree(fetcher))
+
+    return call_cluster(call_function, config)
+
+
+@contextlib.contextmanager
+def show_progress() -> Iterator[ProgressCallback]:
+    """Show a progress bar if standard error is a terminal."""
+    console = Console(stderr=True)
+    columns = (BarColumn(), DownloadColumn(True), TransferSpeedColumn(), TimeRemainingColumn())
+    with Progress(
+        "{task.description}",
+        *columns,
+        console=console,
+        transient=True,
+        redirect_stdout=sys.stdout.isatty(),
+        disable=not console.is_terminal,
+    ) as progress:
+        task = progress.add_task("", total=None)
+
+        def report_progress(step: str, done_bytes: int, total_bytes: int) -> None:
+            progress.update(task, description=step)
+            if done_bytes or total_bytes:
+                progress.update(task, completed=done_bytes, total=total_bytes or None)
+
+        yield report_progress
+
+
+def format_path(path: bytes) -> str:
+    """Quote a path that has control characters or is not valid text, so that it stays on its line."""
+    text = os.fsdecode(path) or "."
+    return text if text.isprintable() and text[0] not in "'\"" else repr(text)
+
+
+class RecordPrinter:
+    """Prints a list as it is produced: as lines, or as the array `name` of one JSON object."""
+
+    def __init__(self, name: str, as_json: bool) -> None:
+        self._as_json = as_json
+        self._head = f'{{"{name}": ['
+        self._is_empty = True
+
+    def print_record(self, line: str, record: Mapping[str, object]) -> None:
+        if self._as_json:
+            # Unlike msgspec, json escapes the surrogates that stand for a path's invalid bytes.
+            sys.stdout.write(f"{self._head if self._is_empty else ','}\n{json.dumps(record)}")
+        else:
+            sys.stdout.write(f"{line}\n")
+        self._is_empty = False
+
+    def print_summary(self, message: str, fields: Mapping[str, object]) -> None:
+        if self._as_json:
+            sys.stdout.write(f"{self._head if self._is_empty else ''}\n], {json.dumps(fields)[1:]}\n")
+        sys.stdout.flush()
+        click.echo(f"pinch: {message}", err=True)

@@ -1,0 +1,70 @@
+"""`pinch diff`."""
+
+import os
+import stat
+import sys
+from typing import get_args
+
+import click
+
+from pinch.cli._datasets import RecordPrinter, call_with_version, format_path, json_option, timeout_option
+from pinch.cluster.process_pool import ProcessPool
+from pinch.datasets.diff import ChangeKind, iterate_changes
+from pinch.datasets.fetcher import open_fetcher
+from pinch.datasets.tree import VersionTree
+from pinch.model.manifest import Entry
+from pinch.model.names import normalize_path
+
+
+def describe_entry(entry: Entry | None) -> dict[str, object] | None:
+    if entry is None:
+        return None
+    return {
+        "type": "directory" if stat.S_ISDIR(entry.mode) else "file",
+        "size": entry.size,
+        "mode": stat.S_IMODE(entry.mode),
+        "mtime_ns": entry.mtime_ns,
+    }
+
+
+@click.command()
+@click.argument("old_reference", metavar="NAME[@VERSION]")
+@click.argument("new_reference", metavar="NAME[@VERSION]")
+@click.argument("path", default="")
+@click.option("--exit-code", is_flag=True, help="Exit with status 1 if there is a change.")
+@timeout_option
+@json_option
+def command(
+    old_reference: str, new_reference: str, path: str, exit_code: bool, timeout: float, as_json: bool
+) -> None:
+    """List the paths that the second version adds, removes or modifies, optionally below PATH.
+
+    `metadata` means that only the mode or the modification time differs. No file's data is fetched.
+    """
+    counts = dict.fromkeys(get_args(ChangeKind), 0)
+    printer = RecordPrinter("changes", as_json)
+
+    async def print_changes(pool: ProcessPool, old_tree: VersionTree) -> None:
+        async with open_fetcher(pool.metadata, new_reference, timeout) as fetcher:
+            changes = iterate_changes(old_tree, VersionTree(fetcher), normalize_path(path))
+            async for kind, changed_path, old, new in changes:
+                counts[kind] += 1
+                is_directory = any(stat.S_ISDIR(entry.mode) for entry in [new or old] if entry)
+                printer.print_record(
+                    f"{kind:<8}  {format_path(changed_path)}{'/' * is_directory}",
+                    {
+                        "change": kind,
+                        "path": os.fsdecode(changed_path),
+                        "old": describe_entry(old),
+                        "new": describe_entry(new),
+                    },
+                )
+        old_label, new_label = old_tree.version.label, fetcher.version.label
+        printer.print_summary(
+            f"{old_label} to {new_label}: {', '.join(f'{count} {kind}' for kind, count in counts.items())}",
+            {"old_version": old_label, "new_version": new_label, "counts": counts},
+        )
+
+    call_with_version(print_changes, old_reference, timeout)
+    if exit_code and any(counts.values()):
+        sys.exit(1)

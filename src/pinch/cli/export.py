@@ -1,0 +1,71 @@
+"""`pinch export`."""
+
+import dataclasses
+import os
+import time
+
+import click
+
+from pinch.cli._datasets import (
+    call_with_version,
+    exclude_option,
+    json_option,
+    processes_option,
+    show_progress,
+    timeout_option,
+)
+from pinch.cli._tables import print_json
+from pinch.cluster.process_pool import ProcessPool
+from pinch.datasets.directory import create_selection
+from pinch.datasets.export import export_selection
+from pinch.datasets.tree import VersionTree
+from pinch.model.names import format_size, parse_location
+from pinch.publisher.source import create_exclusion_filter
+
+
+@click.command()
+@click.argument("location", metavar="NAME[@VERSION][/PATH]")
+@click.argument("directory", type=click.Path(file_okay=False))
+@click.option("--overwrite", is_flag=True, help="Replace existing files whose content differs.")
+@exclude_option
+@processes_option
+@timeout_option
+@json_option
+def command(
+    location: str,
+    directory: str,
+    overwrite: bool,
+    exclude: tuple[str, ...],
+    processes: int | None,
+    timeout: float,
+    as_json: bool,
+) -> None:
+    """Copy a version, or the contents of its directory PATH, or its file PATH, into DIRECTORY.
+
+    Every byte is verified. Data that is already there is kept, so running the command again resumes it.
+    """
+    reference, path = parse_location(location)
+    started_at = time.monotonic()
+
+    async def export_version(pool: ProcessPool, tree: VersionTree) -> None:
+        selection = await create_selection(
+            tree, path, create_exclusion_filter(exclude), os.fsencode(directory)
+        )
+        with show_progress() as report_progress:
+            result = await export_selection(pool, selection, overwrite, report_progress)
+        version = tree.version
+        click.echo(
+            f"pinch: exported {version.label}: {result.file_count} files, {format_size(result.size)}; "
+            f"downloaded {format_size(result.downloaded_bytes)} in {time.monotonic() - started_at:.1f} s",
+            err=True,
+        )
+        if as_json:
+            print_json(
+                {
+                    "version": version.label,
+                    "manifest_digest": version.manifest_digest,
+                    **dataclasses.asdict(result),
+                }
+            )
+
+    call_with_version(export_version, reference, timeout, processes)

@@ -1,0 +1,120 @@
+"""`pinch verify`."""
+
+import os
+import sys
+from collections.abc import Callable
+from functools import partial
+from typing import get_args
+
+import click
+
+from pinch.cli._datasets import (
+    RecordPrinter,
+    call_with_version,
+    exclude_option,
+    format_path,
+    json_option,
+    processes_option,
+    show_progress,
+    timeout_option,
+)
+from pinch.cluster.process_pool import ProcessPool
+from pinch.datasets.directory import FileState, compare_directory, create_selection
+from pinch.datasets.replicas import Problem, ProblemKind, verify_replicas
+from pinch.datasets.tree import VersionTree
+from pinch.model.names import format_size, parse_location
+from pinch.publisher.source import create_exclusion_filter
+
+
+async def print_bad_replicas(
+    root: bytes, is_excluded: Callable[[bytes], bool], as_json: bool, pool: ProcessPool, tree: VersionTree
+) -> int:
+    """Return the exit status."""
+    counts = dict.fromkeys(get_args(ProblemKind), 0)
+    printer = RecordPrinter("problems", as_json)
+
+    def print_problem(problem: Problem) -> None:
+        kind, node, digest, path, chunk_index = problem
+        counts[kind] += 1
+        subject = "a manifest page" if path is None else f"chunk {chunk_index} of {format_path(path)}"
+        printer.print_record(
+            f"{kind:<7}  {node or 'all nodes'}  {digest.hex()}  {subject}",
+            {
+                "problem": kind,
+                "node": node,
+                "digest": digest.hex(),
+                "path": None if path is None else os.fsdecode(path),
+                "chunk_index": None if path is None else chunk_index,
+            },
+        )
+
+    with show_progress() as report_progress:
+        report = await verify_replicas(pool.metadata, tree, root, is_excluded, print_problem, report_progress)
+    label = tree.version.label
+    message = f"{label}: checked {report.replica_count} replicas, {format_size(report.replica_bytes)}: "
+    message += f"{counts['damaged']} damaged, {counts['missing']} missing"
+    if counts["lost"]:
+        message += f"; {counts['lost']} chunk(s) have no valid replica: publish their source again"
+    elif any(counts.values()):
+        message += "; repair has started"
+    for name, error in report.unchecked_nodes.items():
+        message += f"\npinch: {name} was not checked: {error}"
+    printer.print_summary(message, {"version": tree.version.label, "counts": counts, **report._asdict()})
+    return os.EX_UNAVAILABLE if counts["lost"] or report.unchecked_nodes else int(any(counts.values()))
+
+
+async def print_differences(
+    directory: str,
+    root: bytes,
+    is_excluded: Callable[[bytes], bool],
+    as_json: bool,
+    pool: ProcessPool,
+    tree: VersionTree,
+) -> int:
+    """Return the exit status."""
+    counts = {state.name.lower(): 0 for state in FileState if state != FileState.EQUAL}
+    printer = RecordPrinter("differences", as_json)
+
+    def print_difference(path: bytes, state: FileState) -> None:
+        kind = state.name.lower()
+        counts[kind] += 1
+        printer.print_record(
+            f"{kind:<8}  {format_path(path)}", {"difference": kind, "path": os.fsdecode(path)}
+        )
+
+    selection = await create_selection(tree, root, is_excluded, os.fsencode(directory))
+    with show_progress() as report_progress:
+        await compare_directory(pool, selection, print_difference, report_progress)
+    is_equal = sum(counts.values()) == counts["metadata"]
+    printer.print_summary(
+        f"the content of {format_path(os.fsencode(directory))} {'equals' if is_equal else 'differs from'} "
+        f"{tree.version.label}: {', '.join(f'{count} {kind}' for kind, count in counts.items())}",
+        {"version": tree.version.label, "is_equal": is_equal, "counts": counts},
+    )
+    return int(not is_equal)
+
+
+@click.command()
+@click.argument("location", metavar="NAME[@VERSION][/PATH]")
+@click.argument("directory", type=click.Path(exists=True, file_okay=False), required=False)
+@exclude_option
+@processes_option
+@timeout_option
+@json_option
+def command(
+    location: str,
+    directory: str | None,
+    exclude: tuple[str, ...],
+    processes: int | None,
+    timeout: float,
+    as_json: bool,
+) -> None:
+    """Hash every replica of a version on its node, or compare the local DIRECTORY with the version.
+
+    Exits with status 1 if a replica is bad, which starts its repair, or if the content of DIRECTORY
+    differs, and with 69 if a chunk is lost or a node could not be checked.
+    """
+    reference, path = parse_location(location)
+    function = print_bad_replicas if directory is None else partial(print_differences, directory)
+    verify = partial(function, path, create_exclusion_filter(exclude), as_json)
+    sys.exit(call_with_version(verify, reference, timeout, processes))

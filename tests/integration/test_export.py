@@ -1,0 +1,173 @@
+"""`pinch export`."""
+
+import json
+import os
+
+import pytest
+
+from pinch.cluster.administration import call_cluster
+from pinch.cluster.process_pool import ProcessPool
+from pinch.datasets.directory import create_selection
+from pinch.datasets.export import export_selection
+from pinch.datasets.fetcher import open_fetcher
+from pinch.datasets.tree import VersionTree
+from pinch.model.digest import CHUNK_BYTES, create_chunk_reference
+from pinch.model.manifest import CHUNKS_PER_SEGMENT
+from pinch.publisher import batches
+from tests.support.faults import count_replicas
+from tests.support.trees import create_random_bytes, create_random_files, write_tree
+from tests.support.waiting import wait_until
+
+FILES = {
+    "café au lait/a b": b"inline",
+    os.fsdecode(b"\xff\xfe"): create_random_bytes(5000, 0),
+    "n" * 255: b"",
+    "a/large": create_random_bytes(3 * CHUNK_BYTES + 1, 1),
+    "a/b/empty": None,
+    "a b/file": b"1",
+    "a0": b"2",
+}
+
+
+def describe_tree(directory):
+    return {
+        path.relative_to(directory): (
+            path.lstat().st_mode,
+            path.lstat().st_mtime_ns,
+            path.is_file() and path.read_bytes(),
+        )
+        for path in directory.rglob("*")
+    }
+
+
+def export_version(cluster, label, destination, process_count=1, report_progress=lambda *_: None):
+    async def export(metadata):
+        async with open_fetcher(metadata, label, 60) as fetcher:
+            selection = await create_selection(
+                VersionTree(fetcher), b"", lambda path: False, bytes(destination)
+            )
+            pool = ProcessPool(cluster.config, metadata, process_count)
+            return await export_selection(pool, selection, False, report_progress)
+
+    return call_cluster(export, cluster.config)
+
+
+@pytest.fixture(scope="module")
+def published(cluster, tmp_path_factory):
+    source = write_tree(tmp_path_factory.mktemp("source"), FILES)
+    os.utime(source / "a/large", ns=(0, 1234567890123456789))
+    (source / "a/large").chmod(0o440)
+    (source / "a").chmod(0o550)
+    return source, cluster.publish_directory(source).label
+
+
+def test_export_equals_the_source(cluster, published, tmp_path):
+    source, label = published
+    destination = tmp_path / "new/copy"
+    report = json.loads(cluster.run_pinch("export", label, destination, "--json").stdout)
+    assert (report["file_count"], report["downloaded_bytes"]) == (6, report["size"])
+    assert describe_tree(destination) == describe_tree(source)
+    assert cluster.publish_directory(destination, label.partition("@")[0]).label == label
+
+    os.utime(destination / "a0", (1, 1))
+    report = json.loads(cluster.run_pinch("export", label, destination, "--json").stdout)
+    assert (report["existing_file_count"], report["downloaded_bytes"]) == (6, 0)
+    assert describe_tree(destination) == describe_tree(source)
+
+
+def test_export_takes_a_directory_or_a_file(cluster, published, tmp_path):
+    source, label = published
+    cluster.run_pinch("export", f"{label}/a", tmp_path / "directory")
+    assert describe_tree(tmp_path / "directory") == describe_tree(source / "a")
+    cluster.run_pinch("export", f"{label}/a b/file", tmp_path / "file")
+    assert describe_tree(tmp_path / "file") == describe_tree(source / "a b")
+    cluster.run_pinch("export", f"{label}/a", tmp_path / "excluded", "--exclude", "b")
+    assert os.listdir(tmp_path / "excluded") == ["large"]
+    result = cluster.run_pinch("export", f"{label}/absent", tmp_path / "absent", check=False)
+    assert (result.returncode, (tmp_path / "absent").exists()) == (2, False)
+
+
+def test_differing_files_are_replaced_only_on_request_and_symlinks_are_not_followed(
+    cluster, published, tmp_path
+):
+    source, label = published
+    outside = write_tree(tmp_path / "outside", {"file": b"1", "target": b"mine"})
+    destination = write_tree(tmp_path / "copy", {"a0": b"3", "unrelated": b"mine"})
+    (destination / "a b").symlink_to(outside)
+    (destination / ("n" * 255)).symlink_to(outside / "target")
+    before = describe_tree(tmp_path)
+    result = cluster.run_pinch("export", label, destination, check=False)
+    assert (result.returncode, "3 existing path(s) differ" in result.stderr) == (1, True)
+    assert describe_tree(tmp_path) == before
+
+    outside_before = describe_tree(outside)
+    cluster.run_pinch("export", label, destination, "--overwrite")
+    assert describe_tree(outside) == outside_before
+    (destination / "unrelated").unlink()
+    assert describe_tree(destination) == describe_tree(source)
+
+
+def test_interrupted_export_has_no_partial_file_under_a_final_name_and_resumes(
+    cluster, published, tmp_path, monkeypatch
+):
+    source, label = published
+    monkeypatch.setattr(batches, "BATCH_BYTES", CHUNK_BYTES)
+
+    def interrupt_export(step, done_bytes, total_bytes):
+        if step == "downloading" and done_bytes >= 2 * CHUNK_BYTES:
+            raise InterruptedError
+
+    with pytest.raises(InterruptedError):
+        export_version(cluster, label, tmp_path, report_progress=interrupt_export)
+    assert not (tmp_path / "a/large").exists()
+    (partial_path,) = (tmp_path / "a").glob(".pinch-*.partial")
+    with partial_path.open("r+b") as file:
+        file.write(b"torn")
+
+    result = export_version(cluster, label, tmp_path)
+    assert CHUNK_BYTES <= result.downloaded_bytes < 3 * CHUNK_BYTES
+    assert describe_tree(tmp_path) == describe_tree(source)
+
+
+def test_several_processes_export_small_files_and_a_segmented_file(cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr(batches, "BATCH_PIECE_COUNT", 100)
+    source = write_tree(tmp_path / "source", create_random_files(300, 3000, 1))
+    with (source / "segmented").open("wb") as file:
+        file.seek(CHUNKS_PER_SEGMENT * CHUNK_BYTES - 2)
+        file.write(b"boundary")
+    (source / "segmented").chmod(0o4755)
+    version = cluster.publish_directory(source, process_count=2)
+    export_version(cluster, version.label, tmp_path / "copy", process_count=2)
+    (source / "segmented").chmod(0o755)
+    assert describe_tree(tmp_path / "copy") == describe_tree(source)
+    (tmp_path / "copy/segmented").unlink()
+
+
+def test_export_survives_one_bad_replica_and_names_a_lost_chunk(create_cluster, tmp_path):
+    cluster = create_cluster(2)
+    files = create_random_files(30, 5000, 0)
+    source = write_tree(tmp_path / "source", files)
+    version = cluster.publish_directory(source)
+    chunks = [create_chunk_reference(data) for data in files.values()]
+
+    def corrupt_replica(chunk, name):
+        (path,) = cluster.find_chunk_files(version.dataset_id, chunk.digest)[name]
+        path.write_bytes(path.read_bytes()[:-4] + b"junk")
+
+    for chunk in chunks[1:]:
+        corrupt_replica(chunk, "storage-0")
+    cluster.run_pinch("export", version.label, tmp_path / "first")
+    assert describe_tree(tmp_path / "first") == describe_tree(source)
+    wait_until(lambda: 2 in count_replicas(cluster, version, chunks[1:]), "a reported chunk's repair")
+
+    cluster.kill_nodes("storage-0")
+    cluster.run_pinch("export", version.label, tmp_path / "second")
+    assert describe_tree(tmp_path / "second") == describe_tree(source)
+
+    corrupt_replica(chunks[0], "storage-1")
+    result = cluster.run_pinch("export", version.label, tmp_path / "third", "--timeout", "1", check=False)
+    assert result.returncode == 69
+    assert all(
+        text in result.stderr for text in ("chunk 0 of 'file-00000'", chunks[0].digest.hex(), "storage-0")
+    )
+    assert not (tmp_path / "third/file-00000").exists()
