@@ -284,3 +284,21 @@ def test_without_fuse_only_handles_work(cluster, version, analysis, exit_status,
     )
     assert result.returncode == exit_status, result.stderr
     assert output in result.stdout + result.stderr
+
+
+def test_cache_hits_cannot_pass_max_fetch(cluster, version, tmp_path):
+    code = """
+        import contextlib, pinch, time
+        dataset = pinch.open()
+        file, size = dataset.open("large.bin"), 0
+        dataset.prefetch("large.bin", 0, 4 << 20)
+        time.sleep(0.5)
+        with contextlib.suppress(pinch.ChunkUnavailableError):
+            for offset in [*range(32 << 20, 35 << 20, 1 << 16), *range(0, 4 << 20, 1 << 16)]:
+                file.seek(offset)
+                size += len(file.read(1 << 16))
+        print(size)
+    """
+    options = ["--max-fetch", "4MiB", "--stall-timeout", "0.2"]
+    outcome = Analysis(cluster, version.label, code, tmp_path, options).finish(69)
+    assert int(outcome.stdout) == outcome.report["distinct_bytes_read"] == 4 * MIB
