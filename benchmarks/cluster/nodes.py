@@ -15,7 +15,6 @@ the server, so they share its pages.
 import asyncio
 import contextlib
 import gc
-import multiprocessing
 import os
 import signal
 import time
@@ -150,27 +149,20 @@ def start_nodes(
     nodes = [(replica, "metadata") for replica in load_credentials(directory).replicas]
     nodes += [(member, "storage") for member in load_members(directory)]
     log_directory.mkdir(parents=True, exist_ok=True)
-    processes = [
-        multiprocessing.get_context("fork").Process(
-            target=serve_node,
-            args=(
-                get_node_directory(directory, node.name),
-                role,
-                data_directory / node.name,
-                log_directory / f"{node.name}.log",
-                listen_host,
-            ),
-        )
-        for node, role in nodes
-        if parse_address(node.address)[0] == host and (not names or node.name in names)
-    ]
     gc.freeze()
-    for process in processes:
-        process.start()
+    pids = set()
+    for node, role in nodes:
+        if parse_address(node.address)[0] == host and (not names or node.name in names):
+            if not (pid := os.fork()):
+                node_directory = get_node_directory(directory, node.name)
+                log_file = log_directory / f"{node.name}.log"
+                serve_node(node_directory, role, data_directory / node.name, log_file, listen_host)
+                return
+            pids.add(pid)
     for signal_number in (signal.SIGTERM, signal.SIGINT):
-        signal.signal(signal_number, lambda *_: [process.terminate() for process in processes])
-    for process in processes:
-        process.join()
+        signal.signal(signal_number, lambda *_: [os.kill(pid, signal.SIGTERM) for pid in pids])
+    while pids:
+        pids.remove(os.wait()[0])
 
 
 @main.command("register")

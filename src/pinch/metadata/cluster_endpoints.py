@@ -104,7 +104,7 @@ class ClusterEndpoints:
         )
 
     async def _list_responsive_nodes(self, request: web.Request) -> web.Response:
-        return create_response(list(self._monitor.heartbeats))
+        return create_response(self._monitor.list_responsive_names())
 
 
 def require_admin(route: web.RouteDef) -> web.RouteDef:

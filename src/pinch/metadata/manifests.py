@@ -16,7 +16,8 @@ from pinch.storage.chunk_store import ChunkStore
 from pinch.storage.client import ChunkClient, split_into_batches
 from pinch.storage.epoch import EpochFence
 from pinch.storage.replication import pull_missing_chunks
-from pinch.transport.client import ConnectionFailedError, HttpClient
+from pinch.transport.client import HttpClient
+from pinch.transport.failover import ConnectionFailedError
 from pinch.transport.tasks import capture_error, gather_all, run_for_each, wait_for_event
 
 FETCH_TIMEOUT_SECONDS = 30

@@ -5,16 +5,18 @@ A wrong verdict costs repair traffic, never data, so the replicas need no leader
 
 import asyncio
 import logging
+import math
 import time
 
 from msgspec.structs import replace
 
-from pinch.cluster.settings import Tuning
+from pinch.cluster.settings import NodeSettings
 from pinch.errors import PinchError
 from pinch.metadata.catalog import Catalog
+from pinch.metadata.prober import Prober
 from pinch.model.balancing import update_placement
 from pinch.model.messages import Heartbeat
-from pinch.model.ownership import Member, Placement
+from pinch.model.ownership import Placement
 from pinch.storage.epoch import EpochFence
 from pinch.transport.client import HttpClient, decode_message
 from pinch.transport.tasks import capture_error, gather_all, repeat_forever
@@ -22,6 +24,9 @@ from pinch.transport.tasks import capture_error, gather_all, repeat_forever
 MIN_FAILED_PROBE_COUNT = 3  # A replica that was itself paused sees one failure, however long it took.
 MAX_PROBES_PER_SECOND = 500
 START_GRACE_FACTOR = 3
+# Many silent nodes suggest overload or a network fault, which repair traffic would make worse.
+MAX_INDEPENDENT_FAILURE_COUNT = 8
+CORRELATED_FAILURE_FACTOR = 6
 SETTLING_INTERVAL_SECONDS = 10
 MIN_PROBE_TIMEOUT_SECONDS = 2
 MAX_PROBE_TIMEOUT_SECONDS = 5
@@ -40,19 +45,19 @@ def count_reconciled_owners(placement: Placement, group_index: int, heartbeats: 
 
 class Monitor:
     def __init__(
-        self, catalog: Catalog, fence: EpochFence, http: HttpClient, peer_addresses: list[str], tuning: Tuning
+        self, catalog: Catalog, fence: EpochFence, http: HttpClient, peer_addresses: list[str], settings: NodeSettings
     ) -> None:
         self.heartbeats: dict[str, Heartbeat] = {}  # Of the nodes that answered the last probe.
         self._catalog = catalog
         self._fence = fence
         self._http = http
         self._peer_addresses = peer_addresses
-        self._timeout_seconds = tuning.failure_timeout_seconds
+        self._timeout_seconds = settings.tuning.failure_timeout_seconds
         self._probe_timeout_seconds = min(
             max(self._timeout_seconds / 4, MIN_PROBE_TIMEOUT_SECONDS), MAX_PROBE_TIMEOUT_SECONDS
         )
-        self._failures: dict[str, tuple[float, int]] = {}  # Name -> (deadline, consecutive failed probes).
-        self._seen_names: set[str] = set()
+        self._prober = Prober(settings, self._probe_timeout_seconds)
+        self._failures: dict[str, tuple[float, int]] = {}  # Name -> (first failed probe's time, count).
         self._epoch = 0
         self._next_settling_time = 0.0
 
@@ -61,20 +66,12 @@ class Monitor:
 
     async def probe_nodes(self, placement: Placement) -> dict[str, Heartbeat]:
         """A node answers only once it has reached placement.epoch."""
+        return await self._prober.probe_nodes(placement)
 
-        async def probe_node(member: Member) -> Heartbeat | None:
-            body = await self._http.send_request(
-                member.address,
-                "GET",
-                "/v1/heartbeat",
-                query={"epoch": placement.epoch},
-                timeout_seconds=self._probe_timeout_seconds + len(placement.members) / MAX_PROBES_PER_SECOND,
-            )
-            heartbeat = decode_message(body, Heartbeat)
-            return heartbeat if heartbeat.name == member.name else None
-
-        results = await gather_all(capture_error(probe_node(member)) for member in placement.members)
-        return {result.name: result for result in results if isinstance(result, Heartbeat)}
+    def list_responsive_names(self) -> list[str]:
+        """Return the nodes that have answered within the failure timeout, in time or late."""
+        since = time.monotonic() - self._timeout_seconds
+        return [name for name, answered_at in self._prober.answer_times.items() if answered_at > since]
 
     async def _check_nodes(self) -> None:
         try:
@@ -116,25 +113,27 @@ class Monitor:
                 )
             )
             for member in set(members).difference(placement.members):
-                logger.warning("%s is %s", member.name, "live" if member.is_live else "dead")
+                level, state = (logging.INFO, "live") if member.is_live else (logging.WARNING, "dead")
+                logger.log(level, "%s is %s", member.name, state, extra={"storage_node": member.name})
         await asyncio.sleep(started_at + len(members) / MAX_PROBES_PER_SECOND - time.monotonic())
 
     def _record_failures(self, placement: Placement, probed_at: float) -> set[str]:
         """Return the names of the live members that have been silent for the failure timeout."""
-        self._seen_names.update(self.heartbeats)
+        answer_times = self._prober.answer_times
         failures = {}
         for member in placement.members:
             if member.is_live and member.name not in self.heartbeats:
-                factor = 1 if member.name in self._seen_names else START_GRACE_FACTOR
-                deadline, count = self._failures.get(
-                    member.name, (probed_at + factor * self._timeout_seconds, 0)
-                )
-                failures[member.name] = (deadline, count + 1)
+                failed_at, count = self._failures.get(member.name, (probed_at, 0))
+                if answer_times.get(member.name, -math.inf) < failed_at:  # A late answer resets the timeout.
+                    failures[member.name] = (failed_at, count + 1)
         self._failures = failures
+        factor = CORRELATED_FAILURE_FACTOR if len(failures) > MAX_INDEPENDENT_FAILURE_COUNT else 1
         return {
             name
-            for name, (deadline, count) in failures.items()
-            if count >= MIN_FAILED_PROBE_COUNT and time.monotonic() >= deadline
+            for name, (failed_at, count) in failures.items()
+            if count >= MIN_FAILED_PROBE_COUNT
+            and time.monotonic() - failed_at
+            >= self._timeout_seconds * max(factor, 1 if name in answer_times else START_GRACE_FACTOR)
         }
 
     async def _fetch_names_seen_by_peers(self) -> set[str]:

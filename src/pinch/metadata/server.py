@@ -89,7 +89,7 @@ async def serve_metadata(settings: NodeSettings, data_directory: Path, bootstrap
         pages = ChunkStore(data_directory)
         manifests: ManifestStore = ManifestStore(pages, fence, http, peer_addresses, settings.tuning)
         traces = TraceStore(data_directory / "traces", settings.tuning)
-        monitor = Monitor(catalog, fence, http, peer_addresses, settings.tuning)
+        monitor = Monitor(catalog, fence, http, peer_addresses, settings)
         reader = ChunkReader(pages, verifier, create_missing_error)
         registry = RunRegistry(store, catalog)
         trace_endpoints = TraceEndpoints(traces, http, peer_addresses)

@@ -1,8 +1,8 @@
 """The aiohttp client of publishers, administrators and nodes. Workers use `connection` instead."""
 
 import asyncio
+import math
 import ssl
-import time
 from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager
 from typing import Any, TypeVar
@@ -13,19 +13,15 @@ import msgspec
 from pinch.config import ClientConfig
 from pinch.errors import UnavailableError, UsageError
 from pinch.transport.addresses import parse_address
-from pinch.transport.status import StaleEpochError, create_error
+from pinch.transport.failover import ConnectionFailedError, send_with_failover
+from pinch.transport.status import create_error
 from pinch.transport.tls import create_client_context, requires_tls
 
 CONNECT_TIMEOUT_SECONDS = 10
 REQUEST_TIMEOUT_SECONDS = 120.0
 FAILOVER_DELAY_SECONDS = 1.0
-RETRY_DELAY_SECONDS = 0.2
 
 T = TypeVar("T")
-
-
-class ConnectionFailedError(UnavailableError):
-    """Nothing accepts connections at the address."""
 
 
 def decode_message(data: bytes | bytearray, message_type: type[T]) -> T:
@@ -100,43 +96,18 @@ class MetadataClient:
         *,
         query: Mapping[str, str | int] | None = None,
         retry_seconds: float = 30,
+        hedge_delay_seconds: float = FAILOVER_DELAY_SECONDS,
     ) -> bytes:
         """Retry for retry_seconds, or fail at once if no replica has ever accepted a connection."""
-        deadline = time.monotonic() + retry_seconds
-        attempts: dict[asyncio.Task[bytes], str] = {}
-        errors: dict[str, UnavailableError] = {}
-        try:
-            while True:
-                # A slow attempt stays open while the next replica is tried.
-                idle_addresses = [address for address in self.addresses if address not in attempts.values()]
-                if address := next((address for address in idle_addresses if address not in errors), None):
-                    request = self.http.send_request(address, method, path, message, query=query)
-                    attempts[asyncio.create_task(request)] = address
-                elif idle_addresses:
-                    await asyncio.sleep(RETRY_DELAY_SECONDS)
-                    errors.clear()
-                    continue
-                done, _ = await asyncio.wait(
-                    attempts, timeout=FAILOVER_DELAY_SECONDS, return_when=asyncio.FIRST_COMPLETED
-                )
-                for task in done:
-                    address = attempts.pop(task)
-                    error = task.exception()
-                    if not isinstance(error, UnavailableError) or isinstance(error, StaleEpochError):
-                        self._has_contact = True
-                        self.addresses.sort(key=address.__ne__)
-                        return task.result()
-                    errors[address] = error
-                refusal_count = sum(isinstance(error, ConnectionFailedError) for error in errors.values())
-                if (
-                    refusal_count == len(self.addresses) and not self._has_contact
-                ) or time.monotonic() > deadline:
-                    details = "; ".join(dict.fromkeys(map(str, errors.values()))) or "the request timed out"
-                    raise UnavailableError(f"no metadata replica is available: {details}")
-        finally:
-            for task in attempts:
-                task.cancel()
-            await asyncio.gather(*attempts, return_exceptions=True)
+        body = await send_with_failover(
+            self.addresses,
+            lambda address: self.http.send_request(address, method, path, message, query=query),
+            retry_seconds + hedge_delay_seconds,
+            hedge_delay_seconds,
+            unreachable_timeout_seconds=math.inf if self._has_contact else 0,
+        )
+        self._has_contact = True
+        return body
 
 
 @asynccontextmanager
