@@ -45,7 +45,12 @@ def count_reconciled_owners(placement: Placement, group_index: int, heartbeats: 
 
 class Monitor:
     def __init__(
-        self, catalog: Catalog, fence: EpochFence, http: HttpClient, peer_addresses: list[str], settings: NodeSettings
+        self,
+        catalog: Catalog,
+        fence: EpochFence,
+        http: HttpClient,
+        peer_addresses: list[str],
+        settings: NodeSettings,
     ) -> None:
         self.heartbeats: dict[str, Heartbeat] = {}  # Of the nodes that answered the last probe.
         self._catalog = catalog
@@ -58,6 +63,7 @@ class Monitor:
         )
         self._prober = Prober(settings, self._probe_timeout_seconds)
         self._failures: dict[str, tuple[float, int]] = {}  # Name -> (first failed probe's time, count).
+        self._correlated_until = 0.0
         self._epoch = 0
         self._next_settling_time = 0.0
 
@@ -127,7 +133,9 @@ class Monitor:
                 if answer_times.get(member.name, -math.inf) < failed_at:  # A late answer resets the timeout.
                     failures[member.name] = (failed_at, count + 1)
         self._failures = failures
-        factor = CORRELATED_FAILURE_FACTOR if len(failures) > MAX_INDEPENDENT_FAILURE_COUNT else 1
+        if len(failures) > MAX_INDEPENDENT_FAILURE_COUNT:
+            self._correlated_until = time.monotonic() + self._timeout_seconds  # For the last to recover.
+        factor = CORRELATED_FAILURE_FACTOR if time.monotonic() < self._correlated_until else 1
         return {
             name
             for name, (failed_at, count) in failures.items()

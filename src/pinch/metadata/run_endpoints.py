@@ -6,6 +6,7 @@ import contextlib
 from aiohttp import web
 
 from pinch.errors import UnavailableError
+from pinch.metadata.admission_queue import AdmissionQueue
 from pinch.metadata.manifests import ManifestStore
 from pinch.metadata.run_registry import RunRegistry
 from pinch.metadata.trace_store import TraceStore
@@ -13,7 +14,7 @@ from pinch.model.names import parse_reference
 from pinch.model.protocol import Admission, AdmissionRequest, Renewal
 from pinch.storage.epoch import EpochFence
 from pinch.transport.server import DATASET_ID, RUN_ID, create_response, get_claims, read_message
-from pinch.transport.tokens import TokenSigner
+from pinch.transport.tokens import Claims, TokenSigner
 
 TRACE_SEARCH_TIMEOUT_SECONDS = 2
 
@@ -32,6 +33,7 @@ class RunEndpoints:
         self._manifests = manifests
         self._traces = traces
         self._signer = signer
+        self._queue = AdmissionQueue()
 
     def get_routes(self) -> list[web.RouteDef]:
         return [
@@ -46,6 +48,10 @@ class RunEndpoints:
         admission = await read_message(request, AdmissionRequest)
         parse_reference(admission.dataset_name[:300])
         claims.require_dataset_name("read", admission.dataset_name)
+        async with self._queue.hold_slot():
+            return create_response(await self._create_admission(admission, claims))
+
+    async def _create_admission(self, admission: AdmissionRequest, claims: Claims) -> Admission:
         record = await self._registry.admit_run(admission, claims.subject)
         dataset_id = record.version.dataset_id
         await self._fence.reach_epoch(record.epoch)
@@ -55,15 +61,14 @@ class RunEndpoints:
             with contextlib.suppress(UnavailableError, OSError):  # Traces only affect speed.
                 async with asyncio.timeout(TRACE_SEARCH_TIMEOUT_SECONDS):
                     traces = await self._traces.search_traces(dataset_id, admission.trace_query)
-        capability = self._signer.create_capability("read", dataset_id, admission.run_id)
-        return create_response(
-            Admission(record.version, capability, self._fence.placement.cluster_map, root_page, traces)
-        )
+        capability = self._signer.create_capability("read", dataset_id, admission.run_id, holder=claims)
+        return Admission(record.version, capability, self._fence.placement.cluster_map, root_page, traces)
 
     async def _renew_run(self, request: web.Request) -> web.Response:
         dataset_id, run_id = _authorize_run(request)
         await self._registry.renew_run(dataset_id, run_id)
-        return create_response(Renewal(self._signer.create_capability("read", dataset_id, run_id)))
+        capability = self._signer.create_capability("read", dataset_id, run_id, holder=get_claims(request))
+        return create_response(Renewal(capability))
 
     async def _end_run(self, request: web.Request) -> web.Response:
         await self._registry.end_run(*_authorize_run(request))

@@ -71,7 +71,9 @@ async def send_with_failover(
                             f"({error}): submit it again later"
                         )
                     # The other replicas are as busy, and a new connection costs more than the request.
-                    pause_seconds = min(error.retry_after_seconds, MAX_BUSY_SECONDS)
+                    pause_seconds = min(error.retry_after_seconds, MAX_BUSY_SECONDS) + random.uniform(
+                        -0.5, 0.5
+                    )
                     deadline = time.monotonic() + pause_seconds + timeout_seconds
                     untried.insert(0, address)
             if not untried:
@@ -87,7 +89,9 @@ async def send_with_failover(
             if not task.cancel() and not task.cancelled():
                 task.exception()
     details = "; ".join(
-        dict.fromkeys(str(errors.get(address, f"the request to {address} timed out")) for address in addresses)
+        dict.fromkeys(
+            str(errors.get(address, f"the request to {address} timed out")) for address in addresses
+        )
     )
     raise UnavailableError(f"no metadata replica is available: {details}")
 

@@ -1,0 +1,57 @@
+"""Bounds the admissions in progress, so that a burst waits instead of slowing the runs already admitted."""
+
+import asyncio
+import contextlib
+import math
+import time
+from collections.abc import AsyncIterator
+
+from aiohttp import web
+
+MAX_ACTIVE_COUNT = 64
+MAX_WAITING_COUNT = 256
+MAX_WAIT_SECONDS = 0.4  # Below a worker's hedge delay, so that it does not connect to the other replicas too.
+RETRIES_PER_SECOND = 200
+MAX_RETRY_AFTER_SECONDS = 30
+
+
+class RetrySchedule:
+    """Spaces the clients' next requests, so that they arrive at a fixed rate however many they are."""
+
+    def __init__(self, requests_per_second: float, max_delay_seconds: float) -> None:
+        self._interval_seconds = 1 / requests_per_second
+        self._max_delay_seconds = max_delay_seconds
+        self._last_time = 0.0
+
+    def reserve_delay(self) -> float:
+        now = time.monotonic()
+        self._last_time = min(
+            max(self._last_time, now) + self._interval_seconds, now + self._max_delay_seconds
+        )
+        return self._last_time - now
+
+
+class AdmissionQueue:
+    def __init__(self) -> None:
+        self._slots = asyncio.Semaphore(MAX_ACTIVE_COUNT)
+        self._waiting_count = 0
+        self._schedule = RetrySchedule(RETRIES_PER_SECOND, MAX_RETRY_AFTER_SECONDS)
+
+    @contextlib.asynccontextmanager
+    async def hold_slot(self) -> AsyncIterator[None]:
+        """Wait briefly for a slot, or raise a 429 response."""
+        self._waiting_count += 1
+        try:
+            async with asyncio.timeout(MAX_WAIT_SECONDS if self._waiting_count <= MAX_WAITING_COUNT else 0):
+                await self._slots.acquire()
+        except TimeoutError:
+            raise web.HTTPTooManyRequests(
+                headers={"Retry-After": str(math.ceil(self._schedule.reserve_delay()))},
+                text=f"{MAX_ACTIVE_COUNT} admissions are in progress and {self._waiting_count} are waiting",
+            ) from None
+        finally:
+            self._waiting_count -= 1
+        try:
+            yield
+        finally:
+            self._slots.release()
