@@ -90,9 +90,11 @@ class Mount:
                 server.start_thread()
                 poller = select.poll()
                 poller.register(owner_descriptor, select.POLLIN)
-                while not poller.poll(SAVE_INTERVAL_MILLISECONDS):
+                while not poller.poll(SAVE_INTERVAL_MILLISECONDS) and not server.is_unmounted:
                     server.save_changes()
                 server.close()
+                if server.is_unmounted and not self._is_standalone:  # The analysis may have found no files.
+                    os._exit(os.EX_UNAVAILABLE)
         remove_mount(self.directory, self._keeps_directory)
 
     def _record_write_failure(self, text: str) -> None:

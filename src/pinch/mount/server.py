@@ -62,6 +62,7 @@ class FuseServer:
         self._idle_threads = threading.Semaphore(0)
         self._thread_count = 0
         self._is_closing = False
+        self.is_unmounted = False
         # The requests that are waiting for the agent, and whether a signal has interrupted each.
         self._waiting_requests: dict[int, bool] = {}
         reader = VersionReader(AgentClient(agent_address, self._handle_wait), reference)
@@ -114,7 +115,8 @@ class FuseServer:
                 try:
                     length = os.readv(self._descriptor, [buffer])
                 except OSError as error:
-                    if error.errno in (errno.ENODEV, errno.ECONNABORTED):  # Unmounted.
+                    if error.errno in (errno.ENODEV, errno.ECONNABORTED):
+                        self.is_unmounted = True
                         return
                     if error.errno != errno.ENOENT:  # The request was withdrawn.
                         raise

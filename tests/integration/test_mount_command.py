@@ -1,0 +1,117 @@
+import contextlib
+import mmap
+import os
+import signal
+import subprocess
+import sys
+
+import psutil
+import pytest
+
+from pinch.mount.mountpoint import detach_mount, is_mounted
+from tests.support.cluster import PINCH_COMMAND
+from tests.support.trees import create_random_bytes
+from tests.support.waiting import TIMEOUT_SECONDS, wait_until
+
+CONTENT = create_random_bytes(300_000, 1)
+STALLED_READER = """
+import signal, sys
+import numpy as np
+signal.signal(signal.SIGINT, signal.default_int_handler)
+signal.signal(signal.SIGUSR1, lambda *arguments: None)
+try:
+    open(sys.argv[1], "rb").read()
+except KeyboardInterrupt:
+    print("interrupted", flush=True)
+print(len(np.fromfile(sys.argv[1], np.uint8)))
+"""
+
+
+@pytest.fixture(scope="module")
+def version(cluster):
+    return cluster.publish_files({"data.bin": CONTENT})
+
+
+@contextlib.contextmanager
+def start_mount(cluster, version, directory):
+    with subprocess.Popen(
+        [*PINCH_COMMAND, "mount", version.label, "data", "--output-directory", "output"],
+        cwd=directory,
+        env=cluster.environment,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.PIPE,
+        text=True,
+    ) as process:
+        try:
+            assert process.stdout.readline() == f"{version.label}\n", process.stderr.read()
+            yield process
+        finally:
+            process.kill()
+
+
+@pytest.mark.parametrize(
+    "signal_number", [signal.SIGINT, signal.SIGTERM, None], ids=["int", "term", "umount"]
+)
+def test_mount_ends_cleanly(cluster, version, tmp_path, signal_number):
+    with start_mount(cluster, version, tmp_path) as process:
+        assert (tmp_path / "data/data.bin").read_bytes() == CONTENT
+        (tmp_path / "data/result").write_text("saved")
+        process.send_signal(signal_number) if signal_number else detach_mount(str(tmp_path / "data"))
+        assert process.wait(TIMEOUT_SECONDS) == 0
+        assert f"output is in {tmp_path}/output" in process.stderr.read()
+    assert os.listdir(tmp_path) == ["output"]
+    assert (tmp_path / "output/result").read_text() == "saved"
+
+
+def test_dirty_pages_of_a_live_mapping_are_saved(cluster, version, tmp_path):
+    with start_mount(cluster, version, tmp_path) as process:
+        descriptor = os.open(tmp_path / "data/data.bin", os.O_RDWR)
+        mapping = mmap.mmap(descriptor, 0)
+        mapping[5000:5005] = b"dirty"
+        process.terminate()
+        assert process.wait(TIMEOUT_SECONDS) == 0
+        for close_file in (mapping.close, lambda: os.close(descriptor)):
+            with contextlib.suppress(OSError):
+                close_file()
+    with start_mount(cluster, version, tmp_path):
+        assert (tmp_path / "data/data.bin").read_bytes() == CONTENT[:5000] + b"dirty" + CONTENT[5005:]
+
+
+def test_stale_mount_point_and_synced_writes_are_recovered(cluster, version, tmp_path):
+    with start_mount(cluster, version, tmp_path) as process:
+        with open(tmp_path / "data/data.bin", "r+b", buffering=0) as file:
+            file.write(b"synced")
+            os.fsync(file.fileno())
+        process.send_signal(signal.SIGSTOP)
+        children = psutil.Process(process.pid).children()
+        for child in children:
+            child.kill()
+        wait_until(lambda: all(child.status() == "zombie" and child.num_threads() == 1 for child in children))
+    assert is_mounted(str(tmp_path / "data"))
+    with start_mount(cluster, version, tmp_path):
+        assert (tmp_path / "data/data.bin").read_bytes() == b"synced" + CONTENT[6:]
+
+
+def test_read_of_a_lost_chunk_waits_and_only_sigint_interrupts_it(cluster, tmp_path):
+    version = cluster.publish_files({"data.bin": CONTENT, "lost.bin": create_random_bytes(100_000, 2)})
+    chunk_files = [path for paths in cluster.find_chunk_files(version.dataset_id).values() for path in paths]
+    lost_files = {path: path.read_bytes() for path in chunk_files if 100_000 <= path.stat().st_size < 200_000}
+    for path in lost_files:
+        path.unlink()
+    with start_mount(cluster, version, tmp_path) as process:
+        command = [sys.executable, "-c", STALLED_READER, tmp_path / "data/lost.bin"]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as reader:
+            try:
+                assert "waiting for chunk 0 of lost.bin" in process.stderr.readline()
+                assert (tmp_path / "data/data.bin").read_bytes() == CONTENT
+                reader.send_signal(signal.SIGINT)
+                assert reader.stdout.readline() == "interrupted\n"
+                wait_until(lambda: psutil.Process(reader.pid).status() in ("sleeping", "disk-sleep"))
+                reader.send_signal(signal.SIGUSR1)
+                with pytest.raises(subprocess.TimeoutExpired):
+                    reader.wait(1)
+                for path, content in lost_files.items():
+                    path.write_bytes(content)
+                assert reader.stdout.read() == "100000\n"
+            finally:
+                reader.kill()
