@@ -49,7 +49,7 @@ def create_application(settings, http_port, bootstrap=False, before_join=None):
     operations = {
         "get": store.get,
         "get_range": store.get_range,
-        "get_state": store.get_state,
+        "get_state": lambda: asyncio.to_thread(store.get_state),
         "commit": commit,
         "set_connected": set_connected,
     }

@@ -33,6 +33,7 @@ CHUNK_ENDPOINTS = [
     ("POST", "/v1/chunks/{dataset_id}/delete", set()),
     ("POST", "/v1/inventory", {"node"}),
     ("GET", "/v1/map", ANY_TOKEN),
+    ("GET", "/metrics", {"metrics"}),
 ]
 # Method, path, and the tokens that are accepted besides an administrator's.
 ENDPOINTS = {
@@ -41,6 +42,7 @@ ENDPOINTS = {
         ("POST", "/v1/chunks/{dataset_id}/confirm", {"upload", "node"}),
         ("POST", "/v1/chunks/{dataset_id}/write", {"upload", "node"}),
         ("GET", "/v1/heartbeat?epoch=1", {"node"}),
+        ("GET", "/v1/checkpoint?epoch=1", set()),
     ],
     "metadata-0": [
         *CHUNK_ENDPOINTS,
@@ -62,6 +64,12 @@ ENDPOINTS = {
         ("PUT", "/v1/nodes/unknown/draining", set()),
         ("DELETE", "/v1/nodes/unknown", set()),
         ("POST", "/v1/tokens", set()),
+        ("GET", "/v1/tokens", set()),
+        ("POST", "/v1/revocations", set()),
+        ("GET", "/v1/revocations", {"node"}),
+        ("GET", "/v1/records", set()),
+        ("POST", "/v1/records", set()),
+        ("DELETE", "/v1/collection-hold", set()),
         ("GET", "/v1/replica/state", set()),
         ("GET", "/v1/replica/nodes", set()),
         ("POST", "/v1/replica/traces", set()),
@@ -103,6 +111,7 @@ def test_endpoints_accept_exactly_the_tokens_that_grant_them(cluster):
         "publish": create_user_token(cluster, "publish", "study"),
         "other read": signer.sign_claims(Claims("read", ["other"])),
         "other publish": signer.sign_claims(Claims("publish", ["other"])),
+        "metrics": signer.sign_claims(Claims("metrics")),
         "run": run.capability,
         "other run": Run(cluster.config, "study").capability,
         "upload": signer.create_capability("publish", run.dataset_id),

@@ -7,18 +7,20 @@ import shutil
 import socket
 import subprocess
 import sys
+from pathlib import Path
 
+import msgspec
 import psutil
 import pytest
 
+from pinch.cluster.backup import Backup
+from pinch.cluster.files import read_checked_file, write_checked_file
 from pinch.cluster.ports import reserve_port
 from pinch.cluster.processes import find_process, load_local_cluster
-from pinch.config import load_client_config
 from pinch.transport.addresses import parse_address
-from tests.support.cluster import PINCH_COMMAND, run_pinch
-from tests.support.trees import create_random_files, write_tree
+from tests.support.cluster import run_pinch
+from tests.support.trees import write_tree
 from tests.support.waiting import wait_until
-from tests.support.wire import Run, call_metadata
 
 TLS_SCRIPT = """
 import pathlib, socket, sys
@@ -124,48 +126,64 @@ def test_non_loopback_cluster_serves_only_tls(tmp_path, pytestconfig):
     assert result.returncode == 0, result.stderr
 
 
-def reserve_port_pair(stack):
-    while True:
-        port = stack.enter_context(reserve_port("127.0.0.1")).getsockname()[1]
-        with contextlib.suppress(OSError):
-            reservation = stack.enter_context(socket.socket())
-            reservation.bind(("127.0.0.1", port + 1))
-            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, True)
-            return f"127.0.0.1:{port}"
+@pytest.mark.parametrize(
+    ("rows", "message"),
+    [
+        ("", "expected 1 to 2048 nodes"),
+        ("a 127.0.0.1:1\na 127.0.0.1:2", "a is listed twice"),
+        ("a 127.0.0.1:1\nb 127.0.0.1:1", "the same address"),
+        ("a 127.0.0.1:1\n../b 127.0.0.1:2", "invalid node '../b"),
+        ("a 127.0.0.1:1\nstorage-0 127.0.0.1:2", "storage-0 already exists"),
+    ],
+)
+def test_node_list_with_an_error_adds_nothing(cluster, rows, message):
+    result = cluster.run_pinch("node", "add", cluster.directory, "--file", "-", input=rows, check=False)
+    assert (result.returncode, message in result.stderr) == (2, True), result.stderr
+    assert len(cluster.get_status().storage_nodes) == len(cluster.storage_names)
+    assert not (cluster.directory / "nodes/a").exists()
 
 
-def test_nodes_run_from_copied_directories(tmp_path):
-    """The procedure of docs/operations.md for separate machines."""
-    directory = tmp_path / "cluster"
-    environment = {**os.environ, "PINCH_CONFIG": str(directory / "client.toml")}
+def test_many_nodes_are_added_in_one_epoch(create_cluster, tmp_path):
+    cluster = create_cluster(2)
+    epoch = cluster.wait_until_healthy().epoch
     with contextlib.ExitStack() as stack:
+        ports = [stack.enter_context(reserve_port("127.0.0.1")).getsockname()[1] for _ in range(30)]
+        rows = "".join(f"store-{port},127.0.0.1:{port},rack-{port % 3}\r\n" for port in ports)
+        (tmp_path / "nodes.csv").write_text(f"# name,address,rack\r\n{rows}\r\n", "utf-8-sig")
+        command = ["node", "add", cluster.directory, "--file", tmp_path / "nodes.csv"]
+        key_files = [Path(line, "key.pem") for line in cluster.run_pinch(*command).stdout.splitlines()]
+        keys = [path.read_text() for path in key_files]
+        cluster.run_pinch(*command)
+        status = cluster.get_status()
+    assert (status.epoch, len(status.storage_nodes), len(set(keys))) == (epoch + 1, 32, 30)
+    assert [path.read_text() for path in key_files] == keys
 
-        def start_node(role, name, *options):
-            node_directory = shutil.move(directory / "nodes" / name, tmp_path / name)
-            command = [role, "serve", node_directory, "--data-directory", tmp_path / f"{name}-data", *options]
-            process = stack.enter_context(subprocess.Popen([*PINCH_COMMAND, *command]))
-            stack.callback(process.terminate)
 
-        run_pinch(
-            "cluster", "create", directory, *(f"--metadata={reserve_port_pair(stack)}" for _ in range(3))
-        )
-        config = load_client_config(directory / "client.toml")
-        for index in range(3):
-            start_node("metadata", f"metadata-{index}", "--bootstrap")
-        assert call_metadata(config, "GET", "/v1/placement")[0] == 200
-        files = create_random_files(20, 5000, 0)
-        source = write_tree(tmp_path / "source", files)
-        assert (
-            "2 failure domains"
-            in run_pinch("publish", source, "study", environment=environment, check=False).stderr
-        )
-        for name in ("a", "b", "c"):
-            run_pinch(
-                "node", "add", directory, name, reserve_port_pair(stack), "--failure-domain", f"rack-{name}"
-            )
-            start_node("storage", name)
-        assert run_pinch("publish", source, "study", environment=environment).stdout == "study@1\n"
-        assert Run(config, "study").read_files() == files
-        wait_until(
-            lambda: json.loads(run_pinch("cluster", "status", directory, "--json").stdout)["is_healthy"]
-        )
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [
+        (["--data-directory", "/occupied"], "neither empty nor"),
+        (["--data-directory", "/srv/100%"], "special in a systemd unit"),
+        (["--data-directory", "/srv/a", "--bootstrap"], "only to metadata replicas"),
+        (["--data-directory", "/srv/a", "--user", "no-such-user"], "useradd"),
+    ],
+)
+def test_refused_join_installs_nothing(cluster, tmp_path, options, message):
+    write_tree(tmp_path / "occupied", {"file": b""})
+    node_directory = cluster.directory / "nodes/storage-0"
+    result = run_pinch(
+        "node", "join", node_directory, "--root", tmp_path, "--user=root", *options, check=False
+    )
+    assert (result.returncode, message in result.stderr) == (2, True), result.stderr
+    assert os.listdir(tmp_path) == ["occupied"]
+
+
+def test_damaged_or_foreign_backup_is_refused(cluster, tmp_path):
+    backup_file = tmp_path / "backup"
+    cluster.run_pinch("metadata", "backup", backup_file)
+    assert "already exists" in cluster.run_pinch("metadata", "backup", backup_file, check=False).stderr
+    backup = read_checked_file(backup_file, Backup)
+    backup_file.write_bytes(backup_file.read_bytes()[:-1])
+    assert "is damaged" in cluster.run_pinch("metadata", "restore", backup_file, check=False).stderr
+    write_checked_file(backup_file, msgspec.structs.replace(backup, cluster_id="other"))
+    assert "another cluster" in cluster.run_pinch("metadata", "restore", backup_file, check=False).stderr

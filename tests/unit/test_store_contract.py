@@ -41,7 +41,7 @@ async def replicas(request, tmp_path_factory):
                 stores.append(store)
 
         async def is_serving():
-            return all([(await store.get_state()).phase == "serving" for store in stores])
+            return all(store.get_state().phase == "serving" for store in stores)
 
         await wait_until(is_serving)
         yield stores

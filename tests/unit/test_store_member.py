@@ -97,7 +97,7 @@ async def test_replica_without_peers_refuses_operations_and_malformed_requests(s
             assert (await client.post(PEER_PATH, data=body)).status == 400
         stale_request = {"type": "PromoteLearner", "incarnation": "earlier", "member_id": 1}
         assert "restarted" in await (await client.post(PEER_PATH, json=stale_request)).text()
-    assert (await store.get_state()).phase == "stopped"
+    assert store.get_state().phase == "stopped"
 
 
 async def test_embedded_store_keeps_records_and_revisions_across_restarts(tmp_path):

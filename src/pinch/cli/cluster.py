@@ -3,23 +3,31 @@
 import shlex
 import signal
 import sys
+import time
 from pathlib import Path
 
 import click
 
+from pinch.cli._status import print_cluster_status, print_replicas
 from pinch.cli._tables import print_json, print_table
-from pinch.cluster.administration import call_cluster, fetch_status
-from pinch.cluster.files import lock_directory
+from pinch.cluster.administration import call_cluster, probe_cluster
+from pinch.cluster.files import lock_directory, report_file_errors
 from pinch.cluster.launcher import DEFAULT_HOST, DEFAULT_STORAGE_NODE_COUNT, start_cluster, stop_cluster
-from pinch.cluster.provisioning import CLIENT_CONFIG_FILE_NAME, create_cluster_directory, get_node_directory
-from pinch.cluster.settings import Replica, Tuning
+from pinch.cluster.monitoring import write_prometheus_files
+from pinch.cluster.provisioning import (
+    CLIENT_CONFIG_FILE_NAME,
+    check_replica_addresses,
+    create_cluster_directory,
+    create_replica,
+    get_node_directory,
+)
+from pinch.cluster.settings import Tuning
 from pinch.config import load_client_config
 from pinch.errors import UsageError
 from pinch.metadata.store.settings import MEMBER_COUNT
-from pinch.model.names import format_size
 from pinch.model.ownership import MAX_NODE_COUNT, REPLICA_COUNT
-from pinch.transport.addresses import format_address, parse_address
 
+STATUS_POLL_SECONDS = 0.5
 DIRECTORY = click.Path(path_type=Path, file_okay=False)
 
 
@@ -75,19 +83,10 @@ def stop_local_cluster(directory: Path) -> None:
 )
 def create_cluster(directory: Path, addresses: tuple[str, ...]) -> None:
     """Create the credentials and metadata configurations of a cluster on separate machines."""
-    replicas = []
-    for index, (host, port) in enumerate(map(parse_address, addresses)):
-        etcd_address = format_address(host, port + 1)
-        parse_address(etcd_address)
-        replicas.append(Replica(f"metadata-{index}", format_address(host, port), etcd_address))
-    if (
-        len({address for item in replicas for address in (item.address, item.etcd_address)})
-        != 2 * MEMBER_COUNT
-        or len(replicas) != MEMBER_COUNT
-    ):
-        raise UsageError(
-            f"pass --metadata {MEMBER_COUNT} times, with no PORT or PORT + 1 used twice on a host"
-        )
+    replicas = [create_replica(f"metadata-{index}", address) for index, address in enumerate(addresses)]
+    if len(replicas) != MEMBER_COUNT:
+        raise UsageError(f"pass --metadata {MEMBER_COUNT} times")
+    check_replica_addresses(replicas)
     with lock_directory(directory):
         create_cluster_directory(directory, replicas, Tuning())
     print_table(
@@ -99,41 +98,52 @@ def create_cluster(directory: Path, addresses: tuple[str, ...]) -> None:
 @command.command("status")
 @click.argument("directory", type=DIRECTORY, required=False)
 @click.option("--json", "as_json", is_flag=True, help="Print a JSON object.")
+@click.option("--all", "show_all", is_flag=True, help="List every node, even in a large cluster.")
 @click.option("--check", is_flag=True, help="Exit with status 1 unless the cluster is healthy.")
-def print_status(directory: Path | None, as_json: bool, check: bool) -> None:
-    """Probe every node of the cluster in DIRECTORY or $PINCH_CONFIG, and show under-replication."""
-    status = call_cluster(fetch_status, load_client_config(directory and directory / CLIENT_CONFIG_FILE_NAME))
+@click.option(
+    "--wait",
+    "wait_seconds",
+    type=click.IntRange(0),
+    metavar="SECONDS",
+    help="Like --check, but first wait this long for the cluster to become healthy.",
+)
+def print_status(
+    directory: Path | None, as_json: bool, show_all: bool, check: bool, wait_seconds: int | None
+) -> None:
+    """Probe every node of the cluster in DIRECTORY or $PINCH_CONFIG, and show under-replication.
+
+    Without a quorum, shows only the metadata replicas, and exits with status 69.
+    """
+    config = load_client_config(directory and directory / CLIENT_CONFIG_FILE_NAME)
+    deadline = time.monotonic() + (wait_seconds or 0)
+    while True:
+        status, error = call_cluster(probe_cluster, config)
+        if status.is_healthy or time.monotonic() >= deadline:
+            break
+        time.sleep(STATUS_POLL_SECONDS + len(status.storage_nodes) / 100)
     if as_json:
         print_json(status)
+    elif error:
+        print_replicas(status)
     else:
-        click.echo(
-            f"{'healthy' if status.is_healthy else 'degraded'}: epoch {status.epoch}, "
-            f"{status.group_count} groups, {status.under_replicated_group_count} under-replicated, "
-            f"{status.migrating_group_count} migrating\n"
-        )
-        print_table(
-            ("METADATA", "ADDRESS", "STATE", "DETAIL"),
-            (
-                (item.name, item.address, item.phase, "leader" if item.is_leader else item.detail)
-                for item in status.metadata_replicas
-            ),
-        )
-        click.echo()
-        print_table(
-            ("STORAGE", "ADDRESS", "DOMAIN", "STATE", "RECONCILED", "FREE", "QUARANTINED", "DETAIL"),
-            (
-                (
-                    node.name,
-                    node.address,
-                    node.failure_domain,
-                    node.state,
-                    f"{node.reconciled_group_count}/{node.group_count}",
-                    "" if node.free_bytes is None else format_size(node.free_bytes),
-                    node.quarantined_chunk_count,
-                    node.error,
-                )
-                for node in status.storage_nodes
-            ),
-        )
-    if check and not status.is_healthy:
+        print_cluster_status(status, show_all)
+    if error:
+        raise error
+    if (check or wait_seconds is not None) and not status.is_healthy:
         sys.exit(1)
+
+
+@command.command("monitoring")
+@click.argument("output_directory", type=DIRECTORY)
+def configure_monitoring(output_directory: Path) -> None:
+    """Write a Prometheus configuration, alert rules, a metrics token and the list of nodes.
+
+    Run it again after adding or removing nodes: it then replaces only targets.json.
+    """
+    config = load_client_config()
+    with report_file_errors():
+        target_count = call_cluster(
+            lambda metadata: write_prometheus_files(metadata, config.ca_certificate, output_directory), config
+        )
+    click.echo(f"pinch: listed {target_count} nodes in targets.json", err=True)
+    click.echo(output_directory / "prometheus.yml")

@@ -1,18 +1,26 @@
 """`pinch metadata`."""
 
+import time
 from functools import partial
 from pathlib import Path
 
 import click
 
+from pinch.cluster.administration import call_cluster
+from pinch.cluster.backup import Backup, fetch_backup, restore_backup
+from pinch.cluster.files import lock_directory, read_checked_file, report_file_errors, write_checked_file
 from pinch.cluster.node import run_node
+from pinch.cluster.provisioning import get_node_directory, move_replica
 from pinch.cluster.settings import load_node_settings
+from pinch.errors import UsageError
+from pinch.metadata.catalog import PLACEMENT_KEY
+from pinch.metadata.restores import get_first_version_number
 from pinch.metadata.server import serve_metadata
 
 
 @click.group()
 def command() -> None:
-    """Run a metadata replica."""
+    """Run and move metadata replicas, and back up and restore their catalog."""
 
 
 @command.command("serve")
@@ -30,3 +38,62 @@ def serve_replica(node_directory: Path, data_directory: Path, bootstrap: bool) -
     """Run one metadata replica in the foreground. `pinch cluster create` creates NODE_DIRECTORY."""
     settings = load_node_settings(node_directory, "metadata")
     run_node(settings, data_directory, partial(serve_metadata, settings, data_directory, bootstrap))
+
+
+@command.command("move")
+@click.argument("directory", type=click.Path(path_type=Path, file_okay=False, exists=True))
+@click.argument("name")
+@click.argument("address", metavar="HOST:PORT")
+def change_replica_address(directory: Path, name: str, address: str) -> None:
+    """Give the replica NAME a new address, in the files of the cluster in DIRECTORY.
+
+    Prints the node directories of the three replicas. Stop all three, install these, and start them.
+    """
+    with lock_directory(directory), report_file_errors():
+        for replica in move_replica(directory, name, address):
+            click.echo(get_node_directory(directory, replica.name))
+
+
+@command.command("backup")
+@click.argument("path", type=click.Path(path_type=Path))
+def write_backup(path: Path) -> None:
+    """Save the catalog as the new file PATH, or as a dated file in the directory PATH. Prints the file."""
+    if path.is_dir():
+        path /= time.strftime("metadata-%Y%m%dT%H%M%SZ.backup", time.gmtime())
+    if path.exists():
+        raise UsageError(f"{path} already exists")
+    backup = call_cluster(fetch_backup)
+    if PLACEMENT_KEY not in backup.records:
+        raise UsageError("the catalog is empty: it has no storage nodes")
+    with report_file_errors():
+        write_checked_file(path, backup)
+    click.echo(f"pinch: saved {backup.describe_content()}", err=True)
+    click.echo(path)
+
+
+@command.command("restore")
+@click.argument("file", type=click.Path(path_type=Path, dir_okay=False))
+@click.option(
+    "--lost-node", "lost_names", metavar="NAME", multiple=True, help="A storage node that need not answer."
+)
+def restore_catalog(file: Path, lost_names: tuple[str, ...]) -> None:
+    """Load a backup into three replicas that were bootstrapped with empty data directories.
+
+    The storage nodes must be running: they supply the latest placement and revocations.
+    """
+    with report_file_errors():
+        backup = read_checked_file(file, Backup)
+    placement = call_cluster(lambda metadata: restore_backup(metadata, backup, lost_names))
+    click.echo(
+        f"Restored {backup.describe_content()}.\n"
+        "Versions published since then are not listed, and tags are as they were then.\n"
+        f"New versions are numbered from {get_first_version_number(placement.epoch)}.\n"
+        "Versions deleted since then are listed, but may lack chunks: check them with `pinch verify`.\n"
+        "Garbage collection is refused until you run `pinch metadata allow-gc`."
+    )
+
+
+@command.command("allow-gc")
+def allow_collection() -> None:
+    """After a restore, let `pinch gc` delete the chunks of the versions that the backup lacked."""
+    call_cluster(lambda metadata: metadata.send_request("DELETE", "/v1/collection-hold"))

@@ -8,8 +8,10 @@ from typing import TextIO
 import click
 
 from pinch.cluster.administration import call_cluster
+from pinch.cluster.files import report_file_errors
+from pinch.cluster.installation import install_node
 from pinch.cluster.provisioning import add_node_directories, get_node_directory, load_credentials
-from pinch.cluster.settings import SETTINGS_FILE_NAME
+from pinch.cluster.settings import SETTINGS_FILE_NAME, load_node_settings
 from pinch.errors import NotFoundError, UsageError
 from pinch.model.names import NAME_PATTERN
 from pinch.model.ownership import MAX_NODE_COUNT, Member, Placement
@@ -29,7 +31,7 @@ NAME_ARGUMENT = click.argument("name", callback=validate_name)
 
 @click.group()
 def command() -> None:
-    """Add, drain and remove storage nodes."""
+    """Add, install, drain and remove storage nodes."""
 
 
 @command.command("add")
@@ -71,7 +73,8 @@ def add_nodes(
         if member.name not in known_names
         or not (get_node_directory(directory, member.name) / SETTINGS_FILE_NAME).exists()
     ]
-    add_node_directories(directory, credentials, new_members)
+    with report_file_errors():
+        add_node_directories(directory, credentials, new_members)
     for member in members:
         click.echo(get_node_directory(directory, member.name))
 
@@ -85,6 +88,37 @@ def parse_member(row: list[str], default_domain: str | None) -> Member:
     host, port = parse_address(row[1])
     domain = row[2] if len(row) == 3 else default_domain or f"host-{host.replace(':', '-')}"[:128]
     return Member(row[0], format_address(host, port), domain)
+
+
+@command.command("join")
+@click.argument("node_directory", type=click.Path(path_type=Path, file_okay=False))
+@click.option(
+    "--data-directory",
+    type=click.Path(path_type=Path, file_okay=False, resolve_path=True),
+    required=True,
+    help="Where the node stores its data.",
+)
+@click.option("--user", default="pinch", show_default=True, help="The account that runs the node.")
+@click.option(
+    "--bootstrap", is_flag=True, help="Permit a metadata replica to create an empty store, at its next start."
+)
+@click.option(
+    "--root",
+    type=click.Path(path_type=Path, file_okay=False),
+    default="/",
+    help="Install under this directory, such as a machine image.",
+)
+def join_cluster(node_directory: Path, data_directory: Path, user: str, bootstrap: bool, root: Path) -> None:
+    """Install a storage node or metadata replica on this machine, and print its systemd unit's name.
+
+    NODE_DIRECTORY is copied to /etc/pinch. Run the command again to update that copy.
+    """
+    with report_file_errors():
+        unit_name = install_node(load_node_settings(node_directory), data_directory, user, bootstrap, root)
+    click.echo(
+        f"pinch: start it with `systemctl daemon-reload && systemctl enable --now {unit_name}`", err=True
+    )
+    click.echo(unit_name)
 
 
 @command.command("drain")

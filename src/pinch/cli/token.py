@@ -1,22 +1,52 @@
 """`pinch token`."""
 
+import time
+import tomllib
 from pathlib import Path
 from typing import get_args
 
 import click
 import msgspec
 
-from pinch.cluster.administration import call_cluster, parse_dataset_name
-from pinch.cluster.files import write_private_file
+from pinch.cli._tables import print_json, print_table
+from pinch.cluster.administration import call_cluster, create_token, parse_dataset_name
+from pinch.cluster.files import report_file_errors, write_private_file
+from pinch.cluster.provisioning import load_credentials
+from pinch.cluster.tokens import RevocationRequest, RevocationResult, TokenStatus
 from pinch.config import load_client_config
 from pinch.errors import UsageError
 from pinch.model.messages import Role, TokenRequest
 from pinch.transport.client import decode_message
 
 
+class TokenSummary(msgspec.Struct, frozen=True):
+    id: str
+    user: str
+    role: Role
+    datasets: list[str] | None  # None grants every dataset.
+    state: str
+    issued_at: int
+    expires_at: int | None
+
+    @classmethod
+    def from_status(cls, status: TokenStatus) -> "TokenSummary":
+        claims = status.claims
+        is_expired = claims.expires_at is not None and claims.expires_at < time.time()
+        state = "revoked" if status.is_revoked else "expired" if is_expired else "active"
+        return cls(
+            claims.token_id,
+            claims.subject,
+            claims.role,
+            claims.dataset_names,
+            state,
+            claims.issued_at,
+            claims.expires_at,
+        )
+
+
 @click.group()
 def command() -> None:
-    """Issue tokens."""
+    """Create, list and revoke tokens. Needs an administrator's token."""
 
 
 @command.command("create")
@@ -26,7 +56,7 @@ def command() -> None:
 )
 @click.option("--all-datasets", is_flag=True, help="Grant every dataset, future ones included.")
 @click.option(
-    "--user", default="", help="The holder's name, shown in messages about their runs and publishes."
+    "--user", default="", help="The holder's name, for `pinch token list`, `pinch token revoke` and messages."
 )
 @click.option(
     "--days", type=click.IntRange(0, 36500), default=365, show_default=True, help="Lifetime; 0 is unlimited."
@@ -36,25 +66,113 @@ def command() -> None:
     type=click.Path(path_type=Path, dir_okay=False),
     help="Write a client configuration with the token to this new file, instead of printing the token.",
 )
-def create_token(
-    role: Role, dataset_names: tuple[str, ...], all_datasets: bool, user: str, days: int, output: Path | None
+@click.option(
+    "--cluster-directory",
+    type=click.Path(path_type=Path, file_okay=False),
+    help="Authenticate with this directory's credentials.json, if no administrator's token is left.",
+)
+def issue_token(
+    role: Role,
+    dataset_names: tuple[str, ...],
+    all_datasets: bool,
+    user: str,
+    days: int,
+    output: Path | None,
+    cluster_directory: Path | None,
 ) -> None:
-    """Create a token. Needs an administrator's token."""
+    """Create a token."""
     if role in ("read", "publish") and bool(dataset_names) == all_datasets:
         raise UsageError(f"the role {role!r} needs either --dataset or --all-datasets")
-    if output is not None and output.exists():
-        raise UsageError(f"{output} already exists")
-    config = load_client_config()
+    if output is not None and (output.exists() or not output.parent.is_dir()):
+        raise UsageError(f"{output} already exists, or its directory does not")
+    config = (
+        load_credentials(cluster_directory).create_admin_config()
+        if cluster_directory
+        else load_client_config()
+    )
     request = TokenRequest(
         role, list(map(parse_dataset_name, dataset_names)) or None, user, days * 86400 or None
     )
-    token = decode_message(
-        call_cluster(lambda metadata: metadata.send_request("POST", "/v1/tokens", request), config), str
-    )
+    token = call_cluster(lambda metadata: create_token(metadata, request), config)
     if output is None:
         click.echo(token)
         return
-    try:
+    with report_file_errors():
         write_private_file(output, msgspec.toml.encode(msgspec.structs.replace(config, token=token)))
-    except OSError as error:
-        raise UsageError(f"cannot write {output}: {error.strerror}") from None
+
+
+@command.command("list")
+@click.option("--user", help="List only this user's tokens.")
+@click.option("--all", "show_all", is_flag=True, help="Include revoked and expired tokens.")
+@click.option("--json", "as_json", is_flag=True, help="Print a JSON array.")
+def list_tokens(user: str | None, show_all: bool, as_json: bool) -> None:
+    """List the tokens that `pinch token create` has issued. The tokens themselves are not stored."""
+    body = call_cluster(lambda metadata: metadata.send_request("GET", "/v1/tokens"))
+    tokens = [
+        TokenSummary.from_status(status)
+        for status in decode_message(body, list[TokenStatus])
+        if user in (None, status.claims.subject)
+    ]
+    tokens = [token for token in tokens if show_all or token.state == "active"]
+    tokens.sort(key=lambda token: (token.user, token.issued_at))
+    if as_json:
+        print_json(tokens)
+        return
+    print_table(
+        ("ID", "USER", "ROLE", "STATE", "ISSUED", "EXPIRES", "DATASETS"),
+        (
+            (
+                token.id,
+                token.user,
+                token.role,
+                token.state,
+                format_date(token.issued_at),
+                format_date(token.expires_at) if token.expires_at else "never",
+                ",".join(token.datasets or ["*"]) if token.role in ("read", "publish") else "",
+            )
+            for token in tokens
+        ),
+    )
+
+
+@command.command("revoke")
+@click.argument("token_ids", metavar="[ID]...", nargs=-1)
+@click.option(
+    "--user", "users", multiple=True, help="Revoke every token that this user has now, listed or not."
+)
+@click.option(
+    "--file",
+    "paths",
+    type=click.Path(path_type=Path, dir_okay=False),
+    multiple=True,
+    help="Revoke the token in this file: a token alone, a client configuration or a node.toml.",
+)
+def revoke_tokens(token_ids: tuple[str, ...], users: tuple[str, ...], paths: tuple[Path, ...]) -> None:
+    """Revoke tokens for good, and print their IDs.
+
+    New runs and publishes are refused once this returns. Running ones lose access within 15 seconds.
+    """
+    if not (token_ids or users or paths):
+        raise UsageError("expected an ID, --user or --file")
+    request = RevocationRequest(list(token_ids), list(map(read_token_file, paths)), list(users))
+    body = call_cluster(lambda metadata: metadata.send_request("POST", "/v1/revocations", request))
+    result = decode_message(body, RevocationResult)
+    for token_id in result.token_ids:
+        click.echo(token_id)
+    for user in result.unlisted_subjects:
+        click.echo(
+            f"pinch: {user!r} has no listed token: check the spelling. Any unlisted one is revoked.", err=True
+        )
+
+
+def read_token_file(path: Path) -> str:
+    with report_file_errors():
+        text = path.read_text("utf-8-sig", errors="replace")
+    try:
+        return str(tomllib.loads(text).get("token", ""))
+    except tomllib.TOMLDecodeError:
+        return text.strip()
+
+
+def format_date(unix_time: int) -> str:
+    return time.strftime("%Y-%m-%d", time.gmtime(unix_time))

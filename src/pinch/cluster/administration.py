@@ -7,12 +7,15 @@ import uvloop
 
 from pinch.config import ClientConfig, load_client_config
 from pinch.errors import UnavailableError, UsageError
-from pinch.model.messages import ClusterStatus, ReplicaStatus
+from pinch.model.messages import ClusterStatus, ReplicaStatus, TokenRequest
 from pinch.model.names import parse_reference
 from pinch.model.protocol import Version
 from pinch.transport.client import HttpClient, MetadataClient, connect_cluster, decode_message
+from pinch.transport.tasks import gather_all
+from pinch.transport.tokens import create_token_id
 
 REPLICA_PROBE_TIMEOUT_SECONDS = 2
+STATUS_TIMEOUT_SECONDS = 15  # Probing 2,048 nodes takes up to 9 s if some are silent.
 
 T = TypeVar("T")
 
@@ -35,9 +38,28 @@ def call_cluster(function: Callable[[MetadataClient], Awaitable[T]], config: Cli
     return uvloop.run(call_function())
 
 
-async def fetch_status(metadata: MetadataClient, retry_seconds: float = 5) -> ClusterStatus:
+async def fetch_status(
+    metadata: MetadataClient, retry_seconds: float = STATUS_TIMEOUT_SECONDS
+) -> ClusterStatus:
     body = await metadata.send_request("GET", "/v1/status", retry_seconds=retry_seconds)
     return decode_message(body, ClusterStatus)
+
+
+async def probe_cluster(metadata: MetadataClient) -> tuple[ClusterStatus, UnavailableError | None]:
+    """Return the status and None or, without a quorum, only the replicas' states and the error."""
+    replicas = await gather_all(probe_replica(metadata.http, "?", address) for address in metadata.addresses)
+    error = UnavailableError("the metadata replicas have no quorum")
+    if any(replica.phase == "serving" and not replica.detail for replica in replicas):
+        try:
+            return await fetch_status(metadata), None
+        except UnavailableError as status_error:
+            error = status_error
+    return ClusterStatus(False, 0, 0, 0, 0, replicas, []), error
+
+
+async def create_token(metadata: MetadataClient, request: TokenRequest) -> str:
+    body = await metadata.send_request("POST", "/v1/tokens", request, query={"id": create_token_id()})
+    return decode_message(body, str)
 
 
 async def fetch_datasets(metadata: MetadataClient) -> dict[str, list[Version]]:

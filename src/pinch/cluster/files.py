@@ -5,8 +5,15 @@ import os
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import TypeVar
 
-from pinch.errors import UsageError
+import msgspec
+from blake3 import blake3
+
+from pinch.errors import FormatError, UsageError
+from pinch.model.digest import DIGEST_BYTES
+
+T = TypeVar("T")
 
 
 def sync_path(path: str | Path) -> None:
@@ -27,6 +34,31 @@ def write_private_file(path: Path, data: bytes) -> None:
         os.fsync(file.fileno())
     temporary_path.replace(path)
     sync_path(path.parent)
+
+
+def write_checked_file(path: Path, value: object) -> None:
+    """Write a private file with a BLAKE3 digest, followed by `value` as MessagePack."""
+    data = msgspec.msgpack.encode(value)
+    write_private_file(path, blake3(data).digest() + data)
+
+
+def read_checked_file(path: Path, value_type: type[T]) -> T:
+    with path.open("rb") as file:
+        digest, data = file.read(DIGEST_BYTES), file.read()
+    if blake3(data).digest() != digest:
+        raise FormatError(f"{path} is damaged, or is not a {value_type.__name__.lower()}: its digest differs")
+    try:
+        return msgspec.msgpack.decode(data, type=value_type)
+    except msgspec.DecodeError as error:
+        raise FormatError(f"{path} has an unsupported format: {error}") from None
+
+
+@contextmanager
+def report_file_errors() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise UsageError(f"cannot access {error.filename or 'a file'}: {error.strerror}") from None
 
 
 @contextmanager

@@ -186,7 +186,7 @@ async def _wait_until_ready(
                 await metadata.send_request("POST", "/v1/nodes", members, retry_seconds=1)
                 for node in new_nodes:
                     node.is_registered = True
-            status = await fetch_status(metadata)
+            status = await fetch_status(metadata, retry_seconds=5 + len(cluster.nodes) / 100)
             problem = _describe_unready_node(status, {node.name for node in cluster.nodes})
         except UnavailableError as error:
             problem = str(error)

@@ -3,8 +3,6 @@
 import asyncio
 import contextlib
 import gc
-import logging
-import resource
 import signal
 import zlib
 from collections.abc import Callable, Coroutine
@@ -18,18 +16,21 @@ import uvloop
 
 from pinch.cluster.allocator import release_free_memory, retain_large_buffers
 from pinch.cluster.files import lock_directory, sync_path, write_private_file
+from pinch.cluster.logs import configure_logging
 from pinch.cluster.settings import NodeSettings
 from pinch.errors import UsageError
 from pinch.transport.tasks import gather_all, repeat_forever
 
 DATA_FORMAT_VERSION = 1
+IDENTITY_FILE_NAME = "identity.json"
+BOOTSTRAP_FILE_NAME = "bootstrap"  # Acts as --bootstrap, until the replica has served once.
 DISK_THREAD_COUNT = 32
 MEMORY_RELEASE_INTERVAL_SECONDS = 10
 
 
 def claim_data_directory(settings: NodeSettings, data_directory: Path) -> None:
     """Refuse the data of another node, cluster or format version."""
-    path = data_directory / "identity.json"
+    path = data_directory / IDENTITY_FILE_NAME
     identity = {"format_version": DATA_FORMAT_VERSION, "cluster": settings.public_key, "name": settings.name}
     expected = msgspec.json.encode(identity)
     actual = path.read_bytes() if path.exists() else expected
@@ -62,9 +63,7 @@ def run_node(
         with contextlib.suppress(asyncio.CancelledError):
             await task
 
-    logging.basicConfig(level=logging.INFO, format=f"%(asctime)s %(levelname)s {settings.name} %(message)s")
-    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    configure_logging(settings.name)
     retain_large_buffers()
     gc.freeze()
     try:

@@ -10,13 +10,21 @@ from pathlib import Path
 from typing import Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from pinch.cluster.files import write_private_file
-from pinch.cluster.settings import SETTINGS_FILE_NAME, NodeRole, NodeSettings, Replica, Tuning
-from pinch.config import ClientConfig
+from pinch.cluster.settings import (
+    SETTINGS_FILE_NAME,
+    NodeRole,
+    NodeSettings,
+    Replica,
+    Tuning,
+    load_node_settings,
+)
+from pinch.config import ClientConfig, load_client_config
 from pinch.errors import UsageError
 from pinch.model.ownership import Member
-from pinch.transport.addresses import parse_address
+from pinch.transport.addresses import format_address, parse_address
 from pinch.transport.certificates import Credentials, create_certificate_authority, issue_node_certificate
 from pinch.transport.tokens import Claims, TokenSigner, create_claims, create_signing_key
 
@@ -42,6 +50,21 @@ class ClusterCredentials(msgspec.Struct, frozen=True):
         return self.create_client_config(create_claims("admin", "admin"))
 
 
+def create_replica(name: str, address: str) -> Replica:
+    """Its etcd member uses the next port."""
+    host, port = parse_address(address)
+    etcd_address = format_address(host, port + 1)
+    parse_address(etcd_address)
+    return Replica(name, format_address(host, port), etcd_address)
+
+
+def check_replica_addresses(replicas: list[Replica]) -> None:
+    if len({address for item in replicas for address in (item.address, item.etcd_address)}) < 2 * len(
+        replicas
+    ):
+        raise UsageError("two metadata replicas would share a port: each uses PORT and PORT + 1")
+
+
 def create_cluster_directory(directory: Path, replicas: list[Replica], tuning: Tuning) -> ClusterCredentials:
     if (directory / CREDENTIALS_FILE_NAME).exists():
         raise UsageError(f"{directory} already holds a cluster")
@@ -55,6 +78,26 @@ def create_cluster_directory(directory: Path, replicas: list[Replica], tuning: T
     )
     write_private_file(directory / CREDENTIALS_FILE_NAME, msgspec.json.encode(credentials))
     return credentials
+
+
+def move_replica(directory: Path, name: str, address: str) -> list[Replica]:
+    """Give a replica a new address and certificate, in every file of the cluster directory."""
+    credentials = load_credentials(directory)
+    if not any(item.name == name and item.etcd_address for item in credentials.replicas):
+        raise UsageError(f"the cluster in {directory} has no etcd replica named {name!r}")
+    moved = create_replica(name, address)
+    replicas = [moved if item.name == name else item for item in credentials.replicas]
+    check_replica_addresses(replicas)
+    credentials = replace(credentials, replicas=replicas)
+    for path in directory.glob(f"nodes/*/{SETTINGS_FILE_NAME}"):
+        settings = replace(load_node_settings(path.parent), replicas=replicas, directory="")
+        write_private_file(path, msgspec.toml.encode(settings))
+    write_node_directory(directory, credentials, name, "metadata", moved.address)
+    config_file = directory / CLIENT_CONFIG_FILE_NAME
+    config = replace(load_client_config(config_file), metadata_addresses=[item.address for item in replicas])
+    write_private_file(config_file, msgspec.toml.encode(config))
+    write_private_file(directory / CREDENTIALS_FILE_NAME, msgspec.json.encode(credentials))
+    return replicas
 
 
 def load_credentials(directory: Path) -> ClusterCredentials:
@@ -95,7 +138,7 @@ def write_node_directory(
     )
     node_directory = get_node_directory(directory, name)
     node_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    files = msgspec.structs.replace(settings, directory=str(node_directory))
+    files = replace(settings, directory=str(node_directory))
     for path, content in (
         (files.ca_certificate_file, credentials.authority.certificate_pem.encode()),
         (files.certificate_file, certificate.certificate_pem.encode()),

@@ -16,12 +16,13 @@ Positive = Annotated[float, msgspec.Meta(gt=0)]
 HexKey = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{64}$")]
 
 
-class Tuning(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class Tuning(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     """docs/operations.md describes each setting."""
 
     failure_timeout_seconds: Positive = 10
     repair_bytes_per_second: Positive = 24 << 20
     reconcile_interval_seconds: Positive = 3600
+    revocation_interval_seconds: Positive = 10
     scrub_bytes_per_second: Positive = 16 << 20
     scrub_interval_seconds: Positive = 86400
     trace_retention_bytes: Positive = 8 << 30
@@ -64,12 +65,12 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
         return ClientConfig(addresses, self.token, self.ca_certificate_file.read_text())
 
 
-def load_node_settings(directory: Path, role: NodeRole) -> NodeSettings:
+def load_node_settings(directory: Path, role: NodeRole | None = None) -> NodeSettings:
     path = directory / SETTINGS_FILE_NAME
     try:
         settings = msgspec.toml.decode(path.read_bytes(), type=NodeSettings)
     except (OSError, ValueError) as error:
         raise UsageError(f"cannot read the node configuration {path}: {error}") from None
-    if settings.role != role:
+    if role not in (None, settings.role):
         raise UsageError(f"{path} configures a {settings.role} node: use `pinch {settings.role} serve`")
     return msgspec.structs.replace(settings, directory=str(directory.resolve()))

@@ -1,14 +1,21 @@
 """A metadata replica."""
 
+import asyncio
 import logging
 from functools import partial
 from pathlib import Path
 
+from pinch.cluster.checkpoint import CheckpointFile
+from pinch.cluster.files import sync_path
+from pinch.cluster.metrics import collect_node_metrics, collect_replica_metrics
+from pinch.cluster.node import BOOTSTRAP_FILE_NAME
 from pinch.cluster.settings import NodeSettings
 from pinch.errors import PinchError, UnavailableError, UsageError
+from pinch.metadata.backup_endpoints import BackupEndpoints
 from pinch.metadata.catalog import Catalog
 from pinch.metadata.cluster_endpoints import ClusterEndpoints
 from pinch.metadata.dataset_endpoints import DatasetEndpoints
+from pinch.metadata.health import create_cluster_status
 from pinch.metadata.manifests import ManifestStore
 from pinch.metadata.monitor import Monitor
 from pinch.metadata.placement_endpoints import PlacementEndpoints
@@ -18,6 +25,7 @@ from pinch.metadata.store.embedded import EmbeddedStore
 from pinch.metadata.store.interface import KeyValueStore
 from pinch.metadata.store.replicated import EtcdStore
 from pinch.metadata.store.settings import JoinHook, MemberSettings
+from pinch.metadata.token_endpoints import TokenEndpoints
 from pinch.metadata.trace_endpoints import TraceEndpoints
 from pinch.metadata.trace_store import TraceStore
 from pinch.model.chunk_request import RangeRequest
@@ -28,12 +36,14 @@ from pinch.storage.read_protocol import ReadProtocol
 from pinch.storage.reader import ChunkReader
 from pinch.transport.addresses import parse_address
 from pinch.transport.client import HttpClient, connect_cluster
+from pinch.transport.metrics import MetricSource
 from pinch.transport.server import serve_routes
 from pinch.transport.tasks import gather_all, repeat_forever
 from pinch.transport.tokens import TokenSigner, TokenVerifier
 
 MANIFEST_CHECK_INTERVAL_SECONDS = 2
 RUN_EXPIRY_INTERVAL_SECONDS = 3600
+STATE_POLL_SECONDS = 0.1
 
 logger = logging.getLogger(__name__)
 
@@ -72,6 +82,15 @@ def create_missing_error(request: RangeRequest) -> PinchError:
     return UnavailableError("the replica has not copied the page")
 
 
+async def finish_start(store: KeyValueStore, bootstrap_file: Path) -> None:
+    while store.get_state().phase != "serving":
+        await asyncio.sleep(STATE_POLL_SECONDS)
+    logger.info("joined the quorum")
+    if bootstrap_file.exists():
+        bootstrap_file.unlink()
+        sync_path(bootstrap_file.parent)
+
+
 async def serve_metadata(settings: NodeSettings, data_directory: Path, bootstrap: bool) -> None:
     """Serve until cancelled."""
     if settings.signing_key is None:
@@ -79,6 +98,8 @@ async def serve_metadata(settings: NodeSettings, data_directory: Path, bootstrap
     signer = TokenSigner(settings.signing_key)
     verifier = TokenVerifier(settings.public_key)
     peer_addresses = [replica.address for replica in settings.replicas if replica.name != settings.name]
+    bootstrap_file = data_directory / BOOTSTRAP_FILE_NAME
+    bootstrap |= bootstrap_file.exists()
     async with connect_cluster(settings.create_client_config()) as metadata:
         http = metadata.http
         store = create_store(
@@ -93,21 +114,40 @@ async def serve_metadata(settings: NodeSettings, data_directory: Path, bootstrap
         reader = ChunkReader(pages, verifier, create_missing_error)
         registry = RunRegistry(store, catalog)
         trace_endpoints = TraceEndpoints(traces, http, peer_addresses)
+        checkpoints = CheckpointFile(data_directory, fence, verifier)
+        tokens = TokenEndpoints(settings, store, catalog, signer, verifier)
         routes = [
             *RunEndpoints(registry, fence, manifests, traces, signer).get_routes(),
             *PlacementEndpoints(fence).get_routes(),
             *trace_endpoints.get_routes(),
             *ChunkEndpoints(pages, reader, fence).get_routes(),
             *DatasetEndpoints(catalog, manifests, signer, http, metadata.addresses).get_routes(),
-            *ClusterEndpoints(settings, store, catalog, fence, monitor, signer, http).get_routes(),
+            *ClusterEndpoints(settings, store, catalog, fence, monitor, http).get_routes(),
+            *BackupEndpoints(store, settings.public_key).get_routes(),
+            *tokens.get_routes(),
         ]
-        async with serve_routes(settings, verifier, routes, partial(ReadProtocol, reader)):
+        metric_sources: list[MetricSource] = [
+            partial(collect_node_metrics, data_directory, fence, reader, verifier),
+            lambda: collect_replica_metrics(
+                store.get_state(), create_cluster_status(fence.placement, monitor.heartbeats, [])
+            ),
+        ]
+        async with serve_routes(
+            settings,
+            verifier,
+            map(tokens.require_lease, routes),
+            partial(ReadProtocol, reader),
+            metric_sources,
+        ):
             await store.start()
             try:
                 logger.info("serving %s on %s", data_directory, settings.address)
                 await gather_all(
                     [
+                        finish_start(store, bootstrap_file),
                         monitor.run(),
+                        tokens.run(),
+                        checkpoints.run(),
                         trace_endpoints.run(),
                         repeat_forever(
                             partial(manifests.verify_versions, catalog), MANIFEST_CHECK_INTERVAL_SECONDS

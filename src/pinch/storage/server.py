@@ -7,8 +7,12 @@ from pathlib import Path
 
 from aiohttp import web
 
+from pinch.cluster.checkpoint import Checkpoint, CheckpointFile
+from pinch.cluster.metrics import collect_node_metrics, collect_storage_metrics
 from pinch.cluster.settings import NodeSettings
+from pinch.cluster.tokens import RevocationFollower
 from pinch.errors import UnavailableError
+from pinch.model.ownership import Placement
 from pinch.storage.chunk_store import ChunkStore
 from pinch.storage.endpoints import ChunkEndpoints
 from pinch.storage.epoch import EpochFence
@@ -20,6 +24,7 @@ from pinch.storage.reconciler import Reconciler
 from pinch.storage.remote_cache import RemoteCache
 from pinch.storage.scrubber import run_scrub_pass
 from pinch.transport.client import connect_cluster
+from pinch.transport.metrics import MetricSource
 from pinch.transport.server import create_response, get_claims, get_integer_parameter, serve_routes
 from pinch.transport.tasks import gather_all, repeat_forever
 from pinch.transport.tokens import TokenVerifier
@@ -45,6 +50,8 @@ async def serve_storage(settings: NodeSettings, data_directory: Path) -> None:
             RemoteCache(metadata.http, lambda: fence.placement.cluster_map),
         )
         endpoints = ChunkEndpoints(store, reader, fence, reconciler.describe_group)
+        checkpoints = CheckpointFile(data_directory, fence, verifier)
+        revocations = RevocationFollower(metadata, verifier)
 
         async def get_heartbeat(request: web.Request) -> web.Response:
             get_claims(request).require_role("node")
@@ -56,17 +63,35 @@ async def serve_storage(settings: NodeSettings, data_directory: Path) -> None:
                 raise UnavailableError(f"{settings.name} has not received a cluster map")
             return create_response(fence.placement.cluster_map)
 
+        async def get_checkpoint(request: web.Request) -> web.Response:
+            """The placement is empty unless it is later than `epoch`."""
+            get_claims(request).require_role("admin")
+            checkpoint = checkpoints.get_checkpoint()
+            is_later = checkpoint.placement.epoch > get_integer_parameter(request, "epoch")
+            return create_response(
+                checkpoint if is_later else Checkpoint(Placement(), checkpoint.revocations)
+            )
+
+        metric_sources: list[MetricSource] = [
+            partial(collect_node_metrics, data_directory, fence, reader, verifier),
+            lambda: collect_storage_metrics(reconciler.create_heartbeat()),
+        ]
         routes = [
             *endpoints.get_routes(),
             *endpoints.get_upload_routes(),
             web.get("/v1/heartbeat", get_heartbeat),
             web.get("/v1/map", get_cluster_map),
+            web.get("/v1/checkpoint", get_checkpoint),
         ]
-        async with serve_routes(settings, verifier, routes, partial(ReadProtocol, reader)):
+        async with serve_routes(settings, verifier, routes, partial(ReadProtocol, reader), metric_sources):
             logger.info("serving %s on %s", data_directory, settings.address)
             await gather_all(
                 [
                     reconciler.run(),
+                    checkpoints.run(),
+                    repeat_forever(
+                        revocations.fetch_revocations, settings.tuning.revocation_interval_seconds
+                    ),
                     repeat_forever(fence.refresh_placement, PLACEMENT_INTERVAL_SECONDS),
                     repeat_forever(partial(run_scrub_pass, store, settings.tuning), 1),
                     repeat_forever(

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import resource
 import ssl
 from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager
@@ -112,6 +113,9 @@ class MetadataClient:
 
 @asynccontextmanager
 async def connect_cluster(config: ClientConfig) -> AsyncIterator[MetadataClient]:
+    # There may be a connection to each of 2,048 nodes.
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     try:
         context = create_client_context(config.ca_certificate)
     except (ssl.SSLError, ValueError, TypeError) as error:

@@ -3,6 +3,7 @@
 import asyncio
 import errno
 import logging
+import time
 from collections.abc import AsyncIterator, Callable, Iterable
 from contextlib import asynccontextmanager
 from typing import Any, TypeVar
@@ -14,10 +15,12 @@ from aiohttp.typedefs import Handler
 
 from pinch.cluster.settings import NodeSettings
 from pinch.errors import PinchError, UnavailableError, UsageError
+from pinch.model.messages import Role
 from pinch.model.names import NAME_PATTERN
 from pinch.transport.addresses import parse_address
 from pinch.transport.client import decode_message
-from pinch.transport.status import DiskError, get_error_status
+from pinch.transport.metrics import METRICS_PATH, MetricSource, NodeMetrics
+from pinch.transport.status import DiskError, ForbiddenError, get_error_status
 from pinch.transport.tls import create_server_context, requires_tls
 from pinch.transport.tokens import Claims, TokenVerifier
 
@@ -40,6 +43,17 @@ logger.addFilter(lambda record: not (record.exc_info and isinstance(record.exc_i
 
 def get_claims(request: web.Request) -> Claims:
     return request.app[_VERIFIER].verify_header(request.headers.get("Authorization", ""))
+
+
+def require_role(role: Role, *routes: web.RouteDef) -> list[web.RouteDef]:
+    def wrap_route(route: web.RouteDef) -> web.RouteDef:
+        async def handle_request(request: web.Request) -> web.StreamResponse:
+            get_claims(request).require_role(role)
+            return await route.handler(request)
+
+        return web.route(route.method, route.path, handle_request)
+
+    return list(map(wrap_route, routes))
 
 
 def get_integer_parameter(request: web.Request, name: str, default: int | None = None) -> int:
@@ -101,14 +115,22 @@ _VERIFIER = web.AppKey("verifier", TokenVerifier)
 _LOAD = web.AppKey("load", _Load)
 
 
-def _create_application(node_name: str, verifier: TokenVerifier) -> web.Application:
+def _create_application(node_name: str, verifier: TokenVerifier, metrics: NodeMetrics) -> web.Application:
     load = _Load()
+
+    @web.middleware
+    async def measure_request(request: web.Request, handler: Handler) -> web.StreamResponse:
+        started_at = time.monotonic()
+        response = await handler(request)
+        metrics.record_request(request, response.status, time.monotonic() - started_at)
+        return response
 
     @web.middleware
     async def handle_request(request: web.Request, handler: Handler) -> web.StreamResponse:
         load.request_count += 1
         try:
-            get_claims(request)
+            if get_claims(request).role == "metrics" and request.path != METRICS_PATH:
+                raise ForbiddenError(f"a token with the role 'metrics' grants only {METRICS_PATH}")
             if load.request_count > MAX_ACTIVE_REQUEST_COUNT:
                 raise UnavailableError(f"{node_name} is busy: too many requests are in progress")
             try:
@@ -121,7 +143,8 @@ def _create_application(node_name: str, verifier: TokenVerifier) -> web.Applicat
             load.request_count -= 1
             load.release_body(request)
 
-    application = web.Application(middlewares=[handle_request])
+    application = web.Application(middlewares=[measure_request, handle_request])
+    application.add_routes(require_role("metrics", web.get(METRICS_PATH, metrics.get_metrics)))
     application[_VERIFIER] = verifier
     application[_LOAD] = load
     return application
@@ -133,9 +156,10 @@ async def serve_routes(
     verifier: TokenVerifier,
     routes: Iterable[web.RouteDef],
     create_protocol: Callable[[ProtocolFactory], asyncio.Protocol],
+    metric_sources: Iterable[MetricSource] = (),
 ) -> AsyncIterator[None]:
     """Listen on the node's address. create_protocol receives the factory of aiohttp's protocol."""
-    application = _create_application(settings.name, verifier)
+    application = _create_application(settings.name, verifier, NodeMetrics(metric_sources))
     application.add_routes(routes)
     runner = web.AppRunner(
         application,

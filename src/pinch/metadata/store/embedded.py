@@ -39,7 +39,7 @@ class EmbeddedStore(KeyValueStore):
         if connection is not None:
             await self._run_in_thread(connection.close)
 
-    async def get_state(self) -> StoreState:
+    def get_state(self) -> StoreState:
         return StoreState("serving", is_leader=True) if self._connection else StoreState("stopped")
 
     async def get(self, key: str) -> Record | None:

@@ -32,6 +32,10 @@ class StoreState(msgspec.Struct, frozen=True):
     detail: str = ""
     """What the replica is waiting for, if anything."""
 
+    @property
+    def has_quorum(self) -> bool:
+        return self.phase == "serving" and not self.detail
+
 
 class KeyValueStore(ABC):
     """A linearizable store of small records.
@@ -50,7 +54,7 @@ class KeyValueStore(ABC):
         """Release the data directory and end every process and task of the store."""
 
     @abstractmethod
-    async def get_state(self) -> StoreState:
+    def get_state(self) -> StoreState:
         """Return this replica's state. Needs no quorum."""
 
     def get_routes(self) -> list[web.RouteDef]:

@@ -65,7 +65,7 @@ class EtcdStore(KeyValueStore):
         await supervisor.gateway.close()
         await self._directory.close()
 
-    async def get_state(self) -> StoreState:
+    def get_state(self) -> StoreState:
         return self._supervisor.state if self._supervisor else StoreState("stopped")
 
     def get_routes(self) -> list[web.RouteDef]:

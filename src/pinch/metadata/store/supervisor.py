@@ -71,7 +71,14 @@ class Supervisor:
                 await self._run_member()
             except Exception as error:
                 is_expected = isinstance(error, PinchError | OSError)
-                logger.warning("%s: %s", self._settings.name, error, exc_info=not is_expected)
+                # Members that start together compete to join, and the loser retries.
+                is_lost_race = (
+                    type(error) is UnavailableError
+                    and self.state.phase != "serving"
+                    and retry_seconds < MAX_RETRY_SECONDS
+                )
+                level = logging.DEBUG if is_lost_race else logging.WARNING
+                logger.log(level, "%s: %s", self._settings.name, error, exc_info=not is_expected)
                 if self.state.phase == "serving":
                     retry_seconds = POLL_SECONDS
                 self.state = StoreState("waiting", detail=str(error))

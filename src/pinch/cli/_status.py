@@ -1,0 +1,70 @@
+"""The cluster's status, for people."""
+
+from collections import Counter
+
+import click
+
+from pinch.cli._tables import print_table
+from pinch.model.messages import ClusterStatus, NodeStatus
+from pinch.model.names import format_size
+
+MAX_NODE_ROW_COUNT = 20
+STATES_BY_URGENCY = ("dead", "unreachable", "reconciling", "draining", "drained", "live")
+
+
+def print_cluster_status(status: ClusterStatus, show_all: bool) -> None:
+    click.echo(
+        f"{'healthy' if status.is_healthy else 'degraded'}: epoch {status.epoch}, "
+        f"{status.group_count} groups, {status.under_replicated_group_count} under-replicated, "
+        f"{status.migrating_group_count} migrating"
+    )
+    nodes = status.storage_nodes
+    counts = Counter[str](node.state for node in nodes)
+    states = ", ".join(f"{counts[state]} {state}" for state in STATES_BY_URGENCY if counts[state])
+    click.echo(f"{len(nodes)} storage nodes: {states}" if nodes else "no storage nodes")
+    if not status.group_count:
+        click.echo("publishing needs storage nodes in 2 failure domains: see `pinch node add --help`")
+    if free_sizes := {node.name: node.free_bytes for node in nodes if node.free_bytes is not None}:
+        fullest = min(free_sizes, key=free_sizes.__getitem__)
+        click.echo(
+            f"{format_size(sum(free_sizes.values()))} free; "
+            f"{fullest} has the least, {format_size(free_sizes[fullest])}"
+        )
+    click.echo()
+    print_replicas(status)
+    if len(nodes) > MAX_NODE_ROW_COUNT and not show_all:
+        nodes = sorted(
+            (node for node in nodes if node.state != "live" or node.quarantined_chunk_count or node.error),
+            key=lambda node: (not node.quarantined_chunk_count, STATES_BY_URGENCY.index(node.state)),
+        )[:MAX_NODE_ROW_COUNT]
+    if nodes:
+        click.echo()
+        print_table(
+            ("STORAGE", "ADDRESS", "DOMAIN", "STATE", "RECONCILED", "FREE", "QUARANTINED", "DETAIL"),
+            map(_format_node, nodes),
+        )
+    if omitted_count := len(status.storage_nodes) - len(nodes):
+        click.echo(f"\n{omitted_count} storage nodes are not listed: pass --all")
+
+
+def print_replicas(status: ClusterStatus) -> None:
+    print_table(
+        ("METADATA", "ADDRESS", "STATE", "DETAIL"),
+        (
+            (item.name, item.address, item.phase, "leader" if item.is_leader else item.detail)
+            for item in status.metadata_replicas
+        ),
+    )
+
+
+def _format_node(node: NodeStatus) -> tuple[object, ...]:
+    return (
+        node.name,
+        node.address,
+        node.failure_domain,
+        node.state,
+        f"{node.reconciled_group_count}/{node.group_count}",
+        "" if node.free_bytes is None else format_size(node.free_bytes),
+        node.quarantined_chunk_count,
+        node.error,
+    )

@@ -1,0 +1,39 @@
+groups:
+  - name: pinch
+    rules:
+      - alert: PinchNoMetadataQuorum
+        expr: (sum(pinch_metadata_serving) or vector(0)) < 2
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: New runs and publishes fail. Run `pinch cluster status`.
+      - alert: PinchMetadataReplicaDown
+        expr: up{job="pinch", role="metadata"} == 0 or pinch_metadata_serving == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} is not serving. The loss of another replica stops new runs."
+      - alert: PinchStorageNodesDown
+        expr: count(up{job="pinch", role="storage"} == 0) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} storage nodes do not answer. Run `pinch cluster status`."
+      - alert: PinchUnderReplicated
+        expr: min(pinch_under_replicated_groups) > 0
+        for: 30m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} placement groups may have chunks with one copy."
+      - alert: PinchCorruptChunks
+        expr: pinch_quarantined_chunks > 0
+        for: 30m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} has {{ $value }} corrupt chunks that repair has not replaced."
+      - alert: PinchDiskNearlyFull
+        expr: pinch_disk_free_bytes / pinch_disk_size_bytes < 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} has {{ $value | humanizePercentage }} of its disk free."

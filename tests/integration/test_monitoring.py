@@ -1,0 +1,70 @@
+"""Metrics, the Prometheus configuration, the log format and the status display."""
+
+import json
+import logging
+import re
+import subprocess
+
+from prometheus_client.parser import text_string_to_metric_families
+
+from pinch.cli._status import print_cluster_status
+from pinch.cluster.logs import JsonFormatter
+from pinch.model.messages import ClusterStatus, NodeStatus
+from tests.support.wire import send_request
+
+
+def scrape_node(cluster, address, token):
+    status, body = send_request(cluster.config, address, "GET", "/metrics", token=token)
+    assert status == 200
+    subprocess.run(["promtool", "check", "metrics"], input=body, check=True)
+    families = text_string_to_metric_families(body.decode())
+    return {sample.name: sample.value for family in families for sample in family.samples}
+
+
+def test_configuration_lists_every_node_and_its_alerts_use_exported_metrics(cluster, tmp_path):
+    cluster.run_pinch("cluster", "monitoring", tmp_path)
+    token = (tmp_path / "token").read_text()
+    subprocess.run(["promtool", "check", "config", tmp_path / "prometheus.yml"], check=True)
+    targets = json.loads((tmp_path / "targets.json").read_text())
+    addresses = {target["labels"]["node"]: target["targets"][0] for target in targets}
+    assert addresses == {node.name: node.address for node in cluster.nodes}
+
+    def count_sent_bytes():
+        samples = (scrape_node(cluster, addresses[name], token) for name in cluster.storage_names)
+        return sum(sample["pinch_read_sent_bytes_total"] for sample in samples)
+
+    previous_bytes = count_sent_bytes()
+    cluster.read_files(cluster.publish_files({"data": b"a" * 100_000}).label)
+    assert count_sent_bytes() - previous_bytes >= 100_000
+
+    exported = {name for address in addresses.values() for name in scrape_node(cluster, address, token)}
+    used = set(re.findall(r"pinch_\w+", (tmp_path / "alerts.yml").read_text()))
+    assert used and used <= exported
+
+    cluster.run_pinch("cluster", "monitoring", tmp_path)
+    assert (tmp_path / "token").read_text() == token
+
+
+def test_log_record_is_one_line_of_json_without_tokens(cluster):
+    record = logging.makeLogRecord(
+        {"msg": f"a\n\udcff {cluster.config.token} b", "levelname": "INFO", "epoch": 3}
+    )
+    line = JsonFormatter("store-1").format(record)
+    assert "\n" not in line
+    assert (
+        json.loads(line).items() >= {"message": "a\n\\udcff [token] b", "node": "store-1", "epoch": 3}.items()
+    )
+
+
+def test_status_of_a_large_cluster_lists_the_worst_nodes_first(capsys):
+    states = ["live"] * 900 + ["reconciling"] * 99 + ["dead"]
+    nodes = [
+        NodeStatus(f"store-{index}", "host:1", "rack", state, 16, 16, 1 << 30, 0, "")
+        for index, state in enumerate(states)
+    ]
+    print_cluster_status(ClusterStatus(False, 7, 8192, 16, 0, [], nodes), show_all=False)
+    lines = capsys.readouterr().out.splitlines()
+    rows = [line for line in lines if line.startswith("store-")]
+    assert lines[1] == "1000 storage nodes: 1 dead, 99 reconciling, 900 live"
+    assert (len(rows), rows[0].split()[0]) == (20, "store-999")
+    assert lines[-1] == "980 storage nodes are not listed: pass --all"

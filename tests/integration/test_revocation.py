@@ -1,0 +1,145 @@
+"""`pinch token list` and `pinch token revoke`."""
+
+import json
+import string
+import uuid
+
+import msgspec
+import pytest
+
+from pinch.model.protocol import AdmissionRequest, Renewal
+from pinch.transport.tokens import Claims, TokenSigner
+from tests.support.cluster import Cluster
+from tests.support.waiting import wait_until
+from tests.support.wire import Run, call_metadata, send_request
+
+FILES = {"data": b"a" * 5000}
+BASE64_DIGITS = string.ascii_uppercase + string.ascii_lowercase + string.digits + "-_"
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("revocation")
+    with Cluster(directory, 2, embedded_metadata=False, revocation_interval_seconds=0.2) as cluster:
+        cluster.publish_files(FILES, "study")
+        yield cluster
+
+
+def create_config(cluster, user, role="publish"):
+    arguments = ["--role", role, "--user", user, *(["--dataset", "study"] if role == "publish" else [])]
+    token = cluster.run_pinch("token", "create", *arguments).stdout.strip()
+    return msgspec.structs.replace(cluster.config, token=token)
+
+
+def list_tokens(cluster, *arguments):
+    return json.loads(cluster.run_pinch("token", "list", "--json", *arguments).stdout)
+
+
+def get_admission_statuses(cluster, token):
+    request = AdmissionRequest("study", "", uuid.uuid4().hex, None)
+    return {
+        send_request(cluster.config, address, "POST", "/v1/runs", request, token)[0]
+        for address in cluster.config.metadata_addresses
+    }
+
+
+def get_read_statuses(run):
+    chunk = run.admission.version.root.chunk
+    return {run.request_chunk(node.address, chunk)[0] for node in run.cluster_map.nodes}
+
+
+def test_revocation_stops_one_token_and_all_of_its_capabilities(cluster):
+    config = create_config(cluster, "ada")
+    (listed,) = list_tokens(cluster, "--user", "ada")
+    assert (listed["role"], listed["datasets"], listed["state"]) == ("publish", ["study"], "active")
+    other_run, run = Run(create_config(cluster, "ada"), "study"), Run(config, "study")
+    renewal_path = f"/v1/runs/{run.dataset_id}/{run.run_id}/renew"
+    renewal = call_metadata(config, "POST", renewal_path, token=run.capability)[1]
+    publish_path = f"/v1/datasets/study/publishes/{run.run_id}"
+    capabilities = [
+        msgspec.msgpack.decode(renewal, type=Renewal).capability,
+        msgspec.msgpack.decode(call_metadata(config, "PUT", publish_path)[1])["capability"],
+    ]
+    assert get_read_statuses(run) == {200}
+
+    assert cluster.run_pinch("token", "revoke", listed["id"]).stdout == f"{listed['id']}\n"
+    assert get_admission_statuses(cluster, config.token) == {401}
+    assert call_metadata(config, "PUT", publish_path) == (401, b"the token has been revoked")
+    assert call_metadata(config, "POST", renewal_path, token=run.capability)[0] == 401
+    wait_until(lambda: get_read_statuses(run) == {401})
+    for run.capability in capabilities:
+        assert get_read_statuses(run) == {401}
+    assert other_run.read_files() == FILES
+    assert sorted(token["state"] for token in list_tokens(cluster, "--user=ada", "--all")) == [
+        "active",
+        "revoked",
+    ]
+
+
+def test_tokens_without_an_id_work_until_revoked_by_file_or_user(cluster, tmp_path):
+    signer = TokenSigner(cluster.credentials.signing_key)
+    tokens = [signer.sign_claims(Claims("read", subject=user)) for user in ("bea", "cai", "dov")]
+    runs = [Run(msgspec.structs.replace(cluster.config, token=token), "study") for token in tokens]
+    (tmp_path / "token").write_text(tokens[0] + "\r\n", "utf-8-sig")
+    cluster.run_pinch("token", "revoke", "--file", tmp_path / "token", "--user", "cai")
+
+    assert [get_admission_statuses(cluster, token) for token in tokens] == [{401}, {401}, {200}]
+    wait_until(lambda: list(map(get_read_statuses, runs)) == [{401}, {401}, {200}])
+    # The last digit of a signature has unused bits.
+    variant = tokens[0][:-1] + BASE64_DIGITS[BASE64_DIGITS.index(tokens[0][-1]) + 1]
+    assert get_admission_statuses(cluster, variant) == {401}
+    assert get_admission_statuses(cluster, create_config(cluster, "cai").token) == {200}
+
+
+def test_paused_replica_and_restarted_node_miss_no_revocation_and_other_runs_survive_an_outage(cluster):
+    config = create_config(cluster, "eve")
+    revoked_run, other_run = Run(config, "study"), Run(cluster.config, "study")
+    cluster.pause_node("metadata-2")
+    try:
+        cluster.run_pinch("token", "revoke", "--user", "eve")
+    finally:
+        cluster.resume_node("metadata-2")
+    assert send_request(config, config.metadata_addresses[2], "GET", "/v1/datasets")[0] in (401, 503)
+
+    checkpoint_files = [cluster.get_data_directory(name) / "checkpoint.bin" for name in cluster.storage_names]
+    wait_until(lambda: all(b"user:eve" in path.read_bytes() for path in checkpoint_files))
+    cluster.kill_nodes(*cluster.metadata_names, *cluster.storage_names)
+    try:
+        for name in cluster.storage_names:
+            cluster.start_node(name)
+
+        def is_serving():
+            try:
+                return get_read_statuses(other_run) == {200}
+            except OSError:
+                return False
+
+        wait_until(is_serving)
+        assert get_read_statuses(revoked_run) == {401}
+    finally:
+        cluster.start_nodes()
+
+
+def test_revocations_that_would_disable_the_cluster_are_refused(cluster, tmp_path):
+    (tmp_path / "text").write_text("no token")
+    for arguments, message in [
+        (["--file", cluster.config_file], "the token in use"),
+        (["--user", "admin"], "the token in use"),
+        (["--user", "metadata-1"], "is a metadata replica"),
+        (["--file", cluster.directory / "nodes/metadata-1/node.toml"], "is a metadata replica"),
+        (["--file", cluster.directory / "nodes/storage-0/node.toml"], "remove it first"),
+        (["--file", tmp_path / "text"], "not issued by this cluster"),
+        (["0123"], "no token has the ID"),
+    ]:
+        result = cluster.run_pinch("token", "revoke", *arguments, check=False)
+        assert (result.returncode, message in result.stderr) == (2, True), result.stderr
+
+
+def test_logs_name_tokens_by_id_and_hold_no_secret(cluster):
+    create_config(cluster, "fay", "admin")
+    (listed,) = list_tokens(cluster, "--user", "fay")
+    text = "".join(path.read_text() for path in (cluster.directory / "logs").iterdir())
+    records = [record for record in map(json.loads, text.splitlines()) if record.get("user") == "fay"]
+    assert [(record["token_id"], record["requester"]) for record in records] == [(listed["id"], "admin")]
+    for secret in ("eyJ", "[token]", "PRIVATE KEY", cluster.credentials.signing_key):
+        assert secret not in text

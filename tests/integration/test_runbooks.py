@@ -1,0 +1,206 @@
+"""The procedures of docs/operations.md. The tests share one deployment, and each leaves it healthy."""
+
+import itertools
+import json
+import shutil
+import subprocess
+
+import msgspec
+import pytest
+
+from pinch.cluster.provisioning import load_credentials
+from pinch.publisher.publish import publish_directory
+from tests.support.cluster import create_dataset_name
+from tests.support.deployment import Deployment
+from tests.support.trees import create_random_files, write_tree
+from tests.support.waiting import wait_until
+from tests.support.wire import Run, call_metadata, send_request
+
+REPLICAS = ("metadata-0", "metadata-1", "metadata-2")
+FILES = create_random_files(40, 5000, 0)
+NODE_NAMES = (f"store-{index}" for index in itertools.count())
+
+
+@pytest.fixture(scope="module")
+def deployment(tmp_path_factory):
+    with Deployment(tmp_path_factory.mktemp("runbooks")) as deployment:
+        addresses = [f"--metadata={deployment.allocate_address()}" for _ in REPLICAS]
+        deployment.run_pinch("cluster", "create", deployment.cluster_directory, *addresses)
+        bootstrap_replicas(deployment)
+        deployment.add_storage_nodes(*itertools.islice(NODE_NAMES, 3))
+        deployment.wait_until_healthy()
+        assert publish_files(deployment, "study", FILES) == "study@1"
+        deployment.start_logs = {name: deployment.read_log(name) for name in deployment.processes}
+        yield deployment
+
+
+def bootstrap_replicas(deployment):
+    for name in REPLICAS:
+        deployment.join_node(name, "--bootstrap")
+    deployment.start_nodes(*REPLICAS)
+    assert call_metadata(deployment.config, "GET", "/v1/placement")[0] == 200
+
+
+def publish_files(deployment, name, files):
+    source = write_tree(deployment.directory / create_dataset_name(), files)
+    return publish_directory(deployment.config, source, name).version.label
+
+
+def read_files(deployment, label):
+    with Run(deployment.config, label) as run:
+        return run.read_files()
+
+
+def list_storage_names(deployment):
+    return sorted(deployment.processes.keys() - set(REPLICAS))
+
+
+def retire_node(deployment, name):
+    deployment.run_pinch("node", "drain", name)
+    deployment.wait_until_healthy()
+    deployment.run_pinch("node", "remove", name)
+    deployment.destroy_machines(name)
+
+
+def test_first_start_logs_no_warning(deployment):
+    for name, records in deployment.start_logs.items():
+        assert {(record["node"], record["level"]) for record in records} == {(name, "info")}, records
+
+
+def test_each_machine_has_only_the_secrets_of_its_role(deployment):
+    credentials = load_credentials(deployment.cluster_directory)
+    for name in deployment.processes:
+        paths = list((deployment.get_root(name) / "etc/pinch" / name).iterdir())
+        content = "".join(path.read_text() for path in paths)
+        assert not any(path.stat().st_mode & 0o077 for path in paths)
+        assert credentials.authority.key_pem not in content
+        assert deployment.config.token not in content
+        assert (credentials.signing_key in content) == (name in REPLICAS)
+
+
+def test_units_are_valid(deployment):
+    unit_files = map(deployment.get_unit_file, deployment.processes)
+    result = subprocess.run(["systemd-analyze", "verify", *unit_files], capture_output=True, text=True)
+    assert (result.returncode, "pinch-" in result.stderr) == (0, False), result.stderr
+
+
+def test_grow_and_retire(deployment):
+    name = next(NODE_NAMES)
+    deployment.add_storage_nodes(name)
+    assert all(node["group_count"] for node in deployment.wait_until_healthy()["storage_nodes"])
+    retired_name = list_storage_names(deployment)[0]
+    retire_node(deployment, retired_name)
+    assert read_files(deployment, "study") == FILES
+
+    settings_file = deployment.cluster_directory / "nodes" / retired_name / "node.toml"
+    deployment.run_pinch("token", "revoke", "--file", settings_file)
+    token = msgspec.toml.decode(settings_file.read_bytes())["token"]
+    assert call_metadata(deployment.config, "GET", "/v1/placement", token=token)[0] == 401
+
+
+def test_replace_storage_nodes(deployment):
+    same_address_name, lost_name = list_storage_names(deployment)[:2]
+    deployment.destroy_machines(same_address_name)
+    deployment.join_node(same_address_name)
+    deployment.start_nodes(same_address_name)
+    deployment.wait_until_healthy()
+
+    deployment.destroy_machines(lost_name)
+    deployment.add_storage_nodes(next(NODE_NAMES))
+    deployment.run_pinch("node", "drain", lost_name)
+    deployment.wait_until_healthy()
+    deployment.run_pinch("node", "remove", lost_name)
+    assert read_files(deployment, "study") == FILES
+
+
+def test_replace_metadata_replicas(deployment):
+    deployment.destroy_machines("metadata-0")
+    deployment.join_node("metadata-0")
+    deployment.start_nodes("metadata-0")
+    deployment.wait_until_healthy()
+
+    deployment.destroy_machines("metadata-1")
+    label = publish_files(deployment, create_dataset_name(), FILES)
+    address = deployment.allocate_address()
+    deployment.run_pinch("metadata", "move", deployment.cluster_directory, "metadata-1", address)
+    for name in REPLICAS:
+        deployment.join_node(name)
+    deployment.stop_nodes("metadata-0", "metadata-2")
+    deployment.start_nodes(*REPLICAS)
+    assert deployment.wait_until_healthy()["metadata_replicas"][1]["address"] == address
+    assert read_files(deployment, label) == FILES
+
+
+def test_upgrade_one_node_at_a_time(deployment):
+    with Run(deployment.config, "study") as run:
+        for name in (*REPLICAS, *list_storage_names(deployment)):
+            deployment.stop_nodes(name)
+            assert run.read_files() == read_files(deployment, "study") == FILES
+            deployment.start_nodes(name)
+            deployment.wait_until_healthy()
+
+
+def test_restore_reuses_no_number_and_keeps_later_chunks_placement_and_revocations(deployment, tmp_path):
+    old_name, new_name = create_dataset_name(), create_dataset_name()
+    later_files = create_random_files(40, 5000, 1)
+    publish_files(deployment, old_name, FILES)
+    token = deployment.run_pinch(
+        "token", "create", "--role=read", "--all-datasets", "--user=ada"
+    ).stdout.strip()
+    backup_file = deployment.run_pinch("metadata", "backup", tmp_path).stdout.strip()
+    result = deployment.run_pinch("metadata", "restore", backup_file, check=False)
+    assert (result.returncode, "the catalog is in use" in result.stderr) == (1, True)
+
+    assert publish_files(deployment, old_name, later_files) == f"{old_name}@2"
+    assert publish_files(deployment, new_name, FILES) == f"{new_name}@1"
+    later_run = Run(deployment.config, f"{old_name}@2")
+    deployment.run_pinch("token", "revoke", "--user", "ada")
+    deployment.add_storage_nodes(next(NODE_NAMES))
+    retire_node(deployment, list_storage_names(deployment)[0])
+    nodes = deployment.wait_until_healthy()["storage_nodes"]
+    wait_until(
+        lambda: send_request(deployment.config, nodes[0]["address"], "GET", "/v1/map", token=token)[0] == 401
+    )
+
+    # Without --bootstrap, replicas that have lost their disks create no empty catalog.
+    deployment.stop_nodes(*REPLICAS)
+    for name in REPLICAS:
+        data_directory = deployment.get_root(name) / "srv/pinch data"
+        assert not (data_directory / "bootstrap").exists()
+        shutil.rmtree(data_directory)
+    deployment.start_nodes(*REPLICAS)
+    wait_until(lambda: "have no data" in deployment.run_pinch("cluster", "status", check=False).stdout)
+    deployment.destroy_machines(*REPLICAS)
+    bootstrap_replicas(deployment)
+
+    deployment.stop_nodes(nodes[1]["name"])
+    result = deployment.run_pinch("metadata", "restore", backup_file, check=False)
+    assert (result.returncode, f"--lost-node {nodes[1]['name']}" in result.stderr) == (69, True)
+    deployment.start_nodes(nodes[1]["name"])
+    wait_until(lambda: deployment.run_pinch("metadata", "restore", backup_file, check=False).returncode == 0)
+
+    restored_nodes = deployment.wait_until_healthy()["storage_nodes"]
+    assert [node["name"] for node in restored_nodes] == [node["name"] for node in nodes]
+    assert read_files(deployment, old_name) == FILES
+    assert call_metadata(deployment.config, "GET", "/v1/datasets", token=token)[0] == 401
+    result = deployment.run_pinch("gc", old_name, "--force", check=False)
+    assert (result.returncode, "allow-gc" in result.stderr) == (1, True)
+    assert later_run.read_files() == later_files
+    assert publish_files(deployment, old_name, later_files) == f"{old_name}@1000001"
+    assert publish_files(deployment, new_name, later_files) == f"{new_name}@1000001"
+    deployment.run_pinch("metadata", "allow-gc")
+    deployment.run_pinch("gc", old_name)
+    assert read_files(deployment, old_name) == later_files
+
+    # The same backup again, after every process has stopped.
+    storage_names = list_storage_names(deployment)
+    deployment.destroy_machines(*REPLICAS)
+    deployment.stop_nodes(*storage_names)
+    deployment.start_nodes(*storage_names)
+    bootstrap_replicas(deployment)
+    wait_until(lambda: deployment.run_pinch("metadata", "restore", backup_file, check=False).returncode == 0)
+    deployment.wait_until_healthy()
+    assert publish_files(deployment, old_name, later_files) == f"{old_name}@2000001"
+    assert (
+        json.loads(deployment.run_pinch("token", "list", "--all", "--json").stdout)[0]["state"] == "revoked"
+    )
