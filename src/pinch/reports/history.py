@@ -30,6 +30,11 @@ def get_history_directory() -> str:
     return os.path.join(state_directory, "pinch", "runs")
 
 
+def create_history_directory() -> str:
+    os.makedirs(directory := get_history_directory(), 0o700, exist_ok=True)
+    return directory
+
+
 def record_run(report: Report, command: Sequence[str], started_at: float) -> RecordedRun:
     """Add a run to the history, unless its directory is read-only or full."""
     text = "\0".join(command).encode(errors="backslashreplace").decode()
@@ -40,9 +45,8 @@ def record_run(report: Report, command: Sequence[str], started_at: float) -> Rec
         started_at=started_at,
         wall_seconds=time.time() - started_at,
     )
-    directory = get_history_directory()
     with contextlib.suppress(OSError):
-        os.makedirs(directory, 0o700, exist_ok=True)
+        directory = create_history_directory()
         for expired_path in list_run_files()[MAX_RUN_COUNT - 1 :]:
             with contextlib.suppress(FileNotFoundError):  # Another run has removed it.
                 os.remove(expired_path)

@@ -1,0 +1,38 @@
+"""`pinch doctor`."""
+
+import sys
+
+import click
+
+from pinch.cli._tables import print_json
+from pinch.model.names import parse_reference, parse_size
+
+STATUS_COLORS = {"ok": "green", "warning": "yellow", "failed": "red"}
+
+
+@click.command()
+@click.argument("reference", metavar="[NAME]", required=False)
+@click.option("--cache-budget", metavar="SIZE", help="The budget to check. [default: that of `pinch run`]")
+@click.option("--no-mount", is_flag=True, help="Do not check FUSE, which handles do not need.")
+@click.option("--json", "as_json", is_flag=True, help="Print a JSON array.")
+def command(reference: str | None, cache_budget: str | None, no_mount: bool, as_json: bool) -> None:
+    """Check FUSE, scratch space, the token and the way to every node, and name each remedy.
+
+    With NAME, the token must grant that dataset. The exit status is 1 if a run would fail.
+    """
+    from pinch.doctor.cluster import check_cluster
+    from pinch.doctor.machine import check_cache, check_history, check_mount
+
+    dataset_name = None if reference is None else parse_reference(reference)[0]
+    findings = [] if no_mount else [check_mount()]
+    findings += [check_cache(None if cache_budget is None else parse_size(cache_budget)), check_history()]
+    findings += check_cluster(dataset_name)
+    if as_json:
+        print_json(findings)
+    else:
+        for finding in findings:
+            status = click.style(f"{finding.status:8}", fg=STATUS_COLORS[finding.status])
+            click.echo(f"{status}{finding.check}: {finding.detail}")
+            if finding.remedy:
+                click.echo(f"{'':8}{finding.remedy}.")
+    sys.exit(int(any(finding.status == "failed" for finding in findings)))

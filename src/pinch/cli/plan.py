@@ -1,0 +1,119 @@
+"""`pinch plan`."""
+
+import contextlib
+import itertools
+from typing import TYPE_CHECKING
+
+import click
+
+from pinch.agent.identity import create_trace_query
+from pinch.agent.resources import resolve_budget
+from pinch.cli._tables import print_json
+from pinch.errors import FormatError, UsageError
+from pinch.model.digest import BLOCK_BYTES
+from pinch.model.names import format_size, parse_size
+from pinch.reports.formatting import format_duration, format_share, print_fields
+from pinch.reports.history import iterate_runs
+from pinch.reports.timeline import decode_timeline
+from pinch.scheduler.limit import resolve_max_fetch
+from pinch.scheduler.link import INITIAL_BLOCKS_PER_SECOND
+
+if TYPE_CHECKING:
+    from pinch.planning.estimate import Estimate
+
+MIN_BYTES_PER_SECOND = 1_000_000
+RECENT_RUN_COUNT = 20
+
+
+@click.command()
+@click.argument("reference", metavar="NAME[@VERSION]")
+@click.argument("analysis", metavar="-- COMMAND...", nargs=-1, required=True, type=click.UNPROCESSED)
+@click.option("--cache-budget", metavar="SIZE", help="As for `pinch run`.")
+@click.option("--max-fetch", metavar="SIZE|PERCENT", help="As for `pinch run`.")
+@click.option(
+    "--round-trip",
+    metavar="MILLISECONDS",
+    type=click.FloatRange(0, 1000),
+    help="The worker's round trip to the cluster. [default: measured from here]",
+)
+@click.option(
+    "--bandwidth",
+    metavar="SIZE",
+    help="What the worker receives in a second. [default: as in your last run here that filled its link, "
+    "or 500MB]",
+)
+@click.option("--json", "as_json", is_flag=True, help="Print a JSON object.")
+def command(
+    reference: str,
+    analysis: tuple[str, ...],
+    cache_budget: str | None,
+    max_fetch: str | None,
+    round_trip: float | None,
+    bandwidth: str | None,
+    as_json: bool,
+) -> None:
+    """Estimate the bytes and stall time of `pinch run` with the same arguments, without running COMMAND.
+
+    It simulates the trace of the most similar earlier run, by any user, starting from an empty cache.
+    """
+    from pinch.cluster.administration import call_cluster
+    from pinch.planning.download import download_trace
+    from pinch.planning.estimate import create_estimate
+    from pinch.simulator.link import LinkProfile
+
+    budget = resolve_budget(None if cache_budget is None else parse_size(cache_budget))
+    resolve_max_fetch(max_fetch, 0, 0)
+    bytes_per_second = parse_size(bandwidth.removesuffix("/s")) if bandwidth else find_measured_bandwidth()
+    if bandwidth and bytes_per_second < MIN_BYTES_PER_SECOND:
+        raise UsageError(f"invalid --bandwidth {bandwidth!r}: expected at least 1MB")
+    query = create_trace_query(list(analysis))
+    download = call_cluster(lambda metadata: download_trace(metadata, reference, query))
+    link = LinkProfile(download.round_trip_seconds if round_trip is None else round_trip / 1000, bytes_per_second)
+    max_fetch_bytes = resolve_max_fetch(max_fetch, download.admission.version.size, budget.total_bytes)
+    estimate = create_estimate(download, query, budget, max_fetch_bytes, link)
+    if as_json:
+        print_json(estimate)
+    else:
+        print_estimate(estimate)
+
+
+def find_measured_bandwidth() -> float:
+    """A run keeps the scheduler's initial estimate until it has filled its link."""
+    initial_rate = INITIAL_BLOCKS_PER_SECOND * BLOCK_BYTES
+    for run in itertools.islice(iterate_runs(), RECENT_RUN_COUNT):
+        with contextlib.suppress(FormatError):
+            if (timeline := decode_timeline(run.timeline)) and timeline.bytes_per_second != initial_rate:
+                return timeline.bytes_per_second
+    return initial_rate
+
+
+def print_estimate(estimate: "Estimate") -> None:
+    costs = [cost for cost in (estimate.with_trace, estimate.without_trace) if cost]
+    sizes = dict.fromkeys(map(format_size, sorted(cost.bytes_fetched for cost in costs)))
+    stalls = dict.fromkeys(map(format_duration, sorted(cost.stall_seconds for cost in costs)))
+    basis = "an earlier run of this command"
+    if not estimate.is_same_command:
+        basis = "a run of this program with other code, arguments or version, which may have read more or less"
+    if not estimate.is_trace_complete:
+        basis += "; its trace is incomplete, so the figures are lower bounds"
+    read_bytes = estimate.distinct_bytes_read
+    limit = f"reads would stall at --max-fetch {format_size(estimate.max_fetch_bytes)}"
+    print_fields(
+        [
+            ("Based on", basis),
+            (
+                "Reads",
+                f"{format_size(read_bytes)}, {format_share(read_bytes, estimate.version_bytes)} of "
+                f"{estimate.version}, over {format_duration(estimate.compute_seconds)} of compute time",
+            ),
+            ("Transfer", " to ".join(sizes)),
+            ("Stall", " to ".join(stalls)),
+            (
+                "Assuming",
+                f"a budget of {format_size(estimate.cache_budget_bytes)}, a round trip of "
+                f"{estimate.round_trip_seconds * 1000:.1f} ms and {format_size(estimate.bytes_per_second)}/s",
+            ),
+            ("Refused", estimate.refusal),
+            ("Limit", limit if read_bytes > estimate.max_fetch_bytes and not estimate.refusal else None),
+        ]
+    )

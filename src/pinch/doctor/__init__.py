@@ -1,0 +1,1 @@
+"""Checks of what a run needs, through the code that a run uses."""

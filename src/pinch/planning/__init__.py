@@ -1,0 +1,1 @@
+"""Estimates a run from the trace of a similar one, without running it."""

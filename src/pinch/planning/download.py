@@ -1,0 +1,73 @@
+"""Gets from the cluster what a run would get at admission: the version and the best matching trace."""
+
+import asyncio
+import contextlib
+import os
+import random
+import time
+from typing import NamedTuple
+
+from pinch.errors import FormatError, NotFoundError, PinchError
+from pinch.model.names import parse_reference
+from pinch.model.protocol import Admission, AdmissionRequest, TraceQuery
+from pinch.model.trace import Segment
+from pinch.planning.sample import TraceSample
+from pinch.transport.addresses import parse_address
+from pinch.transport.client import MetadataClient, decode_message
+from pinch.transport.tasks import gather_all
+
+SEGMENT_CONCURRENCY = 16
+PROBED_NODE_COUNT = 4
+PROBE_TIMEOUT_SECONDS = 2
+
+
+class Download(NamedTuple):
+    admission: Admission  # Its first trace is the sampled one.
+    sample: TraceSample
+    round_trip_seconds: float
+
+
+async def download_trace(metadata: MetadataClient, reference: str, query: TraceQuery) -> Download:
+    run_id = os.urandom(16).hex()
+    request = AdmissionRequest(*parse_reference(reference), run_id, query)
+    admission = decode_message(await metadata.send_request("POST", "/v1/runs", request), Admission)
+    metadata = MetadataClient(metadata.http.with_token(admission.capability), metadata.addresses)
+    try:
+        sample = await sample_best_trace(metadata, admission)
+    finally:
+        with contextlib.suppress(PinchError):
+            await metadata.send_request("DELETE", f"/v1/runs/{admission.version.dataset_id}/{run_id}")
+    nodes = admission.cluster_map.nodes
+    addresses = [node.address for node in random.sample(nodes, min(len(nodes), PROBED_NODE_COUNT))]
+    # The replica that has just answered stands in for storage nodes that this machine cannot reach.
+    round_trips = [await time_connection(address) for address in (metadata.addresses[0], *addresses)]
+    return Download(admission, sample, min(round_trips))
+
+
+async def sample_best_trace(metadata: MetadataClient, admission: Admission) -> TraceSample:
+    segment_count = admission.traces[0].segment_count if admission.traces else 0
+    sample = TraceSample(segment_count)
+    with contextlib.suppress(NotFoundError, FormatError):  # A lost segment ends the trace, as in a run.
+        for start in range(0, segment_count, SEGMENT_CONCURRENCY):
+            target = f"/v1/traces/{admission.version.dataset_id}/{admission.traces[0].run_id}"
+            indexes = range(start, min(start + SEGMENT_CONCURRENCY, segment_count))
+            for data in await gather_all([metadata.send_request("GET", f"{target}/{i}") for i in indexes]):
+                sample.add_segment(Segment.decode(data))
+    if not sample.segment_count:
+        raise NotFoundError(
+            f"{admission.version.dataset_name} has no trace of this program to estimate from: run it once, "
+            "with any arguments"
+        )
+    return sample
+
+
+async def time_connection(address: str) -> float:
+    """Return the time of a TCP handshake, or the timeout."""
+    start_time = time.monotonic()
+    try:
+        async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
+            _, writer = await asyncio.open_connection(*parse_address(address))
+    except OSError:
+        return PROBE_TIMEOUT_SECONDS
+    writer.close()
+    return time.monotonic() - start_time

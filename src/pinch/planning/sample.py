@@ -1,0 +1,95 @@
+"""Totals of a trace of any length, and samples of it that are small enough to simulate."""
+
+import math
+from array import array
+
+import numpy as np
+from blake3 import blake3
+
+from pinch.model.digest import BLOCK_SHIFT
+from pinch.model.trace import Segment
+from pinch.simulator.baselines import count_belady_misses
+from pinch.simulator.workload import Read
+
+MAX_SIMULATED_BLOCK_COUNT = 40_000
+MAX_WINDOW_COUNT = 16
+MAX_SAMPLED_KEY_COUNT = 200_000
+MAX_HASH = (1 << 64) - 1
+
+Keys = np.ndarray[tuple[int], np.dtype[np.uint64]]
+
+
+def get_block_ranges(segment: Segment) -> tuple[Keys, np.ndarray[tuple[int], np.dtype[np.int64]]]:
+    """Return the first block index and the block count of each access."""
+    offsets = np.asarray(segment.offsets, np.uint64)
+    first_blocks = offsets >> BLOCK_SHIFT
+    last_blocks = (offsets + np.maximum(segment.lengths, 1) - 1) >> BLOCK_SHIFT
+    return first_blocks, (last_blocks - first_blocks + 1).astype(np.int64)
+
+
+def mix_bits(values: Keys) -> Keys:
+    for multiplier in (0xBF58476D1CE4E5B9, 0x94D049BB133111EB):
+        values = (values ^ values >> 31) * np.uint64(multiplier)
+    return values ^ values >> 31
+
+
+class TraceSample:
+    """Keeps evenly spaced segments for the simulator, and all references to a random subset of the blocks.
+
+    A cache that is smaller by the sampling rate misses as often on those references as the real cache does
+    on the whole trace.
+    """
+
+    def __init__(self, segment_count: int) -> None:
+        self.segment_count = 0
+        self.read_count = 0
+        self.compute_seconds = 0.0
+        self.file_sizes: dict[bytes, int] = {}  # Of the kept segments.
+        self._block_count = 0
+        self._segment_stride = math.ceil(segment_count / MAX_WINDOW_COUNT)
+        self._windows: list[Segment] = []
+        self._keys = array("Q")
+        self._rate_shift = 0  # The sampling rate is 2 ** -shift.
+
+    @property
+    def is_whole(self) -> bool:
+        """Whether `create_reads` returns every read."""
+        return self._segment_stride == 1 and self._block_count <= MAX_SIMULATED_BLOCK_COUNT
+
+    def add_segment(self, segment: Segment) -> None:
+        if self.segment_count % self._segment_stride == 0:
+            self._windows.append(segment)
+            self.file_sizes.update(zip(segment.paths, segment.file_sizes, strict=True))
+        self.segment_count += 1
+        self.read_count += len(segment)
+        self.compute_seconds += sum(segment.gaps_microseconds) / 1e6
+        first_blocks, counts = get_block_ranges(segment)
+        path_hashes = np.array([int.from_bytes(blake3(path).digest(8)) for path in segment.paths], np.uint64)
+        starts = path_hashes[segment.path_indexes] + first_blocks - (counts.cumsum() - counts).astype(np.uint64)
+        keys = mix_bits(starts.repeat(counts) + np.arange(counts.sum(), dtype=np.uint64))
+        self._block_count += len(keys)
+        self._keys.frombytes(keys[keys <= MAX_HASH >> self._rate_shift].tobytes())
+        while len(self._keys) > MAX_SAMPLED_KEY_COUNT:
+            self._rate_shift += 1
+            self._keys = array("Q", (key for key in self._keys if key <= MAX_HASH >> self._rate_shift))
+
+    def estimate_fetch_ratio(self, slot_count: int) -> float:
+        """Return the fetches for each distinct block, under optimal eviction."""
+        miss_count = count_belady_misses(self._keys, max(slot_count >> self._rate_shift, 1))
+        return miss_count / len(set(self._keys)) if self._keys else 1
+
+    def create_reads(self) -> list[Read]:
+        """Return the same leading share of each kept segment's reads."""
+        block_count = sum(int(get_block_ranges(segment)[1].sum()) for segment in self._windows)
+        share = min(MAX_SIMULATED_BLOCK_COUNT / block_count, 1)
+        return [
+            Read(
+                segment.paths[segment.path_indexes[index]],
+                segment.offsets[index],
+                segment.lengths[index],
+                segment.gaps_microseconds[index] / 1e6,
+                segment.streams[index],
+            )
+            for segment in self._windows
+            for index in range(math.ceil(share * len(segment)))
+        ]
