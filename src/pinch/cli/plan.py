@@ -68,7 +68,9 @@ def command(
         raise UsageError(f"invalid --bandwidth {bandwidth!r}: expected at least 1MB")
     query = create_trace_query(list(analysis))
     download = call_cluster(lambda metadata: download_trace(metadata, reference, query))
-    link = LinkProfile(download.round_trip_seconds if round_trip is None else round_trip / 1000, bytes_per_second)
+    link = LinkProfile(
+        download.round_trip_seconds if round_trip is None else round_trip / 1000, bytes_per_second
+    )
     max_fetch_bytes = resolve_max_fetch(max_fetch, download.admission.version.size, budget.total_bytes)
     estimate = create_estimate(download, query, budget, max_fetch_bytes, link)
     if as_json:
@@ -93,7 +95,9 @@ def print_estimate(estimate: "Estimate") -> None:
     stalls = dict.fromkeys(map(format_duration, sorted(cost.stall_seconds for cost in costs)))
     basis = "an earlier run of this command"
     if not estimate.is_same_command:
-        basis = "a run of this program with other code, arguments or version, which may have read more or less"
+        basis = (
+            "a run of this program with other code, arguments or version, which may have read more or less"
+        )
     if not estimate.is_trace_complete:
         basis += "; its trace is incomplete, so the figures are lower bounds"
     read_bytes = estimate.distinct_bytes_read

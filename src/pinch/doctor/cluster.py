@@ -1,6 +1,5 @@
 """Checks of the client configuration, the token, and the way to each node."""
 
-import asyncio
 from collections.abc import AsyncIterator
 
 from pinch.cluster.administration import call_cluster, fetch_datasets
@@ -9,7 +8,7 @@ from pinch.doctor.finding import Finding
 from pinch.errors import AuthorizationError, PinchError
 from pinch.model.placement import OWNER_PAIR, ClusterMap
 from pinch.transport.client import HttpClient, MetadataClient, decode_message
-from pinch.transport.tasks import gather_all
+from pinch.transport.tasks import run_for_each
 
 TIMEOUT_SECONDS = 5
 CONCURRENCY = 256
@@ -37,7 +36,9 @@ async def iterate_findings(metadata: MetadataClient, dataset_name: str | None) -
     yield Finding("Configuration", "ok", "metadata replicas at " + ", ".join(metadata.addresses))
     errors = await probe_nodes(metadata.http, metadata.addresses)
     # A replica that refuses the token is reachable.
-    errors = {address: error for address, error in errors.items() if not isinstance(error, AuthorizationError)}
+    errors = {
+        address: error for address, error in errors.items() if not isinstance(error, AuthorizationError)
+    }
     is_available = len(errors) < len(set(metadata.addresses))
     yield describe_probes("Metadata replicas", len(set(metadata.addresses)), errors, is_available)
     if not is_available:
@@ -52,7 +53,9 @@ async def iterate_findings(metadata: MetadataClient, dataset_name: str | None) -
     except PinchError as error:
         yield Finding("Token", "failed", f"could not be checked: {error}", NETWORK_REMEDY)
         return
-    readable = f"can read {format_list(sorted(datasets), ', ')}" if datasets else "is valid, with no dataset yet"
+    readable = (
+        f"can read {format_list(sorted(datasets), ', ')}" if datasets else "is valid, with no dataset yet"
+    )
     if dataset_name is None or dataset_name in datasets:
         yield Finding("Token", "ok", readable)
     else:
@@ -60,7 +63,10 @@ async def iterate_findings(metadata: MetadataClient, dataset_name: str | None) -
         yield Finding("Token", "failed", f"grants no dataset {dataset_name!r}; it {readable}", remedy)
     errors = await probe_nodes(metadata.http, [node.address for node in cluster_map.nodes])
     is_readable = bool(cluster_map.nodes) and all(
-        any(cluster_map.nodes[node_index].address not in errors for node_index in cluster_map.overrides.get(index) or owners)
+        any(
+            cluster_map.nodes[node_index].address not in errors
+            for node_index in cluster_map.overrides.get(index) or owners
+        )
         for index, owners in enumerate(OWNER_PAIR.iter_unpack(cluster_map.owners))
     )
     yield describe_probes("Storage nodes", len(cluster_map.nodes), errors, is_readable)
@@ -69,16 +75,14 @@ async def iterate_findings(metadata: MetadataClient, dataset_name: str | None) -
 async def probe_nodes(http: HttpClient, addresses: list[str]) -> dict[str, PinchError]:
     """Return the error of each node that does not answer an authenticated request."""
     errors = {}
-    semaphore = asyncio.Semaphore(CONCURRENCY)
 
     async def probe_node(address: str) -> None:
-        async with semaphore:
-            try:
-                await http.send_request(address, "GET", "/v1/map", timeout_seconds=TIMEOUT_SECONDS)
-            except PinchError as error:
-                errors[address] = error
+        try:
+            await http.send_request(address, "GET", "/v1/map", timeout_seconds=TIMEOUT_SECONDS)
+        except PinchError as error:
+            errors[address] = error
 
-    await gather_all([probe_node(address) for address in addresses])
+    await run_for_each(probe_node, addresses, CONCURRENCY)
     return errors
 
 

@@ -44,7 +44,9 @@ def create_estimate(
     version, traces, sample = download.admission.version, download.admission.traces, download.sample
     trace = traces[0]
     reads, manifest = sample.create_reads(), create_manifest(sample.file_sizes)
-    earlier_run = Result(trace=create_trace(manifest, reads), distinct_blocks=trace.distinct_bytes // BLOCK_BYTES)
+    earlier_run = Result(
+        trace=create_trace(manifest, reads), distinct_blocks=trace.distinct_bytes // BLOCK_BYTES
+    )
     replayed = Simulation(manifest, budget, link, [earlier_run], is_same_command=True).run(reads)
     if sample.is_whole:
         fetch_ratio = replayed.fetched_blocks / max(replayed.distinct_blocks, 1)
@@ -77,7 +79,9 @@ def create_estimate(
         bytes_per_second=link.bytes_per_second,
         refusal=refusal,
         with_trace=scale_result(replayed),
-        without_trace=None if is_same_command else scale_result(Simulation(manifest, budget, link).run(reads)),
+        without_trace=None
+        if is_same_command
+        else scale_result(Simulation(manifest, budget, link).run(reads)),
     )
 
 

@@ -5,6 +5,7 @@ from array import array
 
 import numpy as np
 from blake3 import blake3
+from numpy.typing import NDArray
 
 from pinch.model.digest import BLOCK_SHIFT
 from pinch.model.trace import Segment
@@ -16,21 +17,21 @@ MAX_WINDOW_COUNT = 16
 MAX_SAMPLED_KEY_COUNT = 200_000
 MAX_HASH = (1 << 64) - 1
 
-Keys = np.ndarray[tuple[int], np.dtype[np.uint64]]
+Keys = NDArray[np.uint64]
 
 
-def get_block_ranges(segment: Segment) -> tuple[Keys, np.ndarray[tuple[int], np.dtype[np.int64]]]:
+def get_block_ranges(segment: Segment) -> tuple[Keys, NDArray[np.int64]]:
     """Return the first block index and the block count of each access."""
     offsets = np.asarray(segment.offsets, np.uint64)
-    first_blocks = offsets >> BLOCK_SHIFT
+    first_blocks = offsets >> np.uint64(BLOCK_SHIFT)
     last_blocks = (offsets + np.maximum(segment.lengths, 1) - 1) >> BLOCK_SHIFT
     return first_blocks, (last_blocks - first_blocks + 1).astype(np.int64)
 
 
 def mix_bits(values: Keys) -> Keys:
     for multiplier in (0xBF58476D1CE4E5B9, 0x94D049BB133111EB):
-        values = (values ^ values >> 31) * np.uint64(multiplier)
-    return values ^ values >> 31
+        values = (values ^ values >> np.uint64(31)) * np.uint64(multiplier)
+    return values ^ values >> np.uint64(31)
 
 
 class TraceSample:
@@ -65,7 +66,9 @@ class TraceSample:
         self.compute_seconds += sum(segment.gaps_microseconds) / 1e6
         first_blocks, counts = get_block_ranges(segment)
         path_hashes = np.array([int.from_bytes(blake3(path).digest(8)) for path in segment.paths], np.uint64)
-        starts = path_hashes[segment.path_indexes] + first_blocks - (counts.cumsum() - counts).astype(np.uint64)
+        starts = (
+            path_hashes[segment.path_indexes] + first_blocks - (counts.cumsum() - counts).astype(np.uint64)
+        )
         keys = mix_bits(starts.repeat(counts) + np.arange(counts.sum(), dtype=np.uint64))
         self._block_count += len(keys)
         self._keys.frombytes(keys[keys <= MAX_HASH >> self._rate_shift].tobytes())
