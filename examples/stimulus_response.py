@@ -14,6 +14,8 @@ with pinch.open(sys.argv[1]) as dataset, h5py.File(dataset.open(SESSION_PATH)) a
     trials = np.flatnonzero(session["stimuli"][:] == int(sys.argv[2]))
     # Optional: announce the reads, so that not even the first of them waits.
     frame_bytes = frames.nbytes // len(frames)
-    dataset.prefetch((SESSION_PATH, frames.id.get_offset() + trial * frame_bytes, frame_bytes) for trial in trials)
+    dataset.prefetch(
+        (SESSION_PATH, frames.id.get_offset() + trial * frame_bytes, frame_bytes) for trial in trials
+    )
     response = np.mean([frames[trial] for trial in trials])
     print(f"{dataset.version}: {len(trials)} trials, mean response {response:.3f}")

@@ -30,7 +30,9 @@ def format_command(context: click.Context) -> str:
     command = context.command
     usage = " ".join([context.command_path, *command.collect_usage_pieces(context)])
     description = inspect.cleandoc(command.help).replace("\b\n", "")
-    records = [option.get_help_record(context) for option in command.params if isinstance(option, click.Option)]
+    records = [
+        option.get_help_record(context) for option in command.params if isinstance(option, click.Option)
+    ]
     rows = [
         "| " + " | ".join(cell.replace("|", r"\|") for cell in (f"`{name}`", " ".join(text.split()))) + " |\n"
         for name, text in filter(None, records)

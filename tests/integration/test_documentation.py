@@ -46,7 +46,9 @@ def test_examples_succeed(page, tmp_path, create_cluster):
         "XDG_STATE_HOME": str(tmp_path / "state"),
     }
     if "pinch cluster up" not in script:
-        subprocess.run([sys.executable, "examples/create_recordings.py", "recordings"], cwd=directory, check=True)
+        subprocess.run(
+            [sys.executable, "examples/create_recordings.py", "recordings"], cwd=directory, check=True
+        )
         cluster = create_cluster()
         cluster.publish_directory(directory / "recordings", "study")
         environment["PINCH_CONFIG"] = str(cluster.config_file)
@@ -81,7 +83,9 @@ def test_the_readme_links_every_page():
 
 
 def test_the_command_reference_is_current():
-    assert generate_commands.PAGE_PATH.read_text() == generate_commands.create_page(), generate_commands.__doc__
+    assert generate_commands.PAGE_PATH.read_text() == generate_commands.create_page(), (
+        generate_commands.__doc__
+    )
 
 
 def test_the_reference_names_every_report_field():
@@ -90,7 +94,9 @@ def test_the_reference_names_every_report_field():
 
 
 def test_the_reference_names_only_members_of_dataset():
-    table = (ROOT / "docs" / "reference.md").read_text().partition("| `Dataset` member |")[2].partition("\n\n")[0]
+    table = (
+        (ROOT / "docs" / "reference.md").read_text().partition("| `Dataset` member |")[2].partition("\n\n")[0]
+    )
     names = [name for row in table.splitlines()[2:] for name in re.findall(r"`(\w+)\(", row.split("|")[1])]
     assert "open" in names
     assert [name for name in names if not hasattr(Dataset, name)] == []
