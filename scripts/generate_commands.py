@@ -6,7 +6,7 @@ from pathlib import Path
 
 import click
 
-from pinch.cli import group
+from pinch.cli._group import group
 
 PAGE_PATH = Path(__file__).parents[1] / "docs" / "commands.md"
 INTRODUCTION = """# Commands

@@ -4,13 +4,15 @@ import math
 from collections.abc import Iterator
 from typing import NamedTuple
 
+from pinch.model.digest import BLOCK_BYTES
 from pinch.model.names import format_size
 from pinch.reports.formatting import format_duration, format_share
 from pinch.reports.history import RecordedRun
 from pinch.reports.timeline import Timeline
 
-MIN_STALL_SHARE = 0.05
+MIN_STALL_SHARE = 0.1
 MIN_STALL_SECONDS = 0.1
+MIN_MISS_SHARE = 0.2
 MIN_WASTED_SHARE = 0.25
 NEAR_LIMIT_SHARE = 0.8
 MIN_READ_AMPLIFICATION = 4
@@ -76,30 +78,44 @@ def iterate_stall_advice(run: RecordedRun, timeline: Timeline) -> Iterator[Advic
             f"{format_size(repeated_bytes)} were fetched again after eviction, because the working set of "
             f"{format_size(run.distinct_bytes_read)} does not fit in {format_size(run.cache_budget_bytes)}.",
         )
-    if miss_count >= late_count:
-        replay = run.predictors.get("replay")
-        is_replayed = replay is not None and replay.used_blocks > miss_count
+    replay = run.predictors.get("replay")
+    is_replayed = replay is not None and replay.used_blocks * BLOCK_BYTES > run.distinct_bytes_read / 2
+    transfer_seconds = run.bytes_fetched / max(timeline.bytes_per_second, 1)
+    # A late read after a miss is part of that miss's cost: a predictor has only just started.
+    if (
+        miss_count * timeline.round_trip_seconds > MIN_MISS_SHARE * run.stall_seconds
+        or miss_count > late_count
+    ):
         yield Advice(
-            "Announce the reads with dataset.prefetch, and seed any random choice of them",
+            "Seed any random choice of reads, or announce them with dataset.prefetch"
+            if is_replayed
+            else "Run it again, or announce the reads with dataset.prefetch",
             f"Nothing had requested {miss_count:,} reads ({format_share(miss_count, run.read_count)}), and "
             f"each waited for a round trip of {timeline.round_trip_seconds * 1000:.1f} ms or more. "
             + (
                 "The run departed from the trace that it followed."
                 if is_replayed
-                else "A rerun with the same reads needs no change: it follows this run's trace."
+                else "A run that makes the same reads will prefetch them from this run's trace."
             ),
         )
-    elif is_cache_full and run.cache_budget_bytes < MIN_WINDOW_BYTES and not is_thrashing:
+    elif transfer_seconds > run.stall_seconds:
         yield Advice(
-            f"Pass {format_budget_option(MIN_WINDOW_BYTES)}",
-            f"{late_count:,} reads were predicted but arrived late. A budget of "
-            f"{format_size(run.cache_budget_bytes)} limits how far ahead Pinch can fetch.",
+            "Use a worker with a faster link to the cluster",
+            f"{late_count:,} reads were predicted but arrived late. Transferring "
+            f"{format_size(run.bytes_fetched)} takes {format_duration(transfer_seconds)} at about "
+            f"{format_size(timeline.bytes_per_second)}/s.",
         )
+    elif is_cache_full and run.cache_budget_bytes < MIN_WINDOW_BYTES:
+        if not is_thrashing:
+            yield Advice(
+                f"Pass {format_budget_option(MIN_WINDOW_BYTES)}",
+                f"{late_count:,} reads were predicted but arrived late. A budget of "
+                f"{format_size(run.cache_budget_bytes)} limits how far ahead Pinch can fetch.",
+            )
     else:
         yield Advice(
-            "Use a worker with a faster link to the cluster, or a spare core for the agent",
-            f"{late_count:,} reads were predicted but arrived late: at times, the analysis read faster than "
-            "data came in.",
+            "Leave a core free for the agent, and check the nodes with pinch doctor",
+            f"{late_count:,} reads were predicted but arrived late, although the link was mostly idle.",
         )
     if run.distinct_bytes_read > MIN_READ_AMPLIFICATION * run.bytes_read:
         yield Advice(

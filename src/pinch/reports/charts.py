@@ -15,8 +15,9 @@ from pinch.reports.timeline import Counters, Outcome, Timeline
 BIN_COUNT = 96
 MAX_TICK_COUNT = 4
 MAX_TIME_TICK_COUNT = 10
-MAX_FILE_LABEL_COUNT = 12
-MAX_LABEL_CHARACTERS = 26
+MIN_LABEL_SPACING = 0.05
+LABEL_HEAD_CHARACTERS = 7
+LABEL_TAIL_CHARACTERS = 17
 MAX_LISTED_FILE_COUNT = 8
 
 
@@ -55,7 +56,9 @@ def get_size_unit(size: float) -> float:
 
 def shorten_path(path: bytes) -> str:
     text = format_path(path)
-    return text if len(text) <= MAX_LABEL_CHARACTERS else "…" + text[1 - MAX_LABEL_CHARACTERS :]
+    if len(text) <= LABEL_HEAD_CHARACTERS + 1 + LABEL_TAIL_CHARACTERS:
+        return text
+    return f"{text[:LABEL_HEAD_CHARACTERS]}…{text[-LABEL_TAIL_CHARACTERS:]}"
 
 
 def create_stacked_chart(
@@ -93,29 +96,31 @@ class TimelineCharts:
         ]
 
     def create_access_chart(self) -> Chart:
-        """Each file gets a band of equal height, with its start at the top."""
+        """Each file gets a band, with its start at the top, that is higher the more it was read."""
         samples = self._timeline.samples
-        paths = sorted({access.path for sample in samples.values() for access in sample.accesses})
-        indexes = {path: index for index, path in enumerate(paths)}
-        label_stride = -(-len(paths) // MAX_FILE_LABEL_COUNT) or 1
-        ticks = [
-            Tick(1 - (index + 0.5) / len(paths), shorten_path(paths[index]))
-            for index in range(label_stride // 2, len(paths), label_stride)
-        ]
-        points = [
-            Point(
-                max(access.milliseconds / 1000 / self._duration, 0),
-                1 - (indexes[access.path] + access.offset / max(access.file_size, 1)) / len(paths),
-                outcome,
-                f"{outcome} at {access.milliseconds / 1000} s: {format_path(access.path)}, "
-                f"offset {access.offset:,}",
-            )
-            for outcome, sample in samples.items()
-            for access in sample.accesses
-        ]
-        has_boundaries = len(paths) <= 3 * MAX_FILE_LABEL_COUNT
-        boundaries = [index / len(paths) for index in range(1, len(paths))] if has_boundaries else []
-        return Chart(ticks, points=points, boundaries=boundaries)
+        counts = Counter(access.path for sample in samples.values() for access in sample.accesses)
+        total_weight = sum(map(math.sqrt, counts.values()))
+        chart, top, last_label_position = Chart([]), 1.0, math.inf
+        bands: dict[bytes, tuple[float, float]] = {}
+        for path, count in sorted(counts.items()):
+            height = math.sqrt(count) / total_weight
+            bands[path] = top, height
+            if last_label_position - (top - height / 2) >= MIN_LABEL_SPACING:
+                last_label_position = top - height / 2
+                chart.ticks.append(Tick(last_label_position, shorten_path(path)))
+            top -= height
+            if height > MIN_LABEL_SPACING:
+                chart.boundaries += [top, top + height]
+        for outcome, sample in samples.items():
+            for access in sample.accesses:
+                top, height = bands[access.path]
+                seconds = max(access.milliseconds / 1000, 0)
+                y = top - height * access.offset / max(access.file_size, 1)
+                description = (
+                    f"{outcome} at {seconds} s: {format_path(access.path)}, offset {access.offset:,}"
+                )
+                chart.points.append(Point(seconds / self._duration, y, outcome, description))
+        return chart
 
     def create_read_chart(self) -> Chart:
         series = {

@@ -1,0 +1,43 @@
+"""Estimates from a sample of a trace agree with those from all of it."""
+
+import random
+
+import pytest
+
+from pinch.model.digest import BLOCK_BYTES
+from pinch.planning import sample as sample_module
+from pinch.planning.estimate import create_trace
+from pinch.planning.sample import TraceSample
+from pinch.simulator.baselines import count_belady_misses
+from pinch.simulator.workload import Read, create_manifest
+
+BLOCK_COUNT = 30_000
+
+
+def create_sample(reads):
+    segments = create_trace(create_manifest({b"a": 1 << 40, b"b": 1 << 40}), reads)
+    sample = TraceSample(len(segments))
+    for segment in segments:
+        sample.add_segment(segment)
+    return sample
+
+
+def test_a_short_trace_is_kept_whole():
+    reads = [Read(b"a", 5, 3 * BLOCK_BYTES, 0.5, 1), Read(b"b", 0, 1, 0.25, 2), Read(b"a", BLOCK_BYTES, 1, 0)]
+    sample = create_sample(reads)
+    assert sample.is_whole
+    assert (sample.create_reads(), sample.compute_seconds) == (reads, 0.75)
+    assert (sample.estimate_fetch_ratio(1), sample.estimate_fetch_ratio(5)) == (6 / 5, 1)
+
+
+@pytest.mark.parametrize("slot_count", [500, 10_000, 40_000])
+def test_sampled_blocks_give_the_fetch_ratio_of_the_whole_trace(monkeypatch, slot_count):
+    monkeypatch.setattr(sample_module, "MAX_SAMPLED_KEY_COUNT", 20_000)
+    indexes = random.Random(0).sample(range(1 << 20), BLOCK_COUNT) * 3
+    sample = create_sample([Read(b"a", index * BLOCK_BYTES, BLOCK_BYTES, 0.001) for index in indexes])
+    assert not sample.is_whole
+    assert (
+        len(sample.create_reads()) <= sample_module.MAX_SIMULATED_BLOCK_COUNT + sample_module.MAX_WINDOW_COUNT
+    )
+    expected_ratio = count_belady_misses(indexes, slot_count) / BLOCK_COUNT
+    assert sample.estimate_fetch_ratio(slot_count) == pytest.approx(expected_ratio, rel=0.03)
