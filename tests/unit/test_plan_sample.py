@@ -6,9 +6,11 @@ import pytest
 
 from pinch.model.digest import BLOCK_BYTES
 from pinch.planning import sample as sample_module
-from pinch.planning.estimate import create_trace
+from pinch.planning.estimate import create_trace, simulate_sample
 from pinch.planning.sample import TraceSample
+from pinch.scheduler.budget import divide_budget
 from pinch.simulator.baselines import count_belady_misses
+from pinch.simulator.link import LinkProfile
 from pinch.simulator.workload import Read, create_manifest
 
 BLOCK_COUNT = 30_000
@@ -27,7 +29,7 @@ def test_a_short_trace_is_kept_whole():
     sample = create_sample(reads)
     assert sample.is_whole
     assert (sample.create_reads(), sample.compute_seconds) == (reads, 0.75)
-    assert (sample.estimate_fetch_ratio(1), sample.estimate_fetch_ratio(5)) == (6 / 5, 1)
+    assert (sample.estimate_fetches(1), sample.estimate_fetches(5)) == ((6, 6 / 5), (5, 1))
 
 
 @pytest.mark.parametrize("slot_count", [500, 10_000, 40_000])
@@ -36,8 +38,17 @@ def test_sampled_blocks_give_the_fetch_ratio_of_the_whole_trace(monkeypatch, slo
     indexes = random.Random(0).sample(range(1 << 20), BLOCK_COUNT) * 3
     sample = create_sample([Read(b"a", index * BLOCK_BYTES, BLOCK_BYTES, 0.001) for index in indexes])
     assert not sample.is_whole
-    assert (
-        len(sample.create_reads()) <= sample_module.MAX_SIMULATED_BLOCK_COUNT + sample_module.MAX_WINDOW_COUNT
-    )
+    assert len(sample.create_reads()) <= sample_module.MAX_SIMULATED_BLOCK_COUNT + sample_module.WINDOW_COUNT
     expected_ratio = count_belady_misses(indexes, slot_count) / BLOCK_COUNT
-    assert sample.estimate_fetch_ratio(slot_count) == pytest.approx(expected_ratio, rel=0.03)
+    assert sample.estimate_fetches(slot_count).ratio == pytest.approx(expected_ratio, rel=0.03)
+
+
+@pytest.mark.parametrize(("budget_bytes", "pass_count"), [(1 << 30, 1), (64 << 20, 3)])
+def test_a_run_that_outpaces_its_link_stalls_for_the_difference(monkeypatch, budget_bytes, pass_count):
+    monkeypatch.setattr(sample_module, "MAX_SIMULATED_BLOCK_COUNT", 2000)
+    indexes = random.Random(0).sample(range(1 << 20), 10_000)
+    sample = create_sample([Read(b"a", index * BLOCK_BYTES, BLOCK_BYTES, 0.0001) for index in indexes * 3])
+    size, budget = len(indexes) * BLOCK_BYTES, divide_budget(budget_bytes, budget_bytes)
+    cost, _ = simulate_sample(sample, size, budget, LinkProfile(0.001, 50e6), is_same_command=True)
+    assert cost.bytes_fetched == pytest.approx(pass_count * size, rel=0.1)
+    assert cost.stall_seconds == pytest.approx(cost.bytes_fetched / 50e6 - 3, rel=0.1)

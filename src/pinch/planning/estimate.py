@@ -9,8 +9,10 @@ from pinch.model.manifest import Manifest
 from pinch.model.protocol import TraceQuery
 from pinch.model.trace import Segment
 from pinch.planning.download import Download
+from pinch.planning.sample import TraceSample
 from pinch.scheduler.budget import Budget
 from pinch.scheduler.limit import check_earlier_runs
+from pinch.simulator.baselines import count_belady_misses, get_read_keys
 from pinch.simulator.link import LinkProfile
 from pinch.simulator.simulation import Result, Simulation
 from pinch.simulator.workload import Read, create_manifest
@@ -43,28 +45,13 @@ def create_estimate(
 ) -> Estimate:
     version, traces, sample = download.admission.version, download.admission.traces, download.sample
     trace = traces[0]
-    reads, manifest = sample.create_reads(), create_manifest(sample.file_sizes)
-    earlier_run = Result(
-        trace=create_trace(manifest, reads), distinct_blocks=trace.distinct_bytes // BLOCK_BYTES
-    )
-    replayed = Simulation(manifest, budget, link, [earlier_run], is_same_command=True).run(reads)
-    if sample.is_whole:
-        fetch_ratio = replayed.fetched_blocks / max(replayed.distinct_blocks, 1)
-    else:
-        fetch_ratio = sample.estimate_fetch_ratio(budget.memory_slot_count + budget.disk_slot_count)
-    # The simulator counts blocks, and the last block of a file is short.
-    bytes_per_block = trace.distinct_bytes * fetch_ratio / max(replayed.fetched_blocks, 1)
-    stall_scale = 1 if sample.is_whole else max(bytes_per_block / BLOCK_BYTES, 1)
-
-    def scale_result(result: Result) -> Cost:
-        return Cost(round(result.fetched_blocks * bytes_per_block), result.stall_seconds * stall_scale)
-
+    is_same_command = (trace.query.command_key, trace.version_number) == (query.command_key, version.number)
+    costs = simulate_sample(sample, trace.distinct_bytes, budget, link, is_same_command)
     refusal = None
     try:
         check_earlier_runs(traces, query, version.number, max_fetch_bytes)
     except AdmissionError as error:
         refusal = str(error)
-    is_same_command = (trace.query.command_key, trace.version_number) == (query.command_key, version.number)
     return Estimate(
         version=version.label,
         version_bytes=version.size,
@@ -78,11 +65,36 @@ def create_estimate(
         round_trip_seconds=link.round_trip_seconds,
         bytes_per_second=link.bytes_per_second,
         refusal=refusal,
-        with_trace=scale_result(replayed),
-        without_trace=None
-        if is_same_command
-        else scale_result(Simulation(manifest, budget, link).run(reads)),
+        with_trace=costs[0],
+        without_trace=costs[1],
     )
+
+
+def simulate_sample(
+    sample: TraceSample, distinct_bytes: int, budget: Budget, link: LinkProfile, is_same_command: bool
+) -> tuple[Cost, Cost | None]:
+    """Return the cost with the trace and, unless the run will repeat it, without."""
+    reads, manifest = sample.create_reads(), create_manifest(sample.file_sizes)
+    slot_count = budget.memory_slot_count + budget.disk_slot_count
+    fetches, scale = sample.estimate_fetches(slot_count), 1.0
+    if not sample.is_whole:
+        # Windows lose the reuse between them, so give them the whole trace's compute time for each fetch.
+        keys = [key for keys in get_read_keys(manifest, reads) for key in keys]
+        scale = max(fetches.block_count / max(count_belady_misses(keys, slot_count), 1), 1)
+        gap_factor = sample.compute_seconds / scale / max(sum(read.gap_seconds for read in reads), 1e-6)
+        reads = [read._replace(gap_seconds=read.gap_seconds * gap_factor) for read in reads]
+    earlier_run = Result(trace=create_trace(manifest, reads), distinct_blocks=distinct_bytes // BLOCK_BYTES)
+    replayed = Simulation(manifest, budget, link, [earlier_run], is_same_command=True).run(reads)
+    ratio = replayed.fetched_blocks / max(replayed.distinct_blocks, 1) if sample.is_whole else fetches.ratio
+    # The simulator counts blocks, and the last block of a file is short.
+    bytes_per_block = distinct_bytes * ratio / max(replayed.fetched_blocks, 1)
+
+    def create_cost(result: Result) -> Cost:
+        return Cost(round(result.fetched_blocks * bytes_per_block), result.stall_seconds * scale)
+
+    if is_same_command:
+        return create_cost(replayed), None
+    return create_cost(replayed), create_cost(Simulation(manifest, budget, link).run(reads))
 
 
 def create_trace(manifest: Manifest, reads: list[Read]) -> list[Segment]:

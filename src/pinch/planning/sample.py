@@ -2,6 +2,7 @@
 
 import math
 from array import array
+from typing import NamedTuple
 
 import numpy as np
 from blake3 import blake3
@@ -12,12 +13,17 @@ from pinch.model.trace import Segment
 from pinch.simulator.baselines import count_belady_misses
 from pinch.simulator.workload import Read
 
-MAX_SIMULATED_BLOCK_COUNT = 40_000
-MAX_WINDOW_COUNT = 16
+MAX_SIMULATED_BLOCK_COUNT = 12_000
+WINDOW_COUNT = 16
 MAX_SAMPLED_KEY_COUNT = 200_000
 MAX_HASH = (1 << 64) - 1
 
 Keys = NDArray[np.uint64]
+
+
+class FetchEstimate(NamedTuple):
+    block_count: int
+    ratio: float  # Fetches for each distinct block.
 
 
 def get_block_ranges(segment: Segment) -> tuple[Keys, NDArray[np.int64]]:
@@ -47,8 +53,8 @@ class TraceSample:
         self.compute_seconds = 0.0
         self.file_sizes: dict[bytes, int] = {}  # Of the kept segments.
         self._block_count = 0
-        self._segment_stride = math.ceil(segment_count / MAX_WINDOW_COUNT)
-        self._windows: list[Segment] = []
+        self._segment_stride = math.ceil(segment_count / WINDOW_COUNT)
+        self._segments: list[Segment] = []
         self._keys = array("Q")
         self._rate_shift = 0  # The sampling rate is 2 ** -shift.
 
@@ -59,7 +65,7 @@ class TraceSample:
 
     def add_segment(self, segment: Segment) -> None:
         if self.segment_count % self._segment_stride == 0:
-            self._windows.append(segment)
+            self._segments.append(segment)
             self.file_sizes.update(zip(segment.paths, segment.file_sizes, strict=True))
         self.segment_count += 1
         self.read_count += len(segment)
@@ -76,23 +82,19 @@ class TraceSample:
             self._rate_shift += 1
             self._keys = array("Q", (key for key in self._keys if key <= MAX_HASH >> self._rate_shift))
 
-    def estimate_fetch_ratio(self, slot_count: int) -> float:
-        """Return the fetches for each distinct block, under optimal eviction."""
+    def estimate_fetches(self, slot_count: int) -> FetchEstimate:
+        """Assume optimal eviction."""
         miss_count = count_belady_misses(self._keys, max(slot_count >> self._rate_shift, 1))
-        return miss_count / len(set(self._keys)) if self._keys else 1
+        return FetchEstimate(miss_count << self._rate_shift, miss_count / max(len(set(self._keys)), 1) or 1)
 
     def create_reads(self) -> list[Read]:
-        """Return the same leading share of each kept segment's reads."""
-        block_count = sum(int(get_block_ranges(segment)[1].sum()) for segment in self._windows)
-        share = min(MAX_SIMULATED_BLOCK_COUNT / block_count, 1)
-        return [
-            Read(
-                segment.paths[segment.path_indexes[index]],
-                segment.offsets[index],
-                segment.lengths[index],
-                segment.gaps_microseconds[index] / 1e6,
-                segment.streams[index],
-            )
-            for segment in self._windows
-            for index in range(math.ceil(share * len(segment)))
+        """Return evenly spaced windows of the kept segments' reads."""
+        reads = [
+            Read(segment.paths[path_index], offset, length, gap / 1e6, stream)
+            for segment in self._segments
+            for path_index, stream, offset, length, gap in zip(*segment.get_columns(), strict=True)
         ]
+        block_count = sum(int(get_block_ranges(segment)[1].sum()) for segment in self._segments)
+        spacing = math.ceil(len(reads) / WINDOW_COUNT)
+        window_length = spacing * MAX_SIMULATED_BLOCK_COUNT / block_count
+        return [read for index, read in enumerate(reads) if index % spacing < window_length]
