@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 import click
 
 from pinch.agent.identity import create_trace_query
-from pinch.agent.resources import resolve_budget
+from pinch.agent.scratch import resolve_budget
 from pinch.cli._tables import print_json
 from pinch.errors import FormatError, UsageError
 from pinch.model.digest import BLOCK_BYTES

@@ -72,6 +72,7 @@ def print_run(run: RecordedRun) -> None:
         ("Cite as", run.version and f"{run.version}, manifest digest {run.manifest_digest}"),
         ("Status", f"{run.status}, exit status {run.exit_status}"),
         ("Failure", run.failure),
+        ("Output", run.output_directory),
     ]
     if run.cache_budget_bytes:
         hit_share = format_share(run.read_count - run.miss_count, run.read_count)

@@ -2,8 +2,8 @@
 
 from collections.abc import AsyncIterator
 
+from pinch.agent.sharing import read_mode, read_ports
 from pinch.cluster.administration import call_cluster, fetch_datasets
-from pinch.config import load_client_config
 from pinch.doctor.finding import Finding
 from pinch.errors import AuthorizationError, PinchError
 from pinch.model.placement import OWNER_PAIR, ClusterMap
@@ -25,8 +25,12 @@ def check_cluster(dataset_name: str | None) -> list[Finding]:
         return [finding async for finding in iterate_findings(metadata, dataset_name)]
 
     try:
-        config = load_client_config()
-        return call_cluster(collect_findings, config)
+        read_mode()
+        read_ports()
+    except PinchError as error:
+        return [Finding("Configuration", "failed", str(error))]
+    try:
+        return call_cluster(collect_findings)
     except PinchError as error:
         return [Finding("Configuration", "failed", str(error), CONFIG_REMEDY)]
 

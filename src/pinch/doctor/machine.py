@@ -3,14 +3,15 @@
 import os
 import tempfile
 
-from pinch.agent.disk import create_scratch_file
-from pinch.agent.resources import get_cache_directory, get_memory_limit, resolve_budget
+from pinch.agent.resources import get_memory_limit
+from pinch.agent.scratch import ScratchFile, get_cache_directory, resolve_budget
 from pinch.doctor.finding import Finding
-from pinch.errors import AdmissionError
+from pinch.errors import AdmissionError, PinchError
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.names import format_size
 from pinch.mount.mountpoint import create_mount, remove_mount
 from pinch.reports.history import create_history_directory, get_history_directory
+from pinch.shared_agent.protocol import GetStatus, StatusReply, call_shared_agent, connect_to_shared_agent
 
 
 def check_mount() -> Finding:
@@ -26,16 +27,27 @@ def check_mount() -> Finding:
 def check_cache(budget_bytes: int | None) -> Finding:
     directory = get_cache_directory()
     try:
+        if budget_bytes is None and (connection := connect_to_shared_agent()):
+            with connection:
+                status = call_shared_agent(connection, GetStatus(), StatusReply).status
+            detail = (
+                f"runs share an agent's {format_size(status.cache_budget_bytes)} in {status.cache_directory}"
+            )
+            return Finding("Scratch space", "ok", detail)
         budget = resolve_budget(budget_bytes)
         if disk_bytes := budget.disk_slot_count * BLOCK_BYTES:
-            create_scratch_file(directory, disk_bytes).close()
+            ScratchFile(directory, disk_bytes, is_reserved=budget_bytes is not None).close()
     except AdmissionError as error:
         return Finding("Scratch space", "failed", str(error))
-    scratch = f"{format_size(disk_bytes)} in {directory}" if disk_bytes else "none"
+    except PinchError as error:
+        return Finding("Scratch space", "failed", str(error), "End the process of `pinch agent serve`")
     detail = (
-        f"a budget of {format_size(budget.total_bytes)} takes {scratch}, under a memory limit of "
-        f"{format_size(get_memory_limit())}"
+        f"a budget of {format_size(budget.total_bytes)} has {format_size(disk_bytes)} in {directory} and the "
+        f"rest in memory, whose limit is {format_size(get_memory_limit())}"
     )
+    if budget_bytes is None and not disk_bytes:
+        remedy = "For a disk cache, set PINCH_CACHE_DIR to a writable directory on a disk with free space"
+        return Finding("Scratch space", "warning", detail, remedy)
     return Finding("Scratch space", "ok", detail)
 
 
