@@ -8,7 +8,6 @@ import os
 import resource
 import socket
 import traceback
-from concurrent.futures import Future, ThreadPoolExecutor
 from typing import TYPE_CHECKING, Any, NoReturn
 
 import uvloop
@@ -23,26 +22,33 @@ from pinch.ipc.messages import MAX_MESSAGE_BYTES, Failure, encode_packet
 if TYPE_CHECKING:
     from pinch.shared_agent.cache import Lease
 
+# Each adds a few milliseconds of imports to the ones before it.
+STAGED_MODULES = (
+    "agent.scratch",
+    "agent.transfer",
+    "agent.fetcher",
+    "agent.pages",
+    "scheduler.plan",
+    "scheduler.scheduler",
+    "predictors.base",
+    "predictors.ensemble",
+    "agent.session",
+    "agent.reads",
+)
+LOOP_ITERATIONS_PER_STAGE = 4
+
 
 def run_private_agent(owner_descriptor: int) -> NoReturn:
     ignore_job_signals()
-    # Admission takes three round trips, during which most of the agent is imported (journal/launch.md).
-    importer = ThreadPoolExecutor(1)
-    imports = importer.submit(importlib.import_module, "pinch.agent.agent")
-    importer.shutdown(wait=False)
     owner = socket.socket(fileno=owner_descriptor)
     launch, descriptors = receive_launch(owner)
     if launch is None:
         os._exit(0)
-    run_agent(owner, launch, descriptors, imports=imports)
+    run_agent(owner, launch, descriptors)
 
 
 def run_agent(
-    owner: socket.socket,
-    launch: Launch,
-    descriptors: list[int],
-    lease: "Lease | None" = None,
-    imports: Future[Any] | None = None,
+    owner: socket.socket, launch: Launch, descriptors: list[int], lease: "Lease | None" = None
 ) -> NoReturn:
     """Serve one run. `lease` is its part of a shared agent."""
     listener_descriptor, error_descriptor, *pidfds = descriptors
@@ -55,7 +61,7 @@ def run_agent(
     loop = uvloop.new_event_loop()
     loop.set_exception_handler(exit_on_exception)
     end = watch_owner(loop, owner, pidfds, lease)
-    loop.run_until_complete(serve(launch, socket.socket(fileno=listener_descriptor), end, lease, imports))
+    loop.run_until_complete(serve(launch, socket.socket(fileno=listener_descriptor), end, lease))
     os._exit(0)
 
 
@@ -82,19 +88,12 @@ def watch_owner(
     return end
 
 
-async def serve(
-    launch: Launch,
-    listener: socket.socket,
-    end: asyncio.Event,
-    lease: "Lease | None",
-    imports: Future[Any] | None,
-) -> None:
+async def serve(launch: Launch, listener: socket.socket, end: asyncio.Event, lease: "Lease | None") -> None:
     async with contextlib.AsyncExitStack() as stack:
         try:
             admissions = AdmissionClient(launch.settings, launch.reference)
             stack.push_async_callback(admissions.withdraw_unclaimed)
-            if imports is not None:
-                await asyncio.wrap_future(imports)
+            await import_modules()
             from pinch.agent.agent import Agent
 
             gc.freeze()
@@ -106,6 +105,14 @@ async def serve(
             loop = asyncio.get_running_loop()
             loop.add_reader(listener.fileno(), refuse_reader, listener, Failure.from_error(error))
         await end.wait()
+
+
+async def import_modules() -> None:
+    """Import most of the agent during admission. A thread is slower (journal/launch.md)."""
+    for name in STAGED_MODULES:
+        for _ in range(LOOP_ITERATIONS_PER_STAGE):
+            await asyncio.sleep(0)
+        importlib.import_module(f"pinch.{name}")
 
 
 def refuse_reader(listener: socket.socket, failure: Failure) -> None:

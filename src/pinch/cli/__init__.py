@@ -1,6 +1,7 @@
 """The `pinch` command. Each subcommand is the `command` attribute of one public module, imported on use."""
 
 import gc
+import os
 import sys
 
 from pinch.errors import PinchError
@@ -11,7 +12,8 @@ def main() -> None:
         gc.disable()  # The launcher allocates little but modules.
         from pinch.launcher.children import fork_spare_agent
 
-        fork_spare_agent()
+        if len(os.sched_getaffinity(0)) > 1:  # On one core, importing modules twice only costs time.
+            fork_spare_agent()
     from pinch.cli._group import group
 
     try:
