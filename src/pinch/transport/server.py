@@ -121,9 +121,16 @@ def _create_application(node_name: str, verifier: TokenVerifier, metrics: NodeMe
     @web.middleware
     async def measure_request(request: web.Request, handler: Handler) -> web.StreamResponse:
         started_at = time.monotonic()
-        response = await handler(request)
-        metrics.record_request(request, response.status, time.monotonic() - started_at)
-        return response
+        status = 500
+        try:
+            response = await handler(request)
+            status = response.status
+            return response
+        except web.HTTPException as error:
+            status = error.status
+            raise
+        finally:
+            metrics.record_request(request, status, time.monotonic() - started_at)
 
     @web.middleware
     async def handle_request(request: web.Request, handler: Handler) -> web.StreamResponse:
