@@ -7,10 +7,12 @@ from typing import TYPE_CHECKING
 import msgspec
 
 from pinch.agent.identity import create_key
+from pinch.agent.live_exchange import LiveExchange
 from pinch.errors import PinchError
+from pinch.model.live_trace import LiveReply, LiveRequest
 from pinch.model.protocol import TraceQuery, TraceSummary, TraceUpload
 from pinch.model.trace import Segment
-from pinch.predictors.traces import TraceLibrary
+from pinch.predictors.traces import LIVE_RUN_ID, TraceLibrary
 
 if TYPE_CHECKING:
     from pinch.agent.session import Services, Session
@@ -37,6 +39,18 @@ class TraceExchange:
         self._query = services.settings.trace_query or TraceQuery(b"", b"")
         self._is_enabled = services.settings.trace_query is not None
         self._is_truncated = not self._is_enabled
+        self._is_redundant = False  # The cluster has declined the trace, since it has equal ones.
+        self._live = LiveExchange(self.library, self._query, self._send_live_request, self._follow_live_trace)
+        self._has_initial_plan = False
+
+    def start_live_exchange(self) -> None:
+        """Call this after adding the admission's summaries to the library."""
+        if self._is_enabled:
+            summaries = self.library.summaries.values()
+            self._has_initial_plan = any(
+                item.query.command_key == self._query.command_key for item in summaries
+            )
+            self._services.start_task(self._live.run(self._has_initial_plan))
 
     def note_file(self, path: bytes) -> None:
         """Look for traces by the first files read, unless a known trace is already being followed."""
@@ -55,18 +69,36 @@ class TraceExchange:
 
     async def upload_last_segment(self, is_complete: bool) -> None:
         segment = self.library.open_segment
+        uploads = [self._live.upload_last_segments()]
         if self._session.distinct_bytes and not self._is_truncated:
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(FINAL_TIMEOUT_SECONDS):
-                    await self._upload(segment.encode() if len(segment) else None, is_complete)
+            uploads.append(self._upload(segment.encode() if len(segment) else None, is_complete))
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(FINAL_TIMEOUT_SECONDS):
+                await asyncio.gather(*uploads)
+
+    async def _send_live_request(self, request: LiveRequest) -> LiveReply:
+        target = f"{self._target}/{self.library.run_id}/live"
+        return await self._services.metadata.call(
+            "POST", target, self._session.capability, request, LiveReply, TIMEOUT_SECONDS
+        )
+
+    def _follow_live_trace(self, is_same_command: bool) -> None:
+        """Before the first read, prefetch its start. Later, the replay predictor finds its position in it."""
+        if is_same_command and not (self._has_initial_plan or self._paths):
+            self._has_initial_plan = True
+            self._session.predictors.start_trace(TraceSummary(LIVE_RUN_ID, self._query, 0, 1, 0, False), True)
+        self._services.schedule_step()
 
     def _create_query(self) -> TraceQuery:
         return msgspec.structs.replace(self._query, file_keys=list(self._paths.values()))
 
     def _store_segment(self, segment: Segment) -> None:
-        self._is_truncated |= self._pending_upload_count >= MAX_PENDING_UPLOAD_COUNT
-        if not self._is_truncated:
-            self._services.start_task(self._upload(segment.encode(), is_complete=False))
+        if self._is_enabled:
+            data = segment.encode()
+            self._live.add_closed_segment(len(segment), data)
+            self._is_truncated |= self._pending_upload_count >= MAX_PENDING_UPLOAD_COUNT
+            if not self._is_truncated:
+                self._services.start_task(self._upload(data, is_complete=False))
 
     async def _upload(self, segment: bytes | None, is_complete: bool) -> None:
         self._pending_upload_count += 1
@@ -82,13 +114,15 @@ class TraceExchange:
                 is_complete,
             )
             with contextlib.suppress(PinchError):
-                await self._services.metadata.request(
-                    "PUT",
-                    f"{self._target}/{run_id}",
-                    session.capability,
-                    TraceUpload(summary, segment),
-                    TIMEOUT_SECONDS,
-                )
+                if not self._is_redundant:
+                    self._is_redundant = not await self._services.metadata.call(
+                        "PUT",
+                        f"{self._target}/{run_id}",
+                        session.capability,
+                        TraceUpload(summary, segment),
+                        bool,
+                        TIMEOUT_SECONDS,
+                    )
             self._stored_segment_count = count
         self._pending_upload_count -= 1
 

@@ -16,6 +16,7 @@ from pinch.metadata.catalog import Catalog
 from pinch.metadata.cluster_endpoints import ClusterEndpoints
 from pinch.metadata.dataset_endpoints import DatasetEndpoints
 from pinch.metadata.health import create_cluster_status
+from pinch.metadata.live_trace_endpoints import LiveTraceEndpoints
 from pinch.metadata.manifests import ManifestStore
 from pinch.metadata.monitor import Monitor
 from pinch.metadata.placement_endpoints import PlacementEndpoints
@@ -116,10 +117,12 @@ async def serve_metadata(settings: NodeSettings, data_directory: Path, bootstrap
         trace_endpoints = TraceEndpoints(traces, http, peer_addresses)
         checkpoints = CheckpointFile(data_directory, fence, verifier)
         tokens = TokenEndpoints(settings, store, catalog, signer, verifier)
+        live_trace_endpoints = LiveTraceEndpoints(http, peer_addresses)
         routes = [
             *RunEndpoints(registry, fence, manifests, traces, signer).get_routes(),
             *PlacementEndpoints(fence).get_routes(),
             *trace_endpoints.get_routes(),
+            *live_trace_endpoints.get_routes(),
             *ChunkEndpoints(pages, reader, fence).get_routes(),
             *DatasetEndpoints(catalog, manifests, signer, http, metadata.addresses).get_routes(),
             *ClusterEndpoints(settings, store, catalog, fence, monitor, http).get_routes(),
@@ -149,6 +152,7 @@ async def serve_metadata(settings: NodeSettings, data_directory: Path, bootstrap
                         tokens.run(),
                         checkpoints.run(),
                         trace_endpoints.run(),
+                        live_trace_endpoints.run(),
                         repeat_forever(
                             partial(manifests.verify_versions, catalog), MANIFEST_CHECK_INTERVAL_SECONDS
                         ),

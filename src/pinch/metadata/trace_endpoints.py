@@ -10,7 +10,7 @@ from aiohttp import web
 from pinch.errors import NotFoundError, UsageError
 from pinch.metadata.trace_store import TraceStore
 from pinch.model.messages import TraceChange, TraceChanges, TraceCursor
-from pinch.model.protocol import MAX_TRACE_SEGMENT_BYTES, TraceQuery, TraceUpload
+from pinch.model.protocol import MAX_TRACE_SEGMENT_BYTES, TraceQuery, TraceSummary, TraceUpload
 from pinch.transport.client import HttpClient, decode_message
 from pinch.transport.server import (
     DATASET_ID,
@@ -25,6 +25,26 @@ from pinch.transport.tasks import gather_all, repeat_forever, wait_for_event
 MAX_SEGMENT_COUNT = 1 << 20
 LONG_POLL_SECONDS = 10
 RETENTION_INTERVAL_SECONDS = 3600
+MAX_DUPLICATE_COUNT = 8  # In each window, on each replica.
+DUPLICATE_WINDOW_SECONDS = 60
+
+
+class DuplicateLimiter:
+    """Keeps many identical runs from displacing all other traces."""
+
+    def __init__(self) -> None:
+        self._run_ids: dict[int, set[str]] = {}  # By the hash of what identifies a run.
+        self._reset_time = 0.0
+
+    def admit_trace(self, dataset_id: str, summary: TraceSummary) -> bool:
+        if time.monotonic() > self._reset_time:
+            self._run_ids, self._reset_time = {}, time.monotonic() + DUPLICATE_WINDOW_SECONDS
+        query = summary.query
+        key = (dataset_id, summary.version_number, query.command_key, *sorted(query.file_keys))
+        run_ids = self._run_ids.setdefault(hash((key, summary.is_complete)), set())
+        if len(run_ids) < MAX_DUPLICATE_COUNT:
+            run_ids.add(summary.run_id)
+        return summary.run_id in run_ids
 
 
 class TraceEndpoints:
@@ -33,6 +53,7 @@ class TraceEndpoints:
         self._http = http
         self._cursors = dict.fromkeys(peer_addresses, TraceCursor())
         self._next_change = asyncio.Event()
+        self._limiter = DuplicateLimiter()
 
     def get_routes(self) -> list[web.RouteDef]:
         return [
@@ -60,8 +81,10 @@ class TraceEndpoints:
                 f"summary.segment_count must count the segment, and be at most {MAX_SEGMENT_COUNT}"
             )
         segments = {} if upload.segment is None else {summary.segment_count - 1: upload.segment}
+        if summary.segment_count == len(segments) and not self._limiter.admit_trace(dataset_id, summary):
+            return create_response(False)
         await self._merge_trace(TraceChange(dataset_id, summary, time.time(), []), segments)
-        return create_response()
+        return create_response(True)
 
     async def _get_segment(self, request: web.Request) -> web.Response:
         dataset_id, run_id, index = (request.match_info[name] for name in ("dataset_id", "run_id", "index"))

@@ -23,7 +23,8 @@ Metadata replicas; the token is the user's for admission and the capability for 
     POST /v1/runs/DATASET_ID/RUN_ID/renew               -> Renewal, every RENEWAL_INTERVAL_SECONDS
     DELETE /v1/runs/DATASET_ID/RUN_ID                   the run has ended
     GET /v1/map                                         -> ClusterMap
-    PUT /v1/traces/DATASET_ID/RUN_ID                    TraceUpload
+    PUT /v1/traces/DATASET_ID/RUN_ID                    TraceUpload -> whether to continue uploading
+    POST /v1/traces/DATASET_ID/RUN_ID/live              LiveRequest -> LiveReply, see live_trace.py
     GET /v1/traces/DATASET_ID/RUN_ID/SEGMENT_INDEX      -> an encoded segment, opaque to the replica
     POST /v1/traces/DATASET_ID/search                   TraceQuery -> list[TraceSummary]
 """

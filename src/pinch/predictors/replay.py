@@ -8,6 +8,7 @@ import functools
 from collections import OrderedDict, deque
 from collections.abc import Iterable, Iterator
 from itertools import islice
+from typing import NamedTuple
 
 from pinch.model.access import Access, Extent
 from pinch.model.digest import BLOCK_BYTES, BLOCK_SHIFT
@@ -15,7 +16,7 @@ from pinch.model.protocol import TraceSummary
 from pinch.model.trace import Segment
 from pinch.predictors.base import Context, Priority, is_covered, wait_for_pages
 from pinch.predictors.lru import touch_entry
-from pinch.predictors.traces import Position
+from pinch.predictors.traces import LIVE_RUN_ID, Position
 from pinch.scheduler.plan import Plan, Prediction
 
 SPARE_PLAN_COUNT = 3
@@ -34,10 +35,15 @@ MAX_INITIAL_BLOCKS = 1024
 History = deque[tuple[bytes, int]]  # path, block index
 
 
+class Source(NamedTuple):
+    run_id: str
+    stream: int | None  # The recorded stream that a plan follows, or None for all.
+
+
 class ReplayPredictor:
     def __init__(self, context: Context) -> None:
         self._context = context
-        self._plans: dict[Plan, int | None] = {}  # The recorded stream that each follows, or None for all.
+        self._plans: dict[Plan, Source] = {}
         self._history = create_history()
         self._stream_histories: OrderedDict[int, History] = OrderedDict()
 
@@ -55,8 +61,12 @@ class ReplayPredictor:
     def observe(self, access: Access, matched_plans: list[Plan]) -> None:
         own_history = touch_entry(self._stream_histories, access.stream, create_history, MAX_STREAM_COUNT)
         scheduler = self._context.scheduler
-        streams = [self._plans[plan] for plan in matched_plans if plan in self._plans]
+        sources = [self._plans[plan] for plan in matched_plans if plan in self._plans]
+        streams = [source.stream for source in sources]
+        if not scheduler.was_read_cached:
+            self._context.traces.record_source(sources[0].run_id if sources else None)
         if not (streams or scheduler.was_read_cached or is_covered(matched_plans, Priority.REPLAY)):
+            self._cancel_overtaken_plans()
             self._align(access, own_history, is_matched=False)
         elif streams == [None] and scheduler.stream_count > 1 and scheduler.was_read_absent:
             # This reader is ahead of the window, which the slower ones hold back.
@@ -65,6 +75,12 @@ class ReplayPredictor:
         if self._context.runs.current.access_count % PIECES_PER_HISTORY_ITEM == 1:
             for history in (self._history, own_history):
                 history.append((access.file.path, access.offset >> BLOCK_SHIFT))
+
+    def _cancel_overtaken_plans(self) -> None:
+        """What the live trace gains next would be reads that this run has already made."""
+        for plan, source in self._plans.items():
+            if source.run_id == LIVE_RUN_ID and not plan.first_positions:
+                self._context.scheduler.cancel_plan(plan)
 
     def _align(self, access: Access, own_history: History, is_matched: bool) -> None:
         """Follow one recorded stream if this thread has read what that did, and otherwise all streams."""
@@ -84,8 +100,8 @@ class ReplayPredictor:
             return
         if best_stream is not None:
             # The readers have drifted apart, so their recorded interleaving no longer holds.
-            for plan, stream in self._plans.items():
-                if stream is None:
+            for plan, source in self._plans.items():
+                if source.stream is None:
                     self._context.scheduler.cancel_plan(plan)
         self._start_plan(
             best,
@@ -107,7 +123,7 @@ class ReplayPredictor:
         )
         if not is_certain:
             prediction.initial_accuracy = UNCERTAIN_ACCURACY
-        self._plans[self._context.start_plan(prediction)] = stream
+        self._plans[self._context.start_plan(prediction)] = Source(position.run_id, stream)
 
     def _iterate_extents(self, position: Position, stream: int | None) -> Iterator[Extent | None]:
         find_file = functools.lru_cache(64)(self._context.manifest.find_file)

@@ -1,6 +1,6 @@
 """The traces that predictors can see: this run's, and a bounded window on those of similar runs."""
 
-from collections import OrderedDict
+from collections import Counter, OrderedDict
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
@@ -11,6 +11,7 @@ from pinch.model.trace import Segment
 MAX_TRACE_COUNT = 6
 MIN_SEGMENT_COUNT = 2
 INITIAL_SEGMENT_COUNT = 4
+LIVE_RUN_ID = "live"  # The trace that concurrent runs share. It has no end, and its last segment grows.
 
 
 class Position(NamedTuple):
@@ -33,6 +34,8 @@ class TraceLibrary:
         self.open_segment = Segment()
         self.closed_segment_count = 0
         self.arrival_count = 0  # How often the start of another run's trace has been loaded.
+        self.live_segment_index = 0  # The last that a plan has reached in the live trace.
+        self._source_counts: Counter[str | None] = Counter()
         self._capacity_bytes = capacity_bytes
         self._request_segment = request_segment
         self._store_segment = store_segment
@@ -50,6 +53,18 @@ class TraceLibrary:
             self.closed_segment_count += 1
             self._store_segment(segment)
 
+    def record_source(self, run_id: str | None) -> None:
+        """Count a read of uncached blocks, by the trace that predicted it."""
+        self._source_counts[run_id] += 1
+
+    def take_source_counts(self) -> Counter[str | None]:
+        counts, self._source_counts = self._source_counts, Counter()
+        return counts
+
+    def remove_live_segments(self) -> None:
+        for key in [key for key in self._segments if key[0] == LIVE_RUN_ID]:
+            del self._segments[key]
+
     def add_summaries(self, summaries: list[TraceSummary]) -> None:
         for summary in summaries:
             is_new = summary.run_id not in self.summaries and summary.run_id != self.run_id
@@ -65,8 +80,9 @@ class TraceLibrary:
         if segment is None:
             self._lost.add((run_id, index))
             return
+        self.arrival_count += run_id != self.run_id and not index and (run_id, index) not in self._segments
         self._segments[run_id, index] = segment
-        self.arrival_count += run_id != self.run_id and not index
+        self._segments.move_to_end((run_id, index))
         while (
             len(self._segments) > MIN_SEGMENT_COUNT
             and sum(other.memory_bytes for other in self._segments.values()) > self._capacity_bytes
@@ -81,14 +97,14 @@ class TraceLibrary:
         if key in self._segments:
             self._segments.move_to_end(key)
             return self._segments[key]
-        if key not in self._requested and self._has_segment(run_id, index):
+        if run_id != LIVE_RUN_ID and key not in self._requested and self._has_segment(run_id, index):
             self._requested.add(key)
             self._request_segment(run_id, index)
         return None
 
     def get_loaded_segments(self) -> list[tuple[str, int, Segment]]:
         """Return (run ID, index, segment): other runs by similarity, then this run, newest segment first."""
-        ranks = {run_id: rank for rank, run_id in enumerate([*self.summaries, self.run_id])}
+        ranks = {run_id: rank for rank, run_id in enumerate([*self.summaries, LIVE_RUN_ID, self.run_id])}
         segments = [(*key, segment) for key, segment in self._segments.items()]
         segments.append((self.run_id, self.closed_segment_count, self.open_segment))
         return sorted(
@@ -99,6 +115,8 @@ class TraceLibrary:
         """Yield (segment, index) from `position` on, and None while the next access is not known yet."""
         run_id, segment_index, access_index = position
         while self._has_segment(run_id, segment_index):
+            if run_id == LIVE_RUN_ID:
+                self.live_segment_index = segment_index
             segment = self.get_segment(run_id, segment_index)
             if segment is None:
                 yield None
@@ -110,10 +128,15 @@ class TraceLibrary:
                     access_index += 1
                 else:
                     yield None
+            if run_id == LIVE_RUN_ID and not segment.is_full:
+                yield None  # Until a longer segment replaces this one.
+                continue
             segment_index += 1
             access_index = 0
 
     def _has_segment(self, run_id: str, index: int) -> bool:
+        if run_id == LIVE_RUN_ID:
+            return True
         count = (
             self.closed_segment_count + 1 if run_id == self.run_id else self.summaries[run_id].segment_count
         )
