@@ -18,7 +18,8 @@ from pinch.transport.tasks import capture_error, run_for_each
 NODE_CONCURRENCY = 32
 MAX_ATTEMPT_COUNT = 20
 PAGE_TIMEOUT_SECONDS = 30
-PAGE_CONCURRENCY = 3
+PAGE_CONCURRENCY = 4
+PAGE_BATCH_BYTES = 1 << 20
 INVENTORY_PAGE_SIZE = 4096
 MIN_MERGE_COUNT = 1 << 16
 
@@ -110,7 +111,7 @@ async def find_live_digests(metadata: MetadataClient, collection: Collection) ->
 
     while level:
         visited |= level
-        await run_for_each(mark_pages, split_into_batches(level), PAGE_CONCURRENCY)
+        await run_for_each(mark_pages, split_into_batches(level, PAGE_BATCH_BYTES), PAGE_CONCURRENCY)
         level = children - visited
         children.clear()
     return live_digests

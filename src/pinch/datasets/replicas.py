@@ -16,7 +16,8 @@ from pinch.publisher.publish import ProgressCallback
 from pinch.publisher.spool import ChunkTable, open_spool
 from pinch.publisher.uploader import NODE_CONCURRENCY, get_bucket_group
 from pinch.storage.client import ChunkClient, fetch_placement, split_into_batches
-from pinch.transport.client import ConnectionFailedError, MetadataClient
+from pinch.transport.client import MetadataClient
+from pinch.transport.failover import ConnectionFailedError
 from pinch.transport.tasks import capture_error, run_for_each
 
 RETRY_DELAY_SECONDS = 1
