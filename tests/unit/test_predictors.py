@@ -161,3 +161,17 @@ def test_replay_follows_processes_whose_speeds_change(speeds):
     )
     assert result.stall_seconds < demand_seconds / 40
     assert result.fetched_blocks < 1.1 * result.distinct_blocks
+
+
+def test_sidecars_and_headers_arrive_with_the_first_miss_in_a_directory():
+    sizes = {b"a/events.tsv": 90 * KIB, b"a/times.npy": 500 * KIB, b"a/signal.h5": 900 * MIB, b"b/other": MIB}
+    reads = [
+        Read(b"a/events.tsv", 0, 4 * KIB, 0.01),
+        Read(b"a/times.npy", 0, 500 * KIB, 0.01),
+        Read(b"a/signal.h5", 0, 512, 0.01),
+        Read(b"a/signal.h5", 900 * MIB - 512, 512, 0.01),
+    ]
+    result = Simulation(create_manifest(sizes), BUDGET, PROFILES["wan"], predictor_names=["directory"]).run(
+        reads
+    )
+    assert (result.miss_count, result.fetched_blocks) == (1, 12)

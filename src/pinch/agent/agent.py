@@ -13,7 +13,7 @@ from pinch.agent.driver import Driver
 from pinch.agent.fetcher import Fetcher
 from pinch.agent.guarded_arena import GuardedArena
 from pinch.agent.inference import InferenceHost
-from pinch.agent.reads import ReadTracker
+from pinch.agent.reads import MIN_POLL_SECONDS, ReadTracker
 from pinch.agent.record import RunRecord
 from pinch.agent.report import create_report
 from pinch.agent.scratch import resolve_budget
@@ -32,7 +32,6 @@ from pinch.scheduler.scheduler import Scheduler
 if TYPE_CHECKING:
     from pinch.shared_agent.cache import Lease
 
-MIN_POLL_SECONDS = 0.002
 MAX_POLL_SECONDS = 0.05
 INTERRUPT_GRACE_SECONDS = 1
 
@@ -126,7 +125,7 @@ class Agent:
         self._reads.check_misses()
         # Slow down gradually, so that a reader with pauses is still followed closely.
         self._poll_seconds = (
-            MIN_POLL_SECONDS if is_active else min(self._poll_seconds * 1.02, MAX_POLL_SECONDS)
+            self._reads.poll_seconds if is_active else min(self._poll_seconds * 1.02, MAX_POLL_SECONDS)
         )
         self._loop.call_later(self._poll_seconds, self._poll_logs)
 

@@ -22,6 +22,8 @@ from pinch.model.names import format_size
 PIN_LEASE_SECONDS = 2
 MAX_DEFERRED_RECORD_COUNT = 4096
 MAX_BATCH_RECORD_COUNT = 96
+MIN_POLL_SECONDS = 0.002
+MAX_ACTIVE_POLL_SECONDS = 0.01
 
 
 @dataclass(slots=True, eq=False)
@@ -41,6 +43,7 @@ class ReadTracker:
     ) -> None:
         self._driver = driver
         self.timeline = TimelineRecorder(services.record, services.scheduler, services.budget)
+        self.poll_seconds = MIN_POLL_SECONDS  # How long hits may wait in the readers' logs.
         self._services = services
         self._sessions = sessions
         self._raise_command = raise_command
@@ -54,7 +57,11 @@ class ReadTracker:
         record = self._services.record
         record.read_count += len(records)
         record.bytes_read += sum(item[3] for item in records)
+        # Larger batches cost less CPU for each hit, and a window covers several round trips.
+        max_seconds = min(self._services.scheduler.link.round_trip_seconds / 2, MAX_ACTIVE_POLL_SECONDS)
+        self.poll_seconds = max(min(self.poll_seconds * 1.1, max_seconds), MIN_POLL_SECONDS)
         if len(records) > MAX_BATCH_RECORD_COUNT:
+            self.poll_seconds = MIN_POLL_SECONDS
             # The reader outruns the predictors. Dropping its repeated reads keeps it from waiting for them.
             is_repeat = self._services.scheduler.cache.has_read_blocks
             records = [item for item in records if not is_repeat(get_block_keys(item[1], item[2], item[3]))]
@@ -75,6 +82,7 @@ class ReadTracker:
             record.miss_count += 1
             record.bytes_read += demand.length
         record.start_stall()
+        self.poll_seconds = MIN_POLL_SECONDS
         miss = self._misses[reader, request_id] = Miss(reader, request_id, demand)
         self._admit_miss(miss)
 

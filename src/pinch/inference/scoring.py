@@ -81,7 +81,11 @@ def align_rows(
     is_explained = distances >= 0
     # From here on, column k describes the hypothesis that the sequence accounts for ages 0 to k.
     reaches = np.maximum.accumulate(distances.clip(0), axis=1)
-    skipped = (ages == UNCOVERED).cumsum(axis=1)[lines, reaches]
+    is_skipped = ages == UNCOVERED
+    if view.axis == ALL_AXES:
+        # Soon every cell has been read once. A row that was just passed has a cell that was just read.
+        is_skipped |= ages > np.minimum(MIN_REORDER_ROWS * np.arange(2, depth + 2), count + MIN_REORDER_ROWS)
+    skipped = is_skipped.cumsum(axis=1)[lines, reaches]
     explained = is_explained.cumsum(axis=1)
     gains = (evidence.gain_bits + measure_exactness(evidence, passed_rows, scored_ages)) * (
         is_explained & view.is_major

@@ -5,6 +5,7 @@ from collections.abc import Callable, Sequence
 from pinch.model.access import Access, get_block_keys
 from pinch.model.protocol import TraceSummary
 from pinch.predictors.base import Context, Predictor, Priority, is_covered
+from pinch.predictors.directory import DirectoryPredictor
 from pinch.predictors.hint import HintPredictor
 from pinch.predictors.index import IndexPredictor
 from pinch.predictors.listing import ListingPredictor
@@ -15,7 +16,7 @@ from pinch.predictors.stride import StridePredictor
 from pinch.predictors.transfer import TransferPredictor
 from pinch.scheduler.plan import Plan
 
-PREDICTOR_NAMES = ("replay", "index", "stride", "listing", "transfer", "sequential", "region")
+PREDICTOR_NAMES = ("replay", "index", "stride", "listing", "transfer", "sequential", "region", "directory")
 
 
 class Ensemble:
@@ -32,6 +33,7 @@ class Ensemble:
             "transfer": TransferPredictor(context),
             "sequential": SequentialPredictor(context),
             "region": RegionPredictor(context),
+            "directory": DirectoryPredictor(context),
         }
         self._predictors = [predictors[name] for name in predictor_names]
 

@@ -17,7 +17,8 @@ MAX_QUEUED_READ_COUNT = 1024
 MAX_INDEX_FILE_COUNT = 32
 MAX_PLAN_COUNT = 8
 MAX_INITIAL_BLOCKS = 256
-DIVERGENCE_JUMP_COUNT = 3  # After this many unexplained jumps in a row, a replay plan is not following.
+DIVERGENCE_JUMP_COUNT = 1.5  # Above this many recent unexplained jumps, a replay plan is not enough.
+JUMP_DECAY = 0.99  # For each read that a replay plan explains.
 CARRIED_CREDIT_ACCURACY = 0.9
 EXTRA_WINDOW_FRACTION = 0.08  # Of the blocks predicted so far, beyond what the reader's pace needs.
 TRUSTED_BLOCKS = 128
@@ -44,14 +45,14 @@ class IndexPredictor:
         self._index_reads: OrderedDict[str, source.Read] = OrderedDict()  # They outlast a full queue.
         self._has_index = False
         self._is_useful = False
-        self._jump_count = 0
+        self._jump_count = 0.0
         self._last_match = b"", 0  # The target's key and the access index.
         self._plans: dict[int, Plan] = {}
 
     def observe(self, access: Access, matched_plans: list[Plan]) -> None:
         own_plans = [plan for plan in matched_plans if plan.prediction.priority == Priority.INDEX]
         if is_covered(matched_plans, Priority.INDEX):
-            self._jump_count = 0
+            self._jump_count *= JUMP_DECAY
             self._queue_read(access, None)
             return
         # A plan that names a read without having fetched it has lost its position or its credit.
@@ -108,6 +109,12 @@ class IndexPredictor:
     def apply_forecast(self, forecast: Forecast) -> None:
         extents, confident_count = self._skip_read_extents(forecast.extents), forecast.confident_count
         blocks = sum(count_blocks(min(length, CHUNK_BYTES)) + 1 for _, _, length in extents[:confident_count])
+        # A new group starts with little evidence, but a wrong guess costs less than the misses that test it.
+        scheduler = self._context.scheduler
+        used_blocks = scheduler.statistics["index"].used_blocks if "index" in scheduler.statistics else 0
+        blocks = max(
+            blocks, int(min(used_blocks * EXTRA_WINDOW_FRACTION, scheduler.link.round_trip_blocks / 3))
+        )
         prediction = Prediction(
             "index",
             Priority.INDEX,
@@ -140,9 +147,10 @@ class IndexPredictor:
             touch_entry(self._index_reads, self._path, lambda: read, MAX_INDEX_FILE_COUNT)
 
     def _cancel_coincidences(self, matched_plans: list[Plan]) -> None:
-        """Popular chunks keep confirming replay plans, which precede this one and would take its slots."""
+        """Popular chunks keep confirming replay plans, and dense reads keep confirming scans."""
         for plan in matched_plans:
-            if plan.prediction.priority == Priority.REPLAY and not plan.is_trusted:
+            is_scan = plan.prediction.source in ("readahead", "stream")
+            if is_scan or (plan.prediction.priority == Priority.REPLAY and not plan.is_trusted):
                 self._context.scheduler.cancel_plan(plan)
 
     def _limit_credit(self, plan: Plan) -> None:

@@ -23,6 +23,7 @@ SOURCE_DESCRIPTIONS = {
     "loop": "The previous file's reads, applied to the next ones",
     "extent": "The rest of a read that the kernel split",
     "readahead": "A sequential scan",
+    "directory": "The small files and headers beside a file that was opened",
     "fill": "The rest of a chunk with dense misses",
     "stream": "The next chunks of a region with dense misses",
 }

@@ -216,6 +216,9 @@ class Scheduler:
         matched_plans = []
         is_explained = False
         for plan in self.plans:
+            # While trusted plans explain nearly every read, partial plans see none and expire.
+            if is_explained and self.coverage > MIN_EXCLUSIVE_COVERAGE and not plan.is_trusted:
+                continue
             confirmed = plan.match_keys(keys, time, MATCH_SLACK_BLOCKS)
             if not confirmed:
                 continue
@@ -239,9 +242,6 @@ class Scheduler:
                     self.cache.update_next_use(key)
             if plan.end - plan.head < 2 * MATCH_SLACK_BLOCKS:
                 self._extend_plan(plan)
-            # While trusted plans explain nearly every read, the others see none and expire.
-            if is_explained and self.coverage > MIN_EXCLUSIVE_COVERAGE:
-                break
         if uncached_keys:
             self.coverage += (is_explained - self.coverage) / 32
         return matched_plans
