@@ -17,7 +17,7 @@ from pinch.cluster.backup import Backup
 from pinch.cluster.files import read_checked_file, write_checked_file
 from pinch.cluster.ports import reserve_port
 from pinch.cluster.processes import find_process, load_local_cluster
-from pinch.transport.addresses import parse_address
+from pinch.transport.addresses import format_address, parse_address
 from tests.support.cluster import run_pinch
 from tests.support.trees import write_tree
 from tests.support.waiting import wait_until
@@ -130,14 +130,16 @@ def test_non_loopback_cluster_serves_only_tls(tmp_path, pytestconfig):
     ("rows", "message"),
     [
         ("", "expected 1 to 2048 nodes"),
-        ("a 127.0.0.1:1\na 127.0.0.1:2", "a is listed twice"),
-        ("a 127.0.0.1:1\nb 127.0.0.1:1", "the same address"),
-        ("a 127.0.0.1:1\n../b 127.0.0.1:2", "invalid node '../b"),
-        ("a 127.0.0.1:1\nstorage-0 127.0.0.1:2", "storage-0 already exists"),
+        ("a {0}\na {1}", "a is listed twice"),
+        ("a {0}\nb {0}", "the same address"),
+        ("a {0}\n../b {1}", "invalid node '../b"),
+        ("a {0}\nstorage-0 {1}", "storage-0 already exists"),
     ],
 )
 def test_node_list_with_an_error_adds_nothing(cluster, rows, message):
-    result = cluster.run_pinch("node", "add", cluster.directory, "--file", "-", input=rows, check=False)
+    with reserve_port("127.0.0.1") as first, reserve_port("127.0.0.1") as second:
+        rows = rows.format(*(format_address(*item.getsockname()) for item in (first, second)))
+        result = cluster.run_pinch("node", "add", cluster.directory, "--file", "-", input=rows, check=False)
     assert (result.returncode, message in result.stderr) == (2, True), result.stderr
     assert len(cluster.get_status().storage_nodes) == len(cluster.storage_names)
     assert not (cluster.directory / "nodes/a").exists()

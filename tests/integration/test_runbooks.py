@@ -10,6 +10,7 @@ import pytest
 
 from pinch.cluster.provisioning import load_credentials
 from pinch.publisher.publish import publish_directory
+from pinch.transport.status import ConflictError
 from tests.support.cluster import create_dataset_name
 from tests.support.deployment import Deployment
 from tests.support.trees import create_random_files, write_tree
@@ -143,7 +144,7 @@ def test_upgrade_one_node_at_a_time(deployment):
 def test_restore_reuses_no_number_and_keeps_later_chunks_placement_and_revocations(deployment, tmp_path):
     old_name, new_name = create_dataset_name(), create_dataset_name()
     later_files = create_random_files(40, 5000, 1)
-    publish_files(deployment, old_name, FILES)
+    first_number = int(publish_files(deployment, old_name, FILES).partition("@")[2])
     token = deployment.run_pinch(
         "token", "create", "--role=read", "--all-datasets", "--user=ada"
     ).stdout.strip()
@@ -151,9 +152,9 @@ def test_restore_reuses_no_number_and_keeps_later_chunks_placement_and_revocatio
     result = deployment.run_pinch("metadata", "restore", backup_file, check=False)
     assert (result.returncode, "the catalog is in use" in result.stderr) == (1, True)
 
-    assert publish_files(deployment, old_name, later_files) == f"{old_name}@2"
-    assert publish_files(deployment, new_name, FILES) == f"{new_name}@1"
-    later_run = Run(deployment.config, f"{old_name}@2")
+    assert publish_files(deployment, old_name, later_files) == f"{old_name}@{first_number + 1}"
+    assert publish_files(deployment, new_name, FILES) == f"{new_name}@{first_number}"
+    later_run = Run(deployment.config, f"{old_name}@{first_number + 1}")
     deployment.run_pinch("token", "revoke", "--user", "ada")
     deployment.add_storage_nodes(next(NODE_NAMES))
     retire_node(deployment, list_storage_names(deployment)[0])
@@ -186,8 +187,8 @@ def test_restore_reuses_no_number_and_keeps_later_chunks_placement_and_revocatio
     result = deployment.run_pinch("gc", old_name, "--force", check=False)
     assert (result.returncode, "allow-gc" in result.stderr) == (1, True)
     assert later_run.read_files() == later_files
-    assert publish_files(deployment, old_name, later_files) == f"{old_name}@1000001"
-    assert publish_files(deployment, new_name, later_files) == f"{new_name}@1000001"
+    assert publish_files(deployment, old_name, later_files) == f"{old_name}@{first_number + 10**6}"
+    assert publish_files(deployment, new_name, later_files) == f"{new_name}@{first_number + 10**6}"
     deployment.run_pinch("metadata", "allow-gc")
     deployment.run_pinch("gc", old_name)
     assert read_files(deployment, old_name) == later_files
@@ -200,7 +201,33 @@ def test_restore_reuses_no_number_and_keeps_later_chunks_placement_and_revocatio
     bootstrap_replicas(deployment)
     wait_until(lambda: deployment.run_pinch("metadata", "restore", backup_file, check=False).returncode == 0)
     deployment.wait_until_healthy()
-    assert publish_files(deployment, old_name, later_files) == f"{old_name}@2000001"
+    assert publish_files(deployment, old_name, later_files) == f"{old_name}@{first_number + 2 * 10**6}"
     assert (
         json.loads(deployment.run_pinch("token", "list", "--all", "--json").stdout)[0]["state"] == "revoked"
     )
+
+
+def test_one_outdated_disk_reuses_no_version_number(deployment):
+    name = create_dataset_name()
+    first_label = publish_files(deployment, name, FILES)
+    wait_until(
+        lambda: (
+            name.encode()
+            in send_request(
+                deployment.config, deployment.config.metadata_addresses[0], "GET", "/v1/datasets"
+            )[1]
+        )
+    )
+    deployment.stop_nodes("metadata-0")
+    lost_label = publish_files(deployment, name, {"lost": b"1"})
+    deployment.destroy_machines("metadata-1", "metadata-2")
+    bootstrap_replicas(deployment)
+
+    assert "pinch metadata restore" in deployment.run_pinch("cluster", "status", check=False).stderr
+    with pytest.raises(ConflictError):
+        publish_files(deployment, name, {"new": b"2"})
+    deployment.run_pinch("metadata", "restore")
+    deployment.wait_until_healthy()
+    assert publish_files(deployment, name, {"new": b"2"}) not in (first_label, lost_label)
+    assert read_files(deployment, first_label) == FILES
+    deployment.run_pinch("metadata", "allow-gc")

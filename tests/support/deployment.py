@@ -15,7 +15,9 @@ import subprocess
 
 from pinch.cluster.ports import reserve_port
 from pinch.config import load_client_config
-from tests.support.cluster import run_pinch
+from click.testing import CliRunner
+from pinch.cli import group
+from pinch.errors import PinchError
 from tests.support.waiting import TIMEOUT_SECONDS
 
 
@@ -24,7 +26,7 @@ class Deployment(contextlib.ExitStack):
         super().__init__()
         self.directory = directory
         self.cluster_directory = directory / "lab"
-        self.environment = {**os.environ, "PINCH_CONFIG": str(self.cluster_directory / "client.toml")}
+        self.environment = {"PINCH_CONFIG": str(self.cluster_directory / "client.toml")}
         self.processes = {}
         self.callback(lambda: self.stop_nodes(*self.processes))
 
@@ -32,8 +34,16 @@ class Deployment(contextlib.ExitStack):
     def config(self):
         return load_client_config(self.cluster_directory / "client.toml")
 
-    def run_pinch(self, *arguments, **options):
-        return run_pinch(*arguments, **{"environment": self.environment, **options})
+    def run_pinch(self, *arguments, check=True, input=None):
+        """Run the command in this process, which saves its imports, and return a CompletedProcess."""
+        result = CliRunner().invoke(group, list(map(str, arguments)), input=input, env=self.environment)
+        status, stderr = result.exit_code, result.stderr
+        if isinstance(result.exception, PinchError):
+            status, stderr = result.exception.exit_status, f"{stderr}{result.exception}"
+        elif not isinstance(result.exception, SystemExit | None):
+            raise result.exception
+        assert not check or status == 0, result.stdout + stderr
+        return subprocess.CompletedProcess(arguments, status, result.stdout, stderr)
 
     def allocate_address(self):
         """The next port is reserved too."""

@@ -64,7 +64,7 @@ def write_backup(path: Path) -> None:
         raise UsageError(f"{path} already exists")
     backup = call_cluster(fetch_backup)
     if PLACEMENT_KEY not in backup.records:
-        raise UsageError("the catalog is empty: it has no storage nodes")
+        raise UsageError("the catalog has no placement: it is new, or awaits a restore")
     with report_file_errors():
         write_checked_file(path, backup)
     click.echo(f"pinch: saved {backup.describe_content()}", err=True)
@@ -72,23 +72,24 @@ def write_backup(path: Path) -> None:
 
 
 @command.command("restore")
-@click.argument("file", type=click.Path(path_type=Path, dir_okay=False))
+@click.argument("file", type=click.Path(path_type=Path, dir_okay=False), required=False)
 @click.option(
     "--lost-node", "lost_names", metavar="NAME", multiple=True, help="A storage node that need not answer."
 )
-def restore_catalog(file: Path, lost_names: tuple[str, ...]) -> None:
+def restore_catalog(file: Path | None, lost_names: tuple[str, ...]) -> None:
     """Load a backup into three replicas that were bootstrapped with empty data directories.
 
-    The storage nodes must be running: they supply the latest placement and revocations.
+    Without FILE, continue with the records of the one replica whose disk survived. The storage nodes must be
+    running: they supply the latest placement and revocations.
     """
     with report_file_errors():
-        backup = read_checked_file(file, Backup)
-    placement = call_cluster(lambda metadata: restore_backup(metadata, backup, lost_names))
+        saved = read_checked_file(file, Backup) if file else None
+    backup, placement = call_cluster(lambda metadata: restore_backup(metadata, saved, lost_names))
     click.echo(
         f"Restored {backup.describe_content()}.\n"
-        "Versions published since then are not listed, and tags are as they were then.\n"
+        "Later versions are not listed, and later changes of tags are undone.\n"
         f"New versions are numbered from {get_first_version_number(placement.epoch)}.\n"
-        "Versions deleted since then are listed, but may lack chunks: check them with `pinch verify`.\n"
+        "Versions deleted later are listed, but may lack chunks: check them with `pinch verify`.\n"
         "Garbage collection is refused until you run `pinch metadata allow-gc`."
     )
 

@@ -9,7 +9,7 @@ import msgspec
 from pinch.cluster.checkpoint import Checkpoint
 from pinch.errors import PinchError, UnavailableError, UsageError
 from pinch.metadata.catalog import PLACEMENT_KEY, DatasetRecord
-from pinch.metadata.restores import COLLECTION_HOLD_KEY, get_next_generation_epoch
+from pinch.metadata.restores import COLLECTION_HOLD_KEY, UNCONFIRMED_PLACEMENT_KEY, get_next_generation_epoch
 from pinch.metadata.store.interface import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS
 from pinch.metadata.token_endpoints import (
     REVOCATION_PREFIX,
@@ -53,18 +53,29 @@ async def fetch_backup(metadata: MetadataClient) -> Backup:
     return decode_message(body, Backup)
 
 
-async def restore_backup(metadata: MetadataClient, backup: Backup, lost_names: Collection[str]) -> Placement:
-    """Fill an empty catalog, and return its placement. The placement is written last, so a retry is safe.
+async def restore_backup(
+    metadata: MetadataClient, backup: Backup | None, lost_names: Collection[str]
+) -> tuple[Backup, Placement]:
+    """Fill a catalog that has no placement. The placement is written last, so a retry is safe.
 
-    The storage nodes in lost_names need not answer.
+    Without `backup`, use the records that a recovery from one disk left. The storage nodes in lost_names need
+    not answer.
     """
     current = await fetch_backup(metadata)
+    backup = backup or current
     if current.cluster_id != backup.cluster_id:
         raise UsageError("the backup is of another cluster")
     if PLACEMENT_KEY in current.records:
+        raise ConflictError("the catalog is in use: a restore needs replicas with empty data directories")
+    if backup is not current and UNCONFIRMED_PLACEMENT_KEY in current.records:
         raise ConflictError(
-            "the catalog is in use: a restore needs three replicas with empty data directories"
+            "the catalog has the records of a surviving disk: omit FILE to keep them, "
+            "or start again with three empty data directories"
         )
+    if not (
+        saved_placement := backup.records.get(PLACEMENT_KEY) or backup.records.get(UNCONFIRMED_PLACEMENT_KEY)
+    ):
+        raise UsageError("no replica's disk has survived: pass a backup as FILE")
     revocations = {
         key.removeprefix(REVOCATION_PREFIX): decode_message(value, int)
         for source in (backup, current)
@@ -72,7 +83,7 @@ async def restore_backup(metadata: MetadataClient, backup: Backup, lost_names: C
     }
     latest = await collect_checkpoints(
         metadata.http,
-        Checkpoint(decode_message(backup.records[PLACEMENT_KEY], Placement), revocations),
+        Checkpoint(decode_message(saved_placement, Placement), revocations),
         lost_names,
     )
     placement = msgspec.structs.replace(
@@ -92,15 +103,10 @@ async def restore_backup(metadata: MetadataClient, backup: Backup, lost_names: C
     # Replicas cache versions and revocations by the revisions of these keys, which therefore follow them.
     indexes = {**datasets, REVOCATION_REVISION_KEY: b""}
     contents = {key: value for key, value in records.items() if key != PLACEMENT_KEY and key not in indexes}
-    stages: list[Mapping[str, bytes | None]] = [
-        contents,
-        indexes,
-        {PLACEMENT_KEY: msgspec.msgpack.encode(placement)},
-    ]
-    for stage in stages:
-        for batch in _split_into_transactions(stage):
-            await metadata.send_request("POST", "/v1/records", batch)
-    return placement
+    last_batch = {PLACEMENT_KEY: msgspec.msgpack.encode(placement), UNCONFIRMED_PLACEMENT_KEY: None}
+    for batch in (*_split_into_transactions(contents), *_split_into_transactions(indexes), last_batch):
+        await metadata.send_request("POST", "/v1/records", batch)
+    return backup, placement
 
 
 async def collect_checkpoints(

@@ -12,6 +12,7 @@ from pinch.cluster.settings import NodeSettings
 from pinch.metadata.catalog import Catalog
 from pinch.metadata.health import create_cluster_status
 from pinch.metadata.monitor import Monitor
+from pinch.metadata.restores import check_placement_confirmed
 from pinch.metadata.store.interface import KeyValueStore
 from pinch.model.membership import add_nodes, remove_node, set_draining
 from pinch.model.messages import ReplicaStatus
@@ -65,6 +66,8 @@ class ClusterEndpoints:
 
     async def _get_status(self, request: web.Request) -> web.Response:
         placement = await self._fence.refresh_placement()
+        if not placement.members:
+            await check_placement_confirmed(self._store)
         heartbeats, replicas = await asyncio.gather(
             self._monitor.probe_nodes(placement),
             gather_all(
@@ -91,6 +94,7 @@ class ClusterEndpoints:
     async def _change_placement(
         self, request: web.Request, change: Callable[[Placement], Placement | None]
     ) -> web.Response:
+        await check_placement_confirmed(self._store)
         placement = await self._catalog.change_placement(change)
         details = {"epoch": placement.epoch, "requester": get_claims(request).subject}
         logger.info("applied %s %s", request.method, request.path_qs, extra=details)

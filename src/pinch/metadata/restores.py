@@ -9,6 +9,8 @@ from pinch.transport.status import ConflictError
 EPOCHS_PER_GENERATION = 10**9
 VERSIONS_PER_GENERATION = 10**6
 COLLECTION_HOLD_KEY = "collection-hold"  # Its value is the backup's date, as text.
+# Where a recovery from one replica's disk moves the placement. The catalog is then unusable until a restore.
+UNCONFIRMED_PLACEMENT_KEY = "unconfirmed-placement"
 
 
 def get_next_generation_epoch(epoch: int) -> int:
@@ -18,6 +20,14 @@ def get_next_generation_epoch(epoch: int) -> int:
 def get_first_version_number(epoch: int) -> int:
     """Return the lowest number that a version may get in `epoch`: 1, unless the catalog was restored."""
     return epoch // EPOCHS_PER_GENERATION * VERSIONS_PER_GENERATION + 1
+
+
+async def check_placement_confirmed(store: KeyValueStore) -> None:
+    if await store.get(UNCONFIRMED_PLACEMENT_KEY):
+        raise ConflictError(
+            "the catalog was recovered from one disk, and may lack the last writes: "
+            "run `pinch metadata restore` without a file"
+        )
 
 
 async def check_collection_hold(store: KeyValueStore) -> None:

@@ -12,7 +12,7 @@ from pinch.cluster.node import BOOTSTRAP_FILE_NAME
 from pinch.cluster.settings import NodeSettings
 from pinch.errors import PinchError, UnavailableError, UsageError
 from pinch.metadata.backup_endpoints import BackupEndpoints
-from pinch.metadata.catalog import Catalog
+from pinch.metadata.catalog import PLACEMENT_KEY, Catalog
 from pinch.metadata.cluster_endpoints import ClusterEndpoints
 from pinch.metadata.dataset_endpoints import DatasetEndpoints
 from pinch.metadata.health import create_cluster_status
@@ -20,6 +20,7 @@ from pinch.metadata.live_trace_endpoints import LiveTraceEndpoints
 from pinch.metadata.manifests import ManifestStore
 from pinch.metadata.monitor import Monitor
 from pinch.metadata.placement_endpoints import PlacementEndpoints
+from pinch.metadata.restores import UNCONFIRMED_PLACEMENT_KEY
 from pinch.metadata.run_endpoints import RunEndpoints
 from pinch.metadata.run_registry import RunRegistry
 from pinch.metadata.store.embedded import EmbeddedStore
@@ -69,6 +70,7 @@ def create_store(
         certificate_file=settings.certificate_file,
         key_file=settings.key_file,
         listen_host=parse_address(settings.listen_address)[0] if settings.listen_address else None,
+        recovery_renames={PLACEMENT_KEY: UNCONFIRMED_PLACEMENT_KEY},
     )
     return EtcdStore(
         member_settings,

@@ -119,6 +119,15 @@ class RecordClient:
         await self._gateway.call("kv/deleterange", _BARRIER_REQUEST, dict)
         return (await self._gateway.get_status()).applied_index
 
+    async def rename_record(self, key: str, new_key: str) -> None:
+        """Rename key, if it exists. Only for a member that is the only voter, and does not serve yet."""
+        response = await self._gateway.call("kv/range", {"key": key.encode()}, _RangeResponse)
+        for item in response.kvs:
+            put = _create_put(new_key.encode(), _decode_value(item))
+            await self._gateway.call(
+                "kv/txn", {"success": [put, {"request_delete_range": {"key": item.key}}]}, dict
+            )
+
     async def verify_records(self) -> None:
         """Raise CorruptRecordError if any of this member's records fails its checksum. Needs no quorum."""
         request = {"key": b"\0", "range_end": b"\0", "serializable": True, "limit": _VERIFICATION_PAGE_SIZE}

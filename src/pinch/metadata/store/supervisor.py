@@ -243,6 +243,9 @@ class Supervisor:
             async with EtcdProcess(self._settings, self._directory, copy, mode) as process:
                 await _wait_until(process, self._is_only_voter)
                 await self.records.verify_records()
+                if all(report.position == EMPTY_POSITION for report in reports):
+                    for key, new_key in self._settings.recovery_renames.items():
+                        await self.records.rename_record(key, new_key)
                 await self._directory.adopt_copy(copy)
                 self._is_voter, self._crash_count = True, 0
                 self.state = StoreState("joining", detail="waiting for a second member to catch up")
