@@ -13,10 +13,11 @@ import shutil
 import socket
 import subprocess
 
+from click.testing import CliRunner
+
+from pinch.cli._group import group
 from pinch.cluster.ports import reserve_port
 from pinch.config import load_client_config
-from click.testing import CliRunner
-from pinch.cli import group
 from pinch.errors import PinchError
 from tests.support.waiting import TIMEOUT_SECONDS
 

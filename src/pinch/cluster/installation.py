@@ -3,6 +3,7 @@
 import os
 import pwd
 import re
+import subprocess
 import sys
 from importlib.resources import files
 from pathlib import Path
@@ -36,6 +37,28 @@ def create_unit(settings: NodeSettings, data_directory: Path, user: str) -> str:
     return (files(__package__) / "templates/node.service").read_text().format_map(values)
 
 
+def check_account(account: pwd.struct_passwd) -> None:
+    """Refuse an installation that the account cannot read, such as one in /root."""
+    if account.pw_uid == os.getuid():
+        return
+    if os.getuid() != 0:
+        raise UsageError(f"only root can install a node for the user {account.pw_name!r}")
+    command = ["env", sys.executable, "-I", "-m", "pinch", "--version"]
+    result = subprocess.run(
+        command,
+        user=account.pw_uid,
+        group=account.pw_gid,
+        extra_groups=os.getgrouplist(account.pw_name, account.pw_gid),
+        cwd="/",
+        capture_output=True,
+    )
+    if result.returncode:
+        raise UsageError(
+            f"the user {account.pw_name!r} cannot run Pinch with {sys.executable}: "
+            "install Python and Pinch where all users can read them, such as /usr and /opt"
+        )
+
+
 def install_node(settings: NodeSettings, data_directory: Path, user: str, bootstrap: bool, root: Path) -> str:
     """Install or update the node's configuration and unit under `root`, and return the unit's name."""
     if bootstrap and settings.role != "metadata":
@@ -44,6 +67,7 @@ def install_node(settings: NodeSettings, data_directory: Path, user: str, bootst
         account = pwd.getpwnam(user)
     except KeyError:
         raise UsageError(f"the user {user!r} does not exist: create it with `useradd --system`") from None
+    check_account(account)
     unit = create_unit(settings, data_directory, user)
     node_directory, unit_directory, data_directory = (
         root / path.relative_to("/")

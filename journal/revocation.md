@@ -1,0 +1,44 @@
+# Revoking tokens
+
+## Problem
+
+Tokens and capabilities are verified offline, so that a running job survives a metadata outage. A revoked token must
+still be refused at once by every replica, and soon by up to 2,048 storage nodes, at no cost to a read.
+
+## Options
+
+Only the chosen options were built.
+
+| For storage nodes | Result |
+|---|---|
+| Short-lived capabilities | A capability that expires in a minute ends every job a minute into an outage, and needs close clocks. |
+| Ask a replica for each new capability | An outage blocks every connection to a node that the run has not used yet. |
+| The list in the placement | Each revocation would be an epoch, which restarts commits and collections. |
+| **Each node polls for the list every 10 s, and saves it** | Chosen. 1,000 nodes send 100 requests a second to three replicas, which answer from memory. |
+
+| For replicas | Result |
+|---|---|
+| A linearizable read for each request | One more log entry and fsync in each admission. |
+| Push to all three | A paused replica either blocks the revocation or misses it. |
+| **A lease of 2 s on the list, and `revoke` waits it out** | Chosen. A background read renews the lease each second, so a request compares one number. A replica that was paused reads first. Only clock rates matter. |
+
+The check is inside the cache of verified signatures, which a change of the list clears. A read therefore runs the same
+code as before, and a revocation costs each node one signature check for each active run.
+
+## Details
+
+- The list only grows, and copies merge by union. An old replica, a restored catalog or a restarted node therefore
+  undoes nothing. It is never pruned, since renewals let a capability outlive its token; an entry has about 22 bytes.
+- Earlier tokens have no ID and no record. Their ID is a hash of the signed part. A hash of the whole token would not
+  do: the signature's last base64 digit has unused bits, so one token has several spellings.
+- An administrator rarely has a leaver's token, and a restore forgets recent ones. `--user` therefore stores a time,
+  and refuses the user's tokens that were issued until then. To be safe from clock skew, that time is at least the
+  issue time of each listed token, and a new token's issue time is later than it.
+- The administrator's token was a function of the signing key alone, so revoking it would have locked out
+  `credentials.json` too. Every token now has a random ID.
+- A client hedges after 1 s, so a slow `token create` would list two tokens. The client chooses the ID.
+
+## Measured
+
+On one busy machine, with a token and data directories from acc6408 after a rolling upgrade: `token revoke` took 2.6 s,
+and the running job exited with status 69 after a further 10.3 s, naming the revocation.
