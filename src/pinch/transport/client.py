@@ -1,6 +1,7 @@
 """The aiohttp client of publishers, administrators and nodes. Workers use `connection` instead."""
 
 import asyncio
+import io
 import math
 import resource
 import ssl
@@ -20,6 +21,7 @@ from pinch.transport.tls import create_client_context, requires_tls
 
 CONNECT_TIMEOUT_SECONDS = 10
 REQUEST_TIMEOUT_SECONDS = 120.0
+MAX_WRITE_BYTES = 256 << 10
 FAILOVER_DELAY_SECONDS = 1.0
 
 T = TypeVar("T")
@@ -62,7 +64,8 @@ class HttpClient:
                     method,
                     f"{scheme}://{address}{path}",
                     params=query,
-                    data=None if body is None else memoryview(body),
+                    # Sent in parts, since a TLS connection keeps a buffer as large as its largest write.
+                    data=io.BytesIO(body) if body and len(body) > MAX_WRITE_BYTES else body,
                     headers=self._headers,
                     allow_redirects=False,
                 ) as response,
@@ -112,7 +115,9 @@ class MetadataClient:
 
 
 @asynccontextmanager
-async def connect_cluster(config: ClientConfig) -> AsyncIterator[MetadataClient]:
+async def connect_cluster(
+    config: ClientConfig, keepalive_seconds: float = 60
+) -> AsyncIterator[MetadataClient]:
     # There may be a connection to each of 2,048 nodes.
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
@@ -123,7 +128,7 @@ async def connect_cluster(config: ClientConfig) -> AsyncIterator[MetadataClient]
     if not (config.token.isascii() and config.token.isprintable()):
         raise UsageError("token has characters that no token contains")
     async with aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(ssl=context, limit=0, keepalive_timeout=60),
+        connector=aiohttp.TCPConnector(ssl=context, limit=0, keepalive_timeout=keepalive_seconds),
         timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT_SECONDS),
         cookie_jar=aiohttp.DummyCookieJar(),
         skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
