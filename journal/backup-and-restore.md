@@ -39,3 +39,8 @@ join, and the catalog stays unusable until `pinch metadata restore` has started 
 
 The chunks and manifest pages of lost versions survive, and their roots could be found by scanning for pages that no
 other page references. Today such a version returns only by publishing its source again.
+
+## Found by the test
+
+A revoked token worked for up to a second after a restore, under a lease that a replica had taken on the empty catalog.
+The restore now waits out the lease before it writes the placement.

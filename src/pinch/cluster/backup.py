@@ -16,6 +16,7 @@ from pinch.metadata.token_endpoints import (
     REVOCATION_REVISION_KEY,
     TOKEN_PREFIX,
     encode_revocations,
+    wait_for_lease_expiry,
 )
 from pinch.model.ownership import Member, Placement
 from pinch.transport.client import HttpClient, MetadataClient, decode_message
@@ -104,8 +105,10 @@ async def restore_backup(
     indexes = {**datasets, REVOCATION_REVISION_KEY: b""}
     contents = {key: value for key, value in records.items() if key != PLACEMENT_KEY and key not in indexes}
     last_batch = {PLACEMENT_KEY: msgspec.msgpack.encode(placement), UNCONFIRMED_PLACEMENT_KEY: None}
-    for batch in (*_split_into_transactions(contents), *_split_into_transactions(indexes), last_batch):
+    for batch in (*_split_into_transactions(contents), *_split_into_transactions(indexes)):
         await metadata.send_request("POST", "/v1/records", batch)
+    await wait_for_lease_expiry()
+    await metadata.send_request("POST", "/v1/records", last_batch)
     return backup, placement
 
 

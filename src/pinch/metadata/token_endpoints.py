@@ -46,6 +46,11 @@ def encode_revocations(revocations: Revocations) -> dict[str, bytes]:
     return {REVOCATION_PREFIX + key: msgspec.msgpack.encode(at) for key, at in revocations.items()}
 
 
+async def wait_for_lease_expiry() -> None:
+    """Return once no replica accepts a token whose revocation was committed before this call."""
+    await asyncio.sleep(LEASE_SECONDS * CLOCK_RATE_MARGIN)
+
+
 class TokenEndpoints:
     def __init__(
         self,
@@ -173,7 +178,7 @@ class TokenEndpoints:
             raise UsageError(f"{min(names)} is a storage node of the cluster: remove it first")
         await self._store.commit(puts={**encode_revocations(revocations), REVOCATION_REVISION_KEY: b""})
         logger.info("revoked tokens", extra={"revoked": list(revocations), "requester": requester.subject})
-        await asyncio.sleep(LEASE_SECONDS * CLOCK_RATE_MARGIN)
+        await wait_for_lease_expiry()
         selected = (claims for claims in (*listed.values(), *presented) if claims.is_revoked(revocations))
         unlisted_subjects = set(message.subjects) - {claims.subject for claims in listed.values()}
         return create_response(
