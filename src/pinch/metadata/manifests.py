@@ -24,7 +24,8 @@ FETCH_TIMEOUT_SECONDS = 30
 HEDGE_DELAY_SECONDS = 1
 INVENTORY_TIMEOUT_SECONDS = 10
 CATCH_UP_SLICE_COUNT = 16
-COPY_CONCURRENCY = 3
+COPY_CONCURRENCY = 4
+COPY_BATCH_BYTES = 2 << 20
 COPY_RETENTION_SECONDS = 60
 MIN_REPAIR_INTERVAL_SECONDS = 60
 
@@ -148,7 +149,9 @@ class ManifestStore:
             visited |= level
             # In digest order, a batch has few owners and few directories.
             await run_for_each(
-                copy_pages, split_into_batches(sorted(level, key=attrgetter("digest"))), COPY_CONCURRENCY
+                copy_pages,
+                split_into_batches(sorted(level, key=attrgetter("digest")), COPY_BATCH_BYTES),
+                COPY_CONCURRENCY,
             )
             level = children - visited
             children.clear()
