@@ -1,0 +1,92 @@
+"""Starts the cluster of an extracted fixture, and compares all that it holds with expected.json."""
+
+import hashlib
+import json
+import os
+import shutil
+import sys
+from pathlib import Path
+
+from pinch.agent.identity import create_trace_query
+from pinch.model.trace import Segment
+from tests.support.cluster import Cluster
+from tests.support.wire import Run, send_request
+
+
+def describe_tree(directory):
+    """Return each path's mode, modification time and SHA-256."""
+    tree = {}
+    for path in directory.rglob("*"):
+        tree[str(path.relative_to(directory))] = description = [path.stat().st_mode, path.stat().st_mtime_ns]
+        if path.is_file():
+            with path.open("rb") as file:
+                description.append(hashlib.file_digest(file, "sha256").hexdigest())
+    return tree
+
+
+def read_trace(cluster, label, command):
+    """Return the accesses of the command's complete trace, if every replica has it."""
+    with Run(cluster.config, label, create_trace_query(command)) as run:
+        if [(trace.is_complete, trace.segment_count) for trace in run.admission.traces] != [(True, 1)]:
+            return None
+        path = f"/v1/traces/{run.dataset_id}/{run.admission.traces[0].run_id}/0"
+        addresses = cluster.config.metadata_addresses
+        responses = {
+            send_request(cluster.config, item, "GET", path, token=run.capability) for item in addresses
+        }
+    if [status for status, _ in responses] != [200]:
+        return None
+    segment = Segment.decode(responses.pop()[1])
+    columns = zip(segment.path_indexes, segment.offsets, segment.lengths, strict=True)
+    return [[os.fsdecode(segment.paths[index]), offset, length] for index, offset, length in columns]
+
+
+def check_fixture(directory):
+    expected = json.loads((directory / "expected.json").read_text())
+    state = json.loads((directory / "cluster.json").read_text())
+    for node in state["nodes"]:
+        node["data_directory"] = str(directory / node["data_directory"])
+    (directory / "cluster.json").write_text(json.dumps(state))
+
+    with Cluster(directory, embedded_metadata=False) as cluster:
+        cluster.wait_until_healthy()
+        trace = expected["trace"]
+        assert read_trace(cluster, trace["version"], trace["command"]) == trace["accesses"]
+
+        listing = json.loads(cluster.run_pinch("versions", "--json").stdout)
+        assert {item["version"]: (item["manifest_digest"], item["tags"]) for item in listing} == {
+            label: (item["manifest_digest"], item["tags"]) for label, item in expected["versions"].items()
+        }
+        for label, version in expected["versions"].items():
+            name = label.partition("@")[0]
+            reference = f"{name}@{version['tags'][0]}" if version["tags"] else label
+            cluster.run_pinch("verify", reference)
+            cluster.run_pinch("export", reference, directory / "export", "--processes=1")
+            assert describe_tree(directory / "export") == version["tree"], label
+            shutil.rmtree(directory / "export")
+
+        path = trace["accesses"][0][0]
+        results = {
+            user: cluster.run_pinch(
+                "cat",
+                f"{trace['version']}/{path}",
+                environment=cluster.environment | {"PINCH_CONFIG": str(directory / f"{user}.toml")},
+                text=False,
+                check=False,
+            )
+            for user in ("reader", "revoked")
+        }
+        assert [result.returncode for result in results.values()] == [0, os.EX_NOPERM], results[
+            "reader"
+        ].stderr
+        digest = hashlib.sha256(results["reader"].stdout).hexdigest()
+        assert digest == expected["versions"][trace["version"]]["tree"][path][2]
+
+        assert cluster.publish_files({"new": b""}, "study").label == expected["next_version"]
+        for node in cluster.nodes:
+            assert not list(Path(node.data_directory).glob("**/corrupt-*")), node.name
+            assert not list(Path(node.data_directory).glob("quarantine/*")), node.name
+
+
+if __name__ == "__main__":
+    check_fixture(Path(sys.argv[1]).resolve())
