@@ -100,6 +100,7 @@ class Session:
         if not services.settings.is_prefetch_enabled:
             return
         self.traces.library.add_summaries(admission.traces)
+        self.traces.start_live_exchange()
         is_same_command = False
         self.pages.start_prefetch()
         query = services.settings.trace_query

@@ -1,7 +1,6 @@
 """`pinch run`."""
 
 import os
-import sys
 import time
 from typing import BinaryIO
 
@@ -91,7 +90,6 @@ def command(
         raise
     click.echo(report.format_summary(), err=True)
     write_report(record_run(report, analysis, started_at), report_file)
-    sys.stderr.flush()
     os._exit(report.exit_status)  # Finalizing the interpreter would add to every run's time.
 
 
