@@ -175,3 +175,14 @@ def test_sidecars_and_headers_arrive_with_the_first_miss_in_a_directory():
         reads
     )
     assert (result.miss_count, result.fetched_blocks) == (1, 12)
+
+
+def test_the_tail_of_a_buffered_read_arrives_with_its_first_piece():
+    offsets = sample_offsets(8 << 30, 400)
+    reads = [
+        Read(b"large.bin", offset + start, length, 0.001)
+        for offset in offsets
+        for start, length in ((0, 448 * KIB), (448 * KIB, 4 * KIB))
+    ]
+    result = simulate(reads, ["sequential"])[0]
+    assert result.stall_seconds < 1.01 * simulate(reads[::2], [])[1]

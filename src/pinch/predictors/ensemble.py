@@ -51,8 +51,9 @@ class Ensemble:
             send_demand()
         if matched_plans is None:
             self.index.observe_repeat(access)
+            context.runs.extend_run(access.file, access.offset, access.length)
             return
-        context.runs.add_access(access)
+        context.runs.add_access(access, context.scheduler.stream_count)
         for predictor in self._choose_predictors(access, matched_plans):
             try:
                 predictor.observe(access, matched_plans)

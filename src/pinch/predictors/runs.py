@@ -36,7 +36,6 @@ class Run:
 
     @property
     def is_whole_file(self) -> bool:
-        """Further reads of the last block are repeats, which do not extend the run."""
         return self.start == 0 and count_blocks(self.end) == count_blocks(self.file.entry.size)
 
 
@@ -59,7 +58,12 @@ class RunTracker:
         """Return the last runs in files of this kind."""
         return self._kinds.get(get_kind(file.path), deque())
 
-    def add_access(self, access: Access) -> None:
+    def extend_run(self, file: File, offset: int, length: int) -> None:
+        """See a read that touches no new block. The next run may be as long, and aligned differently."""
+        if self._files and self.current.file == file and self.current.start < offset <= self.current.end:
+            self.current.end = max(self.current.end, offset + length)
+
+    def add_access(self, access: Access, stream_count: int) -> None:
         file, end = access.file, access.offset + access.length
         history = touch_entry(self._files, file.ordinal, FileHistory, MAX_FILE_COUNT)
         first_block = access.offset >> BLOCK_SHIFT
@@ -75,7 +79,6 @@ class RunTracker:
             touch_entry(
                 self._kinds, get_kind(file.path), lambda: deque(maxlen=RUNS_PER_KIND), MAX_KIND_COUNT
             ).append(run)
-            stream_count = len({other.stream for other in history.runs})
             del history.open_runs[max(MIN_OPEN_RUN_COUNT, 2 * stream_count) :]
         history.open_runs.insert(0, run)
         self.current = run

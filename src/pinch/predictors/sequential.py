@@ -39,7 +39,7 @@ class SequentialPredictor:
         remaining = run.file.entry.size - run.start
         lengths = [remaining if other.is_whole_file else other.length for other in earlier]
         comparable = [length for length in lengths if length + BLOCK_BYTES >= run.length]
-        longer = [length for length in comparable if length > run.length + BLOCK_BYTES // 16]
+        longer = [length for length in comparable if length >= run.length + BLOCK_BYTES // 16]
         if len(longer) >= MIN_PROBABILITY * len(comparable) > 0:
             # Too short a guess costs a round trip, too long a guess only some link time.
             longer.sort()

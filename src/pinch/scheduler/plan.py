@@ -70,7 +70,6 @@ class Plan:
         self.wasted_count = 0
         self.has_explained_read = False  # Its last match named every block that was not cached already.
         self.value = 0.0  # The blocks that it predicted usefully, and the worth of the misses avoided.
-        self.redundant_count = 0  # Consecutive matches that a trusted plan explained too.
         self.guides_eviction = False
         self.accuracy = prediction.initial_accuracy  # Over the last few hundred entries.
         self.first_positions: dict[int, int] = {}

@@ -23,7 +23,6 @@ PAUSE_IDLE_ACCESS_COUNT = 8
 MATCH_SLACK_BLOCKS = 128
 BATCH_BLOCKS = 16
 REORDER_COUNT_PER_STREAM = 6
-MAX_REDUNDANT_COUNT = 2
 MIN_EXCLUSIVE_COVERAGE = 0.9
 MIN_SOURCE_ACCURACY = 0.4
 LEAD_LATENCY_MULTIPLE = 3
@@ -226,7 +225,6 @@ class Scheduler:
             plan.last_access_index = self.access_index
             plan.is_paused = False
             plan.has_explained_read = uncached_keys <= {key for key, _ in confirmed}
-            plan.redundant_count = (plan.redundant_count + 1) * is_explained
             is_explained |= plan.is_trusted and plan.has_explained_read
             expired = plan.expire_entries(
                 REORDER_COUNT_PER_STREAM * self.stream_count * (self.stream_count > 1)
@@ -294,15 +292,10 @@ class Scheduler:
         self._extend_plan(plan)
         if plan.is_trusted or plan.credit < BATCH_BLOCKS:
             self._set_eviction_guide(plan, plan.is_trusted)
-        is_redundant = (
-            plan.redundant_count >= MAX_REDUNDANT_COUNT
-            and not plan.is_trusted
-            and not prediction.is_persistent
-        )
         is_allowed = self.is_prefetch_enabled and (
             self.is_widening_enabled or not prediction.credit_per_access
         )
-        if is_allowed and not (self._queued_request_ids or plan.is_paused or is_redundant):
+        if is_allowed and not (self._queued_request_ids or plan.is_paused):
             self._fill_window(plan)
 
     def _set_eviction_guide(self, plan: Plan, guides_eviction: bool) -> None:
