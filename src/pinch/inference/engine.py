@@ -157,6 +157,9 @@ class Engine:
             if not projection.is_interrupted or load_count == LOAD_COUNTS[-1]:
                 break
             yield self._create_forecast(track, model, projection)
+        # A group that has just ended explains one visit as well as the group that has just begun.
+        if not projection.extents and track.models and model.evidence_bits < CONCLUSIVE_BITS / 2:
+            return
         # Early fits sharpen the model, and raise the confidence faster than the scheduler would.
         interval = min(max(history.visit_count - track.selection_start_count, 2), MAX_CHECK_INTERVAL)
         if not projection.is_complete:
