@@ -1,0 +1,1 @@
+"""Many workers on many machines: a study start, and steady load."""
