@@ -205,7 +205,7 @@ def report_samples(files):
         sent_bytes = [node["sent_bytes"] for node in nodes]
         share = sum(sent_bytes) / sum(worker["bytes_fetched"] for worker in groups["worker"])
         print(
-            f"{len(nodes)} storage nodes sent {sum(sent_bytes) / 1e9:.1f} GB, {share:.1%} of the bytes fetched;",
+            f"{len(nodes)} nodes sent {sum(sent_bytes) / 1e9:.1f} GB, {share:.1%} of the bytes fetched;",
             end=" ",
         )
         print(f"the busiest sent {max(sent_bytes) * len(nodes) / sum(sent_bytes):.1f} times the mean")

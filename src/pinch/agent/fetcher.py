@@ -20,6 +20,7 @@ MAX_EAGER_CONNECTION_COUNT = 48
 CHECK_INTERVAL_SECONDS = 0.025
 MIN_SILENCE_SECONDS = 0.1  # Below the 0.2 s that TCP takes to retransmit a lost last packet.
 CONNECTION_TIMEOUT_SECONDS = 5
+MAX_LATENCY_SECONDS = 2
 STALL_NOTICE_SECONDS = 5
 # Nodes that all answer "absent" or "corrupt" get this long to repair, or to publish a newer map.
 FINAL_ERROR_GRACE_SECONDS = 3
@@ -27,11 +28,12 @@ MAX_BACKOFF_SECONDS = 2
 # A new connection costs as much time as this many queued blocks.
 COLD_CONNECTION_BLOCKS = 32
 MAX_RETRY_BLOCKS = 512
-RETRY_BLOCKS_PER_SECOND = 128
+RETRY_BLOCKS_PER_SECOND = 32
 RETRY_BLOCKS_PER_FETCHED_BLOCK = 0.1
 # A herd that gave up on its holders as soon as on a replica would all return to the replica.
-MIN_HOLDER_SILENCE_SECONDS = 0.3
-MIN_POLL_SECONDS = 0.005
+MIN_HOLDER_SILENCE_SECONDS = 0.4
+MIN_POLL_SECONDS = 0.01
+MAX_POLL_SECONDS = 0.2
 HOLDER_TIMEOUT_SECONDS = 10
 HOLDER_AVOIDANCE_SECONDS = 30
 
@@ -138,7 +140,12 @@ class Fetcher:
             self._record_holder_outcome(attempt, now)
             waited_seconds = now - transfer.last_send_time
             if attempt.status == TOO_EARLY_STATUS and waited_seconds < HOLDER_TIMEOUT_SECONDS:
-                delay = MIN_POLL_SECONDS + min(waited_seconds / 4, MIN_SILENCE_SECONDS)
+                # A peer has waited before it answered, and a storage node has not.
+                delay = (
+                    0
+                    if route.source.fingerprint
+                    else MIN_POLL_SECONDS + min(waited_seconds / 2, MAX_POLL_SECONDS)
+                )
                 self._loop.call_later(delay, self._poll_holder, transfer, route)
                 return
         elif attempt.error is None:
@@ -154,15 +161,13 @@ class Fetcher:
 
     def _continue_transfer(self, transfer: Transfer) -> None:
         if not transfer.missing_indexes:
-            self._transfers.pop(transfer, None)
-            self._retry_times.pop(transfer, None)
+            self._end_transfer(transfer)
             return
         transfer.is_demand = transfer.is_demand or transfer.is_awaited
         if not self._start_attempt(transfer) and not transfer.active_sources:
             self._end_round(transfer)
 
     def _poll_holder(self, transfer: Transfer, route: Route) -> None:
-        """Waiting inside the holder would delay the responses behind this one, and could deadlock."""
         if transfer.missing_indexes:
             self._send_request(transfer, route, time.monotonic())
 
@@ -176,8 +181,11 @@ class Fetcher:
     def _record_success(self, attempt: Attempt, now: float) -> None:
         transfer, block_count = attempt.transfer, attempt.request.block_count
         self._retry_budget.add_tokens(RETRY_BLOCKS_PER_FETCHED_BLOCK * block_count)
+        # Hedged attempts count too: without them, the estimate would stay low under overload.
+        self._latency_seconds += (
+            min(now - attempt.start_time, MAX_LATENCY_SECONDS) - self._latency_seconds
+        ) / 16
         if not transfer.round_count and len(transfer.tried_sources) == 1:
-            self._latency_seconds += (now - transfer.start_time - self._latency_seconds) / 16
             self._on_transfer(block_count, transfer.start_time, now)
         if attempt.has_delivered:
             for source in transfer.active_sources:
@@ -229,6 +237,7 @@ class Fetcher:
         self._retry_times.pop(transfer, None)
         while transfer.missing_indexes:
             transfer.receiver.abandon_block(transfer.missing_indexes.pop())
+        self.sharing.record_transfer_end()
 
     def _schedule_check(self) -> None:
         self._check_time = time.monotonic() + CHECK_INTERVAL_SECONDS

@@ -9,8 +9,9 @@ import random
 import re
 import socket
 import ssl
+from functools import partial
 
-from pinch.agent.shared_blocks import SharedBlocks
+from pinch.agent.shared_blocks import SharedBlocks, copy_blocks
 from pinch.errors import NotFoundError
 from pinch.model.chunk_request import (
     MAX_PEER_REQUEST_BLOCKS,
@@ -29,6 +30,8 @@ MAX_RESPONSE_COUNT = 4  # Each holds a copy of at most MAX_PEER_REQUEST_BLOCKS b
 MAX_UNSENT_BYTES = 256 << 10  # In the kernel, for each connection.
 HANDSHAKE_TIMEOUT_SECONDS = 5
 RESPONSE_TIMEOUT_SECONDS = 5
+# For blocks that are on their way. Waiting longer would look like silence, and two peers could deadlock.
+MAX_WAIT_SECONDS = 0.2
 
 _TICKET = re.compile(rb"\r\nAuthorization: Bearer (\w+)\r\n")
 
@@ -44,7 +47,6 @@ def open_listener(host: str, ports: range) -> socket.socket:
 class PeerServer:
     def __init__(self, host: str, ports: range, invitation: Redirect) -> None:
         self.blocks = SharedBlocks()
-        self.sent_bytes = 0
         self._tls_context = create_server_context_from_pem(invitation.certificate_pem + invitation.key_pem)
         self._listener = open_listener(host, ports)
         fingerprint = hashlib.sha256(ssl.PEM_cert_to_DER_cert(invitation.certificate_pem)).digest()
@@ -76,14 +78,14 @@ class PeerServer:
                 part := await call_when_ready(connection, lambda: connection.recv(TLS_RECORD_BYTES))
             ):
                 data += part
+                deadline = asyncio.get_running_loop().time() + MAX_WAIT_SECONDS
                 while end := data.find(b"\r\n\r\n") + 1:
-                    async with asyncio.timeout(RESPONSE_TIMEOUT_SECONDS):
-                        await self._answer_request(connection, data[: end + 3])
+                    await self._answer_request(connection, data[: end + 3], deadline)
                     del data[: end + 3]
                     await asyncio.sleep(0)  # The worker's own reads come first.
         self._tasks.pop(connection, None)
 
-    async def _answer_request(self, connection: ssl.SSLSocket, head: bytearray) -> None:
+    async def _answer_request(self, connection: ssl.SSLSocket, head: bytearray, deadline: float) -> None:
         request, _ = parse_request_line(head) or (None, 0)
         ticket = _TICKET.search(head)
         if not (
@@ -92,29 +94,33 @@ class PeerServer:
             and 1 <= request.block_count <= MAX_PEER_REQUEST_BLOCKS
             and hmac.compare_digest(ticket[1], self.offer.create_ticket(request).encode())
         ):
-            await send_data(connection, format_response_head(403, 0))
+            await send_response(connection, 403, [])
             raise PermissionError("the request is malformed, or its ticket is not valid")
         self._tasks[connection] = self._tasks.pop(connection)
-        status = TOO_EARLY_STATUS
-        if not self._response_slots.locked():
-            async with self._response_slots:
-                try:
-                    if parts := self.blocks.copy_blocks(request):
-                        await self._send_blocks(connection, parts)
-                        return
-                except NotFoundError:
-                    status = 404
-        await send_data(connection, format_response_head(status, 0))
-
-    async def _send_blocks(self, connection: ssl.SSLSocket, parts: list[bytes]) -> None:
-        length = sum(map(len, parts))
-        parts[:2] = [format_response_head(200, length) + parts[0] + parts[1]]
-        for part in parts:
-            await send_data(connection, part)
-        self.sent_bytes += length
+        try:
+            async with asyncio.timeout_at(deadline):
+                transfers = await self.blocks.wait_for_blocks(request)
+                await self._response_slots.acquire()
+            try:
+                await send_response(connection, 200, copy_blocks(transfers))
+            finally:
+                self._response_slots.release()
+        except NotFoundError:
+            await send_response(connection, 404, [])
+        except TimeoutError:
+            await send_response(connection, TOO_EARLY_STATUS, [])
 
 
-async def send_data(connection: ssl.SSLSocket, data: bytes) -> None:
-    view = memoryview(data)
-    while view:
-        view = view[await call_when_ready(connection, lambda: connection.send(view)) :]  # noqa: B023
+async def send_response(connection: ssl.SSLSocket, status: int, parts: list[bytes]) -> None:
+    head = format_response_head(status, sum(map(len, parts)))
+    # OpenSSL writes each record by itself, which would otherwise be a packet and a wake-up of its own.
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 1)
+    try:
+        async with asyncio.timeout(RESPONSE_TIMEOUT_SECONDS):
+            for part in [head + b"".join(parts[:1]), *parts[1:]]:
+                view = memoryview(part)
+                while view:
+                    view = view[await call_when_ready(connection, partial(connection.send, view)) :]
+    except TimeoutError:
+        raise ConnectionError("the peer has stopped reading") from None
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, 0)

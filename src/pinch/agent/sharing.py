@@ -93,6 +93,10 @@ class Sharing:
             else:
                 self.offer_header = f"{OFFER_HEADER}: {msgspec.json.encode(self.server.offer).decode()}\r\n"
 
+    def record_transfer_end(self) -> None:
+        if self.server is not None:
+            self.server.blocks.notify_waiters()
+
     def record_peer_answer(self) -> None:
         self._unreachable_count = 0
         self._pause_seconds = MIN_PAUSE_SECONDS

@@ -119,6 +119,7 @@ class Attempt:
         self.transfer = transfer
         self.route = route
         self.request = request
+        self.start_time = transfer.last_send_time
         self.status = 0
         self.error: str | None = None
         self.redirect: Redirect | None = None
