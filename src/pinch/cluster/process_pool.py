@@ -33,7 +33,10 @@ from pinch.errors import PinchError
 from pinch.transport.client import MetadataClient, connect_cluster
 
 BATCHES_PER_PROCESS = 2  # With fewer, starting a process takes longer than the work that it does.
-PROCESS_MEMORY_BYTES = 256 << 20
+PROCESS_MEMORY_BYTES = 384 << 20
+KEEPALIVE_SECONDS = (
+    5  # An idle TLS connection holds over 0.5 MiB, and there may be one for each of 2,048 nodes.
+)
 
 T = TypeVar("T")
 R = TypeVar("R")
@@ -149,7 +152,7 @@ def _initialize_process(pipe: Connection, config: ClientConfig, create_handler: 
     threading.Thread(target=exit_when_closed, daemon=True).start()
     runner = asyncio.Runner(loop_factory=uvloop.new_event_loop)
     exit_stack = contextlib.AsyncExitStack()
-    metadata = runner.run(exit_stack.enter_async_context(connect_cluster(config)))
+    metadata = runner.run(exit_stack.enter_async_context(connect_cluster(config, KEEPALIVE_SECONDS)))
     _process_state = _ProcessState(runner, create_handler(metadata), exit_stack)
 
 
