@@ -10,7 +10,7 @@ MIN_BUDGET_BYTES = 4 << 20
 MIN_METADATA_BYTES = 1 << 20
 MIN_DISK_SLOT_COUNT = 16
 # The shared slot table's row and the scheduler's dictionary entries, for a slot of either tier.
-SLOT_OVERHEAD_BYTES = 512
+SLOT_OVERHEAD_BYTES = 640
 PLAN_ENTRY_BYTES = 128
 
 

@@ -1,11 +1,27 @@
 """Which block is in which slot of the two tiers. Every transfer gets its slot here before it starts."""
 
 from collections.abc import Callable
+from operator import length_hint
 
 from pinch.model.digest import BLOCKS_PER_CHUNK
 from pinch.scheduler.budget import Budget
 from pinch.scheduler.eviction import EvictionQueue
 from pinch.scheduler.instructions import Fetch, Instruction, Load, Spill
+
+
+class FreeList:
+    """A stack of free slots that takes no time or memory for the slots that were never used."""
+
+    def __init__(self, slot_count: int) -> None:
+        self._unused = iter(range(slot_count))
+        self._returned: list[int] = []
+        self.append = self._returned.append
+
+    def __len__(self) -> int:
+        return len(self._returned) + length_hint(self._unused)
+
+    def pop(self) -> int:
+        return self._returned.pop() if self._returned else next(self._unused)
 
 
 class Cache:
@@ -30,7 +46,7 @@ class Cache:
         self._get_next_use = get_next_use
         self._pin_counts: dict[int, int] = {}
         self._frequent: set[int] = set()
-        self._free_disk_slots = list(reversed(range(budget.disk_slot_count)))
+        self._free_disk_slots = FreeList(budget.disk_slot_count)
         self._disk_evictable = EvictionQueue(budget.disk_slot_count)
 
     @property
