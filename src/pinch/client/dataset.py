@@ -4,20 +4,18 @@ import errno
 import math
 import os
 from collections.abc import Iterable, Iterator
+from itertools import islice
 from types import TracebackType
-from typing import TYPE_CHECKING, Self
+from typing import Any, Self
 
 from pinch.client.attachment import get_reader
 from pinch.client.file import LazyFile
-from pinch.client.reader import VersionReader
+from pinch.client.reader import HINT_BATCH_SIZE, VersionReader
 from pinch.errors import UsageError
 from pinch.model.access import Extent
 from pinch.model.manifest import File
 from pinch.model.names import normalize_path, parse_reference, parse_size
 from pinch.scheduler.limit import resolve_max_fetch
-
-if TYPE_CHECKING:
-    from pinch.client.zarr_store import PinchStore
 
 PathLike = str | bytes | os.PathLike[str]
 
@@ -76,10 +74,8 @@ class Dataset:
 
     def listdir(self, path: PathLike = "") -> list[str]:
         """Return the names in a directory, sorted by their bytes."""
-        directory = self.get_file(path)
-        if not directory.is_directory:
-            raise create_os_error(errno.ENOTDIR, path)
-        return [os.fsdecode(file.path.rpartition(b"/")[2]) for file in self.iterate_children(directory)]
+        children = self.iterate_children(self.get_directory(path))
+        return [os.fsdecode(file.path.rpartition(b"/")[2]) for file in children]
 
     def prefetch(
         self,
@@ -98,11 +94,30 @@ class Dataset:
             ranges = (item if isinstance(item, tuple) else (item, 0, None) for item in path)
             self.reader.send_hints(self._create_extent(*item) for item in ranges)
 
-    def get_store(self, path: PathLike = "") -> "PinchStore":
-        """Return a read-only Zarr 3 store rooted at the directory `path`."""
+    def get_store(self, path: PathLike = "") -> Any:
+        """Return a read-only store for the installed zarr package, rooted at the directory `path`."""
+        import zarr
+
+        root = os.fsdecode(self.get_directory(path).path)
+        if zarr.__version__.startswith("2."):
+            from pinch.client.filesystem import PinchFileSystem
+
+            return PinchFileSystem().get_mapper(f"{self.version}/{root}")
         from pinch.client.zarr_store import PinchStore
 
-        return PinchStore(self, os.fsdecode(self.get_file(path).path))
+        return PinchStore(self, root)
+
+    def read_extents(self, extents: Iterable[Extent]) -> Iterator[bytes]:
+        """Yield each extent's bytes. A miss announces the extents after it, so that their fetches overlap."""
+        iterator = iter(extents)
+        while batch := list(islice(iterator, HINT_BATCH_SIZE)):
+            for index, extent in enumerate(batch):
+                if (data := self.reader.read_if_cached(*extent)) is None:
+                    if len(remainder := batch[index:]) > 1:
+                        self.reader.send_hints(remainder, is_certain=True)
+                    yield from (self.reader.read(*extent) for extent in remainder)
+                    break
+                yield data
 
     def find_file(self, path: PathLike) -> File | None:
         self.reader.client.check_run()
@@ -118,6 +133,12 @@ class Dataset:
         file = self.get_file(path)
         if file.is_directory:
             raise create_os_error(errno.EISDIR, path)
+        return file
+
+    def get_directory(self, path: PathLike) -> File:
+        file = self.get_file(path)
+        if not file.is_directory:
+            raise create_os_error(errno.ENOTDIR, path)
         return file
 
     def iterate_children(self, directory: File) -> Iterator[File]:

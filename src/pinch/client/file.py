@@ -13,13 +13,15 @@ from pinch.model.manifest import File
 if TYPE_CHECKING:
     from _typeshed import WriteableBuffer
 
-LINE_SEARCH_BYTES = 512
+BUFFER_BYTES = 8192
+MAX_BUFFERED_READ_BYTES = 512
 
 
 class LazyFile(io.BufferedIOBase):
     """A read blocks until its bytes are verified, and is short only at the end of the file.
 
-    The position belongs to the object, so each process has its own after a fork.
+    The position belongs to the object, so each process has its own after a fork. Lines and small
+    consecutive reads come from a buffer, which ends within its block and so causes no further fetch.
     """
 
     mode = "rb"
@@ -28,6 +30,10 @@ class LazyFile(io.BufferedIOBase):
         self._reader = reader
         self._file = file
         self._position = position
+        self._buffer = b""
+        self._buffer_offset = 0
+        self._last_read_end = -1
+        self._failure_flag = reader.client.arena.failure_flag
         self.size = file.entry.size
         self.name = f"pinch://{reader.version.label}/{os.fsdecode(file.path)}"
 
@@ -61,11 +67,33 @@ class LazyFile(io.BufferedIOBase):
         return position
 
     def read(self, size: int | None = -1) -> bytes:
-        self._check_open()
         size = self.size if size is None or size < 0 else operator.index(size)
-        data = self._reader.read(self._file, self._position, size)
-        self._position += len(data)
+        start = self._position - self._buffer_offset
+        if 0 <= start < start + size <= len(self._buffer) and not self._failure_flag[0]:
+            data = self._buffer[start : start + size]
+        else:
+            self._check_open()
+            is_buffered = size <= MAX_BUFFERED_READ_BYTES and self._position == self._last_read_end
+            if is_buffered and 0 < size < BLOCK_BYTES - self._position % BLOCK_BYTES:
+                data = self._fill_buffer()[:size]
+            else:
+                data = self._reader.read(self._file, self._position, size)
+        self._last_read_end = self._position = self._position + len(data)
         return data
+
+    def readline(self, size: int | None = -1, /) -> bytes:
+        start = self._position - self._buffer_offset
+        if size == -1 and start >= 0 and (end := self._buffer.find(b"\n", start) + 1):
+            return self.read(end - start)
+        # The base class can exceed `size` when a line spans two results of `peek`.
+        remaining_bytes = self.size if size is None or size < 0 else size
+        parts = []
+        while data := self.peek()[:remaining_bytes]:
+            parts.append(self.read(data.find(b"\n") + 1 or len(data)))
+            remaining_bytes -= len(parts[-1])
+            if parts[-1].endswith(b"\n") or not remaining_bytes:
+                break
+        return b"".join(parts)
 
     def read1(self, size: int = -1) -> bytes:
         return self.read(BLOCK_BYTES if size < 0 else size)
@@ -79,16 +107,26 @@ class LazyFile(io.BufferedIOBase):
         return length
 
     def peek(self, size: int = 0) -> bytes:
-        """Return some bytes at the position, which lets `readline` avoid reading one byte at a time."""
+        """Return some bytes at the position, without advancing it."""
         self._check_open()
-        length = min(LINE_SEARCH_BYTES, BLOCK_BYTES - self._position % BLOCK_BYTES)
-        return self._reader.read(self._file, self._position, length)
+        self._reader.client.check_run()
+        start = self._position - self._buffer_offset
+        return self._buffer[start:] if 0 <= start < len(self._buffer) else self._fill_buffer()
 
     def close(self) -> None:
         """Raises if the run has failed."""
         if not self.closed:
             super().close()
+            self._buffer = b""
             self._reader.client.check_run()
+
+    def _fill_buffer(self) -> bytes:
+        length = min(BUFFER_BYTES, BLOCK_BYTES - self._position % BLOCK_BYTES)
+        self._buffer, self._buffer_offset = (
+            self._reader.read(self._file, self._position, length),
+            self._position,
+        )
+        return self._buffer
 
     def _check_open(self) -> None:
         if self.closed:

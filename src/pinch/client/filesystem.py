@@ -2,14 +2,22 @@
 
 import errno
 import os
+import re
+from collections import defaultdict
+from collections.abc import Iterable
 from datetime import UTC, datetime
 from typing import Any
 
 from fsspec import AbstractFileSystem
 
+from pinch.client.attachment import restore_reader
 from pinch.client.dataset import Dataset, create_os_error, open_dataset
 from pinch.client.file import LazyFile
+from pinch.model.access import Extent
 from pinch.model.manifest import File
+
+# A path up to the end of its last component with a wildcard.
+WILDCARD_PREFIX_PATTERN = re.compile(r".*[*?\[][^/]*", re.DOTALL)
 
 
 class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
@@ -31,6 +39,17 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
             "max_fetch": max_fetch,
             "stall_timeout": stall_timeout,
         }
+        self._datasets: dict[str, Dataset] = {}
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        # A worker on another machine must not resolve a name without a version to a later one.
+        versions = {dataset.version: dataset.manifest_digest for dataset in list(self._datasets.values())}
+        return *super().__reduce__(), versions
+
+    def __setstate__(self, versions: dict[str, str]) -> None:
+        for label, manifest_digest in versions.items():
+            self._resolve_path(label)
+            restore_reader(label, manifest_digest)
 
     def info(self, path: str, **kwargs: Any) -> dict[str, Any]:
         dataset, reference, relative_path = self._resolve_path(path)
@@ -42,7 +61,9 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
         return dataset.exists(relative_path)
 
     def isfile(self, path: str) -> bool:
-        return self.exists(path) and self.info(path)["type"] == "file"
+        dataset, _, relative_path = self._resolve_path(path)
+        file = dataset.find_file(relative_path)
+        return file is not None and not file.is_directory
 
     def ls(self, path: str, detail: bool = True, **kwargs: Any) -> list[Any]:
         dataset, reference, relative_path = self._resolve_path(path)
@@ -59,10 +80,48 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
         return f"{dataset.manifest_digest}-{dataset.get_file(relative_path).ordinal}"
 
     def cat_file(self, path: str, start: int | None = None, end: int | None = None, **kwargs: Any) -> bytes:
-        dataset, _, relative_path = self._resolve_path(path)
-        file = dataset.get_regular_file(relative_path)
-        start, end, _ = slice(start, end).indices(file.entry.size)
-        return dataset.reader.read(file, start, end - start)
+        dataset, extent = self._resolve_range(path, start, end)
+        return dataset.reader.read(*extent)
+
+    def cat_ranges(
+        self,
+        paths: list[str],
+        starts: Any,
+        ends: Any,
+        max_gap: int | None = None,
+        on_error: str = "return",
+        **kwargs: Any,
+    ) -> list[bytes | OSError]:
+        """Fetch the ranges concurrently. Unavailable data raises, whatever `on_error` is."""
+        if isinstance(paths, str):
+            raise TypeError(f"paths must be a list, not the string {paths!r}")
+        starts, ends = (
+            bound if isinstance(bound, Iterable) else [bound] * len(paths) for bound in (starts, ends)
+        )
+        results: dict[int, bytes | OSError] = {}
+        extents: dict[Dataset, dict[int, Extent]] = defaultdict(dict)
+        for index, request in enumerate(zip(paths, starts, ends, strict=True)):
+            try:
+                dataset, extent = self._resolve_range(*request)
+                extents[dataset][index] = extent
+            except OSError as error:
+                if on_error == "raise":
+                    raise
+                results[index] = error
+        for dataset, batch in extents.items():
+            results.update(zip(batch, dataset.read_extents(batch.values()), strict=True))
+        return [results[index] for index in range(len(paths))]
+
+    def cat(self, path: Any, recursive: bool = False, on_error: str = "raise", **kwargs: Any) -> Any:
+        """Fetch several files concurrently. zarr 2 reads the chunks of a selection with this."""
+        if recursive or kwargs:
+            return super().cat(path, recursive, on_error, **kwargs)
+        patterns = self._strip_protocol(path if isinstance(path, list) else [path])
+        paths = sorted({name for pattern in patterns for name in self._expand_pattern(pattern)})
+        if not isinstance(path, list) and paths in ([], patterns):
+            return self.cat_file(path)
+        results = zip(paths, self.cat_ranges(paths, None, None, on_error=on_error), strict=True)
+        return {name: data for name, data in results if on_error != "omit" or isinstance(data, bytes)}
 
     def _open(self, path: str, mode: str = "rb", **kwargs: Any) -> LazyFile:
         if mode != "rb":
@@ -79,7 +138,20 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def _resolve_path(self, path: str) -> tuple[Dataset, str, str]:
         """Return the dataset, the reference as it was written, and the path inside the version."""
         reference, _, relative_path = self._strip_protocol(path).lstrip("/").partition("/")
-        return open_dataset(reference, **self._options), reference, relative_path
+        if reference not in self._datasets:
+            self._datasets[reference] = open_dataset(reference, **self._options)
+        return self._datasets[reference], reference, relative_path
+
+    def _expand_pattern(self, pattern: str) -> list[str]:
+        """An existing name such as `power[1]` is no pattern: zarr 2 would use fill values below it."""
+        prefix = WILDCARD_PREFIX_PATTERN.match(pattern)
+        return [pattern] if prefix is None or self.exists(prefix[0]) else list(self.glob(pattern))
+
+    def _resolve_range(self, path: str, start: int | None, end: int | None) -> tuple[Dataset, Extent]:
+        dataset, _, relative_path = self._resolve_path(path)
+        file = dataset.get_regular_file(relative_path)
+        start, end, _ = slice(start, end).indices(file.entry.size)
+        return dataset, (file, start, max(end - start, 0))
 
 
 def describe_file(reference: str, file: File) -> dict[str, Any]:

@@ -7,9 +7,10 @@ import threading
 from collections.abc import AsyncIterator, Iterable
 
 from zarr.abc.store import ByteRequest, OffsetByteRequest, RangeByteRequest, Store, SuffixByteRequest
-from zarr.core.buffer import Buffer, BufferPrototype
+from zarr.core.buffer import Buffer, BufferPrototype, default_buffer_prototype
 
 from pinch.client.dataset import Dataset
+from pinch.model.access import Extent
 from pinch.model.manifest import File
 
 
@@ -46,16 +47,21 @@ class PinchStore(Store):
     async def get(
         self, key: str, prototype: BufferPrototype, byte_range: ByteRequest | None = None
     ) -> Buffer | None:
-        file = self._find_file(key)
-        if file is None or file.is_directory:
+        if (extent := self._find_extent(key, byte_range)) is None:
             return None
-        start, stop = resolve_range(byte_range, file.entry.size)
         reader = self.dataset.reader
         # Hits stay on Zarr's event loop. Misses wait in threads, so that concurrent ones overlap.
-        data = reader.read_if_cached(file, start, stop - start)
+        data = reader.read_if_cached(*extent)
         if data is None:
-            data = await asyncio.to_thread(reader.read, file, start, stop - start, threading.get_native_id())
+            data = await asyncio.to_thread(reader.read, *extent, threading.get_native_id())
         return prototype.buffer.from_bytes(data)
+
+    def get_sync(
+        self, key: str, *, prototype: BufferPrototype | None = None, byte_range: ByteRequest | None = None
+    ) -> Buffer | None:
+        if (extent := self._find_extent(key, byte_range)) is None:
+            return None
+        return (prototype or default_buffer_prototype()).buffer.from_bytes(self.dataset.reader.read(*extent))
 
     async def get_partial_values(
         self, prototype: BufferPrototype, key_ranges: Iterable[tuple[str, ByteRequest | None]]
@@ -63,8 +69,7 @@ class PinchStore(Store):
         return await asyncio.gather(*(self.get(key, prototype, byte_range) for key, byte_range in key_ranges))
 
     async def exists(self, key: str) -> bool:
-        file = self._find_file(key)
-        return file is not None and not file.is_directory
+        return self._find_extent(key, None) is not None
 
     async def getsize(self, key: str) -> int:
         return self.dataset.get_regular_file(f"{self.root}/{key}").entry.size
@@ -88,6 +93,13 @@ class PinchStore(Store):
         if directory := self._find_file(prefix):
             for file in self.dataset.iterate_children(directory):
                 yield posixpath.basename(os.fsdecode(file.path))
+
+    def _find_extent(self, key: str, byte_range: ByteRequest | None) -> Extent | None:
+        file = self._find_file(key)
+        if file is None or file.is_directory:
+            return None
+        start, stop = resolve_range(byte_range, file.entry.size)
+        return file, start, stop - start
 
     def _find_file(self, key: str) -> File | None:
         return self.dataset.find_file(f"{self.root}/{key}")

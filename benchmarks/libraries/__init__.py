@@ -1,0 +1,1 @@
+"""Times libraries through each interface against the local copy."""

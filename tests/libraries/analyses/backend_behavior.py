@@ -1,0 +1,105 @@
+"""Behavior of handles and of the fsspec file system. pytest runs this file, in a process of its own."""
+
+import io
+import pickle
+import subprocess
+import sys
+
+import fsspec
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+import pinch
+from pinch.config import load_client_config
+from pinch.publisher.publish import publish_directory
+from tests.support.cluster import create_dataset_name
+from tests.support.trees import create_random_bytes, write_tree
+
+FILES = {
+    "lines.bin": create_random_bytes(140_000, 1) + bytes(20_000),
+    "large.bin": create_random_bytes(30_000_000, 2),
+    "power[1]/0.0": b"bracketed",
+    "power1/0.0": b"plain",
+}
+OFFSETS = st.builds(int.__add__, st.sampled_from([10, 8192, 65_536, 140_000, 160_000]), st.integers(-10, 10))
+SIZES = st.sampled_from([-1, 0, 1, 7, 512, 513, 9000])
+
+
+@pytest.fixture(scope="module")
+def source(tmp_path_factory):
+    return write_tree(tmp_path_factory.mktemp("source"), FILES)
+
+
+@pytest.fixture(scope="module")
+def name(source):
+    return publish_directory(load_client_config(), source, create_dataset_name()).version.dataset_name
+
+
+@pytest.fixture
+def filesystem():
+    return fsspec.filesystem("pinch")
+
+
+@settings(derandomize=True, deadline=None, database=None, max_examples=200)
+@given(
+    st.lists(st.tuples(st.just("seek"), OFFSETS) | st.tuples(st.sampled_from(["read", "readline"]), SIZES))
+)
+def test_buffered_reads_equal_those_of_a_local_file(name, operations):
+    file, local_file = pinch.open(name).open("lines.bin"), io.BytesIO(FILES["lines.bin"])
+    for method, argument in operations:
+        assert getattr(file, method)(argument) == getattr(local_file, method)(argument)
+        assert file.tell() == local_file.tell()
+    assert list(file) == list(local_file)
+
+
+def test_closed_file_does_not_serve_its_buffer(name):
+    with pinch.open(name).open("lines.bin") as file:
+        file.readline()
+    with pytest.raises(ValueError):
+        file.read(1)
+    with pytest.raises(ValueError):
+        file.readline()
+
+
+def test_ranges_equal_those_of_the_local_file_system(filesystem, name, source):
+    """There are more of them than one batch of hints, and they exceed the cache budget."""
+    starts = [*(index * 7_919_001 % 30_000_000 for index in range(2500)), None, -5, 40_000_000]
+    ends = [*(start + 100 for start in starts[:2500]), 6_000_000, None, 40_000_010]
+    expected = fsspec.filesystem("file").cat_ranges([f"{source}/large.bin"] * len(starts), starts, ends)
+    assert filesystem.cat_ranges([f"{name}/large.bin"] * len(starts), starts, ends) == expected
+
+
+def test_absent_paths_follow_on_error(filesystem, name):
+    paths = [f"{name}/absent", f"{name}/power1/0.0"]
+    for results in (filesystem.cat_ranges(paths, 0, 5), filesystem.cat(paths, on_error="return").values()):
+        error, data = results
+        assert isinstance(error, FileNotFoundError) and data == b"plain"
+    assert filesystem.cat(paths, on_error="omit") == {paths[1]: b"plain"}
+    for path in (paths, paths[0], f"{name}/absent*"):
+        with pytest.raises(FileNotFoundError):
+            filesystem.cat(path)
+
+
+def test_existing_path_is_no_pattern(filesystem, name):
+    assert filesystem.cat(f"pinch://{name}/power[1]/0.0") == b"bracketed"
+    mapper = filesystem.get_mapper(f"{name}/power[1]")
+    assert mapper.getitems(["0.0", "0.1"], "omit") == {"0.0": b"bracketed"}
+    assert filesystem.cat(f"{name}/power?/*") == {f"{name}/power1/0.0": b"plain"}
+
+
+def test_writes_are_refused(filesystem, name):
+    path = f"{name}/lines.bin"
+    for write in (filesystem.rm, filesystem.touch, filesystem.mkdir, lambda path: filesystem.pipe(path, b"")):
+        with pytest.raises(OSError, match="Read-only"):
+            write(path)
+
+
+def test_pickled_file_system_keeps_the_version_in_another_run(filesystem, name, tmp_path, monkeypatch):
+    mapper = filesystem.get_mapper(name)
+    assert mapper["power1/0.0"] == b"plain"
+    publish_directory(load_client_config(), write_tree(tmp_path, {"power1/0.0": b"changed"}), name)
+    for variable in ("PINCH_AGENT", "PINCH_VERSION"):
+        monkeypatch.delenv(variable)
+    code = "import pickle, sys; print(pickle.load(sys.stdin.buffer)['power1/0.0'])"
+    assert subprocess.check_output([sys.executable, "-c", code], input=pickle.dumps(mapper)) == b"b'plain'\n"
