@@ -1,5 +1,6 @@
 """Ranking, merging and retention of traces."""
 
+import itertools
 import time
 import uuid
 
@@ -13,6 +14,7 @@ from pinch.model.messages import TraceCursor
 from pinch.model.protocol import TraceQuery, TraceSummary
 
 DATASET_ID = "ab" * 16
+DISTINCT_BYTES = itertools.count()
 QUERY = TraceQuery(b"command", b"program", [b"a", b"b"], [b"f", b"g"])
 
 
@@ -22,7 +24,7 @@ def store(tmp_path):
 
 
 async def add_trace(store, query, is_complete=True, segment=b"segment", age_seconds=0):
-    summary = TraceSummary(uuid.uuid4().hex, query, 1, 1, 0, is_complete)
+    summary = TraceSummary(uuid.uuid4().hex, query, 1, 1, next(DISTINCT_BYTES), is_complete)
     await store.put_trace(DATASET_ID, summary, time.time() - age_seconds, {0: segment})
     return summary
 
@@ -53,6 +55,16 @@ async def test_many_newer_traces_hide_neither_a_complete_nor_a_closer_one(store)
     for _ in range(3 * CANDIDATES_PER_KEY):
         await add_trace(store, QUERY)
     assert (await store.search_traces(DATASET_ID, TraceQuery(b"new", b"program", [b"rare"])))[0] == closest
+
+
+async def test_identical_runs_yield_one_match_and_a_write_invalidates_cached_results(store):
+    first = await add_trace(store, QUERY)
+    assert await store.search_traces(DATASET_ID, QUERY) == [first]
+    second = replace(first, run_id=uuid.uuid4().hex)
+    assert await store.get_segment(DATASET_ID, second.run_id, 0) is None
+    await store.put_trace(DATASET_ID, second, time.time(), {0: b"second"})
+    assert await store.search_traces(DATASET_ID, QUERY) == [second]
+    assert await store.get_segment(DATASET_ID, second.run_id, 0) == b"second"
 
 
 async def test_late_upload_adds_its_segment_but_keeps_the_later_summary(store):

@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator
 
 from aiohttp import web
 
-MAX_ACTIVE_COUNT = 64
+MAX_ACTIVE_COUNT = 32
 MAX_WAITING_COUNT = 256
 MAX_WAIT_SECONDS = 0.4  # Below a worker's hedge delay, so that it does not connect to the other replicas too.
 RETRIES_PER_SECOND = 200

@@ -14,8 +14,8 @@ from pinch.model.live_trace import MIN_INTERVAL_SECONDS, LiveChange, LiveReply, 
 MAX_TOTAL_BYTES = 128 << 20
 BYTES_PER_SEGMENT = 1000
 EXPIRY_SECONDS = 30  # After the last extension.
-LEADER_REQUESTS_PER_SECOND = 100
-FOLLOWER_REQUESTS_PER_SECOND = 300
+LEADER_REQUESTS_PER_SECOND = 50
+FOLLOWER_REQUESTS_PER_SECOND = 250
 MAX_DELAY_SECONDS = 30
 
 TraceKey = tuple[str, bool, bytes]  # The dataset ID, whether the key is a command's, and the key.

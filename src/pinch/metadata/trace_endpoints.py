@@ -8,7 +8,7 @@ from functools import partial
 from aiohttp import web
 
 from pinch.errors import NotFoundError, UsageError
-from pinch.metadata.trace_store import TraceStore
+from pinch.metadata.trace_store import TraceStore, get_run_identity
 from pinch.model.messages import TraceChange, TraceChanges, TraceCursor
 from pinch.model.protocol import MAX_TRACE_SEGMENT_BYTES, TraceQuery, TraceSummary, TraceUpload
 from pinch.transport.client import HttpClient, decode_message
@@ -24,6 +24,7 @@ from pinch.transport.tasks import gather_all, repeat_forever, wait_for_event
 
 MAX_SEGMENT_COUNT = 1 << 20
 LONG_POLL_SECONDS = 10
+COPY_INTERVAL_SECONDS = 0.1  # Under load, one page then carries many changes.
 RETENTION_INTERVAL_SECONDS = 3600
 MAX_DUPLICATE_COUNT = 8  # In each window, on each replica.
 DUPLICATE_WINDOW_SECONDS = 60
@@ -39,9 +40,8 @@ class DuplicateLimiter:
     def admit_trace(self, dataset_id: str, summary: TraceSummary) -> bool:
         if time.monotonic() > self._reset_time:
             self._run_ids, self._reset_time = {}, time.monotonic() + DUPLICATE_WINDOW_SECONDS
-        query = summary.query
-        key = (dataset_id, summary.version_number, query.command_key, *sorted(query.file_keys))
-        run_ids = self._run_ids.setdefault(hash((key, summary.is_complete)), set())
+        key = hash((dataset_id, get_run_identity(summary), summary.is_complete))
+        run_ids = self._run_ids.setdefault(key, set())
         if len(run_ids) < MAX_DUPLICATE_COUNT:
             run_ids.add(summary.run_id)
         return summary.run_id in run_ids
@@ -126,17 +126,18 @@ class TraceEndpoints:
                 timeout_seconds=2 * LONG_POLL_SECONDS,
             )
             page = decode_message(body, TraceChanges)
-            for change in page.changes:
+            for change, missing_indexes in await self._store.select_new_changes(page.changes):
                 with contextlib.suppress(NotFoundError):  # The peer's retention has removed the trace.
-                    await self._copy_trace(address, change)
+                    await self._copy_trace(address, change, missing_indexes)
             self._cursors[address] = page.cursor
+            await asyncio.sleep(COPY_INTERVAL_SECONDS)
 
-    async def _copy_trace(self, address: str, change: TraceChange) -> None:
+    async def _copy_trace(self, address: str, change: TraceChange, missing_indexes: list[int]) -> None:
         run_id = change.summary.run_id
-        stored_indexes = await self._store.list_segment_indexes(change.dataset_id, run_id)
-        for index in sorted(set(change.segment_indexes).difference(stored_indexes)):
+        for index in missing_indexes:
             segment = await self._http.send_request(
                 address, "GET", f"/v1/traces/{change.dataset_id}/{run_id}/{index}"
             )
             await self._merge_trace(change, {index: segment})
-        await self._merge_trace(change, {})
+        if not missing_indexes:
+            await self._merge_trace(change, {})

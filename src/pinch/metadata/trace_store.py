@@ -1,15 +1,17 @@
 """One replica's traces, in SQLite. They are soft state: never synced, and discarded if damaged."""
 
 import asyncio
+import json
 import logging
 import shutil
 import sqlite3
 import time
 import uuid
-from collections.abc import Callable, Iterator
+from collections import OrderedDict
+from collections.abc import Callable, Hashable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -21,6 +23,7 @@ from pinch.model.protocol import MAX_TRACE_MATCH_COUNT, TraceQuery, TraceSummary
 FORMAT_VERSION = 1
 CANDIDATES_PER_KEY = 16
 CHANGES_PER_PAGE = 256
+MAX_CACHED_RESULT_COUNT = 64
 BYTES_PER_POSTING = 200
 BYTES_PER_SEGMENT_ROW = 100
 
@@ -43,6 +46,13 @@ PRAGMA user_version = {FORMAT_VERSION};
 COMMIT;
 """
 
+_SEGMENT_INDEXES = "(SELECT json_group_array(segment_index) FROM segments WHERE trace_id = id)"
+_SELECT_CANDIDATES = f"""
+SELECT * FROM (
+    SELECT trace_id FROM postings WHERE key = ?
+    ORDER BY is_complete DESC, updated_at DESC LIMIT {CANDIDATES_PER_KEY})
+"""
+
 T = TypeVar("T")
 
 logger = logging.getLogger(__name__)
@@ -56,6 +66,10 @@ def get_posting_keys(dataset_id: str, query: TraceQuery) -> Iterator[bytes]:
     yield prefix + b"p" + program
     yield from (prefix + b"a" + program + key for key in set(query.argument_keys))
     yield from (prefix + b"f" + key for key in set(query.file_keys))
+
+
+def get_run_identity(summary: TraceSummary) -> tuple[int, bytes, frozenset[bytes]]:
+    return summary.version_number, summary.query.command_key, frozenset(summary.query.file_keys)
 
 
 def rank_trace(query: TraceQuery, summary: TraceSummary) -> tuple[bool, bool, float, int, bool]:
@@ -76,6 +90,7 @@ class TraceStore:
         self._tuning = tuning
         self._connection: sqlite3.Connection | None = None
         self._executor = ThreadPoolExecutor(1, "traces")
+        self._results: OrderedDict[Hashable, Any] = OrderedDict()  # Of reads since the last write.
 
     async def put_trace(
         self, dataset_id: str, summary: TraceSummary, updated_at: float, segments: dict[int, bytes]
@@ -96,8 +111,7 @@ class TraceStore:
                 )
             else:
                 trace_id, size = row[0], row[3]
-                stored = msgspec.msgpack.decode(row[1], type=TraceSummary)
-                is_newer = _get_progress(summary, updated_at) > _get_progress(stored, row[2])
+                is_newer = _is_newer(summary, updated_at, row[1], row[2])
             added_bytes = 0
             for index, data in segments.items():
                 cursor = database.execute(
@@ -114,7 +128,10 @@ class TraceStore:
                 removed_count = database.execute(
                     "DELETE FROM postings WHERE trace_id = ?", (trace_id,)
                 ).rowcount
-                database.executemany("INSERT INTO postings VALUES (?, ?, ?, ?)", postings)
+                database.execute(
+                    f"INSERT INTO postings VALUES {', '.join(['(?, ?, ?, ?)'] * len(postings))}",
+                    [value for posting in postings for value in posting],
+                )
                 added_bytes += (len(postings) - removed_count) * BYTES_PER_POSTING
                 database.execute(
                     "UPDATE traces SET summary = ?, updated_at = ? WHERE id = ?",
@@ -128,45 +145,56 @@ class TraceStore:
             self._enforce_retention(database)
             return True
 
-        return await self._run_transaction(put)
+        return await self._run_write(put)
 
     async def get_segment(self, dataset_id: str, run_id: str, index: int) -> bytes | None:
         query = (
             "SELECT data FROM traces JOIN segments ON trace_id = id "
             "WHERE dataset_id = ? AND run_id = ? AND segment_index = ?"
         )
-        row = await self._run_transaction(
-            lambda database: database.execute(query, (dataset_id, run_id, index)).fetchone()
-        )
+        key = (dataset_id, run_id, index)
+        row = await self._read_cached(key, lambda database: database.execute(query, key).fetchone())
         return row[0] if row else None
 
-    async def list_segment_indexes(self, dataset_id: str, run_id: str) -> list[int]:
-        return await self._run_transaction(
-            lambda database: _select_segment_indexes(database, dataset_id, run_id)
+    async def select_new_changes(self, changes: list[TraceChange]) -> list[tuple[TraceChange, list[int]]]:
+        """Return a peer's changes that this store lacks, each with the indexes of the missing segments."""
+
+        query = (
+            f"SELECT summary, updated_at, {_SEGMENT_INDEXES} FROM traces WHERE dataset_id = ? AND run_id = ?"
         )
+
+        def select(database: sqlite3.Connection) -> list[tuple[TraceChange, list[int]]]:
+            new_changes = []
+            for change in changes:
+                row = database.execute(query, (change.dataset_id, change.summary.run_id)).fetchone()
+                missing_indexes = sorted(
+                    set(change.segment_indexes).difference(json.loads(row[2]) if row else ())
+                )
+                if not row or missing_indexes or _is_newer(change.summary, change.updated_at, row[0], row[1]):
+                    new_changes.append((change, missing_indexes))
+            return new_changes
+
+        return await self._run_transaction(select)
 
     async def search_traces(self, dataset_id: str, query: TraceQuery) -> list[TraceSummary]:
         """Rank the best CANDIDATES_PER_KEY traces of each key, so the cost does not grow with the store."""
 
+        keys = list(get_posting_keys(dataset_id, query))
+        # One statement, since each statement and each row hands the GIL to the event loop and back.
+        candidates = " UNION ".join([_SELECT_CANDIDATES] * len(keys))
+        statement = f"SELECT summary FROM traces WHERE id IN ({candidates}) ORDER BY updated_at DESC"
+
         def search(database: sqlite3.Connection) -> list[TraceSummary]:
-            select = (
-                "SELECT trace_id FROM postings WHERE key = ? "
-                "ORDER BY is_complete DESC, updated_at DESC LIMIT ?"
-            )
-            trace_ids = {
-                trace_id
-                for key in get_posting_keys(dataset_id, query)
-                for (trace_id,) in database.execute(select, (key, CANDIDATES_PER_KEY))
-            }
-            rows = database.execute(
-                f"SELECT summary FROM traces WHERE id IN ({','.join(map(str, trace_ids))}) "
-                "ORDER BY updated_at DESC"
-            )
+            rows = database.execute(statement, keys).fetchall()
             summaries = [msgspec.msgpack.decode(data, type=TraceSummary) for (data,) in rows]
             summaries.sort(key=lambda summary: rank_trace(query, summary), reverse=True)
-            return summaries[:MAX_TRACE_MATCH_COUNT]
+            distinct_summaries: dict[object, TraceSummary] = {}
+            for summary in summaries:
+                distinct_summaries.setdefault((get_run_identity(summary), summary.distinct_bytes), summary)
+            return list(distinct_summaries.values())[:MAX_TRACE_MATCH_COUNT]
 
-        return await self._run_transaction(search)
+        key = (dataset_id, msgspec.msgpack.encode(query))
+        return await self._read_cached(key, search)
 
     async def list_changes(self, cursor: TraceCursor) -> TraceChanges:
         def select_changes(database: sqlite3.Connection) -> TraceChanges:
@@ -175,7 +203,7 @@ class TraceStore:
                 cursor.sequence if cursor.store_id == store_id and cursor.sequence <= last_sequence else 0
             )
             rows = database.execute(
-                "SELECT dataset_id, run_id, summary, updated_at, sequence FROM traces "
+                f"SELECT dataset_id, summary, updated_at, {_SEGMENT_INDEXES}, sequence FROM traces "
                 "WHERE sequence > ? ORDER BY sequence LIMIT ?",
                 (sequence, CHANGES_PER_PAGE),
             ).fetchall()
@@ -184,16 +212,16 @@ class TraceStore:
                     dataset_id,
                     msgspec.msgpack.decode(summary, type=TraceSummary),
                     updated_at,
-                    _select_segment_indexes(database, dataset_id, run_id),
+                    json.loads(indexes),
                 )
-                for dataset_id, run_id, summary, updated_at, _ in rows
+                for dataset_id, summary, updated_at, indexes, _ in rows
             ]
             return TraceChanges(TraceCursor(store_id, rows[-1][-1] if rows else sequence), changes)
 
         return await self._run_transaction(select_changes)
 
     async def enforce_retention(self) -> None:
-        await self._run_transaction(self._enforce_retention)
+        await self._run_write(self._enforce_retention)
 
     def _enforce_retention(self, database: sqlite3.Connection) -> None:
         expired_before = time.time() - self._tuning.trace_retention_seconds
@@ -208,6 +236,22 @@ class TraceStore:
             database.execute("DELETE FROM postings WHERE trace_id = ?", (trace_id,))
             database.execute("DELETE FROM traces WHERE id = ?", (trace_id,))
             database.execute("UPDATE state SET size = size - ?", (size,))
+
+    async def _read_cached(self, key: Hashable, function: Callable[[sqlite3.Connection], T]) -> T:
+        """The runs of one study all ask for the same traces."""
+        results = self._results  # A write that ends meanwhile replaces it.
+        result: T = results[key] if key in results else await self._run_transaction(function)
+        results[key] = result
+        results.move_to_end(key)
+        if len(results) > MAX_CACHED_RESULT_COUNT:
+            results.popitem(last=False)
+        return result
+
+    async def _run_write(self, function: Callable[[sqlite3.Connection], T]) -> T:
+        try:
+            return await self._run_transaction(function)
+        finally:
+            self._results = OrderedDict()
 
     async def _run_transaction(self, function: Callable[[sqlite3.Connection], T]) -> T:
         def run() -> T:
@@ -237,12 +281,7 @@ class TraceStore:
         return self._connection
 
 
-def _get_progress(summary: TraceSummary, updated_at: float) -> tuple[int, bool, float]:
-    return summary.segment_count, summary.is_complete, updated_at
-
-
-def _select_segment_indexes(database: sqlite3.Connection, dataset_id: str, run_id: str) -> list[int]:
-    query = (
-        "SELECT segment_index FROM traces JOIN segments ON trace_id = id WHERE dataset_id = ? AND run_id = ?"
-    )
-    return [index for (index,) in database.execute(query, (dataset_id, run_id))]
+def _is_newer(summary: TraceSummary, updated_at: float, stored_data: bytes, stored_at: float) -> bool:
+    stored = msgspec.msgpack.decode(stored_data, type=TraceSummary)
+    stored_progress = stored.segment_count, stored.is_complete, stored_at
+    return (summary.segment_count, summary.is_complete, updated_at) > stored_progress

@@ -10,7 +10,8 @@ from pinch.errors import AdmissionError, UnavailableError
 from pinch.transport.status import StaleEpochError
 
 MIN_BACKOFF_SECONDS = 0.05
-MAX_BACKOFF_SECONDS = 1.0
+MAX_BACKOFF_SECONDS = 0.5
+BUSY_HEDGE_DELAY_SECONDS = 3
 MAX_BUSY_SECONDS = 120
 
 
@@ -39,66 +40,65 @@ async def send_with_failover(
     replica is tried. If every replica refuses connections, this fails after unreachable_timeout_seconds. A
     busy replica is asked again when it says, for MAX_BUSY_SECONDS; then this raises AdmissionError.
     """
+    busy_deadline = time.monotonic() + MAX_BUSY_SECONDS
+    while True:
+        try:
+            return await _send_hedged(
+                addresses, send_request, timeout_seconds, hedge_delay_seconds, unreachable_timeout_seconds
+            )
+        except BusyError as error:
+            if time.monotonic() > busy_deadline:
+                raise AdmissionError(
+                    f"the cluster is overloaded and has not admitted the run in {MAX_BUSY_SECONDS} s "
+                    f"({error}): submit it again later"
+                ) from None
+            await asyncio.sleep(min(error.retry_after_seconds, MAX_BUSY_SECONDS) * random.uniform(0.5, 1))
+            # The other replicas are as busy, and a new connection costs them more than the request.
+            hedge_delay_seconds = max(hedge_delay_seconds, BUSY_HEDGE_DELAY_SECONDS)
+
+
+async def _send_hedged(
+    addresses: list[str],
+    send_request: Callable[[str], Coroutine[Any, Any, bytes]],
+    timeout_seconds: float,
+    hedge_delay_seconds: float,
+    unreachable_timeout_seconds: float,
+) -> bytes:
     started_at = time.monotonic()
     deadline = started_at + timeout_seconds
     untried = list(addresses)
     attempts: dict[asyncio.Task[bytes], str] = {}
-    errors: dict[str, UnavailableError] = {}
+    errors = {address: f"the request to {address} timed out" for address in addresses}
     backoff_seconds = MIN_BACKOFF_SECONDS
     has_contact = False
     try:
         while time.monotonic() < deadline:
-            if untried and not any(task.done() for task in attempts):
-                attempts[asyncio.create_task(send_request(untried[0]))] = untried[0]
-                del untried[0]
+            if untried:
+                address = untried.pop(0)
+                attempts[asyncio.create_task(send_request(address))] = address
             done, _ = await asyncio.wait(
                 attempts,
                 timeout=min(hedge_delay_seconds, deadline - time.monotonic()),
                 return_when=asyncio.FIRST_COMPLETED,
             )
-            pause_seconds = 0.0
-            for task in done:
+            for task in sorted(done, key=lambda task: task.exception() is not None):
                 address, error = attempts.pop(task), task.exception()
-                if not isinstance(error, UnavailableError) or isinstance(error, StaleEpochError):
+                if not isinstance(error, UnavailableError) or isinstance(error, StaleEpochError | BusyError):
                     addresses.sort(key=address.__ne__)
                     return task.result()
-                errors[address] = error
+                errors[address] = str(error)
                 has_contact |= not isinstance(error, ConnectionFailedError)
-                if isinstance(error, BusyError):
-                    if time.monotonic() - started_at > MAX_BUSY_SECONDS:
-                        raise AdmissionError(
-                            f"the cluster is overloaded and has not admitted the run in {MAX_BUSY_SECONDS} s "
-                            f"({error}): submit it again later"
-                        )
-                    # The other replicas are as busy, and a new connection costs more than the request.
-                    pause_seconds = min(error.retry_after_seconds, MAX_BUSY_SECONDS) + random.uniform(
-                        -0.5, 0.5
-                    )
-                    deadline = time.monotonic() + pause_seconds + timeout_seconds
-                    untried.insert(0, address)
-            if not untried:
-                is_unreachable = not (has_contact or attempts)
-                if is_unreachable and time.monotonic() - started_at >= unreachable_timeout_seconds:
-                    break
-                if untried := [address for address in addresses if address not in attempts.values()]:
-                    pause_seconds = min(random.uniform(0.5, 1) * backoff_seconds, deadline - time.monotonic())
-                    backoff_seconds = min(1.5 * backoff_seconds, MAX_BACKOFF_SECONDS)
-            await _pause_attempts(list(attempts), pause_seconds)
+            if untried:
+                continue
+            if not (has_contact or attempts) and time.monotonic() - started_at >= unreachable_timeout_seconds:
+                break
+            if untried := [address for address in addresses if address not in attempts.values()]:
+                await asyncio.sleep(
+                    min(random.uniform(0.5, 1) * backoff_seconds, deadline - time.monotonic())
+                )
+                backoff_seconds = min(1.5 * backoff_seconds, MAX_BACKOFF_SECONDS)
     finally:
         for task in attempts:
             if not task.cancel() and not task.cancelled():
                 task.exception()
-    details = "; ".join(
-        dict.fromkeys(
-            str(errors.get(address, f"the request to {address} timed out")) for address in addresses
-        )
-    )
-    raise UnavailableError(f"no metadata replica is available: {details}")
-
-
-async def _pause_attempts(attempts: list[asyncio.Task[bytes]], seconds: float) -> None:
-    """Sleep, unless an attempt that is still open ends first."""
-    if attempts:
-        await asyncio.wait(attempts, timeout=seconds, return_when=asyncio.FIRST_COMPLETED)
-    else:
-        await asyncio.sleep(seconds)
+    raise UnavailableError(f"no metadata replica is available: {'; '.join(dict.fromkeys(errors.values()))}")

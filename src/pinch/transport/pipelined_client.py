@@ -1,8 +1,9 @@
 """Small requests over one pipelined connection to each address, without aiohttp.
 
-Cancelling a request leaves its connection open, so that a slow server is not also sent new TLS handshakes.
+Cancelling a request leaves an established connection open, so a slow server is not also sent new handshakes.
 """
 
+import asyncio
 import ssl
 import time
 from collections.abc import Container
@@ -37,9 +38,14 @@ class PipelinedClient:
     ) -> bytes:
         """Return the response's body. Every failure is a PinchError. There is no timeout."""
         response = BufferedResponse(MAX_RESPONSE_BYTES)
-        self._get_connection(address).send(method, target, token, body, response)
+        connection = self._get_connection(address)
+        connection.send(method, target, token, body, response)
         try:
             status, content = await response.future
+        except asyncio.CancelledError:
+            if not connection.is_connected and len(connection.handlers) == 1:
+                connection.close("cancelled")  # A hedge that lost. The server need not do the handshake.
+            raise
         except ResponseError as error:
             raise ConnectionFailedError(f"the request to {address} failed: {error}") from None
         if status < 300:

@@ -19,6 +19,7 @@ from pinch.model.messages import Role
 from pinch.model.names import NAME_PATTERN
 from pinch.transport.addresses import parse_address
 from pinch.transport.client import decode_message
+from pinch.transport.listener import Listener
 from pinch.transport.metrics import METRICS_PATH, MetricSource, NodeMetrics
 from pinch.transport.status import DiskError, ForbiddenError, get_error_status
 from pinch.transport.tls import create_server_context, requires_tls
@@ -185,14 +186,10 @@ async def serve_routes(
     if requires_tls(host) and not uses_tls:
         raise UsageError(f"listen_address {listen_address} must be a loopback address, as address is")
     try:
-        listener = await asyncio.get_running_loop().create_server(
-            lambda: create_protocol(http_server),
-            host,
-            port,
-            ssl=create_server_context(settings.certificate_file, settings.key_file) if uses_tls else None,
-            backlog=4096,
-            reuse_address=True,
+        tls_context = (
+            create_server_context(settings.certificate_file, settings.key_file) if uses_tls else None
         )
+        listener = Listener(host, port, lambda: create_protocol(http_server), tls_context)
     except OSError as error:
         raise UsageError(f"cannot listen on {listen_address}: {error}") from None
     try:

@@ -1,0 +1,76 @@
+"""Accepts connections in batches.
+
+uvloop's own listener accepts one for each iteration of the event loop, so a busy server leaves new clients in
+the kernel's backlog until they time out, and then completes a TLS handshake for each of them.
+"""
+
+import asyncio
+import contextlib
+import select
+import socket
+import ssl
+from collections.abc import Callable
+
+BACKLOG_COUNT = 4096
+MAX_BATCH_COUNT = 16
+RESOURCE_RETRY_SECONDS = 0.1
+
+
+class Listener:
+    def __init__(
+        self,
+        host: str,
+        port: int,
+        create_protocol: Callable[[], asyncio.Protocol],
+        tls_context: ssl.SSLContext | None,
+    ) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._create_protocol = create_protocol
+        self._tls_context = tls_context
+        self._handshakes: set[asyncio.Task[None]] = set()
+        self._sockets = [
+            socket.create_server(address, family=family, backlog=BACKLOG_COUNT)
+            for family, _, _, _, address in set(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM))
+        ]
+        for listening_socket in self._sockets:
+            listening_socket.setblocking(False)
+            listening_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)  # Connections inherit it.
+            self._resume_accepting(listening_socket)
+
+    def close(self) -> None:
+        while self._sockets:
+            with self._sockets.pop() as listening_socket:
+                self._loop.remove_reader(listening_socket.fileno())
+
+    def _resume_accepting(self, listening_socket: socket.socket) -> None:
+        if listening_socket in self._sockets:
+            self._loop.add_reader(listening_socket.fileno(), self._accept_batch, listening_socket)
+
+    def _accept_batch(self, listening_socket: socket.socket) -> None:
+        accepted_count = 0
+        while accepted_count < MAX_BATCH_COUNT:
+            try:
+                connection, _ = listening_socket.accept()
+            except BlockingIOError:
+                return
+            except OSError:  # Usually out of file descriptors.
+                self._loop.remove_reader(listening_socket.fileno())
+                self._loop.call_later(RESOURCE_RETRY_SECONDS, self._resume_accepting, listening_socket)
+                return
+            if self._tls_context is not None and _is_closed_by_peer(connection):
+                connection.close()
+                continue
+            accepted_count += 1
+            task = self._loop.create_task(self._start_connection(connection))
+            self._handshakes.add(task)
+            task.add_done_callback(self._handshakes.remove)
+
+    async def _start_connection(self, connection: socket.socket) -> None:
+        with contextlib.suppress(OSError):  # The handshake failed.
+            await self._loop.connect_accepted_socket(self._create_protocol, connection, ssl=self._tls_context)
+
+
+def _is_closed_by_peer(connection: socket.socket) -> bool:
+    poller = select.poll()
+    poller.register(connection, select.POLLRDHUP)
+    return bool(poller.poll(0))
