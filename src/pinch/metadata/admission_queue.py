@@ -12,7 +12,7 @@ MAX_ACTIVE_COUNT = 32
 MAX_WAITING_COUNT = 256
 MAX_WAIT_SECONDS = 0.4  # Below a worker's hedge delay, so that it does not connect to the other replicas too.
 RETRIES_PER_SECOND = 200
-MAX_RETRY_AFTER_SECONDS = 30
+MAX_RETRY_AFTER_SECONDS = 10
 
 
 class RetrySchedule:
