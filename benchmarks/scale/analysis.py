@@ -1,6 +1,7 @@
 """The analysis of every worker: analysis.py DATA_DIRECTORY FORM SEED COUNT CHUNK_COUNT. It knows only files.
 
 whole, headers: read COUNT scattered chunks, whole or their first 4 KiB, and print their digest.
+compute: like whole, with about 30 ms of computation for each chunk.
 zipf: read chunks of Zipf popularity in several threads for COUNT seconds, and compare each with its content.
 """
 
@@ -16,7 +17,8 @@ from blake3 import blake3
 
 CHUNK_BYTES = 4 << 20
 CHUNKS_PER_FILE = 100
-READ_BYTES = {"whole": CHUNK_BYTES, "headers": 4096}
+READ_BYTES = {"whole": CHUNK_BYTES, "headers": 4096, "compute": CHUNK_BYTES}
+COMPUTE_PASS_COUNT = 20
 ZIPF_EXPONENT = 0.9
 ZIPF_THREAD_COUNT = 2
 
@@ -37,7 +39,9 @@ def read_chunk(directory, index, size):
 def hash_study(get_chunk, form, seed, count, chunk_count):
     digest = blake3()
     for index in random.Random(seed).sample(range(chunk_count), count):
-        digest.update(get_chunk(index, READ_BYTES[form]))
+        data = get_chunk(index, READ_BYTES[form])
+        for _ in range(COMPUTE_PASS_COUNT if form == "compute" else 1):
+            digest.update(data)
     return digest.hexdigest()
 
 

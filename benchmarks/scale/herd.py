@@ -88,7 +88,7 @@ def run_worker(arguments, start_time, timeout_seconds, memory_bytes):
             peak_memory_bytes=cgroup.get_peak_bytes(),
             **{
                 key: report.get(key, 0)
-                for key in ("bytes_read", "bytes_fetched", "stall_seconds", "miss_count")
+                for key in ("bytes_read", "bytes_fetched", "bytes_from_peers", "stall_seconds", "miss_count")
             },
         )
 
@@ -97,9 +97,12 @@ def run_worker(arguments, start_time, timeout_seconds, memory_bytes):
 @START_TIME_OPTION
 @CHUNK_COUNT_OPTION
 @click.option("--workers", "worker_count", default=10, show_default=True, help="On this machine.")
-@click.option("--form", type=click.Choice(["whole", "headers", "zipf"]), default="whole", show_default=True)
+@click.option("--form", type=click.Choice([*analysis.READ_BYTES, "zipf"]), default="whole", show_default=True)
 @click.option("--count", default=300, show_default=True, help="Chunks, or seconds for zipf.")
 @click.option("--seed", default=0, help="A new seed is a new study, which has no trace yet.")
+@click.option(
+    "--distinct", "is_distinct", is_flag=True, help="Each worker takes the next seed, so none share."
+)
 @click.option("--spread-seconds", default=10.0, show_default=True)
 @click.option("--timeout-seconds", default=3600.0, show_default=True)
 @click.option("--memory-mib", default=256, show_default=True)
@@ -111,22 +114,27 @@ def run_workers(
     form,
     count,
     seed,
+    is_distinct,
     spread_seconds,
     timeout_seconds,
     memory_mib,
     cache_budget,
 ):
     with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(worker_count) as threads:
-        script = shutil.copy(analysis.__file__, f"{directory}/{form}_study_{seed}.py")
-        arguments = [DATASET, "--cache-budget", cache_budget, "--max-fetch", "100%", "--", sys.executable]
-        arguments += [script, "{data}", form, str(seed), str(count), str(chunk_count)]
-        start_times = [start_time + random.uniform(0, spread_seconds) for _ in range(worker_count)]
-        runs = threads.map(
-            lambda start: run_worker(arguments, start, timeout_seconds, memory_mib << 20), start_times
-        )
+        runs = []
+        for index in range(worker_count):
+            study = seed + index * is_distinct
+            script = Path(directory, f"{form}_study_{study}.py")
+            if not script.exists():
+                shutil.copy(analysis.__file__, script)
+            arguments = [DATASET, "--cache-budget", cache_budget, "--max-fetch", "100%", "--", sys.executable]
+            arguments += [script, "{data}", form, str(study), str(count), str(chunk_count)]
+            start = start_time + random.uniform(0, spread_seconds)
+            runs.append(threads.submit(run_worker, arguments, start, timeout_seconds, memory_mib << 20))
         sleep_until(start_time)
         with monitor_machine("worker"):
-            list(runs)
+            for run in runs:
+                run.result()
 
 
 @main.command("nodes")
@@ -180,6 +188,7 @@ def report_workers(workers):
         ("stall_seconds", 1),
         ("miss_count", 1),
         ("bytes_fetched", 1e6),
+        ("bytes_from_peers", 1e6),
         ("peak_memory_bytes", 1e6),
     ):
         print(

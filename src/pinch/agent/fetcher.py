@@ -187,7 +187,7 @@ class Fetcher:
         ) / 16
         if not transfer.round_count and len(transfer.tried_sources) == 1:
             self._on_transfer(block_count, transfer.start_time, now)
-        if attempt.has_delivered:
+        if attempt.delivered_bytes:
             for source in transfer.active_sources:
                 if source.fingerprint:  # The peer has lost to a hedge.
                     source.avoid_until = max(source.avoid_until, now + HOLDER_AVOIDANCE_SECONDS)
@@ -204,17 +204,20 @@ class Fetcher:
 
     def _record_holder_outcome(self, attempt: Attempt, now: float) -> None:
         source = attempt.route.source
-        if source.fingerprint:
-            if attempt.status:
-                self.sharing.record_peer_answer()
-            elif source.avoid_until <= now:
-                self.sharing.record_unreachable_peer(now)
-        if attempt.error is not None and attempt.status not in (404, 503, TOO_EARLY_STATUS):
-            is_corrupt = source.fingerprint and attempt.status == 200 and not attempt.is_transient
-            if source.fingerprint:
-                source.avoid_until = math.inf if is_corrupt else now + HOLDER_AVOIDANCE_SECONDS
-            else:
+        has_failed = attempt.error is not None and attempt.status not in (404, 503, TOO_EARLY_STATUS)
+        if not source.fingerprint:
+            self.sharing.bytes_from_caches += attempt.delivered_bytes
+            if has_failed:
                 source.record_failure(now)
+            return
+        self.sharing.bytes_from_peers += attempt.delivered_bytes
+        if attempt.status:
+            self.sharing.record_peer_answer()
+        elif source.avoid_until <= now:
+            self.sharing.record_unreachable_peer(now)
+        if has_failed:
+            is_corrupt = attempt.status == 200 and not attempt.is_transient
+            source.avoid_until = math.inf if is_corrupt else now + HOLDER_AVOIDANCE_SECONDS
 
     def _end_round(self, transfer: Transfer) -> None:
         now = time.monotonic()

@@ -50,6 +50,7 @@ class Sharing:
     def __init__(self, memory_slot_count: int) -> None:
         self.server: PeerServer | None = None
         self.offer_header = ""
+        self.bytes_from_peers = self.bytes_from_caches = 0
         self._mode = read_mode()
         self._ports = read_ports()
         self._memory_slot_count = memory_slot_count

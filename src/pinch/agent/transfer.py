@@ -124,7 +124,7 @@ class Attempt:
         self.error: str | None = None
         self.redirect: Redirect | None = None
         self.is_transient = False
-        self.has_delivered = False
+        self.delivered_bytes = 0
         self._on_end = on_end
         self._index = request.first_block
         self._table = b""
@@ -164,7 +164,7 @@ class Attempt:
                 if digest == self._table[index * DIGEST_BYTES : (index + 1) * DIGEST_BYTES]:
                     transfer.missing_indexes.remove(index)
                     transfer.receiver.receive_block(index, part, digest)
-                    self.has_delivered = True
+                    self.delivered_bytes += len(part)
                 else:
                     self.error = f"block {index} does not match its digest"
         return BLOCK_BYTES
