@@ -44,3 +44,14 @@ other page references. Today such a version returns only by publishing its sourc
 
 A revoked token worked for up to a second after a restore, under a lease that a replica had taken on the empty catalog.
 The restore now waits out the lease before it writes the placement.
+
+## Size
+
+Synthetic records of 300 bytes, three etcd replicas on one busy machine, one run each. The first version read all
+records in one request, which the client hedged to all three replicas; it exceeded the store's 5 s timeout. Ranges are
+now read in pages at one revision, and a backup hedges after 30 s. The two changes were not measured apart.
+
+| Records | Backup, before | Backup | Restore |
+|---|---|---|---|
+| 100,000 | 5.7 s | 3.4 s | 11 s |
+| 300,000 | failed | 12 s | 34 s |

@@ -153,3 +153,14 @@ async def test_range_may_exceed_the_default_grpc_message_size(store):
 async def test_invalid_transaction_is_a_usage_error(store, arguments, message):
     with pytest.raises(UsageError, match=message):
         await store.commit(**arguments)
+
+
+async def test_range_of_many_pages_is_read_at_one_revision(store, monkeypatch):
+    monkeypatch.setattr("pinch.metadata.store.records._PAGE_SIZE", 2)
+    keys = [f"key/{index:02}" for index in range(21)]
+    await store.commit(puts=dict.fromkeys(keys, b""))
+    reading = asyncio.create_task(store.get_range("key/"))
+    while not reading.done():
+        await store.commit(puts=dict.fromkeys(keys, b""))
+    assert [record.key for record in reading.result()] == keys
+    assert len({record.revision for record in reading.result()}) == 1

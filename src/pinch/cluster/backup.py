@@ -50,7 +50,12 @@ class Backup(msgspec.Struct, frozen=True):
 
 
 async def fetch_backup(metadata: MetadataClient) -> Backup:
-    body = await metadata.send_request("GET", "/v1/records", retry_seconds=EXPORT_TIMEOUT_SECONDS)
+    body = await metadata.send_request(
+        "GET",
+        "/v1/records",
+        retry_seconds=EXPORT_TIMEOUT_SECONDS,
+        hedge_delay_seconds=EXPORT_TIMEOUT_SECONDS / 4,
+    )
     return decode_message(body, Backup)
 
 

@@ -32,7 +32,7 @@ MAX_CONCURRENT_COMMITS = 64
 _INTERNAL_PREFIX = b"\xff"  # Outside every range that get_key_range returns.
 _BARRIER_REQUEST = {"key": _INTERNAL_PREFIX}  # Deletes a key that never exists.
 _VALUE_HEADER_BYTES = 5
-_VERIFICATION_PAGE_SIZE = 8192  # For each page, etcd walks the index of all remaining keys.
+_PAGE_SIZE = 8192  # For each page, etcd walks the index of all remaining keys.
 
 T = TypeVar("T")
 
@@ -50,6 +50,7 @@ class _KeyValue(msgspec.Struct):
 
 
 class _RangeResponse(msgspec.Struct):
+    header: Header = msgspec.field(default_factory=Header)
     kvs: list[_KeyValue] = []
     more: bool = False
 
@@ -91,15 +92,20 @@ class RecordClient:
         """Read the keys in [start, end) linearizably."""
         if end == b"\0":  # The range holds only the empty key, but etcd would take it for "all keys".
             return []
-        request = {"key": start or b"\0", "range_end": end, "serializable": True}
-        async with _limit_duration():
-            await self._wait_for_barrier()
-            response = await self._call_with_retries("kv/range", request, _RangeResponse)
-        values = [_decode_value(item) for item in response.kvs]
-        return [
-            Record(item.key.decode(), value, item.mod_revision)
-            for item, value in zip(response.kvs, values, strict=True)
-        ]
+        request = {"key": start or b"\0", "range_end": end, "serializable": True, "limit": _PAGE_SIZE}
+        records: list[Record] = []
+        while True:
+            async with _limit_duration():
+                if not records:
+                    await self._wait_for_barrier()
+                response = await self._call_with_retries("kv/range", request, _RangeResponse)
+            for item in response.kvs:
+                value = _decode_value(item)  # First, since the checksum covers the key too.
+                records.append(Record(item.key.decode(), value, item.mod_revision))
+            if not response.more:
+                return records
+            request["key"] = response.kvs[-1].key + b"\0"
+            request.setdefault("revision", str(response.header.revision))  # Of the first page.
 
     async def apply_transaction(
         self, expected_revisions: Mapping[str, int], puts: Mapping[str, bytes], deletes: Collection[str]
@@ -130,7 +136,7 @@ class RecordClient:
 
     async def verify_records(self) -> None:
         """Raise CorruptRecordError if any of this member's records fails its checksum. Needs no quorum."""
-        request = {"key": b"\0", "range_end": b"\0", "serializable": True, "limit": _VERIFICATION_PAGE_SIZE}
+        request = {"key": b"\0", "range_end": b"\0", "serializable": True, "limit": _PAGE_SIZE}
         while True:
             response = await self._gateway.call("kv/range", request, _RangeResponse, timeout_seconds=30)
             for item in response.kvs:
