@@ -83,28 +83,22 @@ class SharedCache:
         buffer = await self._buffers.get()
         for start in range(0, len(hits), MAX_READ_BLOCKS):
             batch = hits[start : start + MAX_READ_BLOCKS]
-            for index, data, digest in await self._loop.run_in_executor(
-                self._threads, self._read_blocks, batch, buffer
-            ):
-                transfer.missing_indexes.remove(index)
-                self._services.record.bytes_reused += len(data)
-                deliver(index, data, digest)
+            await self._loop.run_in_executor(self._threads, self._read_blocks, batch, buffer)
+            for position, hit in enumerate(batch):
+                data = buffer[position * BLOCK_BYTES :][: hit.length]
+                if digest := self._lane.store.verify_block(hit.slot, hit.name, data):
+                    transfer.missing_indexes.remove(hit.block_index)
+                    self._services.record.bytes_reused += hit.length
+                    deliver(hit.block_index, data, digest)
         self._buffers.put_nowait(buffer)
         if transfer.missing_indexes:
             self._services.fetcher.start_transfer(transfer)
 
-    def _read_blocks(self, hits: list[Hit], buffer: memoryview) -> list[tuple[int, memoryview, bytes]]:
-        """Return the blocks that pass verification. Runs in a thread."""
-        store = self._lane.store
+    def _read_blocks(self, hits: list[Hit], buffer: memoryview) -> None:
+        """Runs in a thread. Hashing here too would contend for the interpreter lock once per block."""
         for indexes in group_adjacent_slots([hit.slot for hit in hits]):
             view = buffer[indexes.start * BLOCK_BYTES : indexes.stop * BLOCK_BYTES]
-            store.file.read_views([view], hits[indexes.start].slot * BLOCK_BYTES)
-        blocks = []
-        for position, hit in enumerate(hits):
-            data = buffer[position * BLOCK_BYTES :][: hit.length]
-            if digest := store.verify_block(hit.slot, hit.name, data):
-                blocks.append((hit.block_index, data, digest))
-        return blocks
+            self._lane.store.file.read_views([view], hits[indexes.start].slot * BLOCK_BYTES)
 
     async def _write_blocks(self) -> None:
         arena, unwritten = self._arena, self._unwritten
