@@ -153,6 +153,19 @@ def test_end_of_the_agent_fails_its_runs_and_later_runs_are_private(agent, versi
     assert not os.listdir(agent.variables["PINCH_CACHE_DIR"])
 
 
+def test_sigterm_lets_active_runs_finish(agent, version):
+    analysis = agent.start_analysis(version, READ_AFTER_INPUT)
+    for signal_number in (signal.SIGUSR1, signal.SIGTERM):
+        agent.process.send_signal(signal_number)
+    assert analysis.finish(0, "\n").stdout == CHECKSUM
+    wait_until(lambda: agent.run_command("status", check=False).returncode == 69)
+
+
+def test_run_is_configured_by_its_own_environment(agent, version):
+    outcome = agent.start_analysis(version, variables={"PINCH_SHARING": "sometimes"}).finish(2)
+    assert "PINCH_SHARING" in outcome.stderr
+
+
 def test_own_budget_or_another_job_gets_a_private_agent(agent, version):
     for options, variables in ((["--cache-budget", "16MiB"], {}), ([], {"SLURM_JOB_ID": "7"})):
         agent.start_analysis(version, READ_FILE, options, variables).finish()

@@ -25,6 +25,7 @@ CREDENTIALS = struct.Struct("iII")
 class Launch(msgspec.Struct, tag=True):
     settings: AgentSettings
     reference: str | None  # The version to ask admission for at once.
+    variables: dict[bytes, bytes] = {}  # For a shared agent: the owner's PINCH_* environment.
     protocol_version: int = PROTOCOL_VERSION
 
 

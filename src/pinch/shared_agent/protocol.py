@@ -60,6 +60,10 @@ def get_address() -> str:
     return f"pinch-agent-{os.geteuid()}-{blake3(ascii(values).encode()).hexdigest(8)}"
 
 
+def get_pinch_variables() -> dict[bytes, bytes]:
+    return {name: value for name, value in os.environb.items() if name.startswith(b"PINCH_")}
+
+
 def connect_to_shared_agent() -> socket.socket | None:
     connection = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
     connection.settimeout(None)
@@ -78,7 +82,9 @@ def launch_shared_run(
         return None
     agent = AgentHandle(connection)
     try:
-        address = agent.launch(message, address, pidfds)
+        address = agent.launch(
+            msgspec.structs.replace(message, variables=get_pinch_variables()), address, pidfds
+        )
         receive_reply(connection, Done)
     except BaseException:
         connection.close()

@@ -8,6 +8,7 @@ import functools
 import importlib
 import os
 import selectors
+import signal
 import socket
 from typing import NamedTuple
 
@@ -21,6 +22,7 @@ from pinch.agent.scratch import (
     get_default_budget_bytes,
     get_default_memory_bytes,
 )
+from pinch.agent.signals import ignore_job_signals
 from pinch.errors import AdmissionError, PinchError, UsageError
 from pinch.ipc.launch import (
     MAX_DESCRIPTOR_COUNT,
@@ -74,11 +76,13 @@ class Supervisor:
         self._selector = selectors.PollSelector()
         self._selector.register(self._listener, selectors.EVENT_READ, self._accept_client)
         self._stop_requester: socket.socket | None = None
+        self._is_terminating = False
         importlib.import_module("pinch.agent.agent")  # Once for all runs.
 
     def serve_clients(self) -> None:
-        """Return after a Stop, once every run's agent has exited."""
-        while self._stop_requester is None:
+        """Return after a Stop, or after SIGTERM or SIGHUP once there is no run."""
+        self._handle_signals()
+        while self._stop_requester is None and (self._runs or not self._is_terminating):
             for key, _ in self._selector.select():
                 key.data()
         for run in self._runs.values():
@@ -87,7 +91,8 @@ class Supervisor:
             self._end_run(lane_index)
         self._store.file.close()
         self._listener.close()
-        send_reply(self._stop_requester, Done())
+        if self._stop_requester is not None:
+            send_reply(self._stop_requester, Done())
 
     def get_status(self) -> Status:
         return Status(
@@ -100,6 +105,18 @@ class Supervisor:
             self._layout.max_run_count,
             [run.status for run in self._runs.values()],
         )
+
+    def _handle_signals(self) -> None:
+        ignore_job_signals()
+        signal.signal(signal.SIGINT, signal.SIG_DFL)
+        read_end, write_end = os.pipe()
+        for signal_number in (signal.SIGTERM, signal.SIGHUP):
+            signal.signal(signal_number, lambda *_: os.write(write_end, b"\0"))
+        self._selector.register(read_end, selectors.EVENT_READ, functools.partial(self._terminate, read_end))
+
+    def _terminate(self, signal_descriptor: int) -> None:
+        os.read(signal_descriptor, 1)
+        self._is_terminating = True
 
     def _accept_client(self) -> None:
         connection, _ = self._listener.accept()
@@ -154,6 +171,7 @@ class Supervisor:
             )
 
         def main(supervisor_descriptor: int) -> None:
+            os.environb.update(launch.variables)
             lane = Lane(self._store, lane_index)
             lease = Lease(self._layout.create_run_budget(), lane, supervisor_descriptor)
             run_agent(owner, launch, descriptors, lease)
