@@ -23,6 +23,8 @@ def create_report(
         miss_count=record.miss_count,
         bytes_read=record.bytes_read,
         bytes_fetched=record.bytes_fetched,
+        bytes_from_peers=services.fetcher.sharing.bytes_from_peers,
+        bytes_from_caches=services.fetcher.sharing.bytes_from_caches,
         bytes_reused=record.bytes_reused,
         distinct_bytes_read=sum(session.read_blocks.size for session in sessions),
         distinct_bytes_fetched=sum(session.fetched_blocks.size for session in sessions),

@@ -139,6 +139,8 @@ class Report(msgspec.Struct):
     miss_count: int = 0
     bytes_read: int = 0
     bytes_fetched: int = 0
+    bytes_from_peers: int = 0  # The parts of bytes_fetched that other workers and caching storage nodes sent.
+    bytes_from_caches: int = 0
     bytes_reused: int = 0  # From a shared agent's disk cache instead of the network.
     distinct_bytes_read: int = 0
     distinct_bytes_fetched: int = 0
