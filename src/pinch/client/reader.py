@@ -176,6 +176,16 @@ class VersionReader:
             self._file_id_base + file.ordinal, offset, length, join_pieces, 0
         )
 
+    def read_into_if_cached(
+        self, file: File, offset: int, destination: memoryview, stream: int
+    ) -> int | None:
+        """Like `read_into`, but return None instead of waiting. `destination` is then undefined."""
+        client, length = self.client, min(len(destination), file.entry.size - offset)
+        if not 0 < length <= client.max_piece_bytes or file.is_inline or client.arena.failure_flag[0]:
+            return None
+        copy = functools.partial(copy_pieces, destination, 0)
+        return client.read_cached_piece(self._file_id_base + file.ordinal, offset, length, copy, stream)
+
     def read_into(self, file: File, offset: int, destination: memoryview, stream: int = 0) -> int:
         client = self.client
         client.check_run()

@@ -8,7 +8,7 @@ MAJOR_VERSION = 7
 MINOR_VERSION = 39
 MAX_NAME_BYTES = 255
 
-IN_HEADER = struct.Struct("<IIQQIII4x")  # length, opcode, unique, node ID, user, group, thread ID
+IN_HEADER = struct.Struct("<4xIQQ8xI4x")  # opcode, unique, node ID, thread ID
 OUT_HEADER = struct.Struct("<IiQ")  # length, negative errno, unique
 INIT_IN = struct.Struct("<IIII")  # major, minor, max_readahead, flags
 INIT_FLAGS2 = struct.Struct("<I")
@@ -62,7 +62,7 @@ FATTR_SIZE = 1 << 3
 FATTR_MTIME = 1 << 5
 FATTR_MTIME_NOW = 1 << 8
 
-Operation = Callable[[int, memoryview, int], bytes]  # (node ID, arguments, thread ID) -> reply
+Operation = Callable[[int, memoryview, int], bytes | memoryview]  # node ID, arguments, thread ID
 
 
 class OperationError(Exception):

@@ -1,5 +1,7 @@
 """The FUSE operations that read a version and the overlay above it."""
 
+import contextlib
+import ctypes
 import functools
 import mmap
 import os
@@ -15,6 +17,8 @@ from pinch.mount.nodes import FIRST_CREATED_NODE_ID, Node
 from pinch.mount.writes import COUNTED_HANDLE, CREATED_FILE_FLAGS, WriteOperations
 
 MAX_READ_BYTES = 1 << 20
+MIN_LARGE_READ_BYTES = 128 << 10
+HUGE_PAGE_BYTES = 2 << 20
 MAX_WRITE_BYTES = 256 << 10
 # What a page fault reads around itself. The predictors, not the kernel, hide the network's latency.
 READAHEAD_BYTES = 32 << 10
@@ -31,6 +35,7 @@ class Operations:
         self._nodes = writes.overlay.nodes
         self._allows_direct_io = allows_direct_io
         self._open_flags = kernel.FOPEN_KEEP_CACHE | kernel.FOPEN_NOFLUSH
+        self._reply_buffer = allocate_huge_page()
         self._files: dict[int, File] = {}
         self._get_child_ordinals = functools.lru_cache(DIRECTORY_CACHE_SIZE)(
             reader.manifest.get_child_ordinals
@@ -119,10 +124,16 @@ class Operations:
         flags = CREATED_FILE_FLAGS if node_id >= FIRST_CREATED_NODE_ID else self._open_flags
         return kernel.OPEN_OUT.pack(COUNTED_HANDLE, flags)
 
-    def _read_file(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+    def _read_file(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes | memoryview:
         _, offset, size = kernel.READ_IN.unpack_from(arguments)
         if node_id not in self._nodes:
-            return self._reader.read(self._get_file(node_id), offset, size, thread_id)
+            file = self._files.get(node_id)
+            # Nothing here waits, so this thread is the leader, and the buffer's only user, until its reply.
+            if file and size >= MIN_LARGE_READ_BYTES:
+                length = self._reader.read_into_if_cached(file, offset, self._reply_buffer[:size], thread_id)
+                if length is not None:
+                    return self._reply_buffer[:length]
+            return self._reader.read(file or self._get_file(node_id), offset, size, thread_id)
         with self._writes.lock_overlay() as overlay:
             pieces = overlay.read_pieces(self._nodes[node_id], offset, size)
         return b"".join(
@@ -202,3 +213,11 @@ class Operations:
         for (forgotten_id,) in kernel.FORGET_ONE.iter_unpack(arguments[kernel.BATCH_FORGET_IN_BYTES :]):
             self._forget_node(forgotten_id, arguments, thread_id)
         return b""
+
+
+def allocate_huge_page() -> memoryview:
+    """The kernel pins a reply 4 KiB at a time, which is faster within one huge page (journal/mount.md)."""
+    memory = mmap.mmap(-1, 2 * HUGE_PAGE_BYTES, mmap.MAP_PRIVATE)
+    with contextlib.suppress(OSError):  # The kernel has no transparent huge pages.
+        memory.madvise(mmap.MADV_HUGEPAGE)
+    return memoryview(memory)[-ctypes.addressof(ctypes.c_char.from_buffer(memory)) % HUGE_PAGE_BYTES :]

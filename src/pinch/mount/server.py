@@ -25,12 +25,14 @@ from pinch.mount.operations import MAX_WRITE_BYTES, Operations
 from pinch.mount.output import OutputDirectory
 from pinch.mount.overlay import Overlay
 from pinch.mount.persistence import close_overlay, restore_overlay, save_changes
-from pinch.mount.polling import RequestPoller
+from pinch.mount.polling import RequestReader
 from pinch.mount.writes import WriteOperations
 
 M_ARENA_MAX = -8
 MAX_THREAD_COUNT = 128
 REQUEST_BUFFER_BYTES = MAX_WRITE_BYTES + mmap.PAGESIZE
+IN_HEADER_BYTES, unpack_in_header = kernel.IN_HEADER.size, kernel.IN_HEADER.unpack_from
+OUT_HEADER_BYTES, pack_out_header = kernel.OUT_HEADER.size, kernel.OUT_HEADER.pack
 
 
 class ThreadState(threading.local):
@@ -56,7 +58,7 @@ class FuseServer:
         resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
         self._descriptor = descriptor
         self._is_interruptible = is_interruptible
-        self._poller = RequestPoller(descriptor)
+        self._requests = RequestReader(descriptor)
         self._state = ThreadState()
         self._lead = threading.Lock()
         self._idle_threads = threading.Semaphore(0)
@@ -85,8 +87,8 @@ class FuseServer:
             if node.open_count:  # Invalidation makes the kernel write back a mapping's dirty pages.
                 with contextlib.suppress(OSError):
                     arguments = kernel.INVALIDATE_INODE_OUT.pack(node.node_id, 0, 0)
-                    length = kernel.OUT_HEADER.size + len(arguments)
-                    header = kernel.OUT_HEADER.pack(length, kernel.NOTIFY_INVALIDATE_INODE, 0)
+                    length = OUT_HEADER_BYTES + len(arguments)
+                    header = pack_out_header(length, kernel.NOTIFY_INVALIDATE_INODE, 0)
                     os.write(self._descriptor, header + arguments)
         with contextlib.suppress(OperationError), self._writes.lock_overlay(is_last=True):
             if summary := close_overlay(self._overlay):
@@ -105,15 +107,15 @@ class FuseServer:
             os._exit(os.EX_SOFTWARE)
 
     def _serve_requests(self) -> None:
-        state = self._state
+        state, read_request = self._state, self._requests.read_request
         buffer = state.request = memoryview(mmap.mmap(-1, REQUEST_BUFFER_BYTES, mmap.MAP_PRIVATE))
+        buffers = [buffer]
         while True:
             self._lead.acquire()
             state.is_leader = True
             while state.is_leader:
-                self._poller.wait_for_request()
                 try:
-                    length = os.readv(self._descriptor, [buffer])
+                    length = read_request(buffers)
                 except OSError as error:
                     if error.errno in (errno.ENODEV, errno.ECONNABORTED):
                         self.is_unmounted = True
@@ -121,31 +123,28 @@ class FuseServer:
                     if error.errno != errno.ENOENT:  # The request was withdrawn.
                         raise
                 else:
-                    self._answer_request(buffer[:length])
+                    self._answer_request(buffer, length)
             self._idle_threads.release()
 
-    def _answer_request(self, request: memoryview) -> None:
-        _, opcode, unique, node_id, _, _, thread_id = kernel.IN_HEADER.unpack_from(request)
-        operation = self._operations.get(opcode)
-        reply, error_number = b"", 0
-        try:
-            if operation is None:
-                error_number = errno.ENOSYS
-            else:
-                reply = operation(node_id, request[kernel.IN_HEADER.size :], thread_id)
-        except OperationError as error:
-            error_number = error.error_number
-        except PinchError:  # The agent has recorded it on the run, or is itself lost.
-            error_number = errno.EIO
+    def _answer_request(self, buffer: memoryview, length: int) -> None:
+        opcode, unique, node_id, thread_id = unpack_in_header(buffer)
+        reply: bytes | memoryview = b""
+        error_number = errno.ENOSYS
+        if operation := self._operations.get(opcode):
+            try:
+                reply, error_number = operation(node_id, buffer[IN_HEADER_BYTES:length], thread_id), 0
+            except OperationError as error:
+                error_number = error.error_number
+            except PinchError:  # The agent has recorded it on the run, or is itself lost.
+                error_number = errno.EIO
+        if opcode not in kernel.UNANSWERED_OPCODES:
+            header = pack_out_header(OUT_HEADER_BYTES + len(reply), -error_number, unique)
+            try:
+                os.writev(self._descriptor, (header, reply))
+            except OSError as error:
+                if error.errno not in (errno.ENOENT, errno.ENODEV):  # Withdrawn, or unmounted.
+                    raise
         self._waiting_requests.pop(unique, None)
-        if opcode in kernel.UNANSWERED_OPCODES:
-            return
-        header = kernel.OUT_HEADER.pack(kernel.OUT_HEADER.size + len(reply), -error_number, unique)
-        try:
-            os.writev(self._descriptor, (header, reply))
-        except OSError as error:
-            if error.errno not in (errno.ENOENT, errno.ENODEV):  # Withdrawn, or unmounted.
-                raise
 
     def _interrupt_request(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         if (unique := kernel.UNIQUE.unpack_from(arguments)[0]) in self._waiting_requests:
@@ -166,7 +165,7 @@ class FuseServer:
         """
         if (request := self._state.request) is None:
             return
-        _, opcode, unique, _, _, _, thread_id = kernel.IN_HEADER.unpack_from(request)
+        opcode, unique, _, thread_id = unpack_in_header(request)
         is_interrupted = self._waiting_requests.setdefault(unique, False)
         if self._state.is_leader:
             self._pass_lead()
@@ -178,7 +177,7 @@ class FuseServer:
             raise OperationError(errno.EINTR)
         if self._is_interruptible and is_interrupted and pending & 1 << signal.SIGINT - 1:
             # A read without a lock owner fills the page cache, and its failure would be a SIGBUS.
-            arguments = request[kernel.IN_HEADER.size :]
+            arguments = request[IN_HEADER_BYTES:]
             if (
                 opcode != Opcode.READ
                 or kernel.READ_FLAGS.unpack_from(arguments)[0] & kernel.FUSE_READ_LOCKOWNER

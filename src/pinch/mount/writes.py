@@ -72,7 +72,7 @@ class WriteOperations:
             overlay.release_descriptor(node)
 
     def _serialize(self, operation: Operation) -> Operation:
-        def run_operation(node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        def run_operation(node_id: int, arguments: memoryview, thread_id: int) -> bytes | memoryview:
             with self.lock_overlay():
                 return operation(node_id, arguments, thread_id)
 
