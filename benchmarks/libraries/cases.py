@@ -71,6 +71,10 @@ def write_zarr(directory: Path) -> None:
         zarr.create_array(directory / name, data=create_signal(MIB, 64), chunks=(1024, 16), **options)
 
 
+def write_large_zarr(directory: Path) -> None:
+    zarr.create_array(directory / "chunked", data=create_signal(MIB, 64), chunks=(256, 8), compressors=None)
+
+
 def write_movie(directory: Path) -> None:
     tifffile.imwrite(directory / "movie.tif", create_signal(2000, 128, 256))
 
@@ -171,7 +175,7 @@ CASES = {
         Case(open_session, write_session, HDF5_INTERFACES),
         Case(slice_hdf5, write_hdf5, HDF5_INTERFACES),
         Case(slice_zarr, write_zarr),
-        Case(sample_zarr, write_zarr),
+        Case(sample_zarr, write_large_zarr),
         Case(slice_shards, write_zarr),
         Case(read_frames, write_movie),
     )

@@ -165,6 +165,35 @@ def test_processes_hold_one_hdf5_file_open_with_default_locking(cluster, study, 
     assert Analysis(cluster, study, PREAMBLE + code, tmp_path).finish().stdout.split() == ["session-1"] * 4
 
 
+def test_forked_workers_share_an_open_h5py_file(cluster, study, study_directory, tmp_path):
+    """With a local file object they share its offset, and read each other's rows."""
+    code = """
+    import h5py
+    expected, signal = h5py.File(sys.argv[1])["raw"][:], h5py.File(dataset.open("signal.h5"))["raw"]
+
+    def count_correct_rows(seed):
+        rows = random.Random(seed).sample(range(len(expected)), 1000)
+        return sum((signal[row] == expected[row]).all() for row in rows)
+
+    print(count_correct_rows(9), end=" ", flush=True)
+    print(sum(multiprocessing.get_context("fork").Pool(4).map(count_correct_rows, range(4))))
+    """
+    analysis = Analysis(cluster, study, PREAMBLE + code, tmp_path, (), [study_directory / "signal.h5"])
+    assert analysis.finish().stdout == "1000 4000\n"
+
+
+def test_listing_order_is_the_same_through_every_interface(cluster, study, study_directory, tmp_path):
+    """A floating-point sum over the files of a directory depends on it."""
+    code = """
+    import fsspec
+    names = [os.path.basename(path) for path in fsspec.filesystem("pinch").ls(dataset.version, detail=False)]
+    assert names == os.listdir(root) == dataset.listdir()
+    print(*names)
+    """
+    names = Analysis(cluster, study, PREAMBLE + code, tmp_path).finish().stdout.split()
+    assert names == sorted(os.listdir(study_directory))
+
+
 @contextlib.contextmanager
 def open_with_remfile(content, response_sizes):
     class RangeHandler(BaseHTTPRequestHandler):

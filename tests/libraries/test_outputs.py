@@ -11,7 +11,7 @@ from tests.libraries.launching import create_analysis_command, run_command
 @pytest.mark.parametrize(
     "script_name, zarr_version, comparison_count",
     [
-        ("read_arrays", 3, 7),
+        ("read_arrays", 3, 9),
         ("read_hdf5", 3, 8),
         ("read_mne", 3, 4),
         ("read_nwb_zarr", 2, 2),

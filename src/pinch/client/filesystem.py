@@ -13,6 +13,7 @@ from fsspec import AbstractFileSystem
 from pinch.client.attachment import restore_reader
 from pinch.client.dataset import Dataset, create_os_error, open_dataset
 from pinch.client.file import LazyFile
+from pinch.errors import UsageError
 from pinch.model.access import Extent
 from pinch.model.manifest import File
 
@@ -139,6 +140,8 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
         """Return the dataset, the reference as it was written, and the path inside the version."""
         reference, _, relative_path = self._strip_protocol(path).lstrip("/").partition("/")
         if reference not in self._datasets:
+            if not reference:
+                raise UsageError(f"{path!r} names no dataset: expected pinch://NAME[@VERSION]/PATH")
             self._datasets[reference] = open_dataset(reference, **self._options)
         return self._datasets[reference], reference, relative_path
 

@@ -88,6 +88,11 @@ def test_existing_path_is_no_pattern(filesystem, name):
     assert filesystem.cat(f"{name}/power?/*") == {f"{name}/power1/0.0": b"plain"}
 
 
+def test_url_needs_a_dataset(filesystem):
+    with pytest.raises(pinch.UsageError, match="names no dataset"):
+        filesystem.ls("pinch://")
+
+
 def test_writes_are_refused(filesystem, name):
     path = f"{name}/lines.bin"
     for write in (filesystem.rm, filesystem.touch, filesystem.mkdir, lambda path: filesystem.pipe(path, b"")):

@@ -1,3 +1,4 @@
+import fsspec
 import numpy as np
 import scipy.io
 import tifffile
@@ -19,6 +20,11 @@ def read_images(source):
     return [*frames, tifffile.imread(source.get_file("tiled.tif"), maxworkers=4)]
 
 
+def read_archive_member(source):
+    with fsspec.open(f"zip://signal.npy::{source.get_url('signal.npz')}") as file:
+        return np.load(file)
+
+
 def map_arrays(source):
     return [
         np.memmap(source.get_file("signal.bin"), "i2", "r")[::97],
@@ -31,4 +37,5 @@ def map_arrays(source):
 
 compare_results(load_arrays)
 compare_results(read_images)
+compare_results(read_archive_member, ["mount", "url"])
 compare_results(map_arrays, ["mount"])
