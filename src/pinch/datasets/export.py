@@ -12,8 +12,8 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
-from typing import NamedTuple
 
+import msgspec
 from blake3 import blake3
 
 from pinch.cluster.files import lock_directory, sync_path
@@ -42,7 +42,7 @@ class ExportResult:
     downloaded_bytes: int = 0
 
 
-class Download(NamedTuple):
+class Download(msgspec.Struct, frozen=True, array_like=True, gc=False):
     piece: VersionPiece
     local_path: bytes
     partial_path: bytes
@@ -137,7 +137,7 @@ class _Export:
                 with convert_os_errors("write", local_path):
                     download = self._plan_entry(piece, local_path, next(states, FileState.MISSING))
             if download is not None:
-                yield download._replace(piece=piece) if piece.chunk_index else download
+                yield msgspec.structs.replace(download, piece=piece) if piece.chunk_index else download
 
     def _plan_entry(self, piece: VersionPiece, local_path: bytes, state: int) -> Download | None:
         # The comparison may have reached the path through a symlink that has been replaced since.

@@ -8,6 +8,8 @@ from collections import OrderedDict
 from collections.abc import AsyncIterator, Callable, Iterable
 from typing import NamedTuple
 
+import msgspec
+
 from pinch.cluster.process_pool import chain_items, map_in_order
 from pinch.datasets.fetcher import ChunkFetcher
 from pinch.errors import FormatError, NotFoundError
@@ -74,7 +76,7 @@ class Subtree(NamedTuple):
     page: PageReference
 
 
-class VersionPiece(NamedTuple):
+class VersionPiece(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """One chunk of a file, or the whole of an inline file, an empty file or a directory."""
 
     path: bytes

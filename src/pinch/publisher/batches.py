@@ -4,6 +4,8 @@ from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, I
 from functools import partial
 from typing import NamedTuple, Protocol, TypeVar
 
+import msgspec
+
 from pinch.model.digest import CHUNK_BYTES, count_chunks, create_chunk_reference
 from pinch.model.manifest import MAX_INLINE_BYTES
 from pinch.model.messages import Chunk, PublishRegistration
@@ -23,7 +25,7 @@ class SizedPiece(Protocol):
 P = TypeVar("P", bound=SizedPiece)
 
 
-class Piece(NamedTuple):
+class Piece(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """One chunk of a file, or the whole of an inline file, an empty file or a directory."""
 
     file: SourceFile
@@ -64,9 +66,9 @@ def create_batch_uploader(
 async def _upload_batch(uploader: Uploader, root: bytes, batch: list[Piece]) -> BatchResult:
     contents = []
     chunks = {}
-    for file, chunk_index, size in batch:
-        data = read_chunk(root, file, chunk_index) if size else b""
-        if file.size <= MAX_INLINE_BYTES:
+    for piece in batch:
+        data = read_chunk(root, piece.file, piece.chunk_index) if piece.size else b""
+        if piece.file.size <= MAX_INLINE_BYTES:
             contents.append(data)
         else:
             reference = create_chunk_reference(data)

@@ -26,9 +26,9 @@ class ManifestWriter:
 
     def add_piece(self, piece: Piece, content: bytes) -> None:
         """`content` is the piece's digest, or its data if it is inline."""
-        file, chunk_index, size = piece
+        file, chunk_index = piece.file, piece.chunk_index
         if file.size > MAX_INLINE_BYTES:
-            self.chunks.add_chunk(content, size, file.path, chunk_index)
+            self.chunks.add_chunk(content, piece.size, file.path, chunk_index)
         self._content += content
         is_last = (chunk_index + 1) * CHUNK_BYTES >= file.size
         if file.size > CHUNKS_PER_SEGMENT * CHUNK_BYTES:

@@ -22,7 +22,6 @@ from pinch.model.manifest import PageReference
 from pinch.model.messages import Chunk, CommitRequest, CommitResult, PublishRegistration
 from pinch.model.protocol import Version
 from pinch.publisher.batches import (
-    BATCH_BYTES,
     BatchResult,
     Piece,
     create_batch_uploader,
@@ -178,7 +177,7 @@ class _Publish:
             uploaded_bytes = await self._uploader.upload_chunks(pages)
             self._uploaded_bytes += uploaded_bytes
 
-        await run_for_each(upload_batch, split_into_batches(references, BATCH_BYTES), 4)
+        await run_for_each(upload_batch, split_into_batches(references), 4)
 
     async def _upload_missing_chunks(self, missing: set[ChunkReference]) -> None:
         pages = []

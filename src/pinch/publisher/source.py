@@ -8,7 +8,8 @@ import stat
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator
 from itertools import zip_longest
-from typing import NamedTuple
+
+import msgspec
 
 from pinch.errors import UsageError
 from pinch.model.digest import CHUNK_BYTES
@@ -22,7 +23,7 @@ class SourceError(UsageError):
         super().__init__(message.encode(errors="backslashreplace").decode())
 
 
-class SourceFile(NamedTuple):
+class SourceFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """A file or directory. Any write to it changes ctime_ns, which a user cannot set."""
 
     path: bytes  # Relative to the root, which is empty.
