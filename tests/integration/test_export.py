@@ -2,6 +2,7 @@
 
 import json
 import os
+import subprocess
 
 import pytest
 
@@ -14,6 +15,7 @@ from pinch.datasets.tree import VersionTree
 from pinch.model.digest import CHUNK_BYTES, create_chunk_reference
 from pinch.model.manifest import CHUNKS_PER_SEGMENT
 from pinch.publisher import batches
+from tests.support.cluster import PINCH_COMMAND
 from tests.support.faults import count_replicas
 from tests.support.trees import create_random_bytes, create_random_files, write_tree
 from tests.support.waiting import wait_until
@@ -171,3 +173,22 @@ def test_export_survives_one_bad_replica_and_names_a_lost_chunk(create_cluster, 
         text in result.stderr for text in ("chunk 0 of 'file-00000'", chunks[0].digest.hex(), "storage-0")
     )
     assert not (tmp_path / "third/file-00000").exists()
+
+
+def test_empty_path_is_not_the_working_directory(cluster, published, tmp_path):
+    for arguments in (["export", published[1], ""], ["publish", "", "study"]):
+        result = cluster.run_pinch(*arguments, cwd=tmp_path, check=False)
+        assert (result.returncode, "the path is empty" in result.stderr) == (2, True)
+
+
+@pytest.mark.parametrize("script", ['exec "$@"', 'trap "" INT; exec "$@"'])
+def test_sigterm_ends_the_export_and_its_registration(create_cluster, tmp_path, script):
+    cluster = create_cluster(2)
+    version = cluster.publish_files({"file": bytes(5000)})
+    cluster.kill_nodes(*cluster.storage_names)
+    command = ["sh", "-c", script, "sh", *PINCH_COMMAND, "export", version.label, tmp_path / "copy"]
+    with subprocess.Popen(command, env=cluster.environment, stderr=subprocess.PIPE, text=True) as process:
+        wait_until((tmp_path / "copy").exists, "the export to start")
+        process.terminate()
+        assert (process.communicate()[1].strip(), process.returncode) == ("Aborted!", 1)
+    cluster.run_pinch("delete", version.label)

@@ -6,6 +6,7 @@ import os
 import signal
 import sys
 from collections.abc import Awaitable, Callable, Iterator, Mapping
+from types import FrameType
 from typing import TypeVar
 
 import click
@@ -45,7 +46,20 @@ json_option = click.option("--json", "as_json", is_flag=True, help="Print a JSON
 
 def interrupt_on_sigterm() -> None:
     """Let the command end its registration, as it does after Ctrl-C."""
-    signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
+
+    def handle_signal(signal_number: int, frame: FrameType | None) -> None:
+        # asyncio's handler cancels the main task. A shell's background job ignores SIGINT, and has none.
+        handler = signal.getsignal(signal.SIGINT)
+        (handler if callable(handler) else signal.default_int_handler)(signal.SIGINT, frame)
+
+    signal.signal(signal.SIGTERM, handle_signal)
+
+
+def refuse_empty_path(context: click.Context, parameter: click.Parameter, path: str | None) -> str | None:
+    """An unset shell variable must not mean the working directory."""
+    if path == "":
+        raise click.BadParameter("the path is empty")
+    return path
 
 
 def call_with_version(

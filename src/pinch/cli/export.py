@@ -11,6 +11,7 @@ from pinch.cli._datasets import (
     exclude_option,
     json_option,
     processes_option,
+    refuse_empty_path,
     show_progress,
     timeout_option,
 )
@@ -25,7 +26,7 @@ from pinch.publisher.source import create_exclusion_filter
 
 @click.command()
 @click.argument("location", metavar="NAME[@VERSION][/PATH]")
-@click.argument("directory", type=click.Path(file_okay=False))
+@click.argument("directory", type=click.Path(file_okay=False), callback=refuse_empty_path)
 @click.option("--overwrite", is_flag=True, help="Replace existing files whose content differs.")
 @exclude_option
 @processes_option

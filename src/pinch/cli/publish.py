@@ -11,6 +11,7 @@ from pinch.cli._datasets import (
     interrupt_on_sigterm,
     json_option,
     processes_option,
+    refuse_empty_path,
     show_progress,
     timeout_option,
 )
@@ -21,14 +22,14 @@ from pinch.publisher.publish import PublishResult, publish_directory
 
 
 @click.command()
-@click.argument("source_directory", type=click.Path(path_type=Path))
+@click.argument("source_directory", type=click.Path(), callback=refuse_empty_path)
 @click.argument("name")
 @exclude_option
 @processes_option
 @timeout_option
 @json_option
 def command(
-    source_directory: Path,
+    source_directory: str,
     name: str,
     exclude: tuple[str, ...],
     processes: int | None,
@@ -70,7 +71,7 @@ def command(
     with contextlib.ExitStack() as progress_bar:
         publish_directory(
             config,
-            source_directory,
+            Path(source_directory),
             name,
             exclude_patterns=exclude,
             process_count=processes,

@@ -105,7 +105,8 @@ class ProcessPool(NamedTuple):
             if process_count > 1
             else contextlib.nullcontext(create_handler(self.metadata))
         ) as handle_batch:
-            results = map_in_order(handle_batch, all_batches, max(3 * process_count, 2))
+            concurrency = 3 * process_count if process_count > 1 else min(self.max_process_count, 2)
+            results = map_in_order(handle_batch, all_batches, concurrency)
             async with contextlib.aclosing(results):
                 async for batch, result in results:
                     record_result(batch, result)
