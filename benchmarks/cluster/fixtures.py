@@ -44,3 +44,12 @@ def create_source(parent_directory: Path, file_count: int, file_bytes: int) -> I
             path.parent.mkdir(exist_ok=True)
             path.write_bytes(os.urandom(file_bytes))
         yield Path(name)
+
+
+@contextlib.contextmanager
+def create_linked_source(parent_directory: Path, file_count: int, file_bytes: int) -> Iterator[Path]:
+    """The files are hard links to one, so that a large version is stored in little space."""
+    with create_source(parent_directory, 1, file_bytes) as source:
+        for index in range(1, file_count):
+            (source / "0" / str(index)).hardlink_to(source / "0" / "0")
+        yield source

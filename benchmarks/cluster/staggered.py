@@ -14,11 +14,9 @@ from pathlib import Path
 
 import click
 
-from benchmarks.cluster.fixtures import PINCH_COMMAND, create_cluster, create_source
+from benchmarks.cluster.fixtures import PINCH_COMMAND, create_cluster, create_linked_source
 from benchmarks.emulated_link import CLUSTER_ADDRESS, PROFILES, create_link
 
-FILE_BYTES = 64 << 20
-FILE_COUNT = 64  # Hard links to one file, so that the data is stored once.
 ANALYSIS = """
 import hashlib, os, random, sys, time
 descriptors = [os.open(f"{sys.argv[1]}/0/{index}", os.O_RDONLY) for index in range(64)]
@@ -43,12 +41,10 @@ def main(
 ) -> None:
     with (
         create_link(profile) as link,
-        create_source(directory, 1, FILE_BYTES) as source,
+        create_linked_source(directory, 64, 64 << 20) as source,
         create_cluster(directory, 4, CLUSTER_ADDRESS, link.cluster_prefix) as (_, _, cluster_directory),
         tempfile.TemporaryDirectory(dir=directory) as scratch_directory,
     ):
-        for index in range(1, FILE_COUNT):
-            (source / "0" / str(index)).hardlink_to(source / "0" / "0")
         environment = os.environ | {"PINCH_CONFIG": str(cluster_directory / "client.toml")}
         publish_command = [*link.cluster_prefix, *PINCH_COMMAND, "publish", source, "study"]
         subprocess.run(publish_command, env=environment, check=True, capture_output=True)

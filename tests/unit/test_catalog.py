@@ -183,6 +183,6 @@ async def test_only_a_run_without_renewals_expires(store, catalog, registry, mon
     await registry.expire_runs()
     assert len(await store.get_range("runs/")) == 2
     await registry.renew_run(version.dataset_id, renewed.key.rpartition("/")[2])
-    monkeypatch.setattr(run_registry, "CAPABILITY_LIFETIME_SECONDS", 0)
+    monkeypatch.setattr(run_registry, "REGISTRATION_LIFETIME_SECONDS", 0)
     await registry.expire_runs()
     assert [record.key for record in await store.get_range("runs/")] == [renewed.key]

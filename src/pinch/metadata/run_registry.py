@@ -12,9 +12,10 @@ from pinch.metadata.store.interface import ABSENT, KeyValueStore
 from pinch.model.protocol import AdmissionRequest
 from pinch.transport.status import ForbiddenError
 from pinch.transport.tasks import gather_all
-from pinch.transport.tokens import CAPABILITY_LIFETIME_SECONDS
 
 MAX_BATCH_RUN_COUNT = 128
+# A run that is suspended for longer keeps its capability, but no longer prevents its version's deletion.
+REGISTRATION_LIFETIME_SECONDS = 86400
 
 
 class Registration(NamedTuple):
@@ -68,12 +69,12 @@ class RunRegistry:
         await self._deletions.submit_item(f"runs/{dataset_id}/{run_id}")
 
     async def expire_runs(self) -> None:
-        """Unregister runs that were not renewed within a capability's lifetime on this monotonic clock."""
+        """Unregister runs that were not renewed within REGISTRATION_LIFETIME_SECONDS on this monotonic clock."""
         now = time.monotonic()
         runs = [(record.key, record.revision) for record in await self._store.get_range("runs/")]
         self._first_seen = {run: self._first_seen.get(run, now) for run in runs}
         for (key, revision), seen_at in self._first_seen.items():
-            if now - seen_at > CAPABILITY_LIFETIME_SECONDS:
+            if now - seen_at > REGISTRATION_LIFETIME_SECONDS:
                 await self._store.commit({key: revision}, deletes=[key])
 
     async def _commit_registrations(self, batch: list[Registration]) -> list[bool | PinchError]:
