@@ -1,8 +1,9 @@
-"""Measure fetch rate, hit cost, launch overhead, memory and publish rate: python -m benchmarks.data_path."""
+"""Measure fetch rate, hits, writes, launch, memory and publish rate: python -m benchmarks.data_path."""
 
 import argparse
 import json
 import os
+import shutil
 import statistics
 import subprocess
 import sys
@@ -14,7 +15,7 @@ from benchmarks.emulated_link import CLUSTER_ADDRESS, create_link
 from benchmarks.mix import MIB, build_environment
 
 PROBES = Path(__file__).with_name("data_path_probes.py")
-FIGURES = ("fetch", "hits", "launch", "memory")
+FIGURES = ("fetch", "hits", "writes", "launch", "memory")
 
 
 def measure_figures(options: argparse.Namespace, directory: Path) -> None:
@@ -28,12 +29,14 @@ def measure_figures(options: argparse.Namespace, directory: Path) -> None:
 
     def call_pinch(prefix: list[str], *arguments: object) -> tuple[str, float]:
         start_time = time.perf_counter()
-        result = subprocess.run(
-            [*prefix, options.pinch, *map(str, arguments)], env=environment, capture_output=True, text=True
-        )
+        command = [*prefix, options.pinch, *map(str, arguments)]
+        result = subprocess.run(command, cwd=directory, env=environment, capture_output=True, text=True)
+        seconds = time.perf_counter() - start_time
         if result.returncode:
             raise SystemExit(result.stderr)
-        return result.stdout, time.perf_counter() - start_time
+        for output_directory in directory.glob("pinch-output-*"):
+            shutil.rmtree(output_directory)
+        return result.stdout, seconds
 
     def run_probe(prefix: list[str], probe: str) -> dict[str, float]:
         limits = ["--cache-budget", "64MiB", "--max-fetch", "100%"]
@@ -75,11 +78,14 @@ def main() -> None:
     parser.add_argument("--mebibytes", type=int, default=2048, help="size of the test file")
     parser.add_argument("--directory", help="where to put the file and the cluster")
     parser.add_argument(
-        "--pinch", default=str(Path(sys.executable).with_name("pinch")), help="pinch executable"
+        "--pinch",
+        type=os.path.abspath,
+        default=str(Path(sys.executable).with_name("pinch")),
+        help="pinch executable",
     )
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=options.directory) as directory:
-        measure_figures(options, Path(directory))
+        measure_figures(options, Path(directory).absolute())
 
 
 if __name__ == "__main__":

@@ -1,10 +1,12 @@
 """The analyses of benchmarks.data_path. Each prints one JSON object of figures."""
 
 import json
+import mmap
 import os
 import random
 import statistics
 import sys
+import tempfile
 import time
 import zlib
 
@@ -60,6 +62,54 @@ def measure_hits(source: str) -> dict[str, float]:
                 time.sleep(0.05)
         for name, values in seconds.items():
             figures[f"{name} {length >> 10} KiB, us"] = statistics.median(values) * 1e6
+    return figures
+
+
+def measure_writes(source: str) -> dict[str, float]:
+    """Write through the mount, and into a directory on the output directory's file system."""
+    block = os.urandom(MIB)
+
+    def write_large_file(directory: str) -> int:
+        with open(f"{directory}/large.bin", "wb") as file:
+            for _ in range(256):
+                file.write(block)
+        return 256
+
+    def write_mapping(directory: str) -> int:
+        with open(f"{directory}/mapped.bin", "w+b") as file:
+            file.truncate(256 * MIB)
+            with mmap.mmap(file.fileno(), 0) as mapping:
+                for _ in range(256):
+                    mapping.write(block)
+        return 256
+
+    def create_small_files(directory: str) -> int:
+        for index in range(2000):
+            with open(f"{directory}/{index}.bin", "wb") as file:
+                file.write(block[:4096])
+        return 2000
+
+    def patch_file(directory: str) -> int:
+        with open(f"{directory}/data.bin", "r+b", buffering=0) as file:
+            for offset in random.Random(1).choices(range(HOT_BYTES), k=2000):
+                os.pwrite(file.fileno(), block[:100], offset)
+        return 2000
+
+    writers = {
+        "1 MiB appended": write_large_file,
+        "1 MiB mapped": write_mapping,
+        "4 KiB file": create_small_files,
+        "100 B patch": patch_file,
+    }
+    figures = {}
+    with tempfile.TemporaryDirectory(dir=os.curdir) as local_directory:
+        with open(f"{local_directory}/data.bin", "wb") as file:
+            file.write(bytes(HOT_BYTES))
+        for operation, write in writers.items():
+            for name, directory in (("local", local_directory), ("mount", os.environ["PINCH_DATA"])):
+                start_time = time.perf_counter()
+                count = write(directory)
+                figures[f"{name} {operation}, us"] = (time.perf_counter() - start_time) / count * 1e6
     return figures
 
 
