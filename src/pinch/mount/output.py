@@ -41,7 +41,7 @@ class OutputDirectory:
         """Without `path`, the directory is a new one in the working directory, created by the first write."""
         self._is_default = path is None
         if path is None:
-            parent = os.path.realpath(os.curdir)
+            parent = os.readlink("/proc/self/cwd")  # os.getcwd fails if the directory is deleted.
             parent = os.path.dirname(parent) if parent == mount_directory else parent
             path = f"{parent}/pinch-output-{time.strftime('%Y%m%d-%H%M%S')}-{os.urandom(3).hex()}"
         self.path = os.path.realpath(path)
@@ -67,13 +67,9 @@ class OutputDirectory:
         if self._is_default:
             return
         try:
-            os.makedirs(self.path, 0o700, exist_ok=True)
-            lock = os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)
-            fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            self._lock = lock
+            self._lock_directory()
             state = self.load_state()
         except BlockingIOError:
-            os.close(lock)
             raise UsageError(f"the output directory {self.path} is in use by another mount") from None
         except (OSError, msgspec.DecodeError) as error:
             raise UsageError(f"cannot use the output directory {self.path}: {error}") from None
@@ -89,6 +85,16 @@ class OutputDirectory:
                 f"the output directory {self.path} holds changes to {state.version}, "
                 f"whose content differs from that of {version.label}"
             )
+
+    def _lock_directory(self) -> None:
+        os.makedirs(self.path, 0o700, exist_ok=True)
+        descriptor = os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except OSError:
+            os.close(descriptor)
+            raise
+        self._lock = descriptor
 
     def release(self) -> None:
         if self._lock is not None:
@@ -112,8 +118,9 @@ class OutputDirectory:
             return msgspec.json.decode(file.read(), type=State)
 
     def save_state(self, version: Version, changes: list[Change]) -> None:
-        for directory in (self.path, self.state_directory):
-            os.makedirs(directory, 0o700, exist_ok=True)
+        if self._is_default and self._lock is None:
+            self._lock_directory()
+        os.makedirs(self.state_directory, 0o700, exist_ok=True)
         state = State(FORMAT_VERSION, version.label, version.manifest_digest, changes)
         with open(f"{self._state_path}.new", "wb") as file:
             file.write(msgspec.json.encode(state) + b"\n")

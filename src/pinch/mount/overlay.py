@@ -24,6 +24,7 @@ class Overlay:
         self.version_nodes: dict[int, Node] = {}
         self.has_state = output.has_state
         self.has_unsaved_changes = False
+        self.unsynced_patches: set[Node] = set()
         self._node_ids = itertools.count(FIRST_CREATED_NODE_ID)
 
     def get_node(self, node_id: int) -> Node:
@@ -225,6 +226,8 @@ class Overlay:
 
     def _prepare_write(self, node: Node) -> None:
         self._begin_change(node)
+        if node.source:
+            self.unsynced_patches.add(node)
         if node.source and not node.has_patch:
             path = self.get_stored_path(node)
             node.close_descriptor()

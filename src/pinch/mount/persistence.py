@@ -34,6 +34,11 @@ def iterate_changes(overlay: Overlay) -> Iterator[Change]:
 
 def save_changes(overlay: Overlay) -> None:
     if overlay.has_unsaved_changes:
+        # After a power failure, a range that is recorded as written must not read as zeros.
+        while overlay.unsynced_patches:
+            if (node := overlay.unsynced_patches.pop()).has_patch and node.exists:
+                os.fsync(overlay.get_descriptor(node))
+                overlay.release_descriptor(node)
         overlay.output.save_state(overlay.version, list(iterate_changes(overlay)))
         overlay.has_unsaved_changes = False
 
