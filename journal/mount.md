@@ -45,16 +45,63 @@ from 29.9 to 28.2 s in the same runs, so only about half of that is the gain. Th
 *faster* sleeping (24 to 36 against 70), because the kernel kept both processes on one CPU. Polling costs up to a core, so
 it stops after three timeouts, with fewer than 3 usable CPUs, and whenever the machine has no idle one.
 
+That last test counted the whole machine's CPUs, so it missed workers that share a CPU set. The server now also backs off,
+for 10 ms to 2 s, whenever a poll is preempted for 0.5 ms. Eight workers, each with 1,000 reads 1 ms of computing apart, on
+shared CPUs, with the machine-wide test forced to "idle"; two runs each, alternately, on a busy machine:
+
+| CPUs | Before: wall s, server CPU s | After |
+| --- | --- | --- |
+| 2 (no polling) | 6.0 to 6.7, 0.16 to 0.20 | 6.0 to 6.9, 0.15 to 0.18 |
+| 4 | 5.1 to 5.3, 1.52 | 2.4 to 2.7, 0.11 |
+
 `FUSE_NOTIFY_STORE` could push prefetched pages into the page cache and remove the round trip altogether. It was not
 built: those pages would be a cache outside the budget, and the reads that they serve would vanish from the trace.
 
+## The roofline of a request
+
+Separate runs on the busy machine differed by a factor of two. So each variant was mounted at once, and one reader went
+through them in shuffled batches. Figures are median microseconds for hits, comparable only within one table. *File* is
+Python's `open`, `read` and `close` of 100 KB; *map* is a 69 KB window of a mapping.
+
+| Variant | 4 KiB | 64 KiB | 512 KiB | 4 MiB | Map | File | Server CPU s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Local file | 2 | 7 | 29 | 267 | 7 | 25 | |
+| The server before the changes below | 38 | 70 | 169 | 1,413 | 149 | 227 | 2.6 |
+| **Roofline:** constant reply, no lookup or copy | 29 | 55 | 131 | 1,176 | 123 | | |
+| The same, from a huge page | 30 | 59 | 129 | 999 | 128 | | |
+| Reply straight from the arena (unsafe) | 36 | 69 | 186 | 1,420 | 147 | | |
+| No polling | 65 | 127 | 218 | 1,538 | 255 | 463 | 0.6 |
+| No polling, on the reader's CPU under `SCHED_IDLE` | 19 | 48 | 146 | 1,366 | 165 | 137 | 0.5 |
+
+About 80% of a request is the kernel's: waking two CPUs, and pinning and copying 4 KiB at a time. A first run of each
+analysis of the mix makes 600 to 8,200 requests, which by these costs add 0.1 to 0.8 s. A server that did nothing
+would save an estimated 2% of the mix's local time. Most of the remaining gap to handles is not the cost of requests: page faults make
+`spike_waveforms` fetch more and stall longer, and Zarr reads faster through a Pinch store than from a local directory.
+
+| Change | Gain by itself | Kept |
+| --- | --- | --- |
+| Two system calls fewer, and less Python, for each request | 1 to 2 µs at 4 KiB (0 to 9%, three comparisons) | Yes |
+| Large replies from one reused huge page | 4 MiB: 8, 14 and 22% in three comparisons; 512 KiB: 2 to 13%. Costs 2 MiB | Yes |
+| No join copy | None: the kernel then pays for the cold source | No |
+| `vmsplice` and `splice` | 512 KiB: 306 to 284. A 1 MiB reply and its header exceed the largest unprivileged pipe | No |
+| `SCHED_IDLE` on the reader's CPU | The best medians, for a fifth of the CPU. But the mean at 64 KiB rose from 83 to 117, since any busy thread starves the server, and an unprivileged thread cannot leave that policy | No |
+| The reader's CPU, with normal priority | None (91 against 79 at 4 KiB, separate runs): the woken reader moves to another CPU | No |
+| No `OPEN` requests | They rule out direct I/O. File 296 to 312, 512 KiB 258 to 622 | No |
+| `FUSE_ASYNC_DIO` | None: it does not apply to synchronous reads | No |
+| Readahead of 64 or 128 KiB | Map 217 to 244 and 371 | No |
+| More server threads or processes | Not built: 4 threads read small files as fast as locally (232 against 231) | No |
+| FUSE over io_uring | Not tried: it is off unless an administrator sets a module parameter, and Python would have to drive the rings through ctypes, without fences | No |
+
 ## Failure
 
-- `FUSE_INTERRUPT` is ignored: `np.fromfile` turns an interrupted read into a truncated array. A request is given up only
-  when its thread has a fatal signal pending. Ctrl-C reaches stalled reads through the launcher, which fails the run.
+- Under a launcher, `FUSE_INTERRUPT` is ignored: `np.fromfile` turns an interrupted read into a truncated array. A request is
+  given up only when its thread has a fatal signal pending. Ctrl-C reaches stalled reads through the launcher, which fails the run.
+- `pinch mount` honours it if SIGINT is pending and the read is not a page fault. `np.fromfile` needs a second Ctrl-C, because
+  glibc's `fseek` swallows the first failure. Failing the thread's next read too would truncate a retry silently.
 - `auto_unmount` was rejected. The agent and the mount server run in their own sessions and clean up when the launcher's
   pipe closes, and the next run removes the mount of a job that was killed whole.
 - Bug found by the promise checker: the mount server made its own admission request, which could fail while the
   launcher's succeeded. It then unmounted, and the analysis saw an empty directory. The run did exit 69. The server now
   gets the pinned version from the launcher, and a failed server leaves the mount in place.
-- The kernel returns a short count when a later piece of a split read fails. That cannot be prevented from user space.
+- The kernel returns a short count when a later piece of a split read fails. No reply changes that, and the server cannot know at the
+  first piece that others follow. It could only never answer, which hangs a failed run, or kill the reader, which the design forbids.
