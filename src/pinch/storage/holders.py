@@ -7,6 +7,7 @@ warm connections, on its own machine or subnet if there are any.
 
 import bisect
 import ipaddress
+import itertools
 from dataclasses import dataclass
 from functools import lru_cache
 
@@ -18,6 +19,7 @@ MAX_WORKER_COUNT = 1024
 HOP_SECONDS = 0.03  # A guess at how long after its source a worker has the blocks.
 PORT_BITS = 16
 # The cost of a source is its distance in workers, plus these.
+DISTANT_RANK = 6
 OTHER_HOST_COST = 6
 PENDING_HOP_COST = 2
 
@@ -71,26 +73,30 @@ class HolderTable:
 
     def _find_sources(self, key: int, block_mask: int, now: float) -> list[Worker]:
         index = bisect.bisect(self._keys, key)
-        candidates = []
-        for side in (
-            self._keys[max(index - MAX_SCANNED_COUNT, 0) : index][::-1],
-            self._keys[index : index + MAX_SCANNED_COUNT],
+        costs: dict[int, float] = {}
+        # The oldest holders keep the tree shallow when workers start in address order.
+        for first_rank, keys in (
+            (0, self._keys[max(index - MAX_SCANNED_COUNT, 0) : index][::-1]),
+            (0, self._keys[index : index + MAX_SCANNED_COUNT]),
+            (DISTANT_RANK, list(itertools.islice(self._workers, MAX_SCANNED_COUNT))),
         ):
-            rank = 0
-            for other_key in side:
-                worker = self._workers[other_key]
+            rank = first_rank
+            for other_key in keys:
+                if other_key == key or other_key in costs or not (worker := self._workers.get(other_key)):
+                    continue
                 if worker.expiry_time < now or worker.exhausted_mask == worker.held_mask:
                     self._remove_worker(other_key)
-                elif other_key != key and not block_mask & (worker.exhausted_mask | ~worker.held_mask):
-                    cost = (
+                elif not block_mask & (worker.exhausted_mask | ~worker.held_mask):
+                    costs[other_key] = (
                         rank
                         + OTHER_HOST_COST * (other_key >> PORT_BITS != key >> PORT_BITS)
                         + PENDING_HOP_COST * max(worker.ready_time - now, 0) / HOP_SECONDS
                     )
-                    candidates.append((cost, other_key))
-                    if (rank := rank + 1) == CANDIDATE_COUNT:
+                    if (rank := rank + 1) == first_rank + CANDIDATE_COUNT:
                         break
-        return [self._workers[other_key] for _, other_key in sorted(candidates)[:MAX_HOLDER_COUNT]]
+        return [
+            self._workers[other_key] for other_key in sorted(costs, key=costs.__getitem__)[:MAX_HOLDER_COUNT]
+        ]
 
     def _remove_worker(self, key: int) -> None:
         del self._workers[key], self._keys[bisect.bisect_left(self._keys, key)]
