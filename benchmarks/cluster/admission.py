@@ -7,6 +7,7 @@ It reads no chunks. benchmarks.cluster.nodes starts a suitable cluster.
 
 import asyncio
 import contextlib
+import io
 import multiprocessing
 import os
 import random
@@ -26,6 +27,7 @@ import psutil
 import uvloop
 
 from benchmarks.cluster.fixtures import create_source
+from benchmarks.cluster.nodes import find_node_processes
 from pinch.agent.metadata_client import MetadataClient
 from pinch.cluster.administration import call_cluster, fetch_status
 from pinch.config import ClientConfig, load_client_config
@@ -135,13 +137,9 @@ def generate_load(
     async def start_runs() -> None:
         await asyncio.gather(*map(start_run, range(process_index, load.run_count, load.process_count)))
 
-    uvloop.run(start_runs())
+    with contextlib.redirect_stderr(io.StringIO()):  # Each refused run prints a notice.
+        uvloop.run(start_runs())
     return latencies, errors
-
-
-def find_replica_processes(log_directory: Path | None) -> dict[str, psutil.Process]:
-    paths = sorted(log_directory.glob("metadata-*.pid")) if log_directory else []
-    return {path.stem: psutil.Process(int(path.read_text())) for path in paths}
 
 
 def measure_load(
@@ -198,7 +196,7 @@ def main(
         publish_directory(config, source, name)
     create_load = partial(Load, config, name, has_distinct_arguments=distinct_arguments)
     generate_load(create_load(8, 0.5, 0.1, process_count=1), time.monotonic(), 0)  # Stores the first traces.
-    replicas = find_replica_processes(log_directory)
+    replicas = find_node_processes(log_directory, "metadata") if log_directory else {}
     status = call_cluster(fetch_status, config)
     leader_name = next(replica.name for replica in status.metadata_replicas if replica.is_leader)
     print(f"{len(status.storage_nodes)} storage nodes")

@@ -25,6 +25,7 @@ from pathlib import Path
 
 import click
 import msgspec
+import psutil
 
 from pinch.cluster.administration import call_cluster, fetch_status
 from pinch.cluster.node import run_node
@@ -74,6 +75,11 @@ def provision_cluster(directory: Path, hosts: list[str], storage_node_count: int
 
 def load_members(directory: Path) -> list[Member]:
     return msgspec.json.decode((directory / MEMBERS_FILE_NAME).read_bytes(), type=list[Member])
+
+
+def find_node_processes(log_directory: Path, role: NodeRole) -> dict[str, psutil.Process]:
+    paths = sorted(log_directory.glob(f"{role}-*.pid"))
+    return {path.stem: psutil.Process(int(path.read_text())) for path in paths}
 
 
 def serve_node(

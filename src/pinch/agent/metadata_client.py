@@ -6,8 +6,9 @@ from typing import TypeVar
 
 import msgspec
 
+from pinch.agent.record import print_notice
 from pinch.errors import FormatError
-from pinch.transport.failover import send_with_failover
+from pinch.transport.failover import MAX_BUSY_SECONDS, BusyError, send_with_failover
 from pinch.transport.pipelined_client import PipelinedClient
 
 HEDGE_DELAY_SECONDS = 0.75
@@ -23,6 +24,7 @@ class MetadataClient:
         self.addresses = random.sample(addresses, len(addresses))  # The last to answer comes first.
         self._tls_context = tls_context
         self._client = PipelinedClient(tls_context, SILENCE_TIMEOUT_SECONDS)
+        self._has_waited = False
 
     def with_addresses(self, addresses: list[str]) -> "MetadataClient":
         return MetadataClient(addresses, self._tls_context)
@@ -42,9 +44,19 @@ class MetadataClient:
     async def request(self, method: str, target: str, token: str, message: object, timeout: float) -> bytes:
         """Return the first successful response's body. Every call is idempotent."""
         body = None if message is None else msgspec.msgpack.encode(message)
+
+        async def send_attempt(address: str) -> bytes:
+            try:
+                return await self._client.send_request(address, method, target, token, body)
+            except BusyError:
+                if not self._has_waited:
+                    self._has_waited = True
+                    print_notice(f"the cluster is busy; waiting up to {MAX_BUSY_SECONDS} s for admission")
+                raise
+
         return await send_with_failover(
             self.addresses,
-            lambda address: self._client.send_request(address, method, target, token, body),
+            send_attempt,
             timeout,
             min(HEDGE_DELAY_SECONDS, timeout / len(self.addresses)),
             UNREACHABLE_TIMEOUT_SECONDS,

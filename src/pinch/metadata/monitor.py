@@ -5,7 +5,6 @@ A wrong verdict costs repair traffic, never data, so the replicas need no leader
 
 import asyncio
 import logging
-import math
 import time
 
 from msgspec.structs import replace
@@ -13,6 +12,7 @@ from msgspec.structs import replace
 from pinch.cluster.settings import NodeSettings
 from pinch.errors import PinchError
 from pinch.metadata.catalog import Catalog
+from pinch.metadata.failure_detector import FailureDetector
 from pinch.metadata.prober import Prober
 from pinch.model.balancing import update_placement
 from pinch.model.messages import Heartbeat
@@ -21,12 +21,7 @@ from pinch.storage.epoch import EpochFence
 from pinch.transport.client import HttpClient, decode_message
 from pinch.transport.tasks import capture_error, gather_all, repeat_forever
 
-MIN_FAILED_PROBE_COUNT = 3  # A replica that was itself paused sees one failure, however long it took.
 MAX_PROBES_PER_SECOND = 500
-START_GRACE_FACTOR = 3
-# Many silent nodes suggest overload or a network fault, which repair traffic would make worse.
-MAX_INDEPENDENT_FAILURE_COUNT = 8
-CORRELATED_FAILURE_FACTOR = 6
 SETTLING_INTERVAL_SECONDS = 10
 MIN_PROBE_TIMEOUT_SECONDS = 2
 MAX_PROBE_TIMEOUT_SECONDS = 5
@@ -62,8 +57,7 @@ class Monitor:
             max(self._timeout_seconds / 4, MIN_PROBE_TIMEOUT_SECONDS), MAX_PROBE_TIMEOUT_SECONDS
         )
         self._prober = Prober(settings, self._probe_timeout_seconds)
-        self._failures: dict[str, tuple[float, int]] = {}  # Name -> (first failed probe's time, count).
-        self._correlated_until = 0.0
+        self._detector = FailureDetector(self._timeout_seconds)
         self._epoch = 0
         self._next_settling_time = 0.0
 
@@ -84,13 +78,18 @@ class Monitor:
             placement = await self._fence.refresh_placement()
         except PinchError:
             self.heartbeats = {}
-            self._failures.clear()  # Without a quorum, nodes cannot reach the current epoch.
+            self._detector.clear_failures()  # Without a quorum, nodes cannot reach the current epoch.
             raise
         started_at = time.monotonic()
         if placement.epoch != self._epoch:
             self._epoch, self._next_settling_time = placement.epoch, started_at + SETTLING_INTERVAL_SECONDS
         self.heartbeats = await self.probe_nodes(placement)
-        dead_names = self._record_failures(placement, started_at)
+        silent_names = {
+            member.name for member in placement.members if member.is_live
+        } - self.heartbeats.keys()
+        dead_names = self._detector.record_round(
+            silent_names, self._prober.answer_times, started_at, time.monotonic()
+        )
         if dead_names:
             dead_names -= await self._fetch_names_seen_by_peers()
         members = [
@@ -122,27 +121,6 @@ class Monitor:
                 level, state = (logging.INFO, "live") if member.is_live else (logging.WARNING, "dead")
                 logger.log(level, "%s is %s", member.name, state, extra={"storage_node": member.name})
         await asyncio.sleep(started_at + len(members) / MAX_PROBES_PER_SECOND - time.monotonic())
-
-    def _record_failures(self, placement: Placement, probed_at: float) -> set[str]:
-        """Return the names of the live members that have been silent for the failure timeout."""
-        answer_times = self._prober.answer_times
-        failures = {}
-        for member in placement.members:
-            if member.is_live and member.name not in self.heartbeats:
-                failed_at, count = self._failures.get(member.name, (probed_at, 0))
-                if answer_times.get(member.name, -math.inf) < failed_at:  # A late answer resets the timeout.
-                    failures[member.name] = (failed_at, count + 1)
-        self._failures = failures
-        if len(failures) > MAX_INDEPENDENT_FAILURE_COUNT:
-            self._correlated_until = time.monotonic() + self._timeout_seconds  # For the last to recover.
-        factor = CORRELATED_FAILURE_FACTOR if time.monotonic() < self._correlated_until else 1
-        return {
-            name
-            for name, (failed_at, count) in failures.items()
-            if count >= MIN_FAILED_PROBE_COUNT
-            and time.monotonic() - failed_at
-            >= self._timeout_seconds * max(factor, 1 if name in answer_times else START_GRACE_FACTOR)
-        }
 
     async def _fetch_names_seen_by_peers(self) -> set[str]:
         results = await gather_all(

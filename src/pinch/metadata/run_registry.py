@@ -69,7 +69,7 @@ class RunRegistry:
         await self._deletions.submit_item(f"runs/{dataset_id}/{run_id}")
 
     async def expire_runs(self) -> None:
-        """Unregister runs that were not renewed within REGISTRATION_LIFETIME_SECONDS on this monotonic clock."""
+        """Unregister runs not renewed within REGISTRATION_LIFETIME_SECONDS on this monotonic clock."""
         now = time.monotonic()
         runs = [(record.key, record.revision) for record in await self._store.get_range("runs/")]
         self._first_seen = {run: self._first_seen.get(run, now) for run in runs}

@@ -1,0 +1,47 @@
+"""The admission queue, and the group commit behind it."""
+
+import asyncio
+import contextlib
+import uuid
+
+import pytest
+from aiohttp import web
+
+from pinch.metadata import admission_queue
+from pinch.metadata.catalog import Catalog
+from pinch.metadata.run_registry import RunRegistry
+from pinch.model.protocol import AdmissionRequest
+from tests.unit.test_catalog import publish_version, store  # noqa: F401
+
+
+async def test_a_full_queue_refuses_with_retry_after_and_then_recovers(monkeypatch):
+    monkeypatch.setattr(admission_queue, "MAX_WAIT_SECONDS", 0.01)
+    queue = admission_queue.AdmissionQueue()
+    for _ in range(2):
+        async with contextlib.AsyncExitStack() as stack:
+            for _ in range(admission_queue.MAX_ACTIVE_COUNT):
+                await stack.enter_async_context(queue.hold_slot())
+            with pytest.raises(web.HTTPTooManyRequests) as refusal:
+                await stack.enter_async_context(queue.hold_slot())
+            assert refusal.value.headers["Retry-After"] == "1"
+
+
+async def test_concurrent_runs_share_transactions_despite_retries_and_a_stale_cache(store):  # noqa: F811
+    catalog = Catalog(store)
+    registry = RunRegistry(store, catalog)
+    requests = [AdmissionRequest("study", "", uuid.uuid4().hex, None) for _ in range(200)]
+
+    async def admit_runs(selected):
+        records = await asyncio.gather(*(registry.admit_run(request, "user") for request in selected))
+        return [record.version.number for record in records]
+
+    dataset_id = (await publish_version(catalog, "first")).dataset_id
+    await admit_runs(requests[:1])
+    store.operation_count = 0
+    assert await admit_runs(requests[1:100]) == [1] * 99
+    assert store.operation_count == 1
+    await publish_version(catalog, "second")
+    assert await admit_runs(requests[90:] + requests[-5:]) == [1] * 10 + [2] * 105
+    assert len(await store.get_range("runs/")) == 200
+    await asyncio.gather(*(registry.end_run(dataset_id, request.run_id) for request in requests))
+    assert await store.get_range("runs/") == []

@@ -1,0 +1,77 @@
+"""Failover, hedging and waiting for a busy replica."""
+
+import asyncio
+import math
+
+import pytest
+
+from pinch.errors import AdmissionError, NotFoundError, UnavailableError
+from pinch.transport import failover
+from pinch.transport.failover import BusyError, ConnectionFailedError, send_with_failover
+
+SILENT = object()
+
+
+class Replicas:
+    """Each replica gives its outcomes in order, and then repeats the last."""
+
+    def __init__(self, **outcomes):
+        self.outcomes = outcomes
+        self.addresses = list(outcomes)
+        self.requests = []
+
+    async def send_request(self, address):
+        self.requests.append(address)
+        outcomes = self.outcomes[address]
+        outcome = outcomes.pop(0) if len(outcomes) > 1 else outcomes[0]
+        if outcome is SILENT:
+            await asyncio.Event().wait()
+        if isinstance(outcome, Exception):
+            raise outcome
+        return outcome
+
+    async def call(self, timeout_seconds=60, hedge_delay_seconds=60, unreachable_timeout_seconds=math.inf):
+        return await send_with_failover(
+            self.addresses,
+            self.send_request,
+            timeout_seconds,
+            hedge_delay_seconds,
+            unreachable_timeout_seconds,
+        )
+
+
+async def test_silent_and_failed_replicas_are_passed_and_the_answering_one_comes_first():
+    replicas = Replicas(a=[SILENT], b=[ConnectionFailedError("b")], c=[UnavailableError("c"), b"reply"])
+    assert await replicas.call(hedge_delay_seconds=0.01) == b"reply"
+    assert replicas.addresses[0] == "c"
+    assert replicas.requests.count("a") == 1
+
+
+async def test_an_error_that_every_replica_would_give_is_not_retried():
+    replicas = Replicas(a=[NotFoundError("absent")], b=[b"reply"])
+    with pytest.raises(NotFoundError):
+        await replicas.call()
+
+
+async def test_refused_connections_fail_early_and_name_each_replica():
+    replicas = Replicas(a=[ConnectionFailedError("a refused")], b=[ConnectionFailedError("b refused")])
+    with pytest.raises(UnavailableError, match="a refused; b refused"):
+        await replicas.call(unreachable_timeout_seconds=0)
+    assert replicas.requests == ["a", "b"]
+
+
+async def test_silence_fails_at_the_timeout():
+    with pytest.raises(UnavailableError, match="the request to a timed out"):
+        await Replicas(a=[SILENT]).call(timeout_seconds=0.01)
+
+
+async def test_only_the_busy_replica_is_asked_again():
+    replicas = Replicas(a=[BusyError("full", 0.01)] * 3 + [b"reply"], b=[b"other"])
+    assert await replicas.call() == b"reply"
+    assert replicas.requests == ["a"] * 4
+
+
+async def test_a_replica_that_stays_busy_refuses_the_run(monkeypatch):
+    monkeypatch.setattr(failover, "MAX_BUSY_SECONDS", 0.05)
+    with pytest.raises(AdmissionError, match=r"overloaded.*full"):
+        await Replicas(a=[BusyError("full", 0.01)]).call()
