@@ -31,8 +31,7 @@ def check_fetch_limit(events: list[Event]) -> Violations:
         if not get_pinned_version(run) or was_killed(run) or run["has_hung"]:
             continue
         distinct_bytes = count_distinct_bytes(run)
-        # Cached blocks are served beyond the limit, which the guarantees bound by the cache budget.
-        if run["max_fetch_bytes"] and distinct_bytes > run["max_fetch_bytes"] + run["budget_bytes"]:
+        if run["max_fetch_bytes"] and distinct_bytes > run["max_fetch_bytes"]:
             yield run, f"{distinct_bytes} distinct bytes were read with --max-fetch {run['max_fetch_bytes']}"
         if run["report"] and run["report"]["bytes_fetched"] < distinct_bytes:
             yield run, f"bytes_fetched is {run['report']['bytes_fetched']}, but {distinct_bytes} were read"
