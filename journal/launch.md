@@ -15,7 +15,7 @@ The floor is the agent's own imports, about 200 ms from `exec`, plus the end. Of
 
 ## Gains
 
-Each row but the first takes one change out of the result. 30 runs each.
+Each of the last three rows takes one change out of the result. 30 runs each.
 
 | Variant | Total, ms | CPU, ms |
 | --- | --- | --- |
@@ -47,8 +47,8 @@ to have seldom got the interpreter lock. A shorter switch interval did not help.
 - **Not waiting for the end of the registration** would save about 35 ms. A container or a batch system kills what outlives
   the launcher, and after a long run the connection to the replica may be cold, so the last trace segment would be lost and the
   run would stay registered.
-- **A TCP handshake started by the launcher**, which has the configuration 40 ms before the agent can connect, would save
-  an estimated 20 to 35 ms. The socket would have to pass through four layers, down to the failover client.
+- **A TCP handshake started by the launcher**, which has the configuration 40 ms before the agent can connect, saved 7 ms
+  of 270 in a prototype (17 ms before the analysis; 30 runs each). The socket has to pass through four layers for that.
 - **A shared agent** has its imports done, but the launcher's imports and the round trips remain: 241 against 256 ms.
 - Without bytecode, as in an editable install that cannot write it, every launch compiles its modules. `scripts/setup` now
   compiles them.

@@ -9,7 +9,7 @@ from pinch.errors import PinchError
 
 def main() -> None:
     if sys.argv[1:2] == ["run"]:
-        gc.disable()  # The launcher allocates little but modules.
+        gc.disable()  # Until the imports are done.
         from pinch.launcher.children import fork_spare_agent
 
         if len(os.sched_getaffinity(0)) > 1:  # On one core, importing modules twice only costs time.
