@@ -49,6 +49,10 @@ It was half of the memory limit, at most 2 GiB, which left a real worker's 50 GB
 space for every run would take it from the analysis's outputs, and from runs that need a few megabytes. The default tier is
 therefore allocated as it fills. A failed write already only dropped the block.
 
+The scheduler alone, filled as for a 50 GB budget (750,000 slots), first took 29 ms and 29 MiB to construct, and its tables
+peaked at 439 MiB against an allowance of 367. With a lazy free list and 640 bytes a slot, these are 2 ms, and 408 against
+457 MiB. One step still pauses for up to 0.25 s of CPU at that size.
+
 ## --max-fetch and hits
 
 A hit does not ask the agent, so a run could read the limit by demand, and then whatever prefetch had left in the cache.

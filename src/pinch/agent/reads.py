@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import math
 import time
 from collections import deque
 from collections.abc import Callable
@@ -197,9 +198,10 @@ class ReadTracker:
         if miss.limit_deadline is None:
             timeout = self._services.settings.stall_timeout
             if not any(other.limit_deadline is not None for other in self._misses.values()):
+                deadline = f" within {timeout:g} s" if math.isfinite(timeout) else ""
                 print_notice(
                     f"reads of {session.version.label} have reached {limit} and are stalled. "
-                    f"To raise it, run within {timeout:g} s: {self._raise_command}"
+                    f"To raise it, run{deadline}: {self._raise_command}"
                 )
             miss.limit_deadline = time.monotonic() + timeout
         elif time.monotonic() > miss.limit_deadline:
