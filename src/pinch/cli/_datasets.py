@@ -32,7 +32,7 @@ exclude_option = click.option(
 processes_option = click.option(
     "--processes",
     type=click.IntRange(1, 256),
-    help="Transfer processes; each needs up to 300 MiB.  [default: the CPU count, from 4 to 16]",
+    help="Transfer processes; each needs up to 400 MiB.  [default: the CPU count, from 4 to 16]",
 )
 timeout_option = click.option(
     "--timeout",
