@@ -25,8 +25,11 @@ Each of the last three rows takes one change out of the result. 30 runs each.
 | Without sending the admission request before the agent's remaining imports | 313 | 339 |
 | With the garbage collector on during imports | 302 | 371 |
 
-The early fork imports msgspec and the messages twice, which costs 30 ms of CPU and 1 MiB. On one core it was slower than a
+The early fork imports msgspec and the messages twice, which costs 30 ms of CPU and 2 MiB. On one core it was slower than a
 late fork (458 against 421 ms), so it needs two.
+
+In a later comparison of 30 runs each, with other changes to the agent included, the total was 240 ms (212 to 303) against
+276 (230 to 385).
 
 ## Overlapping imports with admission
 
