@@ -148,7 +148,6 @@ def test_a_file_that_is_no_report_is_refused(tmp_path, content):
         ),
         ({"late_count": 900, "bytes_read": MIB}, "contiguous"),
         ({"distinct_bytes_fetched": 4900 * MIB}, "--max-fetch"),
-        ({"cache_budget_bytes": 50_000 * MIB, "peak_cache_bytes": 100 * MIB}, "--cache-budget 125MiB"),
         ({"missing_chunks": [MissingChunk("study@1", "file", 0, "00", {"node": "absent"})]}, "pinch doctor"),
     ],
 )
@@ -157,6 +156,14 @@ def test_advice_follows_the_figures(fields, expected_action):
     actions = [advice.action for advice in create_advice(run, decode_timeline(run.timeline))]
     assert len(actions) <= 2
     assert any(expected_action in action for action in actions)
+
+
+def test_a_sustained_rate_corrects_the_schedulers_estimate_of_the_link():
+    def estimate_bandwidth(rate):
+        counters = [Counters(index / 4, 0, 0, 0, rate * index // 4, 0, 0, 0) for index in range(10)]
+        return Timeline(counters, {}, 0.02, 200, 0, True).estimate_bandwidth()
+
+    assert (estimate_bandwidth(160), estimate_bandwidth(20)) == (160, 200)
 
 
 class PageParser(HTMLParser):

@@ -33,7 +33,7 @@ RECENT_RUN_COUNT = 20
 @click.option(
     "--round-trip",
     metavar="MILLISECONDS",
-    type=click.FloatRange(0, 1000),
+    type=click.IntRange(0, 1000),
     help="The worker's round trip to the cluster. [default: measured from here]",
 )
 @click.option(
@@ -48,7 +48,7 @@ def command(
     analysis: tuple[str, ...],
     cache_budget: str | None,
     max_fetch: str | None,
-    round_trip: float | None,
+    round_trip: int | None,
     bandwidth: str | None,
     as_json: bool,
 ) -> None:
@@ -85,7 +85,7 @@ def find_measured_bandwidth() -> float:
     for run in itertools.islice(iterate_runs(), RECENT_RUN_COUNT):
         with contextlib.suppress(FormatError):
             if (timeline := decode_timeline(run.timeline)) and timeline.bytes_per_second != initial_rate:
-                return timeline.bytes_per_second
+                return timeline.estimate_bandwidth()
     return initial_rate
 
 

@@ -4,7 +4,6 @@ import math
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from pinch.model.digest import BLOCK_BYTES
 from pinch.model.names import format_size
 from pinch.reports.formatting import format_duration, format_share
 from pinch.reports.history import RecordedRun
@@ -17,7 +16,6 @@ MIN_WASTED_SHARE = 0.25
 NEAR_LIMIT_SHARE = 0.8
 MIN_READ_AMPLIFICATION = 4
 MIN_WINDOW_BYTES = 64 << 20  # With less, the prefetch window cannot cover a slow link's latency.
-MIN_EXCESS_BUDGET_BYTES = 4 << 30
 BUDGET_SLACK = 1.25
 
 
@@ -28,9 +26,10 @@ class Advice(NamedTuple):
 
 def create_advice(run: RecordedRun, timeline: Timeline | None) -> list[Advice]:
     advice = list(iterate_limit_advice(run, timeline))
-    if timeline and run.stall_seconds > max(MIN_STALL_SECONDS, MIN_STALL_SHARE * run.wall_seconds):
+    is_slowed = run.stall_seconds > max(MIN_STALL_SECONDS, MIN_STALL_SHARE * run.wall_seconds)
+    if timeline and is_slowed and run.failure is None:
         advice += iterate_stall_advice(run, timeline)
-    if advice or timeline is None:
+    if advice or timeline is None or run.failure:
         return advice
     reason = f"Reads waited for {format_duration(run.stall_seconds)} of {format_duration(run.wall_seconds)}."
     return [Advice("Nothing", reason)]
@@ -56,12 +55,6 @@ def iterate_limit_advice(run: RecordedRun, timeline: Timeline | None) -> Iterato
             f"It fetched {format_size(run.distinct_bytes_fetched)}, and the limit is "
             f"{format_size(timeline.max_fetch_bytes)}. At the limit, prefetch stops and then reads stall.",
         )
-    if run.status == "succeeded" and run.cache_budget_bytes - run.peak_cache_bytes > MIN_EXCESS_BUDGET_BYTES:
-        yield Advice(
-            f"Pass {format_budget_option(run.peak_cache_bytes)} to free space for other jobs",
-            f"The cache held at most {format_size(run.peak_cache_bytes)} of its "
-            f"{format_size(run.cache_budget_bytes)}.",
-        )
 
 
 def iterate_stall_advice(run: RecordedRun, timeline: Timeline) -> Iterator[Advice]:
@@ -78,32 +71,24 @@ def iterate_stall_advice(run: RecordedRun, timeline: Timeline) -> Iterator[Advic
             f"{format_size(repeated_bytes)} were fetched again after eviction, because the working set of "
             f"{format_size(run.distinct_bytes_read)} does not fit in {format_size(run.cache_budget_bytes)}.",
         )
-    replay = run.predictors.get("replay")
-    is_replayed = replay is not None and replay.used_blocks * BLOCK_BYTES > run.distinct_bytes_read / 2
-    transfer_seconds = run.bytes_fetched / max(timeline.bytes_per_second, 1)
+    transfer_seconds = run.bytes_fetched / timeline.estimate_bandwidth()
     # A late read after a miss is part of that miss's cost: a predictor has only just started.
     if (
         miss_count * timeline.round_trip_seconds > MIN_MISS_SHARE * run.stall_seconds
         or miss_count > late_count
     ):
         yield Advice(
-            "Seed any random choice of reads, or announce them with dataset.prefetch"
-            if is_replayed
-            else "Run it again, or announce the reads with dataset.prefetch",
+            "Run it again with any random seed fixed, or announce the reads with dataset.prefetch",
             f"Nothing had requested {miss_count:,} reads ({format_share(miss_count, run.read_count)}), and "
             f"each waited for a round trip of {timeline.round_trip_seconds * 1000:.1f} ms or more. "
-            + (
-                "The run departed from the trace that it followed."
-                if is_replayed
-                else "A run that makes the same reads will prefetch them from this run's trace."
-            ),
+            "A run that makes the same reads will prefetch them from this run's trace.",
         )
     elif transfer_seconds > run.stall_seconds:
         yield Advice(
             "Use a worker with a faster link to the cluster",
             f"{late_count:,} reads were predicted but arrived late. Transferring "
             f"{format_size(run.bytes_fetched)} takes {format_duration(transfer_seconds)} at about "
-            f"{format_size(timeline.bytes_per_second)}/s.",
+            f"{format_size(timeline.estimate_bandwidth())}/s.",
         )
     elif is_cache_full and run.cache_budget_bytes < MIN_WINDOW_BYTES:
         if not is_thrashing:

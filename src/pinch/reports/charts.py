@@ -19,6 +19,7 @@ MIN_LABEL_SPACING = 0.05
 LABEL_HEAD_CHARACTERS = 7
 LABEL_TAIL_CHARACTERS = 17
 MAX_LISTED_FILE_COUNT = 8
+MIN_BUDGET_SHARE = 0.1  # A cache that stays below this would be a flat line on the budget's scale.
 
 
 class Tick(NamedTuple):
@@ -143,8 +144,14 @@ class TimelineCharts:
             "memory": self._get_values(lambda counters: counters.memory_bytes)[1:],
             "disk": self._get_values(lambda counters: counters.disk_bytes)[1:],
         }
-        chart, top = create_stacked_chart(series, format_size, max(budget_bytes * 1.05, 1), get_size_unit)
-        chart.limit = Tick(budget_bytes / top, f"budget {format_size(budget_bytes)}")
+        peak_bytes = max(series["memory"]) + max(series["disk"])
+        is_in_scale = peak_bytes > MIN_BUDGET_SHARE * budget_bytes
+        min_top = budget_bytes * 1.05 if is_in_scale else peak_bytes * 1.2
+        chart, top = create_stacked_chart(series, format_size, max(min_top, 1), get_size_unit)
+        label = f"budget {format_size(budget_bytes)}"
+        chart.limit = (
+            Tick(budget_bytes / top, label) if is_in_scale else Tick(1, f"{label}, above this scale")
+        )
         return chart
 
     def count_waits_by_file(self) -> Sequence[tuple[str, int]]:

@@ -51,8 +51,11 @@ def record_run(report: Report, command: Sequence[str], started_at: float) -> Rec
             with contextlib.suppress(FileNotFoundError):  # Another run has removed it.
                 os.remove(expired_path)
         path = os.path.join(directory, f"{time.time_ns():020}-{run.run_id}.json")
-        with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
-            file.write(msgspec.json.encode(run))
+        try:
+            with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
+                file.write(msgspec.json.encode(run))
+        except OSError:
+            os.remove(path)
     return run
 
 
@@ -69,7 +72,7 @@ def list_run_files() -> list[str]:
 def iterate_runs(id_prefix: str = "") -> Iterator[RecordedRun]:
     for path in list_run_files():
         if path.rpartition("-")[2].startswith(id_prefix):
-            with contextlib.suppress(UsageError):  # It is being written, or the disk was full.
+            with contextlib.suppress(UsageError):  # It is being written, or damaged.
                 yield load_run(path)
 
 

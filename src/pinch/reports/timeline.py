@@ -52,10 +52,18 @@ class Timeline(msgspec.Struct):
     counters: Annotated[list[Counters], msgspec.Meta(min_length=1)]
     samples: dict[Outcome, AccessSample]
     round_trip_seconds: float
-    bytes_per_second: float
+    bytes_per_second: float  # The scheduler's estimate, which follows bursts.
     max_fetch_bytes: int
     is_prefetch_enabled: bool
     format_version: Literal[1] = 1
+
+    def estimate_bandwidth(self) -> float:
+        """Return the highest rate that lasted for a second, if the run kept its link busy for that long."""
+        rates = [0.0]
+        for start in self.counters:
+            if end := next((item for item in self.counters if item.seconds >= start.seconds + 1), None):
+                rates.append((end.bytes_fetched - start.bytes_fetched) / (end.seconds - start.seconds))
+        return max(max(rates) if max(rates) > self.bytes_per_second / 2 else self.bytes_per_second, 1)
 
     def encode(self) -> bytes:
         return zlib.compress(msgspec.msgpack.encode(self), 1)
