@@ -9,9 +9,10 @@ import click
 
 @click.command()
 def command() -> None:
-    """Start a throwaway cluster, publish, run an analysis twice, compare with the local copy, and clean up.
+    """Try Pinch on a throwaway cluster.
 
-    It needs about 1.2 GiB in the temporary directory.
+    It publishes a dataset, runs an analysis twice, compares with the local copy, and cleans up. It needs
+    about 1.2 GiB in the temporary directory.
     """
     from pinch.demo.steps import run_demo
 

@@ -16,9 +16,10 @@ STATUS_COLORS = {"ok": "green", "warning": "yellow", "failed": "red"}
 @click.option("--no-mount", is_flag=True, help="Do not check FUSE, which handles do not need.")
 @click.option("--json", "as_json", is_flag=True, help="Print a JSON array.")
 def command(reference: str | None, cache_budget: str | None, no_mount: bool, as_json: bool) -> None:
-    """Check FUSE, scratch space, the token and the way to every node, and name each remedy.
+    """Check that runs can work on this machine, and name each remedy.
 
-    With NAME, the token must grant that dataset. The exit status is 1 if a run would fail.
+    It checks FUSE, scratch space, the token and the connection to every node. With NAME, the token must grant
+    that dataset. The exit status is 1 if a run would fail.
     """
     from pinch.doctor.cluster import check_cluster
     from pinch.doctor.machine import check_cache, check_history, check_mount

@@ -52,9 +52,10 @@ def command(
     bandwidth: str | None,
     as_json: bool,
 ) -> None:
-    """Estimate the bytes and stall time of `pinch run` with the same arguments, without running COMMAND.
+    """Estimate a run's bytes and stall time, without running it.
 
-    It simulates the trace of the most similar earlier run, by any user, starting from an empty cache.
+    Pass the arguments of `pinch run`. It simulates the trace of the most similar earlier run, by any user,
+    starting from an empty cache.
     """
     from pinch.cluster.administration import call_cluster
     from pinch.planning.download import download_trace

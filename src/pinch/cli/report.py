@@ -12,10 +12,10 @@ from pinch.reports.history import find_run
     "-o", "--output", metavar="FILE", help="Write here, or to - for stdout. [default: pinch-run-ID.html]"
 )
 def command(selector: str | None, output: str | None) -> None:
-    """Write one self-contained HTML page about a run, and print its path.
+    """Write a self-contained HTML page about a run.
 
     RUN is the start of an ID from `pinch runs`, or a file from `pinch run --report`. The default is the last
-    run. The page shows the run's command and some of the paths that it read.
+    run. It prints the page's path. The page shows the run's command and some of the paths that it read.
     """
     from pinch.reports.page import render_page
 

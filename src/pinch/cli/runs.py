@@ -28,7 +28,7 @@ MAX_COMMAND_WIDTH = 60
 )
 @click.option("--json", "as_json", is_flag=True, help="Print reports as JSON, without their timelines.")
 def command(selector: str | None, count: int, as_json: bool) -> None:
-    """List your last runs on this machine, or show one with the version digest to cite.
+    """List your last runs, or show one with the digest to cite.
 
     RUN is the start of an ID from the list, or a file from `pinch run --report`.
     """

@@ -1,4 +1,4 @@
-"""Checks of the client configuration, the token, and the way to each node."""
+"""Checks of the client configuration, the token, and the connection to each node."""
 
 from collections.abc import AsyncIterator
 
