@@ -22,7 +22,9 @@ def collect_node_metrics(
     data_directory: Path, fence: EpochFence, reader: ChunkReader, verifier: TokenVerifier
 ) -> Iterator[Metric]:
     usage = shutil.disk_usage(data_directory)
-    yield Gauge("pinch_disk_size_bytes", "Size of the data directory's file system.", usage.total)
+    yield Gauge(
+        "pinch_disk_size_bytes", "Used and free space, without reserved blocks.", usage.used + usage.free
+    )
     yield Gauge("pinch_disk_free_bytes", "Free space on the data directory's file system.", usage.free)
     yield Gauge("pinch_placement_epoch", "The node's epoch.", fence.placement.epoch)
     yield Gauge("pinch_revocations", "Revoked tokens and users known here.", len(verifier.revocations))

@@ -9,7 +9,7 @@ from pinch.transport.client import MetadataClient, decode_message
 from pinch.transport.tokens import Claims, Revocations, TokenVerifier
 
 MAX_REVOCATION_COUNT = 256  # Of each kind, in one request.
-POLL_TIMEOUT_SECONDS = 5
+HEDGE_DELAY_SECONDS = 5  # Every node polls, so early hedges would flood a slow replica with handshakes.
 
 
 class TokenStatus(msgspec.Struct, frozen=True):
@@ -44,7 +44,11 @@ class RevocationFollower:
 
     async def fetch_revocations(self) -> None:
         body = await self._metadata.send_request(
-            "GET", "/v1/revocations", query={"base": self._digest}, retry_seconds=POLL_TIMEOUT_SECONDS
+            "GET",
+            "/v1/revocations",
+            query={"base": self._digest},
+            retry_seconds=3 * HEDGE_DELAY_SECONDS,
+            hedge_delay_seconds=HEDGE_DELAY_SECONDS,
         )
         update = decode_message(body, RevocationUpdate)
         self._verifier.add_revocations(update.revocations)
