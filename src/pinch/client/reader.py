@@ -1,5 +1,6 @@
 """Reads through the agent. The handles and the mount both get every byte from here."""
 
+import contextvars
 import functools
 import io
 import mmap
@@ -32,13 +33,15 @@ from pinch.ipc.messages import (
 )
 from pinch.model.access import Extent
 from pinch.model.digest import BLOCK_BYTES, ChunkReference
-from pinch.model.manifest import File, Manifest, Page, decode_page
+from pinch.model.manifest import File, Manifest, Page, PageMissingError, decode_page
 
 DECODED_PAGE_COUNT = 16
 HINT_BATCH_SIZE = 2048
 
 Result = TypeVar("Result")
 join_pieces = b"".join
+# While it is false, a manifest query raises PageMissingError instead of asking the agent for a page.
+may_wait_for_pages = contextvars.ContextVar("may_wait_for_pages", default=True)
 
 
 class ThreadState:
@@ -216,6 +219,8 @@ class VersionReader:
         return file.entry.content[offset : offset + length]
 
     def _fetch_page(self, chunk: ChunkReference) -> Page:
+        if not may_wait_for_pages.get():
+            raise PageMissingError(chunk)
         channel = self.client.get_thread_state().channel
         data = channel.call(GetPage(self._file_id_base, chunk), PageData).data
         try:

@@ -10,8 +10,9 @@ from zarr.abc.store import ByteRequest, OffsetByteRequest, RangeByteRequest, Sto
 from zarr.core.buffer import Buffer, BufferPrototype, default_buffer_prototype
 
 from pinch.client.dataset import Dataset
+from pinch.client.reader import may_wait_for_pages
 from pinch.model.access import Extent
-from pinch.model.manifest import File
+from pinch.model.manifest import File, PageMissingError
 
 
 class PinchStore(Store):
@@ -47,13 +48,20 @@ class PinchStore(Store):
     async def get(
         self, key: str, prototype: BufferPrototype, byte_range: ByteRequest | None = None
     ) -> Buffer | None:
-        if (extent := self._find_extent(key, byte_range)) is None:
+        # Hits stay on Zarr's event loop. Misses of pages and blocks wait in threads, so that they overlap.
+        token = may_wait_for_pages.set(False)
+        try:
+            extent = self._find_extent(key, byte_range)
+        except PageMissingError:
+            may_wait_for_pages.set(True)
+            extent = await asyncio.to_thread(self._find_extent, key, byte_range)
+        finally:
+            may_wait_for_pages.reset(token)
+        if extent is None:
             return None
-        reader = self.dataset.reader
-        # Hits stay on Zarr's event loop. Misses wait in threads, so that concurrent ones overlap.
-        data = reader.read_if_cached(*extent)
+        data = self.dataset.reader.read_if_cached(*extent)
         if data is None:
-            data = await asyncio.to_thread(reader.read, *extent, threading.get_native_id())
+            data = await asyncio.to_thread(self.dataset.reader.read, *extent, threading.get_native_id())
         return prototype.buffer.from_bytes(data)
 
     def get_sync(
