@@ -92,6 +92,9 @@ would save an estimated 2% of the mix's local time. Most of the remaining gap to
 | More server threads or processes | Not built: 4 threads read small files as fast as locally (232 against 231) | No |
 | FUSE over io_uring | Not tried: it is off unless an administrator sets a module parameter, and Python would have to drive the rings through ctypes, without fences | No |
 
+Together with the overlay, against the read-only server, in three comparisons: 4 KiB is 8 to 10% faster and 4 MiB 13 to 16%.
+Reopening a small file is 9 to 21% slower (overlay.md says why). The other cases are within 8%.
+
 A wrong guess: that reclaim makes page faults slow once mapped pages fill the cgroup. A window took 160 to 620 µs at the
 limit and 190 to 530 µs far below it, following the machine's load in both cases.
 

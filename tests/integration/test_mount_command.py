@@ -63,6 +63,22 @@ def test_mount_ends_cleanly(cluster, version, tmp_path, signal_number):
     assert (tmp_path / "output/result").read_text() == "saved"
 
 
+def test_unmount_is_noticed_while_another_namespace_has_a_copy(cluster, version, tmp_path):
+    command = ["unshare", "--mount", "sh", "-c", "echo; cat"]
+    with (
+        start_mount(cluster, version, tmp_path) as process,
+        subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as namespace,
+    ):
+        namespace.stdout.readline()
+        detach_mount(str(tmp_path / "data"))
+        assert process.wait(TIMEOUT_SECONDS) == 0
+
+
+def test_run_fails_if_its_mount_is_removed(cluster, version):
+    result = cluster.run_pinch("run", version.label, "--", "umount", "{data}", check=False)
+    assert result.returncode == 69, result.stderr
+
+
 def test_dirty_pages_of_a_live_mapping_are_saved(cluster, version, tmp_path):
     with start_mount(cluster, version, tmp_path) as process:
         descriptor = os.open(tmp_path / "data/data.bin", os.O_RDWR)

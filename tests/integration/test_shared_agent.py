@@ -10,6 +10,7 @@ import psutil
 import pytest
 
 from benchmarks.cache_sampler import find_unlinked_files, sample_cache_bytes
+from tests.support.cluster import PINCH_COMMAND
 from tests.support.runs import Analysis, write_script
 from tests.support.trees import create_random_bytes
 from tests.support.waiting import wait_until
@@ -164,6 +165,18 @@ def test_sigterm_lets_active_runs_finish(agent, version):
 def test_run_is_configured_by_its_own_environment(agent, version):
     outcome = agent.start_analysis(version, variables={"PINCH_SHARING": "sometimes"}).finish(2)
     assert "PINCH_SHARING" in outcome.stderr
+
+
+def test_standalone_mount_uses_the_agent_and_ends_with_it(agent, version, tmp_path):
+    agent.start_analysis(version).finish()
+    command = [*PINCH_COMMAND, "mount", version.label, tmp_path / "mount"]
+    with subprocess.Popen(command, env=agent.environment, stdout=subprocess.PIPE) as mount:
+        mount.stdout.readline()
+        assert (tmp_path / "mount" / "data.bin").read_bytes() == CONTENT
+        assert [run["owner_pid"] for run in agent.get_status()["runs"]] == [mount.pid]
+        agent.process.kill()
+    assert mount.returncode == 69
+    assert not (tmp_path / "mount").exists()
 
 
 def test_own_budget_or_another_job_gets_a_private_agent(agent, version):

@@ -1,9 +1,11 @@
 """`pinch mount`."""
 
 import contextlib
+import fcntl
 import math
 import os
 import signal
+import socket
 import sys
 import time
 
@@ -49,9 +51,9 @@ def command(
     resolve_max_fetch(max_fetch, 0, 0)
     budget_bytes = None if cache_budget is None else parse_size(cache_budget)
     words = ["pinch mount", directory]
-    settings = AgentSettings(
-        load_client_config(), create_trace_query(words), budget_bytes, max_fetch, math.inf
-    )
+    # Sessions are never identical runs, so one that reached --max-fetch must not get the next refused.
+    query = create_trace_query([*words, os.urandom(8).hex()])
+    settings = AgentSettings(load_client_config(), query, budget_bytes, max_fetch, math.inf)
     with contextlib.ExitStack() as stack:
         agent, address = start_agent(settings, reference)
         stack.callback(agent.stop)
@@ -61,7 +63,7 @@ def command(
         channel.close_descriptors()
         version = channel.call(OpenVersion(reference), OpenedVersion).version
         mount.serve(version)
-        wait_for_signal(version.label)
+        wait_for_signal(version.label, agent.connection)
         mount.close()
         report = finish_agent(address, 0)
     report.version, report.manifest_digest = version.label, version.manifest_digest
@@ -71,12 +73,15 @@ def command(
     sys.exit(report.exit_status)
 
 
-def wait_for_signal(ready_line: str) -> None:
+def wait_for_signal(ready_line: str, agent_connection: socket.socket) -> None:
     """Return on a request to stop, or once the agent or the mount server has exited."""
-    awaited_signals = {signal.SIGCHLD, signal.SIGINT, signal.SIGTERM}
+    awaited_signals = {signal.SIGCHLD, signal.SIGINT, signal.SIGTERM, signal.SIGIO}
     if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:  # As under nohup.
         awaited_signals.add(signal.SIGHUP)
     signal.pthread_sigmask(signal.SIG_BLOCK, awaited_signals)
+    # A shared agent is no child, so its exit shows only on the connection.
+    fcntl.fcntl(agent_connection, fcntl.F_SETOWN, os.getpid())
+    fcntl.fcntl(agent_connection, fcntl.F_SETFL, os.O_ASYNC)
     click.echo(ready_line)
     while not os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT):
         if signal.sigwait(awaited_signals) != signal.SIGCHLD:

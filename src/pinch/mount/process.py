@@ -3,14 +3,18 @@
 import mmap
 import os
 import select
+from typing import TYPE_CHECKING
 
 from pinch.agent.record import print_notice
 from pinch.errors import PinchError
 from pinch.ipc.messages import Report
 from pinch.launcher.children import Child
 from pinch.model.protocol import Version
-from pinch.mount.mountpoint import create_mount, remove_mount
+from pinch.mount.mountpoint import create_mount, is_mounted, remove_mount
 from pinch.mount.output import OutputDirectory
+
+if TYPE_CHECKING:
+    from pinch.mount.server import FuseServer
 
 BUFFERED_MOUNT_VARIABLE = "PINCH_BUFFERED_MOUNT"
 MAX_FAILURE_BYTES = 16 << 10
@@ -88,14 +92,22 @@ class Mount:
                 os.read(owner_descriptor, 1)
             else:
                 server.start_thread()
-                poller = select.poll()
-                poller.register(owner_descriptor, select.POLLIN)
-                while not poller.poll(SAVE_INTERVAL_MILLISECONDS) and not server.is_unmounted:
-                    server.save_changes()
+                was_unmounted = self._wait_for_end(server, owner_descriptor)
                 server.close()
-                if server.is_unmounted and not self._is_standalone:  # The analysis may have found no files.
+                if was_unmounted and not self._is_standalone:  # The analysis may have found no files.
                     os._exit(os.EX_UNAVAILABLE)
         remove_mount(self.directory, self._keeps_directory)
+
+    def _wait_for_end(self, server: "FuseServer", owner_descriptor: int) -> bool:
+        """Return whether something else has unmounted the directory."""
+        poller = select.poll()
+        poller.register(owner_descriptor, select.POLLIN)
+        while not poller.poll(SAVE_INTERVAL_MILLISECONDS):
+            server.save_changes()
+            # The connection stays open while another mount namespace has a copy of the mount.
+            if server.is_unmounted or (self._is_standalone and not is_mounted(self.directory)):
+                return True
+        return not is_mounted(self.directory)
 
     def _record_write_failure(self, text: str) -> None:
         if not self._write_failure.tell():
