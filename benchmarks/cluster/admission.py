@@ -7,7 +7,6 @@ It reads no chunks. benchmarks.cluster.nodes starts a suitable cluster.
 
 import asyncio
 import contextlib
-import io
 import multiprocessing
 import os
 import random
@@ -21,6 +20,7 @@ from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
+from unittest import mock
 
 import click
 import psutil
@@ -29,6 +29,7 @@ import uvloop
 from benchmarks.cluster.fixtures import create_source
 from benchmarks.cluster.nodes import find_node_processes
 from pinch.agent.metadata_client import MetadataClient
+from pinch.agent.trace_exchange import LIVE_HEDGE_DELAY_SECONDS
 from pinch.cluster.administration import call_cluster, fetch_status
 from pinch.config import ClientConfig, load_client_config
 from pinch.errors import PinchError
@@ -61,13 +62,13 @@ class SyntheticRun:
         self._latencies = latencies
         self._token = load.config.token
 
-    async def call_timed(self, name: str, method: str, target: str, message=None, reply_type=None):
+    async def call_timed(self, name: str, method: str, target: str, message=None, reply_type=None, **options):
         started_at = time.monotonic()
         arguments = (method, target, self._token, message)
         if reply_type is None:
             reply = await self._client.request(*arguments, ADMISSION_TIMEOUT_SECONDS)
         else:
-            reply = await self._client.call(*arguments, reply_type, ADMISSION_TIMEOUT_SECONDS)
+            reply = await self._client.call(*arguments, reply_type, ADMISSION_TIMEOUT_SECONDS, **options)
         self._latencies[name].append(time.monotonic() - started_at)
         return reply
 
@@ -110,7 +111,9 @@ class SyntheticRun:
             segments = [LiveSegment(0, count, SEGMENT)] if count > max(known_count, reply.end[1]) else []
             upload = LiveUpload(query.command_key, query.program_key, segments)
             request = LiveRequest(upload, {0: known_count, 1: 0}, reply.is_same_command, [])
-            reply = await self.call_timed("live", "POST", target, request, LiveReply)
+            reply = await self.call_timed(
+                "live", "POST", target, request, LiveReply, hedge_delay=LIVE_HEDGE_DELAY_SECONDS
+            )
             known_count = max([known_count, *(segment.access_count for segment in reply.segments)])
             await asyncio.sleep(reply.delay_seconds)
 
@@ -137,7 +140,7 @@ def generate_load(
     async def start_runs() -> None:
         await asyncio.gather(*map(start_run, range(process_index, load.run_count, load.process_count)))
 
-    with contextlib.redirect_stderr(io.StringIO()):  # Each refused run prints a notice.
+    with mock.patch("pinch.agent.metadata_client.print_notice"):  # Each run that waits prints one.
         uvloop.run(start_runs())
     return latencies, errors
 

@@ -33,15 +33,30 @@ class MetadataClient:
         self._client.close_connections()
 
     async def call(
-        self, method: str, target: str, token: str, message: object, reply_type: type[Body], timeout: float
+        self,
+        method: str,
+        target: str,
+        token: str,
+        message: object,
+        reply_type: type[Body],
+        timeout: float,
+        hedge_delay: float = HEDGE_DELAY_SECONDS,
     ) -> Body:
-        body = await self.request(method, target, token, message, timeout)
+        body = await self.request(method, target, token, message, timeout, hedge_delay)
         try:
             return msgspec.msgpack.decode(body, type=reply_type)
         except msgspec.DecodeError as error:
             raise FormatError(f"malformed response to {method} {target}: {error}") from None
 
-    async def request(self, method: str, target: str, token: str, message: object, timeout: float) -> bytes:
+    async def request(
+        self,
+        method: str,
+        target: str,
+        token: str,
+        message: object,
+        timeout: float,
+        hedge_delay: float = HEDGE_DELAY_SECONDS,
+    ) -> bytes:
         """Return the first successful response's body. Every call is idempotent."""
         body = None if message is None else msgspec.msgpack.encode(message)
 
@@ -58,6 +73,6 @@ class MetadataClient:
             self.addresses,
             send_attempt,
             timeout,
-            min(HEDGE_DELAY_SECONDS, timeout / len(self.addresses)),
+            min(hedge_delay, timeout / len(self.addresses)),
             UNREACHABLE_TIMEOUT_SECONDS,
         )

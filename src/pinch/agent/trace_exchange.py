@@ -21,6 +21,7 @@ MAX_FILE_KEY_COUNT = 32
 SEARCH_FILE_COUNTS = (1, 4, 16)
 TIMEOUT_SECONDS = 10
 FINAL_TIMEOUT_SECONDS = 1.5
+LIVE_HEDGE_DELAY_SECONDS = 3  # Else one slow second makes every run connect to another replica.
 MAX_PENDING_UPLOAD_COUNT = 8
 
 
@@ -79,7 +80,13 @@ class TraceExchange:
     async def _send_live_request(self, request: LiveRequest) -> LiveReply:
         target = f"{self._target}/{self.library.run_id}/live"
         return await self._services.metadata.call(
-            "POST", target, self._session.capability, request, LiveReply, TIMEOUT_SECONDS
+            "POST",
+            target,
+            self._session.capability,
+            request,
+            LiveReply,
+            TIMEOUT_SECONDS,
+            LIVE_HEDGE_DELAY_SECONDS,
         )
 
     def _follow_live_trace(self, is_same_command: bool) -> None:

@@ -1,5 +1,7 @@
 """Distributes the placement to storage nodes and the cluster map to workers, as changes only."""
 
+import asyncio
+import contextlib
 import time
 
 import msgspec
@@ -12,7 +14,9 @@ from pinch.storage.epoch import EpochFence
 from pinch.transport.server import create_response, get_integer_parameter
 
 MAX_BASE_COUNT = 8
-MAX_MAP_AGE_SECONDS = 0.25
+FRESH_MAP_SECONDS = 0.25
+REFRESH_WAIT_SECONDS = 0.1
+MAX_MAP_AGE_SECONDS = 5
 
 
 class PlacementEndpoints:
@@ -21,17 +25,20 @@ class PlacementEndpoints:
         self._bases: dict[str, Placement] = {}  # The placements last served, by digest, oldest first.
         self._digest = ""  # Of the latest.
         self._encoded_deltas: dict[str | None, msgspec.Raw] = {}  # To the latest, by base.
-        self._map_deadline = 0.0
 
     def get_routes(self) -> list[web.RouteDef]:
         return [web.get("/v1/map", self._get_cluster_map), web.get("/v1/placement/delta", self._get_delta)]
 
     async def _get_cluster_map(self, request: web.Request) -> web.Response:
-        """With `epoch`, return nil unless there was a later one MAX_MAP_AGE_SECONDS ago."""
+        """With `epoch`, return nil unless a later one is known. The worker asks again while it has errors."""
         known_epoch = get_integer_parameter(request, "epoch", 0)
-        if (now := time.monotonic()) > self._map_deadline or not known_epoch:
+        age_seconds = time.monotonic() - self._fence.refreshed_at
+        if age_seconds > MAX_MAP_AGE_SECONDS or not known_epoch:
             await self._fence.refresh_placement()
-            self._map_deadline = now + MAX_MAP_AGE_SECONDS
+        elif age_seconds > FRESH_MAP_SECONDS:
+            with contextlib.suppress(TimeoutError):  # An election must not block the worker's connection.
+                async with asyncio.timeout(REFRESH_WAIT_SECONDS):
+                    await self._fence.refresh_placement()
         placement = self._fence.placement
         return create_response(None if 0 < known_epoch >= placement.epoch else placement.cluster_map)
 

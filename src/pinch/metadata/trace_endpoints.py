@@ -24,7 +24,7 @@ from pinch.transport.tasks import gather_all, repeat_forever, wait_for_event
 
 MAX_SEGMENT_COUNT = 1 << 20
 LONG_POLL_SECONDS = 10
-COPY_INTERVAL_SECONDS = 0.1  # Under load, one page then carries many changes.
+COPY_INTERVAL_SECONDS = 0.2  # Under load, one page then carries many changes.
 RETENTION_INTERVAL_SECONDS = 3600
 MAX_DUPLICATE_COUNT = 8  # In each window, on each replica.
 DUPLICATE_WINDOW_SECONDS = 60
@@ -64,7 +64,10 @@ class TraceEndpoints:
         ]
 
     async def run(self) -> None:
-        followers = [repeat_forever(partial(self._follow_peer, address), 0.5) for address in self._cursors]
+        followers = [
+            repeat_forever(partial(self._copy_changes, address), COPY_INTERVAL_SECONDS)
+            for address in self._cursors
+        ]
         await gather_all(
             [repeat_forever(self._store.enforce_retention, RETENTION_INTERVAL_SECONDS), *followers]
         )
@@ -116,21 +119,19 @@ class TraceEndpoints:
             self._next_change.set()
             self._next_change = asyncio.Event()
 
-    async def _follow_peer(self, address: str) -> None:
-        while True:
-            body = await self._http.send_request(
-                address,
-                "POST",
-                "/v1/replica/traces",
-                self._cursors[address],
-                timeout_seconds=2 * LONG_POLL_SECONDS,
-            )
-            page = decode_message(body, TraceChanges)
-            for change, missing_indexes in await self._store.select_new_changes(page.changes):
-                with contextlib.suppress(NotFoundError):  # The peer's retention has removed the trace.
-                    await self._copy_trace(address, change, missing_indexes)
-            self._cursors[address] = page.cursor
-            await asyncio.sleep(COPY_INTERVAL_SECONDS)
+    async def _copy_changes(self, address: str) -> None:
+        body = await self._http.send_request(
+            address,
+            "POST",
+            "/v1/replica/traces",
+            self._cursors[address],
+            timeout_seconds=2 * LONG_POLL_SECONDS,
+        )
+        page = decode_message(body, TraceChanges)
+        for change, missing_indexes in await self._store.select_new_changes(page.changes):
+            with contextlib.suppress(NotFoundError):  # The peer's retention has removed the trace.
+                await self._copy_trace(address, change, missing_indexes)
+        self._cursors[address] = page.cursor
 
     async def _copy_trace(self, address: str, change: TraceChange, missing_indexes: list[int]) -> None:
         run_id = change.summary.run_id

@@ -1,6 +1,8 @@
 """A node's current placement, and the fence that orders deletions against epoch changes."""
 
 import asyncio
+import math
+import time
 from collections.abc import Awaitable, Callable
 
 from pinch.errors import UnavailableError
@@ -14,6 +16,7 @@ class EpochFence:
 
     def __init__(self, read_placement: Callable[[], Awaitable[Placement]]) -> None:
         self.placement = Placement()
+        self.refreshed_at = -math.inf  # The placement was the latest at this monotonic time.
         self.on_change: Callable[[Placement], object] = lambda previous_placement: None
         self.refresh_placement = CoalescedCall(self._refresh_placement)
         self._read_placement = read_placement
@@ -46,9 +49,11 @@ class EpochFence:
         await asyncio.shield(run_locked())
 
     async def _refresh_placement(self) -> Placement:
+        started_at = time.monotonic()
         placement = await self._read_placement()
         async with self._lock:
             if placement.epoch > self.placement.epoch:
                 previous_placement, self.placement = self.placement, placement
                 self.on_change(previous_placement)
+        self.refreshed_at = started_at
         return self.placement
