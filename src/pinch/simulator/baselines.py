@@ -2,7 +2,7 @@
 
 import heapq
 from collections import OrderedDict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from pinch.model.access import get_block_keys
 from pinch.model.manifest import Manifest
@@ -25,6 +25,11 @@ def get_read_keys(manifest: Manifest, reads: list[Read]) -> list[range]:
 
 def count_belady_misses(keys: Sequence[int], capacity: int) -> int:
     """Return the least number of fetches that any policy needs."""
+    return sum(1 for _ in iterate_belady_misses(keys, capacity))
+
+
+def iterate_belady_misses(keys: Sequence[int], capacity: int) -> Iterator[int]:
+    """Yield the index of each reference that misses under optimal eviction."""
     next_uses = [0] * len(keys)
     seen: dict[int, int] = {}
     for index in reversed(range(len(keys))):
@@ -32,17 +37,15 @@ def count_belady_misses(keys: Sequence[int], capacity: int) -> int:
         seen[keys[index]] = index
     resident: dict[int, int] = {}
     heap: list[tuple[int, int]] = []
-    miss_count = 0
-    for key, next_use in zip(keys, next_uses, strict=True):
+    for index, (key, next_use) in enumerate(zip(keys, next_uses, strict=True)):
         if key not in resident:
-            miss_count += 1
+            yield index
             while len(resident) >= capacity:
                 use, victim = heapq.heappop(heap)
                 if resident.get(victim) == -use:
                     del resident[victim]
         resident[key] = next_use
         heapq.heappush(heap, (-next_use, key))
-    return miss_count
 
 
 class LruSimulation:
