@@ -29,7 +29,8 @@ def test_a_short_trace_is_kept_whole():
     sample = create_sample(reads)
     assert sample.is_whole
     assert (sample.create_reads(), sample.compute_seconds) == (reads, 0.75)
-    assert (sample.estimate_fetches(1), sample.estimate_fetches(5)) == ((6, 6 / 5), (5, 1))
+    assert sample.estimate_fetches(1) == ([0.5] * 4 + [0.75] * 2, 1, 6 / 5)
+    assert sample.estimate_fetches(5).ratio == 1
 
 
 @pytest.mark.parametrize("slot_count", [500, 10_000, 40_000])
@@ -51,4 +52,18 @@ def test_a_run_that_outpaces_its_link_stalls_for_the_difference(monkeypatch, bud
     size, budget = len(indexes) * BLOCK_BYTES, divide_budget(budget_bytes, budget_bytes)
     cost, _ = simulate_sample(sample, size, budget, LinkProfile(0.001, 50e6), is_same_command=True)
     assert cost.bytes_fetched == pytest.approx(pass_count * size, rel=0.1)
-    assert cost.stall_seconds == pytest.approx(cost.bytes_fetched / 50e6 - 3, rel=0.1)
+    assert cost.stall_seconds == pytest.approx(cost.bytes_fetched / 50e6 - pass_count, rel=0.1)
+
+
+def test_a_sample_keeps_the_stall_of_bursts_between_long_computations(monkeypatch):
+    indexes = random.Random(0).sample(range(1 << 20), 6000)
+    reads = [
+        Read(b"a", block * BLOCK_BYTES, BLOCK_BYTES, 60 if index % 2000 == 1999 else 0.0001)
+        for index, block in enumerate(indexes)
+    ]
+    options = (len(reads) * BLOCK_BYTES, divide_budget(32 << 20, 32 << 20), LinkProfile(0.001, 50e6), True)
+    expected, _ = simulate_sample(create_sample(reads), *options)
+    monkeypatch.setattr(sample_module, "MAX_SIMULATED_BLOCK_COUNT", 1000)
+    monkeypatch.setattr(sample_module, "MAX_SAMPLED_KEY_COUNT", 2000)
+    cost, _ = simulate_sample(create_sample(reads), *options)
+    assert cost.stall_seconds == pytest.approx(expected.stall_seconds, rel=0.15)

@@ -12,10 +12,13 @@ from pinch.planning.download import Download
 from pinch.planning.sample import TraceSample
 from pinch.scheduler.budget import Budget
 from pinch.scheduler.limit import check_earlier_runs
+from pinch.scheduler.link import MAX_IN_FLIGHT_BLOCKS
 from pinch.simulator.baselines import count_belady_misses, get_read_keys
 from pinch.simulator.link import LinkProfile
 from pinch.simulator.simulation import Result, Simulation
 from pinch.simulator.workload import Read, create_manifest
+
+MAX_UNPRESSURED_RATIO = 1.05
 
 
 class Cost(msgspec.Struct):
@@ -89,8 +92,18 @@ def simulate_sample(
     # The simulator counts blocks, and the last block of a file is short.
     bytes_per_block = distinct_bytes * ratio / max(replayed.fetched_blocks, 1)
 
+    link_stall = 0.0
+    if not sample.is_whole:
+        # Windows even out bursts. A cache full of blocks that will be read again allows a short lead only.
+        lead_blocks = budget.memory_slot_count
+        if ratio > MAX_UNPRESSURED_RATIO:
+            lead_blocks = min(lead_blocks, MAX_IN_FLIGHT_BLOCKS)
+        block_bytes = max(distinct_bytes * ratio / max(fetches.block_count, 1), 1)
+        link_stall = fetches.get_link_stall(link.bytes_per_second / block_bytes, lead_blocks)
+
     def create_cost(result: Result) -> Cost:
-        return Cost(round(result.fetched_blocks * bytes_per_block), result.stall_seconds * scale)
+        stall_seconds = max(result.stall_seconds * scale, link_stall)
+        return Cost(round(result.fetched_blocks * bytes_per_block), stall_seconds)
 
     if is_same_command:
         return create_cost(replayed), None

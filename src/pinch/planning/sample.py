@@ -1,7 +1,7 @@
 """Totals of a trace of any length, and samples of it that are small enough to simulate."""
 
 import math
-from array import array
+from collections import deque
 from typing import NamedTuple
 
 import numpy as np
@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from pinch.model.digest import BLOCK_SHIFT
 from pinch.model.trace import Segment
-from pinch.simulator.baselines import count_belady_misses
+from pinch.simulator.baselines import iterate_belady_misses
 from pinch.simulator.workload import Read
 
 MAX_SIMULATED_BLOCK_COUNT = 12_000
@@ -22,8 +22,23 @@ Keys = NDArray[np.uint64]
 
 
 class FetchEstimate(NamedTuple):
-    block_count: int
+    times: list[float]  # The compute time at which each sampled fetch is needed.
+    blocks_per_time: int
     ratio: float  # Fetches for each distinct block.
+
+    @property
+    def block_count(self) -> int:
+        return len(self.times) * self.blocks_per_time
+
+    def get_link_stall(self, blocks_per_second: float, lead_blocks: int) -> float:
+        """Return the stall time if only the link's rate matters, and prefetch is `lead_blocks` ahead."""
+        use_times = deque([0.0], maxlen=max(lead_blocks // self.blocks_per_time, 2))
+        arrival_time = stall_seconds = 0.0
+        for time in self.times:
+            arrival_time = max(arrival_time, use_times[0]) + self.blocks_per_time / blocks_per_second
+            stall_seconds = max(stall_seconds, arrival_time - time)
+            use_times.append(time + stall_seconds)
+        return stall_seconds
 
 
 def get_block_ranges(segment: Segment) -> tuple[Keys, NDArray[np.int64]]:
@@ -55,7 +70,8 @@ class TraceSample:
         self._block_count = 0
         self._segment_stride = math.ceil(segment_count / WINDOW_COUNT)
         self._segments: list[Segment] = []
-        self._keys = array("Q")
+        self._keys = np.empty(0, np.uint64)
+        self._times = np.empty(0)
         self._rate_shift = 0  # The sampling rate is 2 ** -shift.
 
     @property
@@ -69,7 +85,8 @@ class TraceSample:
             self.file_sizes.update(zip(segment.paths, segment.file_sizes, strict=True))
         self.segment_count += 1
         self.read_count += len(segment)
-        self.compute_seconds += sum(segment.gaps_microseconds) / 1e6
+        times = self.compute_seconds + np.cumsum(segment.gaps_microseconds) / 1e6
+        self.compute_seconds = float(times[-1])
         first_blocks, counts = get_block_ranges(segment)
         path_hashes = np.array([int.from_bytes(blake3(path).digest(8)) for path in segment.paths], np.uint64)
         starts = (
@@ -77,15 +94,20 @@ class TraceSample:
         )
         keys = mix_bits(starts.repeat(counts) + np.arange(counts.sum(), dtype=np.uint64))
         self._block_count += len(keys)
-        self._keys.frombytes(keys[keys <= MAX_HASH >> self._rate_shift].tobytes())
+        is_sampled = keys <= MAX_HASH >> self._rate_shift
+        self._keys = np.concatenate([self._keys, keys[is_sampled]])
+        self._times = np.concatenate([self._times, times.repeat(counts)[is_sampled]])
         while len(self._keys) > MAX_SAMPLED_KEY_COUNT:
             self._rate_shift += 1
-            self._keys = array("Q", (key for key in self._keys if key <= MAX_HASH >> self._rate_shift))
+            is_sampled = self._keys <= MAX_HASH >> self._rate_shift
+            self._keys, self._times = self._keys[is_sampled], self._times[is_sampled]
 
     def estimate_fetches(self, slot_count: int) -> FetchEstimate:
         """Assume optimal eviction."""
-        miss_count = count_belady_misses(self._keys, max(slot_count >> self._rate_shift, 1))
-        return FetchEstimate(miss_count << self._rate_shift, miss_count / max(len(set(self._keys)), 1) or 1)
+        keys = self._keys.tolist()
+        indexes = list(iterate_belady_misses(keys, max(slot_count >> self._rate_shift, 1)))
+        ratio = len(indexes) / len(set(keys)) if keys else 1
+        return FetchEstimate(self._times[indexes].tolist(), 1 << self._rate_shift, ratio)
 
     def create_reads(self) -> list[Read]:
         """Return evenly spaced windows of the kept segments' reads."""
