@@ -1,8 +1,10 @@
 """Compare `pinch plan` with the run that follows it: python -m benchmarks.plan_error, with the options of
 benchmarks.run. Each first run of the mix is executed twice, and the plan is for the second execution."""
 
+import contextlib
 import json
 import subprocess
+import sys
 import tempfile
 from pathlib import Path
 
@@ -11,8 +13,7 @@ from benchmarks.generate import get_version_directory
 from benchmarks.mix import MIB, Kind, build_environment
 from benchmarks.options import parse_options
 from benchmarks.report import print_table
-from benchmarks.run import characterize_runs
-from benchmarks.systems.pinch_cluster import open_cluster
+from benchmarks.run import characterize_runs, open_systems
 from benchmarks.systems.pinch_worker import PinchWorker
 from benchmarks.worker import Job
 
@@ -33,9 +34,9 @@ def plan_job(worker: PinchWorker, job: Job, link_name: str) -> dict:
     return json.loads(subprocess.check_output(command, env=build_environment() | cluster.environment))
 
 
-def compare_job(worker: PinchWorker, job: Job, link_name: str, report_directory: Path) -> dict[str, str]:
+def compare_job(worker: PinchWorker, job: Job, link_name: str) -> dict[str, str]:
     if job.run.kind == Kind.FIRST:
-        (report_directory / f"{job.run.name}.json").write_text(json.dumps(worker.measure_job(job).report))
+        worker.measure_job(job)
     estimate = plan_job(worker, job, link_name)
     measurement = worker.measure_job(job)
     costs = [cost for cost in (estimate["with_trace"], estimate["without_trace"]) if cost]
@@ -50,22 +51,14 @@ def compare_job(worker: PinchWorker, job: Job, link_name: str, report_directory:
 
 
 def main() -> None:
-    options = parse_options()
+    options = parse_options(["--systems", "mount", *sys.argv[1:]])
     options.mix_definition.generate_dataset(options.data_directory, options.scale, options.seed)
     options.work_directory.mkdir(parents=True, exist_ok=True)
     options.runs = [run for run in options.runs if run.kind != Kind.RERUN]
     workloads = characterize_runs(options)
-    with (
-        open_cluster(
-            options.pinch,
-            options.cluster_directory,
-            options.storage_nodes,
-            options.link,
-            options.data_directory,
-        ) as cluster,
-        tempfile.TemporaryDirectory(dir=options.work_directory) as script_directory,
-    ):
-        worker = PinchWorker(cluster, uses_mount=True, uses_prefetch=True)
+    with contextlib.ExitStack() as stack:
+        worker = open_systems(options, stack)["mount"]
+        script_directory = stack.enter_context(tempfile.TemporaryDirectory(dir=options.work_directory))
         worker.begin_pass()
         rows = []
         for run in options.runs:
@@ -78,7 +71,7 @@ def main() -> None:
                 run.get_budget_bytes(options.budget),
                 options.timeout,
             )
-            rows.append(compare_job(worker, job, options.link, options.work_directory))
+            rows.append(compare_job(worker, job, options.link))
     print_table("Planned and measured", rows)
 
 

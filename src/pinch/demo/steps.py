@@ -23,7 +23,11 @@ ANALYSIS = [sys.executable, "-m", "pinch.demo.analysis"]
 
 def run_demo(directory: Path) -> None:
     source, cluster = directory / "source", directory / "cluster"
-    environment = {**os.environ, "PINCH_CONFIG": str(cluster / "client.toml")}
+    environment = {
+        **os.environ,
+        "PINCH_CONFIG": str(cluster / "client.toml"),
+        "XDG_STATE_HOME": str(directory),
+    }
     click.echo(f"Writing {SUBJECT_COUNT} recordings of {RECORDING_BYTES >> 20} MiB to {source}")
     generator = np.random.default_rng(0)
     for index in range(SUBJECT_COUNT):
