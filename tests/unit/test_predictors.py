@@ -4,6 +4,7 @@ import pytest
 
 from pinch.predictors.paths import Substitution, find_analogue, find_next_name, is_analogous
 from pinch.scheduler.budget import divide_budget
+from pinch.scheduler.scheduler import Scheduler
 from pinch.simulator.baselines import LruSimulation
 from pinch.simulator.link import PROFILES
 from pinch.simulator.simulation import Simulation
@@ -186,3 +187,16 @@ def test_the_tail_of_a_buffered_read_arrives_with_its_first_piece():
     ]
     result = simulate(reads, ["sequential"])[0]
     assert result.stall_seconds < 1.01 * simulate(reads[::2], [])[1]
+
+
+def test_random_chunk_files_rarely_restart_transfer_plans(monkeypatch):
+    sources = []
+    start_plan = Scheduler.start_plan
+
+    def record_plan(scheduler, prediction, file_id_base):
+        sources.append(prediction.source)
+        return start_plan(scheduler, prediction, file_id_base)
+
+    monkeypatch.setattr(Scheduler, "start_plan", record_plan)
+    simulate([Read(CHUNK_PATHS[index], 0, MIB, 0.003) for index in sample_offsets(1600, 400)], ["transfer"])
+    assert 0 < sources.count("loop") < 50

@@ -21,6 +21,7 @@ from pinch.predictors.paths import (
     find_analogue,
     find_next_name,
     find_substitution,
+    get_kind,
     is_analogous,
     shift_path,
 )
@@ -36,6 +37,10 @@ BODY_BLOCKS = 16
 MAX_INTERLEAVED_COUNT = 8
 STRUCTURE_REORDER_COUNT = 12
 MAX_PERSISTENT_DEPTH = 3
+MAX_KIND_COUNT = 64
+MAX_TOKENS = 8.0
+TOKENS_PER_FILE = 1 / 32
+TOKENS_PER_PREDICTED_FILE = 1
 OFFSETS_SUFFIX = "-offsets"
 
 
@@ -102,6 +107,7 @@ class TransferPredictor:
         self._context = context
         self._arrival_count = 0
         self._seen_ordinals: OrderedDict[int, None] = OrderedDict()
+        self._tokens: OrderedDict[bytes, float] = OrderedDict()  # By kind of file.
         self._plans: dict[tuple[str, int], Plan] = {}  # By source and the depth of the loop.
 
     def observe(self, access: Access, matched_plans: list[Plan]) -> None:
@@ -112,10 +118,21 @@ class TransferPredictor:
         if (is_seen and not has_new_trace) or is_covered(matched_plans, Priority.INDEX):
             return
         sources = {plan.prediction.source.removesuffix(OFFSETS_SUFFIX) for plan in matched_plans}
+        if not (self._spend_token(access.file, sources) or has_new_trace):
+            return
         if not is_seen and sources.isdisjoint(("iteration", "loop")):
             self._follow_loop(access.file)
         if sources.isdisjoint(("iteration", "loop", "transfer")):
             self._follow_other_run(access.file)
+
+    def _spend_token(self, file: File, sources: set[str]) -> bool:
+        """Starting plans takes milliseconds, so files of a kind that they fail to predict rarely do it."""
+        kind = get_kind(file.path)
+        tokens = touch_entry(self._tokens, kind, lambda: MAX_TOKENS, MAX_KIND_COUNT)
+        is_predicted = not sources.isdisjoint(("iteration", "loop", "transfer"))
+        tokens = min(tokens + (TOKENS_PER_PREDICTED_FILE if is_predicted else TOKENS_PER_FILE), MAX_TOKENS)
+        self._tokens[kind] = tokens - (tokens >= 1 and not is_predicted)
+        return tokens >= 1
 
     def _follow_loop(self, file: File) -> None:
         """Find the last analogous file of this run, and repeat the reads of its subtree."""

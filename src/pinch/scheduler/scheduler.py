@@ -21,6 +21,7 @@ MAX_IDLE_ACCESS_COUNT = 64
 MAX_EXHAUSTIVE_IDLE_ACCESS_COUNT = 256
 PAUSE_IDLE_ACCESS_COUNT = 8
 MATCH_SLACK_BLOCKS = 128
+UNPROVEN_PLAN_BLOCKS = 64
 BATCH_BLOCKS = 16
 REORDER_COUNT_PER_STREAM = 6
 MIN_EXCLUSIVE_COVERAGE = 0.9
@@ -270,7 +271,9 @@ class Scheduler:
 
     def _extend_plan(self, plan: Plan) -> None:
         length = min(int(plan.credit), self._budget.memory_slot_count) + 3 * MATCH_SLACK_BLOCKS
-        if plan.prediction.is_exhaustive:
+        if not (plan.credit or plan.confirmed_count):
+            length = UNPROVEN_PLAN_BLOCKS  # Entries can cost manifest pages.
+        elif plan.prediction.is_exhaustive:
             # Reuse beyond 8 times the capacity saves too little to plan for.
             capacity = self._budget.memory_slot_count + self._budget.disk_slot_count
             share = self._budget.plan_entry_count // sum(
