@@ -90,7 +90,9 @@ class TraceStore:
         self._tuning = tuning
         self._connection: sqlite3.Connection | None = None
         self._executor = ThreadPoolExecutor(1, "traces")
-        self._results: OrderedDict[Hashable, Any] = OrderedDict()  # Of reads since the last write.
+        # Each write replaces this, so that a search that it overlaps is not kept either.
+        self._search_results: OrderedDict[Hashable, list[TraceSummary]] = OrderedDict()
+        self._segment_rows: OrderedDict[Hashable, tuple[bytes] | None] = OrderedDict()  # They never change.
 
     async def put_trace(
         self, dataset_id: str, summary: TraceSummary, updated_at: float, segments: dict[int, bytes]
@@ -153,7 +155,9 @@ class TraceStore:
             "WHERE dataset_id = ? AND run_id = ? AND segment_index = ?"
         )
         key = (dataset_id, run_id, index)
-        row = await self._read_cached(key, lambda database: database.execute(query, key).fetchone())
+        row = await self._read_cached(
+            self._segment_rows, key, lambda database: database.execute(query, key).fetchone()
+        )
         return row[0] if row else None
 
     async def select_new_changes(self, changes: list[TraceChange]) -> list[tuple[TraceChange, list[int]]]:
@@ -180,13 +184,15 @@ class TraceStore:
         """Rank the best CANDIDATES_PER_KEY traces of each key, so the cost does not grow with the store."""
 
         keys = list(get_posting_keys(dataset_id, query))
-        # One statement, since each statement and each row hands the GIL to the event loop and back.
-        candidates = " UNION ".join([_SELECT_CANDIDATES] * len(keys))
-        statement = f"SELECT summary FROM traces WHERE id IN ({candidates}) ORDER BY updated_at DESC"
+        # One statement with one row, since each of either hands the GIL to the event loop and back.
+        statement = (
+            "SELECT json_group_array(json_array(updated_at, hex(summary))) FROM traces "
+            f"WHERE id IN ({' UNION '.join([_SELECT_CANDIDATES] * len(keys))})"
+        )
 
         def search(database: sqlite3.Connection) -> list[TraceSummary]:
-            rows = database.execute(statement, keys).fetchall()
-            summaries = [msgspec.msgpack.decode(data, type=TraceSummary) for (data,) in rows]
+            rows = sorted(json.loads(database.execute(statement, keys).fetchone()[0]), reverse=True)
+            summaries = [msgspec.msgpack.decode(bytes.fromhex(data), type=TraceSummary) for _, data in rows]
             summaries.sort(key=lambda summary: rank_trace(query, summary), reverse=True)
             distinct_summaries: dict[object, TraceSummary] = {}
             for summary in summaries:
@@ -194,7 +200,7 @@ class TraceStore:
             return list(distinct_summaries.values())[:MAX_TRACE_MATCH_COUNT]
 
         key = (dataset_id, msgspec.msgpack.encode(query))
-        return await self._read_cached(key, search)
+        return await self._read_cached(self._search_results, key, search)
 
     async def list_changes(self, cursor: TraceCursor) -> TraceChanges:
         def select_changes(database: sqlite3.Connection) -> TraceChanges:
@@ -237,21 +243,23 @@ class TraceStore:
             database.execute("DELETE FROM traces WHERE id = ?", (trace_id,))
             database.execute("UPDATE state SET size = size - ?", (size,))
 
-    async def _read_cached(self, key: Hashable, function: Callable[[sqlite3.Connection], T]) -> T:
+    async def _read_cached(
+        self, results: OrderedDict[Any, T], key: Hashable, function: Callable[[sqlite3.Connection], T]
+    ) -> T:
         """The runs of one study all ask for the same traces."""
-        results = self._results  # A write that ends meanwhile replaces it.
-        result: T = results[key] if key in results else await self._run_transaction(function)
-        results[key] = result
-        results.move_to_end(key)
-        if len(results) > MAX_CACHED_RESULT_COUNT:
-            results.popitem(last=False)
+        result = results[key] if key in results else await self._run_transaction(function)
+        if result is not None:
+            results[key] = result
+            results.move_to_end(key)
+            if len(results) > MAX_CACHED_RESULT_COUNT:
+                results.popitem(last=False)
         return result
 
     async def _run_write(self, function: Callable[[sqlite3.Connection], T]) -> T:
         try:
             return await self._run_transaction(function)
         finally:
-            self._results = OrderedDict()
+            self._search_results = OrderedDict()
 
     async def _run_transaction(self, function: Callable[[sqlite3.Connection], T]) -> T:
         def run() -> T:
