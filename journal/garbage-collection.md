@@ -48,4 +48,4 @@ its own uptime, which is how long a capability lasts.
 
 - Any epoch change stops a collection, which starts again up to 20 times. It may not finish during a migration.
 - Repair can copy garbage back from a node that was down or not yet swept. The next collection removes it.
-- The collector holds the dataset's live digests in memory. It has not been measured on a large dataset.
+- The collector holds 8 bytes of each live digest in memory: see [large-versions.md](large-versions.md).

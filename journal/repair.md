@@ -13,7 +13,8 @@ may delete a last copy, count a node that lacks chunks, or report a chunk absent
 | Record on disk which groups are complete | Not built. A rolled-back disk carries a valid record. |
 | **Each owner lists the other holders' chunks and pulls what it lacks** | Chosen. Repair, rebalancing, restart and a replica's page catch-up are one mechanism, and every node works in parallel. |
 
-The cost: a chunk that is lost on both nodes without being quarantined is noticed only when it is read.
+The cost: a chunk that is lost on both nodes without being quarantined is noticed only when it is read, or by
+`pinch verify`.
 
 ## The argument
 
