@@ -17,7 +17,6 @@ SOURCE_DESCRIPTIONS = {
     "index": "Offsets inferred from data that was read",
     "layout": "An HDF5 or Zarr chunk layout",
     "stride": "A repeating step between offsets",
-    "directory": "A directory's small files, and the ends of its large ones",
     "listing": "The next files of a directory",
     "transfer": "Another run's subject, applied to this one",
     "iteration": "The previous file's reads, applied to this one",
