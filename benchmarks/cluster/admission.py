@@ -32,7 +32,7 @@ from pinch.agent.metadata_client import MetadataClient
 from pinch.agent.trace_exchange import LIVE_HEDGE_DELAY_SECONDS
 from pinch.cluster.administration import call_cluster, fetch_status
 from pinch.config import ClientConfig, load_client_config
-from pinch.errors import PinchError
+from pinch.errors import NotFoundError, PinchError
 from pinch.model.live_trace import LiveReply, LiveRequest, LiveSegment, LiveUpload
 from pinch.model.protocol import Admission, AdmissionRequest, TraceQuery, TraceSummary, TraceUpload
 from pinch.publisher.publish import publish_directory
@@ -83,7 +83,8 @@ class SyntheticRun:
             dataset_id, epoch = admission.version.dataset_id, admission.cluster_map.epoch
             target = f"/v1/traces/{dataset_id}"
             for summary in admission.traces:
-                await self.call_timed("segment", "GET", f"{target}/{summary.run_id}/0")
+                with contextlib.suppress(NotFoundError):  # After a failover, the replica may still lack it.
+                    await self.call_timed("segment", "GET", f"{target}/{summary.run_id}/0")
             del admission
             file_keys = [b"file %d" % index for index in range(32)]
             for count in (1, 4, 16):

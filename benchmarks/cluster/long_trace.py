@@ -33,7 +33,7 @@ for index in range(int(sys.argv[1])):
     block = generator.randrange(64 * 1024) if index % 100 == 0 else index * 67 % 128
     files[block >> 10].seek((block & 1023) << 16)
     digest.update(files[block >> 10].read(64))
-    deadline = time.perf_counter() + 100e-6
+    deadline = time.perf_counter() + 60e-6
     while time.perf_counter() < deadline:
         pass
 print(digest.hexdigest())

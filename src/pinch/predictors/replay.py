@@ -96,6 +96,8 @@ class ReplayPredictor:
                 if score > best_score:
                     start = index + 1 if score >= MIN_CONFIDENT_SCORE else find_end_of_run(segment, index)
                     best, best_stream, best_score = Position(run_id, segment_index, start), stream, score
+        if best_score < MIN_CONFIDENT_SCORE:
+            self._context.traces.load_expected_segments()
         if best is None or (is_matched and best_stream is None):
             return
         if best_stream is not None:
@@ -121,7 +123,9 @@ class ReplayPredictor:
         prediction = Prediction(
             "replay", Priority.REPLAY, extents, initial_blocks, is_exhaustive=True, knows_reuse=True
         )
-        if not is_certain:
+        if is_certain:
+            self._context.traces.set_anchor(position)
+        else:
             prediction.initial_accuracy = UNCERTAIN_ACCURACY
         self._plans[self._context.start_plan(prediction)] = Source(position.run_id, stream)
 

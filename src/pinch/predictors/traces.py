@@ -11,6 +11,7 @@ from pinch.model.trace import Segment
 MAX_TRACE_COUNT = 6
 MIN_SEGMENT_COUNT = 2
 INITIAL_SEGMENT_COUNT = 4
+SEARCH_SEGMENT_OFFSETS = (-1, 2, 1, 0)  # From the expected segment, least likely first.
 LIVE_RUN_ID = "live"  # The trace that concurrent runs share. It has no end, and its last segment grows.
 
 
@@ -43,6 +44,8 @@ class TraceLibrary:
         self._requested: set[tuple[str, int]] = set()
         self._lost: set[tuple[str, int]] = set()
         self._last_time = 0.0
+        self._anchor: tuple[str, int] | None = None  # A run ID, and its segment index minus this run's.
+        self._searched_segment_index = -1
 
     def record_access(self, access: Access) -> None:
         self.open_segment.append(access, max(access.time - self._last_time, 0))
@@ -52,6 +55,20 @@ class TraceLibrary:
             self.add_segment(self.run_id, self.closed_segment_count, segment)
             self.closed_segment_count += 1
             self._store_segment(segment)
+
+    def set_anchor(self, position: Position) -> None:
+        """Note that this run is now at `position`, if that is in a stored trace."""
+        if position.run_id in self.summaries:
+            self._anchor = position.run_id, position.segment_index - self.closed_segment_count
+            self._searched_segment_index = -1
+
+    def load_expected_segments(self) -> None:
+        """After a read that no loaded segment has, load those where the run would be had it not diverged."""
+        if self._anchor is not None and self._searched_segment_index != self.closed_segment_count:
+            self._searched_segment_index = self.closed_segment_count
+            run_id, shift = self._anchor
+            for offset in SEARCH_SEGMENT_OFFSETS:
+                self.get_segment(run_id, max(self.closed_segment_count + shift + offset, 0))
 
     def record_source(self, run_id: str | None) -> None:
         """Count a read of uncached blocks, by the trace that predicted it."""
