@@ -41,8 +41,8 @@ Admission is one transaction that compares the dataset's revision, writes the ru
 A deletion reads that key, lists the runs, and compares the key in its own transaction. Whichever commits second sees
 the other. Marking the version as "deleting" first would also work, but a crash would leave the mark.
 
-A run's record does not expire by wall-clock time. A replica removes it after seeing the same revision for 30 days of
-its own uptime, which is how long a capability lasts.
+A run's record does not expire by wall-clock time. A replica removes it after seeing the same revision for a day of
+its own uptime.
 
 ## Costs
 

@@ -5,8 +5,8 @@ current tables.
 
 ## The publisher
 
-**Problem.** It held every file, piece, manifest item and page in Python objects: 539 MB for 500,000 files of 3 kB, and
-1.57 GB for 500,000 inline files of 1 kB. Five million files would need 5 to 16 GB.
+**Problem.** It held every file, piece, manifest item and page in Python objects: 527 MiB for 500,000 files of 3 kB, and
+1.5 GiB for 500,000 inline files of 1 kB. Five million files would need 5 to 16 GB.
 
 | Option | Result |
 |---|---|
@@ -19,9 +19,9 @@ level. It gives the same digests: publishing a tree that the earlier code had pu
 
 | 500,000 files of 3 kB, unchanged, two runs each | Main process's CPU | Peak |
 |---|---|---|
-| In memory | 18.4, 16.0 s | 539 MB |
-| Spooled | 22.4, 23.1 s | 192 MB |
-| And msgspec structs instead of named tuples between processes | 18.4, 18.2 s | 182 MB |
+| In memory | 18.4, 16.0 s | 527 MiB |
+| Spooled | 22.4, 23.1 s | 187 MiB |
+| And msgspec structs instead of named tuples between processes | 18.4, 18.2 s | 178 MiB |
 
 The structs also took an export of 500,000 inline files from 29 to 21 CPU seconds. The main process is the limit for
 small files, at about 30 µs each; the profile is flat (two scans, one insert, validation).

@@ -14,7 +14,7 @@ from pinch.errors import AuthorizationError, ChunkUnavailableError, FormatError,
 from pinch.model.digest import DIGEST_BYTES, ChunkReference, count_blocks, create_chunk_reference
 from pinch.model.names import parse_reference
 from pinch.model.placement import ClusterMap
-from pinch.model.protocol import RENEWAL_INTERVAL_SECONDS, Admission, AdmissionRequest, Renewal
+from pinch.model.protocol import RENEWAL_INTERVAL_SECONDS, Admission, AdmissionRequest, Renewal, TraceQuery
 from pinch.storage.client import ChunkClient
 from pinch.transport.client import HttpClient, MetadataClient, decode_message
 from pinch.transport.status import StaleEpochError
@@ -142,10 +142,10 @@ class ChunkFetcher:
 
 @contextlib.asynccontextmanager
 async def open_fetcher(
-    metadata: MetadataClient, reference: str, timeout_seconds: float
+    metadata: MetadataClient, reference: str, timeout_seconds: float, trace_query: TraceQuery | None = None
 ) -> AsyncIterator[ChunkFetcher]:
     """Resolve NAME[@VERSION] once. A fetch fails when it has been retried for timeout_seconds."""
-    request = AdmissionRequest(*parse_reference(reference), uuid.uuid4().hex, None)
+    request = AdmissionRequest(*parse_reference(reference), uuid.uuid4().hex, trace_query)
     body = await metadata.send_request("POST", "/v1/runs", request, retry_seconds=timeout_seconds)
     fetcher = ChunkFetcher(
         metadata, Registration(decode_message(body, Admission), request.run_id, timeout_seconds)
