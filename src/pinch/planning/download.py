@@ -2,20 +2,20 @@
 
 import asyncio
 import contextlib
-import os
 import random
 import time
 from typing import NamedTuple
 
-from pinch.errors import FormatError, NotFoundError, PinchError
-from pinch.model.names import parse_reference
-from pinch.model.protocol import Admission, AdmissionRequest, TraceQuery
+from pinch.datasets.fetcher import open_fetcher
+from pinch.errors import FormatError, NotFoundError
+from pinch.model.protocol import Admission, TraceQuery
 from pinch.model.trace import Segment
 from pinch.planning.sample import TraceSample
 from pinch.transport.addresses import parse_address
-from pinch.transport.client import MetadataClient, decode_message
+from pinch.transport.client import MetadataClient
 from pinch.transport.tasks import gather_all
 
+TIMEOUT_SECONDS = 30
 SEGMENT_CONCURRENCY = 16
 PROBED_NODE_COUNT = 4
 PROBE_TIMEOUT_SECONDS = 2
@@ -28,15 +28,10 @@ class Download(NamedTuple):
 
 
 async def download_trace(metadata: MetadataClient, reference: str, query: TraceQuery) -> Download:
-    run_id = os.urandom(16).hex()
-    request = AdmissionRequest(*parse_reference(reference), run_id, query)
-    admission = decode_message(await metadata.send_request("POST", "/v1/runs", request), Admission)
-    metadata = MetadataClient(metadata.http.with_token(admission.capability), metadata.addresses)
-    try:
+    async with open_fetcher(metadata, reference, TIMEOUT_SECONDS, query) as fetcher:
+        admission = fetcher.registration.admission
+        metadata = MetadataClient(await fetcher.get_http_client(), metadata.addresses)
         sample = await sample_best_trace(metadata, admission)
-    finally:
-        with contextlib.suppress(PinchError):
-            await metadata.send_request("DELETE", f"/v1/runs/{admission.version.dataset_id}/{run_id}")
     nodes = admission.cluster_map.nodes
     addresses = [node.address for node in random.sample(nodes, min(len(nodes), PROBED_NODE_COUNT))]
     # The replica that has just answered stands in for storage nodes that this machine cannot reach.
