@@ -123,9 +123,8 @@ class ReplayPredictor:
         prediction = Prediction(
             "replay", Priority.REPLAY, extents, initial_blocks, is_exhaustive=True, knows_reuse=True
         )
-        if is_certain:
-            self._context.traces.set_anchor(position)
-        else:
+        self._context.traces.set_anchor(position, is_certain)
+        if not is_certain:
             prediction.initial_accuracy = UNCERTAIN_ACCURACY
         self._plans[self._context.start_plan(prediction)] = Source(position.run_id, stream)
 

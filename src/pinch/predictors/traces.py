@@ -56,9 +56,9 @@ class TraceLibrary:
             self.closed_segment_count += 1
             self._store_segment(segment)
 
-    def set_anchor(self, position: Position) -> None:
+    def set_anchor(self, position: Position, is_certain: bool) -> None:
         """Note that this run is now at `position`, if that is in a stored trace."""
-        if position.run_id in self.summaries:
+        if position.run_id in self.summaries and (is_certain or self._anchor is None):
             self._anchor = position.run_id, position.segment_index - self.closed_segment_count
             self._searched_segment_index = -1
 
