@@ -25,6 +25,7 @@ import click
 import psutil
 
 from benchmarks.cgroup import create_memory_cgroup
+from benchmarks.cluster.nodes import find_node_processes
 from benchmarks.scale import analysis
 
 DATASET = "herd"
@@ -143,9 +144,7 @@ def run_workers(
 @click.option("--seconds", type=float, required=True)
 def monitor_nodes(log_directory, start_time, seconds):
     """Measure, from outside, what each storage node of this machine writes to its sockets."""
-    processes = {
-        path.stem: psutil.Process(int(path.read_text())) for path in log_directory.glob("storage*.pid")
-    }
+    processes = find_node_processes(log_directory, "storage")
     sleep_until(start_time)
     before = {name: process.io_counters().write_chars for name, process in processes.items()}
     with monitor_machine("storage"):
@@ -182,14 +181,20 @@ def report_workers(workers):
         print("  read seconds:", format_distribution(value for output in outputs for value in output))
     else:
         expected = analysis.hash_study(analysis.generate_chunk, form, *map(int, numbers))
-        print(f", {len(outputs) - outputs.count(expected)} wrong outputs")
+        print(
+            f", {len(outputs) - outputs.count(expected)} wrong outputs; {workers[0]['seconds']:.1f} s for the first"
+        )
     for key, scale in (
-        ("seconds", 1),
-        ("stall_seconds", 1),
-        ("miss_count", 1),
-        ("bytes_fetched", 1e6),
-        ("bytes_from_peers", 1e6),
-        ("peak_memory_bytes", 1e6),
+        ()
+        if len(workers) == 1
+        else (
+            ("seconds", 1),
+            ("stall_seconds", 1),
+            ("miss_count", 1),
+            ("bytes_fetched", 1e6),
+            ("bytes_from_peers", 1e6),
+            ("peak_memory_bytes", 1e6),
+        )
     ):
         print(
             f"  {key.replace('bytes', 'MB')}:",
@@ -205,6 +210,8 @@ def report_samples(files):
     groups = {}
     for sample in (json.loads(line) for path in files for line in path.read_text().splitlines()):
         groups.setdefault(sample["kind"], []).append(sample)
+    if len({tuple(worker["arguments"]) for worker in groups["worker"]}) > 1:
+        print("all studies, seconds:", format_distribution(worker["seconds"] for worker in groups["worker"]))
     studies = {}
     for worker in groups["worker"]:
         studies.setdefault(tuple(worker["arguments"]), []).append(worker)
@@ -217,7 +224,8 @@ def report_samples(files):
             f"{len(nodes)} nodes sent {sum(sent_bytes) / 1e9:.1f} GB, {share:.1%} of the bytes fetched;",
             end=" ",
         )
-        print(f"the busiest sent {max(sent_bytes) * len(nodes) / sum(sent_bytes):.1f} times the mean")
+        busiest = max(nodes, key=lambda node: node["sent_bytes"])["name"]
+        print(f"{busiest} sent {max(sent_bytes) * len(nodes) / sum(sent_bytes):.1f} times the mean")
         print("  memory MB:", format_distribution((node["memory_bytes"] for node in nodes), 1e6))
     for kind in sorted(groups.keys() - {"worker", "node"}):
         print(
