@@ -181,9 +181,7 @@ def report_workers(workers):
         print("  read seconds:", format_distribution(value for output in outputs for value in output))
     else:
         expected = analysis.hash_study(analysis.generate_chunk, form, *map(int, numbers))
-        print(
-            f", {len(outputs) - outputs.count(expected)} wrong outputs; {workers[0]['seconds']:.1f} s for the first"
-        )
+        print(f", {len(outputs) - outputs.count(expected)} wrong outputs")
     for key, scale in (
         ()
         if len(workers) == 1

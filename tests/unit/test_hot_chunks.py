@@ -89,8 +89,8 @@ def test_caches_spread_a_herd_over_the_nodes():
         request = create_request(count=64, sharing=ACCEPTS_CACHES)
         redirect = router.route_request(request, f"run-{index}", None, 100)
         copies[redirect.holders[0].address if redirect else "replica"] += 1
-    assert 30 <= len(copies) <= 40
-    assert max(copies.values()) < 150
+    assert 80 <= len(copies) <= 94
+    assert max(copies.values()) <= 48
 
 
 def test_memory_is_bounded(monkeypatch):

@@ -20,14 +20,15 @@ MAX_EAGER_CONNECTION_COUNT = 48
 CHECK_INTERVAL_SECONDS = 0.025
 MIN_SILENCE_SECONDS = 0.1  # Below the 0.2 s that TCP takes to retransmit a lost last packet.
 CONNECTION_TIMEOUT_SECONDS = 5
-MAX_LATENCY_SECONDS = 2
+MAX_LATENCY_SECONDS = 4
+HEDGE_BACKOFF = 1.25
 STALL_NOTICE_SECONDS = 5
 # Nodes that all answer "absent" or "corrupt" get this long to repair, or to publish a newer map.
 FINAL_ERROR_GRACE_SECONDS = 3
 MAX_BACKOFF_SECONDS = 2
 # A new connection costs as much time as this many queued blocks.
 COLD_CONNECTION_BLOCKS = 32
-MAX_RETRY_BLOCKS = 512
+MAX_RETRY_BLOCKS = 256
 RETRY_BLOCKS_PER_SECOND = 32
 RETRY_BLOCKS_PER_FETCHED_BLOCK = 0.1
 # A herd that gave up on its holders as soon as on a replica would all return to the replica.
@@ -306,3 +307,5 @@ class Fetcher:
             transfer.tried_sources &= transfer.active_sources
         if self._choose_route(transfer, now) is not None and self._retry_budget.take_tokens(block_count, now):
             self._start_attempt(transfer)
+            if not is_abandoned:  # When everything is late, nothing completes to raise the estimate.
+                self._latency_seconds = min(self._latency_seconds * HEDGE_BACKOFF, MAX_LATENCY_SECONDS)

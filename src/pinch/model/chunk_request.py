@@ -20,6 +20,7 @@ OFFER_HEADER = "pinch-offer"
 ACCEPTS_PEERS = 1
 ACCEPTS_CACHES = 2
 IS_REDIRECTED = 4
+IS_WHOLE_CHUNK = 8  # From a cache, which does not know the size. `first` and `count` are ignored.
 
 _REQUEST_LINE = re.compile(
     rb"GET /v1/chunks/([0-9a-f]{32})/([0-9a-f]{64})\?first=(\d{1,2})&count=(\d{1,2})&epoch=(\d{1,18})"

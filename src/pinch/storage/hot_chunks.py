@@ -1,6 +1,5 @@
 """Detects the chunks that many runs read at once, and redirects their readers (journal/hot-chunks.md)."""
 
-import math
 import random
 from collections import OrderedDict
 from collections.abc import Callable
@@ -25,7 +24,7 @@ POPULAR_BLOCKS_PER_SECOND = 256
 # From this many runs on, it redirects even below that rate, unless serving costs little more.
 HOT_RUN_COUNT = 8
 SMALL_REQUEST_BLOCKS = 2
-MIN_COPIES_FOR_CACHES = 8
+COPIES_PER_CACHE = 16
 
 
 @dataclass(slots=True)
@@ -68,7 +67,7 @@ class HotChunks:
             return create_invitation(authorization) if is_hot else None
         # A cache copies the whole chunk, which only large requests repay.
         if is_hot and request.sharing & ACCEPTS_CACHES and not is_small:
-            return self._redirect_to_cache(demand, request, authorization)
+            return self._redirect_to_cache(demand, request)
         return None
 
     def _get_demand(self, request: RangeRequest, now: float) -> Demand:
@@ -105,16 +104,13 @@ class HotChunks:
         ]
         return Redirect(holders) if holders else None
 
-    def _redirect_to_cache(
-        self, demand: Demand, request: RangeRequest, authorization: str
-    ) -> Redirect | None:
-        """With the square root of the copies as the number of caches, each sends as much as this node."""
+    def _redirect_to_cache(self, demand: Demand, request: RangeRequest) -> Redirect | None:
+        """This node sends the first copies, and then each cache in turn sends as many."""
+        cache_index = demand.cacheable_blocks // (COPIES_PER_CACHE * BLOCKS_PER_CHUNK)
         demand.cacheable_blocks += request.block_count
-        copy_count = demand.cacheable_blocks // BLOCKS_PER_CHUNK
-        if copy_count < MIN_COPIES_FOR_CACHES or not (cluster_map := self._get_cluster_map()).nodes:
+        if not (cache_index and (cluster_map := self._get_cluster_map()).nodes):
             return None
-        # Every replica makes the same choices for a chunk, and the caches only ever grow in number.
-        cache_index = hash(authorization) % math.isqrt(copy_count)
+        # Both replicas choose the same caches.
         node = random.Random(f"{request.digest_hex}/{cache_index}").choice(cluster_map.nodes)
         if node in cluster_map.get_read_nodes(bytes.fromhex(request.digest_hex)):
             return None

@@ -15,6 +15,8 @@ import msgspec
 
 from pinch.errors import PinchError
 from pinch.model.chunk_request import (
+    ACCEPTS_CACHES,
+    ACCEPTS_PEERS,
     IS_REDIRECTED,
     OFFER_HEADER,
     REDIRECT_STATUS,
@@ -159,7 +161,7 @@ class ReadProtocol(asyncio.Protocol):
             reader.statistics.cached_bytes += self._range.remaining_bytes
             self._transport.write(format_prefix(self._range))
             return True
-        hot_chunks = reader.hot_chunks if request.sharing else None
+        hot_chunks = reader.hot_chunks if request.sharing & (ACCEPTS_PEERS | ACCEPTS_CACHES) else None
         if hot_chunks and (
             redirect := hot_chunks.route_request(request, authorization, offer, time.monotonic())
         ):

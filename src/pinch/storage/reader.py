@@ -11,7 +11,7 @@ from typing import TypeVar
 import msgspec
 
 from pinch.errors import PinchError, UnavailableError, UsageError
-from pinch.model.chunk_request import RangeRequest
+from pinch.model.chunk_request import IS_WHOLE_CHUNK, RangeRequest
 from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES, count_blocks
 from pinch.model.protocol import PADDING_DIGEST_HEX
 from pinch.model.token_bucket import TokenBucket
@@ -45,6 +45,8 @@ class ReadStatistics(msgspec.Struct):
 
 def locate_blocks(request: RangeRequest, chunk_size: int) -> range:
     """Return the offsets in the chunk that the request covers."""
+    if request.sharing == IS_WHOLE_CHUNK:
+        return range(chunk_size)
     stop_block = request.first_block + request.block_count
     if request.block_count < 1 or stop_block > count_blocks(chunk_size):
         raise UsageError(

@@ -1,4 +1,4 @@
-"""Copies of other nodes' hot chunks, in memory. They never count towards durability."""
+"""Copies of other nodes' hot chunks, in memory. They never count as replicas, and readers verify them."""
 
 import asyncio
 import contextlib
@@ -7,15 +7,16 @@ from collections import OrderedDict
 from collections.abc import Callable
 from typing import NamedTuple
 
-from pinch.errors import NotFoundError, PinchError, UnavailableError
-from pinch.model.chunk_request import RangeRequest
-from pinch.model.digest import CHUNK_BYTES, ChunkReference, hash_blocks
-from pinch.model.messages import Chunk
+from pinch.config import ClientConfig
+from pinch.errors import NotFoundError, UnavailableError
+from pinch.model.chunk_request import IS_WHOLE_CHUNK, RangeRequest
+from pinch.model.digest import CHUNK_BYTES
 from pinch.model.placement import ClusterMap
-from pinch.storage.client import ChunkClient
-from pinch.transport.client import HttpClient
+from pinch.storage.chunk_store import HEADER, get_data_size, get_file_size
+from pinch.transport.connection import BufferedResponse, Connection, ResponseError
+from pinch.transport.tls import create_client_context
 
-MAX_CHUNK_COUNT = 32
+MAX_CHUNK_COUNT = 16
 MAX_FILL_COUNT = 8
 LIFETIME_SECONDS = 30
 FILL_TIMEOUT_SECONDS = 5
@@ -28,8 +29,9 @@ class CachedChunk(NamedTuple):
 
 
 class RemoteCache:
-    def __init__(self, http: HttpClient, get_cluster_map: Callable[[], ClusterMap]) -> None:
-        self._http = http
+    def __init__(self, config: ClientConfig, get_cluster_map: Callable[[], ClusterMap]) -> None:
+        self._token = config.token
+        self._tls_context = create_client_context(config.ca_certificate)
         self._get_cluster_map = get_cluster_map
         self._fills: OrderedDict[tuple[str, str], asyncio.Task[CachedChunk | None]] = OrderedDict()
 
@@ -41,7 +43,7 @@ class RemoteCache:
                 raise UnavailableError(f"the node is busy: it is fetching {MAX_FILL_COUNT} chunks to cache")
             if len(self._fills) == MAX_CHUNK_COUNT:
                 self._fills.popitem(last=False)[1].cancel()
-            self._fills[key] = asyncio.create_task(self._fetch_chunk(*key))
+            self._fills[key] = asyncio.create_task(self._fill_cache(*key))
         self._fills.move_to_end(key)
         if not self._fills[key].done():
             return None
@@ -49,20 +51,28 @@ class RemoteCache:
             raise NotFoundError(f"no replica sent chunk {request.digest_hex} to this cache")
         return chunk
 
-    async def _fetch_chunk(self, dataset_id: str, digest_hex: str) -> CachedChunk | None:
-        """The replica verifies what it sends, and so does every reader."""
-        reference = ChunkReference(bytes.fromhex(digest_hex), CHUNK_BYTES)
+    async def _fill_cache(self, dataset_id: str, digest_hex: str) -> CachedChunk | None:
         cluster_map = self._get_cluster_map()
-        nodes = cluster_map.get_read_nodes(reference.digest)[:2] if cluster_map.nodes else []
-        chunks: list[Chunk] = []
+        request = RangeRequest(dataset_id, digest_hex, 0, 0, cluster_map.epoch, False, IS_WHOLE_CHUNK)
+        nodes = cluster_map.get_read_nodes(bytes.fromhex(digest_hex))[:2] if cluster_map.nodes else []
+        chunk = None
         for node in random.sample(nodes, len(nodes)):
-            with contextlib.suppress(PinchError):
-                client = ChunkClient(self._http, node.address)
-                if chunks := await client.fetch_chunks(dataset_id, [reference], FILL_TIMEOUT_SECONDS):
-                    break
-        lifetime_seconds = LIFETIME_SECONDS if chunks else FAILURE_LIFETIME_SECONDS
+            with contextlib.suppress(ResponseError, TimeoutError):
+                chunk = chunk or await self._fetch_chunk(node.address, request)
+        lifetime_seconds = LIFETIME_SECONDS if chunk else FAILURE_LIFETIME_SECONDS
         asyncio.get_running_loop().call_later(lifetime_seconds, self._expire_chunk, (dataset_id, digest_hex))
-        return CachedChunk(hash_blocks(chunks[0].data), chunks[0].data) if chunks else None
+        return chunk
+
+    async def _fetch_chunk(self, address: str, request: RangeRequest) -> CachedChunk | None:
+        connection = Connection(address, self._tls_context)
+        response = BufferedResponse(get_file_size(CHUNK_BYTES))
+        connection.send("GET", request.format_target(), self._token, None, response)
+        try:
+            status, body = await asyncio.wait_for(response.future, FILL_TIMEOUT_SECONDS)
+        finally:
+            connection.close("closed")
+        size = get_data_size(HEADER.size + len(body))
+        return CachedChunk(body[:-size], memoryview(body)[-size:]) if status == 200 else None
 
     def _expire_chunk(self, key: tuple[str, str]) -> None:
         if key in self._fills and self._fills[key].done():

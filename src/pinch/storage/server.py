@@ -47,7 +47,7 @@ async def serve_storage(settings: NodeSettings, data_directory: Path) -> None:
             verifier,
             reconciler.create_missing_error,
             HotChunks(lambda: fence.placement.cluster_map),
-            RemoteCache(metadata.http, lambda: fence.placement.cluster_map),
+            RemoteCache(settings.create_client_config(), lambda: fence.placement.cluster_map),
         )
         endpoints = ChunkEndpoints(store, reader, fence, reconciler.describe_group)
         checkpoints = CheckpointFile(data_directory, fence, verifier)
