@@ -208,7 +208,7 @@ def open_with_remfile(content, response_sizes):
 
     with ThreadingHTTPServer(("127.0.0.1", 0), RangeHandler) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
-        yield remfile.File(f"http://127.0.0.1:{server.server_port}", _size=len(content))
+        yield remfile.File(f"http://127.0.0.1:{server.server_port}", size=len(content))
         server.shutdown()
 
 
