@@ -14,7 +14,8 @@ when a node joins or dies, and spread one node's repair over many others.
 | **A table of two 16-bit indexes for each group** | 1.5 kB / 61 kB | 32 to 32 / 16 to 17 | Chosen. A lookup takes 1.2 µs. |
 
 At 1,000 nodes, 33 kB is the table and the rest is names and addresses, which any option needs. That map costs a cold
-connection about two more round trips. It is neither compressed nor cached on workers yet.
+connection about two more round trips. It is neither compressed nor cached on workers between runs;
+[control-plane.md](control-plane.md) covers its updates.
 
 Groups are equal ranges of digests, and their count doubles to stay at 8 or more for each node. A split moves no data.
 Chunk files are in directories by their first byte, so listing a group reads one directory for each dataset.

@@ -20,9 +20,9 @@ async def test_a_full_queue_refuses_with_retry_after_and_then_recovers(monkeypat
     for _ in range(2):
         async with contextlib.AsyncExitStack() as stack:
             for _ in range(admission_queue.MAX_ACTIVE_COUNT):
-                await stack.enter_async_context(queue.hold_slot())
+                await stack.enter_async_context(queue.hold_slot(uuid.uuid4().hex))
             with pytest.raises(web.HTTPTooManyRequests) as refusal:
-                await stack.enter_async_context(queue.hold_slot())
+                await stack.enter_async_context(queue.hold_slot(uuid.uuid4().hex))
             assert refusal.value.headers["Retry-After"] == "1"
 
 

@@ -11,6 +11,8 @@ from aiohttp import web
 MAX_ACTIVE_COUNT = 32
 MAX_WAITING_COUNT = 256
 MAX_WAIT_SECONDS = 0.4  # Below a worker's hedge delay, so that it does not connect to the other replicas too.
+MAX_RETRY_WAIT_SECONDS = 2.5  # A refused worker hedges later. Waiting longer puts it ahead of new runs.
+MAX_REFUSED_COUNT = 16384
 RETRIES_PER_SECOND = 200
 MAX_RETRY_AFTER_SECONDS = 10
 
@@ -35,16 +37,22 @@ class AdmissionQueue:
     def __init__(self) -> None:
         self._slots = asyncio.Semaphore(MAX_ACTIVE_COUNT)
         self._waiting_count = 0
+        self._refused_run_ids: set[str] = set()
         self._schedule = RetrySchedule(RETRIES_PER_SECOND, MAX_RETRY_AFTER_SECONDS)
 
     @contextlib.asynccontextmanager
-    async def hold_slot(self) -> AsyncIterator[None]:
+    async def hold_slot(self, run_id: str) -> AsyncIterator[None]:
         """Wait briefly for a slot, or raise a 429 response."""
+        wait_seconds = MAX_RETRY_WAIT_SECONDS if run_id in self._refused_run_ids else MAX_WAIT_SECONDS
+        self._refused_run_ids.discard(run_id)
         self._waiting_count += 1
         try:
-            async with asyncio.timeout(MAX_WAIT_SECONDS if self._waiting_count <= MAX_WAITING_COUNT else 0):
+            async with asyncio.timeout(wait_seconds if self._waiting_count <= MAX_WAITING_COUNT else 0):
                 await self._slots.acquire()
         except TimeoutError:
+            if len(self._refused_run_ids) == MAX_REFUSED_COUNT:
+                self._refused_run_ids.clear()
+            self._refused_run_ids.add(run_id)
             raise web.HTTPTooManyRequests(
                 headers={"Retry-After": str(math.ceil(self._schedule.reserve_delay()))},
                 text=f"{MAX_ACTIVE_COUNT} admissions are in progress and {self._waiting_count} are waiting",

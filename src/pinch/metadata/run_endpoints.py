@@ -48,7 +48,7 @@ class RunEndpoints:
         admission = await read_message(request, AdmissionRequest)
         parse_reference(admission.dataset_name[:300])
         claims.require_dataset_name("read", admission.dataset_name)
-        async with self._queue.hold_slot():
+        async with self._queue.hold_slot(admission.run_id):
             return create_response(await self._create_admission(admission, claims))
 
     async def _create_admission(self, admission: AdmissionRequest, claims: Claims) -> Admission:
