@@ -2,12 +2,14 @@
 
 import argparse
 import json
+import os
 import shutil
 import signal
 import sys
 import time
 from pathlib import Path
 
+from checker.clients import CLIENTS
 from checker.cluster import LocalCluster, enter_network_namespace
 from checker.commands import Pinch
 from checker.history import History, load_events
@@ -34,6 +36,11 @@ def build_parser() -> argparse.ArgumentParser:
     clients.add_argument("--recording-mib", type=int, default=12, help="a version has three recordings")
     clients.add_argument("--budgets-mib", type=int, nargs="+", default=[4, 6, 16])
     clients.add_argument("--memory-cgroup", metavar="DIRECTORY", help="adds runs that have a disk tier")
+    clients.add_argument(
+        "--clients", nargs="*", choices=CLIENTS, default=list(CLIENTS), help="further clients"
+    )
+    clients.add_argument("--herd-size", type=int, default=12, help="six of these runs get a fault")
+    clients.add_argument("--herd-period", type=float, default=20, metavar="SECONDS")
     clients.add_argument("--seconds", type=float, default=300, help="the duration of the load")
     remote = argparse.ArgumentParser(add_help=False, parents=[clients])
     remote.add_argument("--config", type=parse_path, required=True, help="an administrator's client.toml")
@@ -60,6 +67,9 @@ def create_load(pinch: Pinch, arguments: argparse.Namespace) -> Load:
         arguments.recording_mib * MIB,
         [budget * MIB for budget in arguments.budgets_mib],
         arguments.memory_cgroup,
+        {name: CLIENTS[name] for name in arguments.clients},
+        arguments.herd_size,
+        arguments.herd_period,
     )
     return Load(pinch, History(arguments.directory / "history.jsonl"), arguments.directory, options)
 
@@ -75,6 +85,7 @@ def main() -> int:
     arguments = build_parser().parse_args()
     if arguments.command == "check":
         return check_histories(arguments.histories)
+    os.umask(0o022)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     arguments.directory.mkdir(parents=True, exist_ok=arguments.command != "run")
     if arguments.command == "run":

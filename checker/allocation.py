@@ -20,14 +20,20 @@ class RunObserver:
         self.processes = {launcher_pid: psutil.Process(launcher_pid)}
         self.peak_allocated_bytes = 0
         self.disk_cache_paths: set[str] = set()
+        self.memory_file_sizes: dict[str, int] = {}
 
     def list_live_processes(self) -> list[psutil.Process]:
         live_processes = []
-        for process in self.processes.values():
+        for process in list(self.processes.values()):
             with contextlib.suppress(psutil.Error):
                 if process.is_running() and process.status() != psutil.STATUS_ZOMBIE:
                     live_processes.append(process)
         return live_processes
+
+    def signal_processes(self, signal_number: int) -> None:
+        for process in self.list_live_processes():
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.send_signal(signal_number)
 
     def sample_allocation(self) -> None:
         """Add up the allocated blocks of all memfds, unlinked files and files in the cache directory."""
@@ -44,6 +50,8 @@ class RunObserver:
                         if is_on_disk or target.endswith(" (deleted)"):
                             status = os.stat(entry.path)
                             allocated_bytes[status.st_dev, status.st_ino] = status.st_blocks * 512
+                        if target.startswith("/memfd:"):
+                            self.memory_file_sizes[entry.path] = status.st_size
                         if is_on_disk:
                             self.disk_cache_paths.add(entry.path)
         self.peak_allocated_bytes = max(self.peak_allocated_bytes, sum(allocated_bytes.values()))

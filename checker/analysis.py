@@ -9,11 +9,13 @@ import json
 import mmap
 import os
 import random
+import runpy
 import stat
 import sys
 import time
 import zlib
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 IDENTITY_PATH = "identity.txt"
 SUBJECTS = ("sub-01", "sub-02", "sub-03")
@@ -42,7 +44,7 @@ class Analysis:
         self.log_descriptor = os.open(os.environ["CHECKER_LOG"], os.O_WRONLY | os.O_CREAT | os.O_APPEND)
         self.log("start", os.getpid(), os.environ["PINCH_VERSION"], os.environ.get("PINCH_DATA"), time.time())
         self.interface, self.swallows_errors = interface, swallows_errors
-        self.random = random.Random(seed)
+        self.seed, self.random = int(seed), random.Random(seed)
         if interface == "handles":
             import pinch
 
@@ -115,10 +117,19 @@ class Analysis:
             self.source.prefetch([(path, *item) for item in ranges])
         self.read_ranges(path, ranges)
 
+    def write_files(self):
+        apply_writes = runpy.run_path(Path(__file__).with_name("writes.py"))["apply_writes"]
+        for result in apply_writes(Path(self.source.root), self.seed):
+            self.log("write", *result)
+        self.log("written")
+        time.sleep(0.3)  # The interval in which the checker may kill the launcher.
+
     def run_pattern(self, pattern):
         self.call_guarded(self.read_identity)
         if pattern == "walk":
             self.call_guarded(self.walk_directory, "")
+        elif pattern == "writes":
+            self.call_guarded(self.write_files)
         else:
             for subject in SUBJECTS * (3 if pattern == "passes" else 1):
                 self.call_guarded(self.read_recording, subject, pattern)

@@ -52,12 +52,12 @@ class LocalCluster:
     def read_log_tail(self, node: Node) -> str:
         return self.get_log_path(node).read_text(errors="replace").rstrip().rpartition("\n")[2][:600]
 
-    def start_nodes(self, nodes: list[Node]) -> None:
+    def start_nodes(self, nodes: list[Node], *options: str) -> None:
         for node in nodes:
             with self.get_log_path(node).open("a") as log:
                 node.process = self.pinch.start(
                     *(node.role, "serve", self.directory / "nodes" / node.name),
-                    *("--data-directory", node.data_directory),
+                    *("--data-directory", node.data_directory, *options),
                     stdout=log,
                     stderr=log,
                     group=node.group_id,

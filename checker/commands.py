@@ -6,7 +6,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -32,6 +32,7 @@ def wait_until(condition: Callable[[], Any], timeout: float, interval: float = 0
 class Pinch:
     executable: Path
     config: Path
+    environment: dict[str, str] = field(default_factory=dict)
 
     @property
     def python(self) -> Path:
@@ -40,7 +41,7 @@ class Pinch:
     def start(self, *arguments: object, environment: dict | None = None, **options: Any) -> subprocess.Popen:
         return subprocess.Popen(
             [self.executable, *map(str, arguments)],
-            env=os.environ | {"PINCH_CONFIG": str(self.config)} | (environment or {}),
+            env=os.environ | {"PINCH_CONFIG": str(self.config)} | self.environment | (environment or {}),
             stdin=subprocess.DEVNULL,
             start_new_session=True,
             **options,

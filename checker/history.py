@@ -26,7 +26,10 @@ def load_events(paths: Iterable[Path]) -> list[Event]:
     events = []
     for path in paths:
         with path.open() as file:
-            events += [json.loads(line) | {"line": f"{path.name}:{n}"} for n, line in enumerate(file, 1)]
+            lines = (
+                line for line in file if line.endswith("\n")
+            )  # A killed client may leave a partial line.
+            events += [json.loads(line) | {"line": f"{path}:{n}"} for n, line in enumerate(lines, 1)]
     return events
 
 

@@ -6,9 +6,10 @@ import json
 import random
 import shutil
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 
 from checker.analysis import INTERFACES, PATTERNS
@@ -30,6 +31,9 @@ class LoadOptions:
     recording_bytes: int
     budgets: list[int]
     memory_cgroup: str | None
+    clients: dict[str, Callable[["Load", random.Random], None]]
+    herd_size: int
+    herd_period: float
 
 
 class Load:
@@ -39,6 +43,8 @@ class Load:
             f"study-{options.seed}-{index}" for index in range((options.publisher_count + 1) // 2)
         ]
         self.versions: list[str] = []  # Acknowledged and not deleted, oldest first.
+        self.trees: dict[str, TreeKey] = {}
+        self.herd_version = ""  # The same on every worker host, and never deleted.
         self.has_published = threading.Event()
         self._is_stopping = threading.Event()
 
@@ -47,7 +53,7 @@ class Load:
 
     def publish_tree(
         self, dataset: str, publisher: str, generation: int, kill_after: float | None = None
-    ) -> None:
+    ) -> str | None:
         """Publish one tree. The first attempt is killed after `kill_after` seconds; failures are retried."""
         key = TreeKey(dataset, publisher, generation, self.options.recording_bytes)
         source_directory = self.work_directory / f"source-{publisher}"
@@ -58,10 +64,13 @@ class Load:
             version = result["stdout"].strip().rpartition("\n")[2] or None
             self.history.append("publish", tree=key.format(), version=version, **result)
             if version:
-                self.versions.append(version)
+                self.trees[version] = key
+                if dataset in self.datasets:
+                    self.versions.append(version)
                 self.has_published.set()
                 break
         shutil.rmtree(source_directory)
+        return version
 
     def run_publisher(self, index: int) -> None:
         generator = self.create_random(f"publisher {index}")
@@ -71,10 +80,10 @@ class Load:
             kill_after = generator.uniform(0.2, 1.2) if generator.random() < 0.4 else None
             self.publish_tree(self.datasets[index // 2], f"publisher-{index}", generation, kill_after)
 
-    def draw_plan(self, generator: random.Random) -> RunPlan:
+    def draw_plain_plan(self, generator: random.Random) -> RunPlan:
         versions = list(self.versions)
         version = versions[int(generator.random() * len(versions))]
-        plan = RunPlan(
+        return RunPlan(
             reference=version if generator.random() < 0.7 else version.partition("@")[0],
             interface=generator.choice(INTERFACES),
             pattern=generator.choice(PATTERNS),
@@ -84,6 +93,9 @@ class Load:
             is_buffered=generator.random() < 0.15,
             fault_delay=generator.uniform(0, 0.7),
         )
+
+    def draw_plan(self, generator: random.Random) -> RunPlan:
+        plan = self.draw_plain_plan(generator)
         variants = [
             (plan, 12),
             (replace(plan, stall_timeout=1.5), 3),
@@ -130,14 +142,24 @@ class Load:
             force = ["--force"] if generator.random() < 0.2 else []
             self.history.append("gc", **self.pinch.call("gc", dataset, *force))
 
+    def repeat_client(self, name: str) -> None:
+        generator = self.create_random(name)
+        while True:
+            self.options.clients[name](self, generator)
+            if self._is_stopping.wait(generator.uniform(1, 4)):
+                return
+
     @contextlib.contextmanager
     def run_clients(self) -> Iterator[None]:
         for dataset in self.datasets:
             self.publish_tree(dataset, "initial", 0)
-        if not self.versions:
+        self.herd_version = self.publish_tree(f"herd-{self.options.recording_bytes}", "initial", 0)
+        if not self.herd_version or len(self.versions) < len(self.datasets):
             raise RuntimeError(f"the first publish failed; see {self.history.path}")
-        with ThreadPoolExecutor(self.options.reader_count + self.options.publisher_count + 1) as pool:
-            futures = [pool.submit(self.run_administrator)]
+        thread_count = self.options.reader_count + self.options.publisher_count + len(self.options.clients)
+        with ThreadPoolExecutor(thread_count + 1) as pool:
+            futures = [pool.submit(self.run_administrator)] if self.datasets else []
+            futures += [pool.submit(self.repeat_client, name) for name in self.options.clients]
             futures += [pool.submit(self.run_publisher, i) for i in range(self.options.publisher_count)]
             futures += [pool.submit(self.run_reader, i) for i in range(self.options.reader_count)]
             try:
@@ -152,8 +174,7 @@ class Load:
         versions = [version for dataset in self.datasets for version in self.list_versions(dataset)]
         self.execute_plans([RunPlan(version, phase="audit", stall_timeout=30) for version in versions])
 
-    def execute_plans(self, plans: list[RunPlan]) -> None:
-        with ThreadPoolExecutor(self.options.reader_count) as pool:
-            list(
-                pool.map(lambda plan: execute_run(self.pinch, self.history, self.work_directory, plan), plans)
-            )
+    def execute_plans(self, plans: list[RunPlan], thread_count: int = 4, **options: object) -> None:
+        execute = partial(execute_run, self.pinch, self.history, self.work_directory, **options)
+        with ThreadPoolExecutor(thread_count) as pool:
+            list(pool.map(execute, plans))

@@ -1,9 +1,10 @@
-"""The whole check on one machine: faults under load, an audit without each node, then loss of data."""
+"""The whole check on one machine: faults under load, an audit without each node, a restore, loss of data."""
 
 import itertools
 import time
 
 from checker.analysis import INTERFACES
+from checker.clients.tokens import list_token_files, use_token
 from checker.cluster import LocalCluster
 from checker.damage import damage_files
 from checker.faults import FaultInjector, RecoveryError
@@ -19,6 +20,33 @@ def audit_without_each_node(injector: FaultInjector) -> None:
         with injector.keep_stopped([node]):
             load.audit_versions()
         injector.wait_for_recovery()
+
+
+def restore_metadata(injector: FaultInjector) -> None:
+    """Lose all metadata disks, one version after a backup, and follow the runbook."""
+    cluster, load = injector.cluster, injector.load
+    backup_path, replicas = cluster.directory / "backup", cluster.select_nodes("metadata")
+    cluster.pinch.call_checked("metadata", "backup", backup_path)
+    lost_version = load.publish_tree(load.datasets[0], "after-backup", 0)
+    start_time = time.time()
+    cluster.kill_nodes(replicas)
+    for replica in replicas:
+        injector.replace_disk(replica, with_snapshot=False)
+    cluster.start_nodes(replicas, "--bootstrap")
+    result = cluster.pinch.call("metadata", "restore", backup_path)
+    if result["status"] != 0:
+        raise RecoveryError(f"the restore failed: {result['stderr']}")
+    load.history.append("delete", version=lost_version, **result)
+    load.history.append(
+        "fault", fault="restore", target="cluster", is_outage=True, start=start_time, end=time.time()
+    )
+    injector.wait_for_recovery()
+    for config in list_token_files(load)[-3:]:
+        use_token(load, config)
+    load.publish_tree(load.datasets[0], "after-restore", 0)
+    cluster.pinch.call_checked("metadata", "allow-gc")
+    load.history.append("gc", **cluster.pinch.call("gc", "--force"))
+    load.audit_versions()
 
 
 def read_lost_data(cluster: LocalCluster, load: Load) -> None:
@@ -49,6 +77,7 @@ def run_scenario(
                 if time.monotonic() > deadline:
                     break
         audit_without_each_node(injector)
+        restore_metadata(injector)
         read_lost_data(cluster, load)
     except RecoveryError as error:
         load.history.append("recovery_failure", message=str(error))

@@ -15,6 +15,7 @@ from checker.analysis import IDENTITY_PATH, ROW_BYTES, SUBJECTS
 CHUNK_BYTES = 4 << 20
 SMALL_FILE_COUNT = 200
 EMPTY_DIRECTORY = "empty"
+DIRECTORY_MODE = 0o755
 
 
 @dataclass(frozen=True)
@@ -70,6 +71,7 @@ def generate_tree(key: TreeKey) -> dict[str, File]:
     contents = {path: generate_content(key, path, size) for path, size in sizes.items()}
     contents |= {f"{subject}/spike_times.npy": generate_spike_times(key, subject) for subject in SUBJECTS}
     contents["unique.bin"] = create_generator(key.format()).bytes(300_000)
+    contents[f"notes-{key.generation % 3}/notes.txt"] = b"added or removed between versions"
     contents[IDENTITY_PATH] = key.format().encode()
     files = {}
     for path, content in contents.items():
@@ -86,6 +88,9 @@ def write_tree(key: TreeKey, directory: Path) -> None:
         path.write_bytes(file.content)
         path.chmod(file.mode)
         os.utime(path, ns=(file.modification_time_ns, file.modification_time_ns))
+    for parent, _, _ in os.walk(directory):  # Equal keys give equal manifests, on every host.
+        os.chmod(parent, DIRECTORY_MODE)
+        os.utime(parent, (1_600_000_000, 1_600_000_000))
 
 
 def list_directory(files: dict[str, File], directory: str) -> list[str]:

@@ -1,7 +1,7 @@
 """Checks a history against each promise. A check yields (event, message) for every violation."""
 
 from checker.history import Event
-from checker.promises import availability, budget, content, versions
+from checker.promises import access, availability, budget, content, copies, tags, versions
 
 CHECKS = {
     "durability": versions.check_durability,
@@ -12,6 +12,11 @@ CHECKS = {
     "cleanup": availability.check_cleanup,
     "budget": budget.check_budget,
     "fetch limit": budget.check_fetch_limit,
+    "sharing": budget.check_sharing,
+    "overlay": copies.check_overlay,
+    "copies": copies.check_copies,
+    "tags": tags.check_tags,
+    "revocation": access.check_revocation,
 }
 
 

@@ -4,9 +4,12 @@ from checker.history import Event, select_events
 from checker.promises.queries import (
     Violations,
     get_pinned_version,
+    overlaps_outage,
     select_operations,
+    select_outages,
     select_possible_deletions,
     was_killed,
+    was_launcher_killed,
 )
 
 # A shorter --stall-timeout may expire under a single fault.
@@ -20,7 +23,7 @@ def check_failure_reporting(events: list[Event]) -> Violations:
         is_complete = bool(select_operations(run, "end")) and not errors
         if status == 0 and not is_complete:
             yield run, f"status 0 although the analysis is incomplete: {errors[:1]}"
-        if run["has_hung"] or (was_killed(run) and run["fault"] == "launcher") or not get_pinned_version(run):
+        if run["has_hung"] or was_launcher_killed(run) or not get_pinned_version(run):
             continue
         if status not in (0, 69):
             yield run, f"status {status} instead of 0 or 69: {run['stderr'][-600:]}"
@@ -36,11 +39,8 @@ def check_failure_reporting(events: list[Event]) -> Violations:
 
 
 def check_availability(events: list[Event]) -> Violations:
-    outages = [fault for fault in select_events(events, "fault") if fault["is_outage"]]
+    outages = select_outages(events)
     deletions = select_possible_deletions(events)
-
-    def overlaps_outage(event: Event) -> bool:
-        return any(outage["start"] < event["end"] and event["start"] < outage["end"] for outage in outages)
 
     def may_fail(run: Event) -> bool:
         version = get_pinned_version(run)
@@ -50,7 +50,8 @@ def check_availability(events: list[Event]) -> Violations:
         has_short_timeout = run["stall_timeout"] < SUFFICIENT_STALL_TIMEOUT_SECONDS
         if version:
             return has_short_timeout or was_killed(run) or any("--force" in d["arguments"] for d in earlier)
-        causes = {2: bool(earlier), 69: has_short_timeout or overlaps_outage(run), 75: run["max_fetch_bytes"]}
+        may_be_unavailable = has_short_timeout or overlaps_outage(run, outages) or run["has_lost_agent"]
+        causes = {2: bool(earlier), 69: may_be_unavailable, 75: run["max_fetch_bytes"]}
         return bool(causes.get(run["status"]))
 
     for event in events:
@@ -61,14 +62,19 @@ def check_availability(events: list[Event]) -> Violations:
             yield event, f"the {kind} hung: {event['stderr'][-600:]}"
         elif kind == "run" and event["status"] != 0 and event["phase"] == "load" and not may_fail(event):
             yield event, f"the run failed with status {event['status']}: {event['stderr'][-600:]}"
-        elif kind in ("publish", "listing") and event["status"] != 0:
-            if not event["was_killed"] and not overlaps_outage(event):
+        elif kind in ("publish", "listing", "token_creation", "revocation") and event["status"] != 0:
+            if not event["was_killed"] and not overlaps_outage(event, outages):
                 yield event, f"the {kind} failed with status {event['status']}: {event['stderr'][-600:]}"
-        elif kind in ("delete", "gc") and "Traceback" in event["stderr"]:
+        elif kind == "tag" and event["status"] not in (0, 1, 2) and not overlaps_outage(event, outages):
+            yield event, f"the tag failed with status {event['status']}: {event['stderr'][-600:]}"
+        elif kind != "run" and "Traceback" in event.get("stderr", ""):
             yield event, f"the {kind} crashed: {event['stderr'][-600:]}"
 
 
 def check_cleanup(events: list[Event]) -> Violations:
-    for run in select_events(events, "run"):
-        if run["leftovers"] and not run["has_hung"]:
-            yield run, f"after the run (fault: {run['fault']}) remain: {run['leftovers']}"
+    for event in events:
+        if event.get("leftovers") and not event.get("has_hung"):
+            yield (
+                event,
+                f"after the {event['kind']} (fault: {event.get('fault')}) remain: {event['leftovers']}",
+            )

@@ -9,8 +9,11 @@ BLOCK_BYTES = 64 << 10
 
 
 def check_budget(events: list[Event]) -> Violations:
-    for run in select_events(events, "run"):
-        reported_bytes = run["report"]["peak_cache_bytes"] if run["report"] else 0
+    for run in select_events(events, "run") + select_events(events, "shared_agent"):
+        report = run.get("report") or {}
+        if run.get("has_lost_agent") and report.get("cache_budget_bytes") != run["budget_bytes"]:
+            continue  # It started after the shared agent's death, with a private cache of the default size.
+        reported_bytes = report.get("peak_cache_bytes", 0)
         for source, peak_bytes in [("allocated", run["peak_allocated_bytes"]), ("reported", reported_bytes)]:
             if peak_bytes > run["budget_bytes"]:
                 yield run, f"{peak_bytes} bytes {source} with a budget of {run['budget_bytes']}"
@@ -33,7 +36,16 @@ def check_fetch_limit(events: list[Event]) -> Violations:
         distinct_bytes = count_distinct_bytes(run)
         if run["max_fetch_bytes"] and distinct_bytes > run["max_fetch_bytes"]:
             yield run, f"{distinct_bytes} distinct bytes were read with --max-fetch {run['max_fetch_bytes']}"
-        if run["report"] and run["report"]["bytes_fetched"] < distinct_bytes:
-            yield run, f"bytes_fetched is {run['report']['bytes_fetched']}, but {distinct_bytes} were read"
+        if (report := run["report"]) and report["bytes_fetched"] + report["bytes_reused"] < distinct_bytes:
+            yield run, f"bytes_fetched is {report['bytes_fetched']}, but {distinct_bytes} were read"
         if not re.search(r"fetched.*%|%.*fetched", run["stderr"]):
             yield run, f"standard error does not state the share fetched: {run['stderr'][-600:]}"
+
+
+def check_sharing(events: list[Event]) -> Violations:
+    for run in select_events(events, "run"):
+        if report := run["report"]:
+            peer_bytes, cache_bytes = report["bytes_from_peers"], report["bytes_from_caches"]
+            has_excluded_source = {"caches": peer_bytes, "peers": cache_bytes}.get(run["sharing"])
+            if has_excluded_source or peer_bytes + cache_bytes > report["bytes_fetched"]:
+                yield run, f"{peer_bytes=} and {cache_bytes=} with PINCH_SHARING={run['sharing']}"

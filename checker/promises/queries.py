@@ -1,5 +1,6 @@
 """Queries on a history that several checks share."""
 
+import re
 from collections.abc import Iterator
 
 from checker.history import Event, select_events
@@ -30,13 +31,35 @@ def select_acknowledged(events: list[Event]) -> list[Event]:
 
 
 def select_possible_deletions(events: list[Event]) -> list[Event]:
-    """Return the deletions that may have taken effect: all but those refused for a registered run."""
+    """Return the deletions that may have taken effect: all but those refused for a run or a tag."""
     return [
         deletion
         for deletion in select_events(events, "delete")
-        if deletion["status"] == 0 or "--force" not in deletion["stderr"]
+        if deletion["status"] == 0 or not re.search("--force|is tagged", deletion["stderr"])
     ]
 
 
 def was_killed(run: Event) -> bool:
-    return run["was_injected"] and run["fault"] in ("launcher", "child")
+    """Return whether the checker killed a process that `run` depends on."""
+    is_fatal = run["fault"] in ("child", "run_agent") and run["was_injected"]
+    return is_fatal or run["has_lost_agent"] or was_launcher_killed(run)
+
+
+def was_launcher_killed(run: Event) -> bool:
+    return run["was_injected"] and run["fault"] in ("launcher", "memory_cache")
+
+
+def has_completed_writes(run: Event) -> bool:
+    return bool(select_operations(run, "written")) and (run["status"] == 0 or was_launcher_killed(run))
+
+
+def is_tag_reference(reference: str) -> bool:
+    return "@" in reference and not reference.partition("@")[2].isdigit()
+
+
+def select_outages(events: list[Event]) -> list[Event]:
+    return [fault for fault in select_events(events, "fault") if fault["is_outage"]]
+
+
+def overlaps_outage(event: Event, outages: list[Event]) -> bool:
+    return any(outage["start"] < event["end"] and event["start"] < outage["end"] for outage in outages)

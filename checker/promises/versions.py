@@ -7,6 +7,7 @@ from checker.promises.queries import (
     Violations,
     get_identity,
     get_pinned_version,
+    is_tag_reference,
     select_acknowledged,
     select_possible_deletions,
     split_version,
@@ -52,8 +53,9 @@ def check_version_numbers(events: list[Event]) -> Violations:
     for run in select_events(events, "run"):
         if not (version := get_pinned_version(run)):
             continue
-        if run["reference"] not in (version, split_version(version)[0]):
-            yield run, f"{run['reference']} resolved to {version}"
+        reference = run["reference"]
+        if reference not in (version, split_version(version)[0]) and not is_tag_reference(reference):
+            yield run, f"{reference} resolved to {version}"
         if identity := get_identity(run):
             claims.append((run, "tree", version, identity))
             if identity not in attempted_trees:

@@ -1,0 +1,12 @@
+"""Clients that run beside the load's publishers and readers. A call performs and records one iteration."""
+
+from checker.clients import exports, herd, overlay, shared_agent, tags, tokens
+
+CLIENTS = {
+    "herd": herd.run_herd,
+    "shared-agent": shared_agent.run_shared_agent,
+    "overlay": overlay.run_overlay_sessions,
+    "exports": exports.inspect_version,
+    "tags": tags.race_tags,
+    "tokens": tokens.revoke_token,
+}

@@ -1,0 +1,39 @@
+"""Consecutive runs write to one output directory. A local copy receives the same writes."""
+
+import random
+import shutil
+import tempfile
+from dataclasses import replace
+from pathlib import Path
+
+from checker.load import Load
+from checker.promises.queries import has_completed_writes
+from checker.runs import execute_run
+from checker.trees import write_tree
+from checker.writes import apply_writes
+
+SESSION_COUNT = 3
+
+
+def run_overlay_sessions(load: Load, generator: random.Random) -> None:
+    directory = Path(tempfile.mkdtemp(prefix="overlay-", dir=load.work_directory))
+    version = load.versions[-1]
+    write_tree(load.trees[version], directory / "local")
+    for _ in range(SESSION_COUNT):
+        plan = replace(
+            load.draw_plain_plan(generator),
+            reference=version,
+            interface="mount",
+            pattern="writes",
+            seed=generator.randrange(1 << 30),
+            output_directory=str(directory / "output"),
+            fault="launcher" if generator.random() < 0.3 else None,
+            client="overlay",
+        )
+        expected_writes = list(apply_writes(directory / "local", plan.seed))
+        run = execute_run(
+            load.pinch, load.history, load.work_directory, plan, expected_writes=expected_writes
+        )
+        if not has_completed_writes(run):
+            break
+    shutil.rmtree(directory)

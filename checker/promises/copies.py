@@ -1,0 +1,86 @@
+"""Writes through the mount, exports, `verify` and `diff` agree with a local copy of the source tree."""
+
+import itertools
+import json
+import stat
+import zlib
+from functools import cache
+from pathlib import PurePosixPath
+
+from checker.history import Event, select_events
+from checker.promises.queries import (
+    Violations,
+    has_completed_writes,
+    overlaps_outage,
+    select_acknowledged,
+    select_operations,
+    select_outages,
+    select_possible_deletions,
+)
+from checker.trees import DIRECTORY_MODE, EMPTY_DIRECTORY, TreeKey, generate_tree
+
+
+def check_overlay(events: list[Event]) -> Violations:
+    for run in select_events(events, "run"):
+        if run["pattern"] == "writes" and has_completed_writes(run):
+            for actual, expected in itertools.zip_longest(
+                select_operations(run, "write"), run["expected_writes"]
+            ):
+                if actual != expected:
+                    yield run, f"seed {run['seed']}: {actual} on the mount, {expected} on the local copy"
+                    break
+
+
+@cache
+def describe_source(tree: str) -> dict[str, list]:
+    """Return what `describe_tree` returns for a copy of `tree`."""
+    files = generate_tree(TreeKey.parse(tree))
+    directories = {EMPTY_DIRECTORY} | {str(p) for path in files for p in PurePosixPath(path).parents[:-1]}
+    entries = {path: [stat.filemode(stat.S_IFDIR | DIRECTORY_MODE)] for path in directories}
+    for path, file in files.items():
+        mode = stat.filemode(stat.S_IFREG | file.mode)
+        entries[path] = [mode, len(file.content), file.modification_time_ns, zlib.crc32(file.content)]
+    return entries
+
+
+def list_changes(old: dict[str, list], new: dict[str, list]) -> set[tuple[str, str]]:
+    """The source's modes and times are functions of its content, so no change is of metadata alone."""
+    return {
+        ("added" if path not in old else "removed" if path not in new else "modified", path)
+        for path in old.keys() | new.keys()
+        if old.get(path) != new.get(path)
+    }
+
+
+def check_copies(events: list[Event]) -> Violations:
+    trees = {publish["version"]: publish["tree"] for publish in select_acknowledged(events)}
+    outages, deletions = select_outages(events), select_possible_deletions(events)
+    for event in events:
+        kind = event["kind"]
+        if kind not in ("export", "verify", "diff") or event["was_killed"]:
+            continue
+        status, entries = event["status"], event["entries"]
+        sources = [describe_source(trees[version]) for version in event["versions"]]
+        is_deleted = any(d["version"] in event["versions"] and d["start"] < event["end"] for d in deletions)
+        if status in (2, 69) and (is_deleted or (status == 69 and overlaps_outage(event, outages))):
+            continue
+        differences, expected_statuses = set(), {0}
+        if kind == "verify" and entries is None:
+            expected_statuses = {0, 1, 69}  # A replica may be damaged, or its node down.
+            if not is_deleted and (not event["stdout"] or json.loads(event["stdout"])["counts"]["lost"]):
+                yield event, f"verify reports a loss: {event['stdout'][:400]} {event['stderr'][-400:]}"
+        elif kind == "verify":
+            expected_statuses = {int(entries != sources[0])}
+        elif kind == "export" and status == 0:
+            differences = list_changes(sources[0], entries)
+        elif status == 0:
+            changes = {
+                (change["change"], change["path"]) for change in json.loads(event["stdout"])["changes"]
+            }
+            differences = changes ^ list_changes(*sources)
+        if differences or status not in expected_statuses:
+            yield (
+                event,
+                f"{event['arguments']}: status {status}, expected {expected_statuses}; "
+                f"differences from the source: {sorted(differences)[:3]}; {event['stderr'][-400:]}",
+            )

@@ -1,0 +1,100 @@
+"""Faults in the processes and caches of one run."""
+
+import contextlib
+import json
+import math
+import os
+import signal
+import time
+from dataclasses import dataclass
+
+import psutil
+
+from checker.allocation import RunObserver, list_children
+from checker.commands import Pinch, wait_until
+
+PAUSE_SECONDS = 2
+
+
+@dataclass
+class SharedAgent:
+    pinch: Pinch
+    pid: int
+    observer: RunObserver
+    kill_time: float = math.inf
+
+    def list_runs(self) -> list[dict] | None:
+        result = self.pinch.call("agent", "status", "--json")
+        return json.loads(result["stdout"])["runs"] if result["status"] == 0 else None
+
+
+def damage_cache_file(path: str, start_offset: int) -> None:
+    with open(path, "r+b", buffering=0) as file:
+        size = os.fstat(file.fileno()).st_size
+        for offset in range(start_offset, size - 8, 200_003):
+            os.pwrite(file.fileno(), b"damaged!", offset)
+
+
+@dataclass
+class RunFault:
+    """The kinds of fault:
+
+    launcher, shared_agent, run_agent (the shared agent's process for this run): SIGKILL.
+    child: SIGKILL to the private agent or the mount server.
+    pause: SIGSTOP to all of the run's processes, for `PAUSE_SECONDS`.
+    disk_cache: overwrites bytes of the disk tier at each call.
+    memory_cache: stops the analysis for good, overwrites bytes that the agent serves to peers, and kills
+        the launcher `PAUSE_SECONDS` later.
+    """
+
+    kind: str | None
+    delay: float
+    seed: int
+    launcher_pid: int
+    observer: RunObserver
+    shared_agent: SharedAgent | None
+    was_injected: bool = False
+
+    def inject(self, analysis_pid: int) -> None:
+        if not self.was_injected or self.kind == "disk_cache":
+            with contextlib.suppress(OSError, psutil.NoSuchProcess):
+                self.was_injected |= self.apply(analysis_pid)
+
+    def list_kill_targets(self, analysis_pid: int) -> list[int]:
+        if self.kind == "child":
+            return [pid for pid in list_children(self.launcher_pid) if pid != analysis_pid]
+        if self.kind == "run_agent":
+            runs = self.shared_agent.list_runs() or []
+            return [run["agent_pid"] for run in runs if run["owner_pid"] == self.launcher_pid]
+        if self.kind == "shared_agent":
+            self.shared_agent.kill_time = time.time()
+            return [self.shared_agent.pid]
+        return [self.launcher_pid]
+
+    def apply(self, analysis_pid: int) -> bool:
+        """Return whether the fault found its target."""
+        observer = self.observer
+        if self.kind == "disk_cache":
+            for path in list(
+                (self.shared_agent.observer if self.shared_agent else observer).disk_cache_paths
+            ):
+                with contextlib.suppress(FileNotFoundError):
+                    damage_cache_file(path, self.seed)
+                    return True
+            return False
+        if self.kind == "pause":
+            observer.signal_processes(signal.SIGSTOP)
+            time.sleep(PAUSE_SECONDS)
+            observer.signal_processes(signal.SIGCONT)
+            return True
+        if self.kind == "memory_cache":
+            analysis = psutil.Process(analysis_pid)
+            analysis.suspend()
+            if wait_until(lambda: analysis.status() == psutil.STATUS_STOPPED, PAUSE_SECONDS, 0.01):
+                with contextlib.suppress(OSError, ValueError):  # The launcher must be killed in any case.
+                    path, size = max(observer.memory_file_sizes.items(), key=lambda item: item[1])
+                    damage_cache_file(path, size // 10)
+                time.sleep(PAUSE_SECONDS)
+        if targets := self.list_kill_targets(analysis_pid):
+            os.kill(targets[int(self.delay * 1e6) % len(targets)], signal.SIGKILL)
+        return bool(targets)
