@@ -82,9 +82,15 @@ def check_histories(paths: list[Path]) -> int:
 
 
 def main() -> int:
-    arguments = build_parser().parse_args()
+    parser = build_parser()
+    arguments = parser.parse_args()
     if arguments.command == "check":
         return check_histories(arguments.histories)
+    needs_publisher = (
+        arguments.command == "run" or arguments.readers or set(arguments.clients) - {"herd", "tokens"}
+    )
+    if needs_publisher and not arguments.publishers:
+        parser.error("--publishers 0 needs `load`, --readers 0, and no --clients but herd and tokens")
     os.umask(0o022)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     arguments.directory.mkdir(parents=True, exist_ok=arguments.command != "run")

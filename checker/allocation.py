@@ -19,6 +19,7 @@ class RunObserver:
         self.cache_directory = cache_directory
         self.processes = {launcher_pid: psutil.Process(launcher_pid)}
         self.peak_allocated_bytes = 0
+        self.excluded_prefixes: tuple[str, ...] = ()  # Deleted output files are outside the budget.
         self.disk_cache_paths: set[str] = set()
         self.memory_file_sizes: dict[str, int] = {}
 
@@ -46,6 +47,8 @@ class RunObserver:
                 for entry in os.scandir(f"/proc/{process.pid}/fd"):
                     with contextlib.suppress(OSError):
                         target = os.readlink(entry.path)
+                        if target.startswith(self.excluded_prefixes):
+                            continue
                         is_on_disk = target.startswith(str(self.cache_directory))
                         if is_on_disk or target.endswith(" (deleted)"):
                             status = os.stat(entry.path)

@@ -42,6 +42,7 @@ class Load:
         self.datasets = [
             f"study-{options.seed}-{index}" for index in range((options.publisher_count + 1) // 2)
         ]
+        self.herd_dataset = f"herd-{options.recording_bytes}"
         self.versions: list[str] = []  # Acknowledged and not deleted, oldest first.
         self.trees: dict[str, TreeKey] = {}
         self.herd_version = ""  # The same on every worker host, and never deleted.
@@ -94,6 +95,16 @@ class Load:
             fault_delay=generator.uniform(0, 0.7),
         )
 
+    def limit_fetch(self, plan: RunPlan, generator: random.Random) -> RunPlan:
+        """The seed makes the command new, so that admission does not refuse it for an earlier run."""
+        return replace(
+            plan,
+            pattern=generator.choice(["sequential", "strided", "scattered"]),
+            seed=generator.randrange(1 << 30),
+            max_fetch_bytes=generator.randrange(1 << 20, self.options.recording_bytes),
+            stall_timeout=1.5,
+        )
+
     def draw_plan(self, generator: random.Random) -> RunPlan:
         plan = self.draw_plain_plan(generator)
         variants = [
@@ -101,6 +112,7 @@ class Load:
             (replace(plan, stall_timeout=1.5), 3),
             (replace(plan, fault="launcher"), 1),
             (replace(plan, fault="child"), 1),
+            (self.limit_fetch(plan, generator), 1),
             (
                 replace(
                     plan, pattern="walk", max_fetch_bytes=self.options.recording_bytes, stall_timeout=1.5
@@ -153,7 +165,7 @@ class Load:
     def run_clients(self) -> Iterator[None]:
         for dataset in self.datasets:
             self.publish_tree(dataset, "initial", 0)
-        self.herd_version = self.publish_tree(f"herd-{self.options.recording_bytes}", "initial", 0)
+        self.herd_version = self.publish_tree(self.herd_dataset, "initial", 0)
         if not self.herd_version or len(self.versions) < len(self.datasets):
             raise RuntimeError(f"the first publish failed; see {self.history.path}")
         thread_count = self.options.reader_count + self.options.publisher_count + len(self.options.clients)
@@ -171,7 +183,8 @@ class Load:
 
     def audit_versions(self) -> None:
         """Read every byte, listing and attribute of every listed version."""
-        versions = [version for dataset in self.datasets for version in self.list_versions(dataset)]
+        datasets = [*self.datasets, self.herd_dataset]
+        versions = [version for dataset in datasets for version in self.list_versions(dataset)]
         self.execute_plans([RunPlan(version, phase="audit", stall_timeout=30) for version in versions])
 
     def execute_plans(self, plans: list[RunPlan], thread_count: int = 4, **options: object) -> None:

@@ -9,6 +9,8 @@ DISK_TIER_BUDGET_BYTES = 36 << 20
 
 class MemoryLimit:
     def __init__(self, parent_cgroup: Path, pid: int) -> None:
+        if not (parent_cgroup / "cgroup.procs").exists():
+            raise ValueError(f"--memory-cgroup {parent_cgroup} is not a cgroup")
         self.directory = parent_cgroup / f"pinch-checker-{pid}"
         self.directory.mkdir()
         self.limit_path = self.directory / "memory.max"

@@ -8,10 +8,8 @@ import signal
 import time
 from dataclasses import dataclass
 
-import psutil
-
 from checker.allocation import RunObserver, list_children
-from checker.commands import Pinch, wait_until
+from checker.commands import Pinch, signal_group
 
 PAUSE_SECONDS = 2
 
@@ -43,8 +41,7 @@ class RunFault:
     child: SIGKILL to the private agent or the mount server.
     pause: SIGSTOP to all of the run's processes, for `PAUSE_SECONDS`.
     disk_cache: overwrites bytes of the disk tier at each call.
-    memory_cache: stops the analysis for good, overwrites bytes that the agent serves to peers, and kills
-        the launcher `PAUSE_SECONDS` later.
+    memory_cache: overwrites the bytes that the agent serves to peers for `PAUSE_SECONDS`, then kills the run.
     """
 
     kind: str | None
@@ -57,7 +54,7 @@ class RunFault:
 
     def inject(self, analysis_pid: int) -> None:
         if not self.was_injected or self.kind == "disk_cache":
-            with contextlib.suppress(OSError, psutil.NoSuchProcess):
+            with contextlib.suppress(OSError):
                 self.was_injected |= self.apply(analysis_pid)
 
     def list_kill_targets(self, analysis_pid: int) -> list[int]:
@@ -88,13 +85,14 @@ class RunFault:
             observer.signal_processes(signal.SIGCONT)
             return True
         if self.kind == "memory_cache":
-            analysis = psutil.Process(analysis_pid)
-            analysis.suspend()
-            if wait_until(lambda: analysis.status() == psutil.STATUS_STOPPED, PAUSE_SECONDS, 0.01):
-                with contextlib.suppress(OSError, ValueError):  # The launcher must be killed in any case.
-                    path, size = max(observer.memory_file_sizes.items(), key=lambda item: item[1])
+            deadline = time.monotonic() + PAUSE_SECONDS
+            with contextlib.suppress(OSError, ValueError):  # The run has ended.
+                path, size = max(observer.memory_file_sizes.items(), key=lambda item: item[1])
+                while time.monotonic() < deadline:
                     damage_cache_file(path, size // 10)
-                time.sleep(PAUSE_SECONDS)
+                    time.sleep(0.003)
+            signal_group(self.launcher_pid)
+            return True
         if targets := self.list_kill_targets(analysis_pid):
             os.kill(targets[int(self.delay * 1e6) % len(targets)], signal.SIGKILL)
         return bool(targets)

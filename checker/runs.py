@@ -92,6 +92,8 @@ def execute_run(
     while launcher.poll() is None and time.time() < start_time + HANG_TIMEOUT_SECONDS:
         observer.sample_allocation()
         start_record = start_record or next(iter(read_operations(log_path)), None)
+        if start_record and plan.output_directory:
+            observer.excluded_prefixes = (plan.output_directory, start_record[3])
         if memory_limit and start_record:
             memory_limit.lift()
         is_due = plan.fault and start_record and time.time() > start_record[4] + plan.fault_delay
@@ -107,6 +109,9 @@ def execute_run(
     observer.signal_processes(signal.SIGKILL)
     if memory_limit:
         memory_limit.remove()
+    operations = read_operations(log_path)
+    if plan.fault == "memory_cache" and fault.was_injected:
+        operations = operations[:1]  # A run trusts its own memory. Only its peers' reads are checked.
     report_text = report_path.read_text() if report_path.exists() else ""
     event = history.append(
         "run",
@@ -123,7 +128,7 @@ def execute_run(
         peak_allocated_bytes=observer.peak_allocated_bytes,
         has_disk_tier=bool(observer.disk_cache_paths),
         leftovers=leftovers,
-        operations=read_operations(log_path),
+        operations=operations,
     )
     shutil.rmtree(directory, ignore_errors=True)
     return event

@@ -24,6 +24,9 @@ def summarize_events(events: list[Event]) -> dict[str, dict[str, int]]:
             for name in ("bytes_from_peers", "bytes_from_caches", "bytes_reused"):
                 coverage[name] += report.get(name, 0)
                 coverage[f"runs with {name}"] += report.get(name, 0) > 0
+            coverage["runs stalled at --max-fetch"] += (
+                bool(event["max_fetch_bytes"]) and event["status"] == 69
+            )
             coverage["overlay runs compared"] += has_completed_writes(event)
             if event["was_injected"]:
                 faults[f"client {event['client']} {event['fault']}"] += 1

@@ -14,7 +14,7 @@ STEP_COUNT = 60
 EARLIEST_CURRENT_TIME_NS = 1_700_000_000 * 10**9  # Published and explicitly set times are earlier.
 OPERATIONS = (
     *("write", "write", "write", "append", "truncate", "rewrite", "map", "read", "read", "copy", "create"),
-    *("rename", "replace", "unlink", "write_unlinked", "chmod", "utime", "symlink"),
+    *("shrink_and_extend", "rename", "replace", "unlink", "write_unlinked", "chmod", "utime", "symlink"),
     *("mkdir", "rmdir", "rename_directory", "replace_directory", "recreate_directory"),
 )
 
@@ -40,8 +40,9 @@ def access_file(name: str, path: Path, generator: random.Random) -> object:
         offset = generator.randrange(size + size // 8 + 1)
         if name == "write_unlinked":
             path.unlink()
-        if name == "truncate":
+        if name in ("truncate", "shrink_and_extend"):
             file.truncate(offset)
+            file.truncate(offset if name == "truncate" else size)
         elif name == "map" and offset < size:
             with mmap.mmap(file.fileno(), 0) as mapping:
                 mapping[offset : offset + len(data)] = data[: size - offset]
@@ -59,7 +60,12 @@ def apply_operation(name: str, root: Path, generator: random.Random) -> object:
         directories += [Path(parent, name) for name in directory_names]
         files += [Path(parent, name) for name in file_names if not name.endswith(("identity.txt", ".link"))]
     large_files = [path for path in files if path.suffix == ".bin"]
-    path = generator.choice(sorted(large_files if large_files and generator.random() < 0.6 else files))
+    large_share = (
+        0.1 if name in ("rewrite", "write_unlinked") else 0.6
+    )  # These two discard the file's content.
+    path = generator.choice(
+        sorted(large_files if large_files and generator.random() < large_share else files)
+    )
     directory, other_directory = generator.choices(sorted(directories), k=2)
     new_path = other_directory / f"new-{generator.randrange(30)}{path.suffix}"
     match name:

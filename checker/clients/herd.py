@@ -17,18 +17,19 @@ def run_herd(load: Load, generator: random.Random) -> None:
     period = load.options.herd_period
     period_index = int(time.time() // period) + 1
     time.sleep(max(0, period_index * period - time.time()))
-    plan = RunPlan(
-        load.herd_version, pattern="passes", sharing=SHARING_MODES[period_index % 3], client="herd"
-    )
-    faults = [*MEMBER_FAULTS, *[None] * load.options.herd_size][: load.options.herd_size]
+    plan = RunPlan(load.herd_version, sharing=SHARING_MODES[period_index % 3], client="herd")
+    # Nodes start to cache a chunk only after about 16 runs have read it.
+    run_count = load.options.herd_size * (3 if plan.sharing == "caches" else 1)
+    faults = [*MEMBER_FAULTS, *[None] * run_count][:run_count]
     plans = [
         replace(
             plan,
+            pattern="passes" if fault else "sequential",
             interface=generator.choice(INTERFACES),
             swallows_errors=generator.random() < 0.5,
             budget_bytes=generator.choice([16, 48]) << 20,
             fault=fault,
-            fault_delay=generator.uniform(0.1, 0.7),
+            fault_delay=0 if fault == "memory_cache" else generator.uniform(0.1, 0.7),
         )
         for fault in faults
     ]

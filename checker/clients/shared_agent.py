@@ -62,6 +62,8 @@ def run_shared_agent(load: Load, generator: random.Random) -> None:
                     for seed, fault in enumerate(faults)
                 ]
                 load.execute_plans(plans, len(plans), shared_agent=agent)
+                if "pause" in faults:  # The disk cache now holds blocks beyond this run's limit.
+                    load.execute_plans([load.limit_fetch(plan, generator)], shared_agent=agent)
         finally:
             process.terminate()
             has_finished.set()

@@ -19,8 +19,18 @@ def list_token_files(load: Load) -> list[Path]:
 
 def revoke_token(load: Load, generator: random.Random) -> None:
     config = load.work_directory / f"token-{generator.randrange(1 << 60)}.toml"
-    dataset = load.herd_version.partition("@")[0]
-    options = ("--role", "read", "--dataset", dataset, "--user", config.stem, "--days", 1, "--output", config)
+    options = (
+        "--role",
+        "read",
+        "--dataset",
+        load.herd_dataset,
+        "--user",
+        config.stem,
+        "--days",
+        1,
+        "--output",
+        config,
+    )
     if load.history.append("token_creation", **load.pinch.call("token", "create", *options))["status"] != 0:
         config.unlink(missing_ok=True)
         return

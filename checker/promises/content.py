@@ -4,7 +4,13 @@ import signal
 import zlib
 
 from checker.history import Event, select_events
-from checker.promises.queries import Violations, get_identity, get_pinned_version, select_acknowledged
+from checker.promises.queries import (
+    Violations,
+    get_identity,
+    get_pinned_version,
+    select_acknowledged,
+    was_launcher_killed,
+)
 from checker.trees import File, TreeKey, generate_tree, list_directory
 
 
@@ -29,9 +35,15 @@ def compute_expected_operation(operation: list, files: dict[str, File]) -> list 
     return operation
 
 
-def is_permitted_short_read(run: Event, operation: list, files: dict[str, File]) -> bool:
-    """The documented limit: in a run that fails, a mount read may return a correct prefix."""
-    if operation[0] != "read" or run["interface"] != "mount" or run["status"] not in (69, -signal.SIGKILL):
+def is_permitted_short_read(run: Event, index: int, files: dict[str, File]) -> bool:
+    """The documented limit: once the run has failed, a mount read may return a correct prefix."""
+    operation, *later_operations = run["operations"][index:]
+    has_failed = run["status"] == 69 or (run["status"] == -signal.SIGKILL and was_launcher_killed(run))
+    if operation[0] != "read" or run["interface"] != "mount" or not has_failed:
+        return False
+    # After the failure, only other threads and the page cache can still complete a read.
+    may_continue = run["pattern"] == "threaded" or run["is_buffered"]
+    if not may_continue and any(later[0] == "read" and later[4] for later in later_operations):
         return False
     _, path, offset, length, received_length, checksum = operation
     expected = compute_expected_operation(["read", path, offset, received_length], files)
@@ -46,9 +58,9 @@ def check_content(events: list[Event]) -> Violations:
     ]
     for tree, run in sorted((item for item in runs if item[0] in attempted_trees), key=lambda item: item[0]):
         files = generate_tree(TreeKey.parse(tree))
-        for operation in run["operations"]:
+        for index, operation in enumerate(run["operations"]):
             expected = compute_expected_operation(operation, files)
-            if operation != expected and not (expected and is_permitted_short_read(run, operation, files)):
+            if operation != expected and not (expected and is_permitted_short_read(run, index, files)):
                 yield (
                     run,
                     f"{run['interface']} on {get_pinned_version(run)}: {operation}, expected {expected}",
