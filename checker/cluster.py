@@ -3,6 +3,7 @@
 import ctypes
 import json
 import os
+import socket
 import subprocess
 from dataclasses import dataclass
 from pathlib import Path
@@ -17,10 +18,16 @@ ISOLATED_HOST = "192.0.2.1"  # Not loopback, so TLS is on. It exists only in the
 class Node:
     name: str
     role: str
+    address: str
     data_directory: Path
     # The Unix group of the node's processes, by which the firewall recognizes their packets.
     group_id: int | None
     process: subprocess.Popen | None = None
+
+    def is_listening(self) -> bool:
+        host, _, port = self.address.rpartition(":")
+        with socket.socket() as connection:
+            return connection.connect_ex((host, int(port))) == 0
 
 
 class LocalCluster:
@@ -36,7 +43,11 @@ class LocalCluster:
             self.pinch.call("cluster", "down", directory)
         self.nodes = [
             Node(
-                entry["name"], entry["role"], Path(entry["data_directory"]), group_id if is_isolated else None
+                entry["name"],
+                entry["role"],
+                entry["address"],
+                Path(entry["data_directory"]),
+                group_id if is_isolated else None,
             )
             for group_id, entry in enumerate(
                 json.loads((directory / "cluster.json").read_text())["nodes"], FIRST_NODE_GROUP_ID

@@ -6,8 +6,9 @@ import time
 from checker.analysis import INTERFACES
 from checker.clients.tokens import list_token_files, use_token
 from checker.cluster import LocalCluster
+from checker.commands import wait_until
 from checker.damage import damage_files
-from checker.faults import FaultInjector, RecoveryError
+from checker.faults import RECOVERY_TIMEOUT_SECONDS, FaultInjector, RecoveryError
 from checker.load import Load
 from checker.runs import RunPlan
 
@@ -33,6 +34,8 @@ def restore_metadata(injector: FaultInjector) -> None:
     for replica in replicas:
         injector.replace_disk(replica, with_snapshot=False)
     cluster.start_nodes(replicas, "--bootstrap")
+    # A command fails at once if no replica accepts connections.
+    wait_until(lambda: any(replica.is_listening() for replica in replicas), RECOVERY_TIMEOUT_SECONDS)
     result = cluster.pinch.call("metadata", "restore", backup_path)
     if result["status"] != 0:
         raise RecoveryError(f"the restore failed: {result['stderr']}")
