@@ -141,15 +141,21 @@ def test_verify_finds_and_repairs_bad_replicas(create_cluster):
     missing_node, missing_file = find_replicas("file-00002")[0]
     corrupt_file(damaged_file)
     missing_file.unlink()
-    corrupt_file(cluster.find_chunk_files(version.dataset_id, version.root.chunk.digest)["metadata-0"][0])
     status, report = run_json(cluster, "verify", version.label)
     assert status == 1
     assert {(item["problem"], item["node"], item["path"]) for item in report["problems"]} == {
         ("damaged", damaged_node, "file-00001"),
         ("missing", missing_node, "file-00002"),
-        ("damaged", cluster.get_node("metadata-0").address, None),
     }
     wait_until(lambda: count_replicas(cluster, version, chunks) == {2}, "the repair")
+
+    def verify_corrupt_page():  # A replica's own check of a new version may repair the page first.
+        corrupt_file(cluster.find_chunk_files(version.dataset_id, version.root.chunk.digest)["metadata-0"][0])
+        return run_json(cluster, "verify", version.label)[1]["problems"]
+
+    assert [(item["problem"], item["node"], item["path"]) for item in wait_until(verify_corrupt_page)] == [
+        ("damaged", cluster.get_node("metadata-0").address, None)
+    ]
     wait_until(
         lambda: all(
             find_valid_copies(cluster, version.dataset_id, [version.root.chunk], ["metadata-0"]).values()

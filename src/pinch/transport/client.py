@@ -15,7 +15,7 @@ import msgspec
 from pinch.config import ClientConfig
 from pinch.errors import UnavailableError, UsageError
 from pinch.transport.addresses import parse_address
-from pinch.transport.failover import ConnectionFailedError, send_with_failover
+from pinch.transport.failover import BusyError, ConnectionFailedError, send_with_failover
 from pinch.transport.status import create_error
 from pinch.transport.tls import create_client_context, requires_tls
 
@@ -77,9 +77,13 @@ class HttpClient:
             raise UnavailableError(f"the request to {address} timed out") from None
         except (aiohttp.ClientError, OSError) as error:
             raise UnavailableError(f"the request to {address} failed: {error}") from None
-        if response.status != 200:
-            raise create_error(response.status, data[:2000].decode(errors="replace"))
-        return data
+        if response.status == 200:
+            return data
+        text = data[:2000].decode(errors="replace")
+        if response.status == 429:
+            delay = response.headers.get("Retry-After", "")
+            raise BusyError(text, int(delay) if delay.isdecimal() else 1)
+        raise create_error(response.status, text)
 
 
 class MetadataClient:
