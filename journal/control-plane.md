@@ -26,7 +26,7 @@ handshakes, which kept it slow: handshakes were 55% of its profile, and it staye
 
 | | aiohttp, all probes at once | Persistent connections, a window of 32 |
 |---|---|---|
-| From registering 1,000 nodes until healthy | 58 s | 12 to 50 s in 13 starts, median 30 |
+| From registering 1,000 nodes until healthy | 58 s | 12 to 50 s in 11 starts, median 30 |
 | An idle replica's CPU | 13%, or 100% in the collapse | 4 to 7% |
 
 Registering is one map change, and takes 0.3 to 1.3 s once the replicas serve. I did not profile the rest; in it, each node
@@ -56,7 +56,7 @@ and always searches three times, which real runs do not. The p99 of admission, f
 | Batched accepts, cached searches, one trace for identical runs | 58 ms | 634 ms | 7 s |
 | A search in one SQLite row, segments cached across writes | 64, 558, 883, 1,059, 5,040, 8,053 ms | 79, 545, 1,020, 1,042, 48,226 ms | 8 to 14 s |
 
-The last row has every run of the final code. The 64 and the 79 ms ended at a load average of 32 and 25, and all the others
+The last row has every run since that step. The 64 and the 79 ms ended at a load average of 32 and 25, and all the others
 between 44 and 97. The target of 1 s is met when a replica gets a core, and not otherwise. The profile is now flat: handshakes 8%, SQLite
 19% with distinct arguments. Encoding the 61 kB map is under 2%, so it is not cached.
 
