@@ -106,6 +106,10 @@ together gain nothing.
 Recorded by a real run in a 256 MiB cgroup: 1,245 segments, 11 MB on each replica, found by an admission in 16 ms. The
 cgroup's unreclaimable memory was 98 MiB in the first tenth of the run and 99 MiB at most.
 
-The first replay had 28,032 misses against 50,322 without a trace. A starved agent omits hits, and replay can realign only
-in a loaded segment. The simulator shows such a loss when 30% of the hits are omitted: 1,506 misses of 2,000. Loading the
-four segments around the expected position gives 142. A run that skips more than about two segments still loses the trace.
+**Replay loses this trace partway, and the cause is open.** With 200,000 reads the rerun has 0 misses against 2,017. With
+5.1 million it had 28,032 against 50,322, in 96 MiB. I guessed that a starved agent omits hits, and that replay cannot
+realign because the segment is not loaded. The simulator shows such a loss when 30% of the hits are omitted: 1,506 misses of
+2,000, and 142 once the four segments around the expected position are loaded. But the real rerun with that change, and
+60 instead of 100 µs of compute for each read, had 42,182 misses against 50,333. An untested guess: the analysis's cyclic hot
+set makes a wrong alignment look confident, which moves the expected position. Nothing searches the whole trace, so a run
+that is more than about two segments from the expected position never finds it again.
