@@ -15,14 +15,12 @@ from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
 CONTENT = create_random_bytes(300_000, 1)
 STALLED_READER = """
-import signal, sys
+import resource, signal, sys
 import numpy as np
-signal.signal(signal.SIGINT, signal.default_int_handler)
-signal.signal(signal.SIGUSR1, lambda *arguments: None)
-try:
-    open(sys.argv[1], "rb").read()
-except KeyboardInterrupt:
-    print("interrupted", flush=True)
+for signal_number in (signal.SIGINT, signal.SIGUSR1):
+    signal.signal(signal_number, lambda *arguments: None)
+signal.signal(signal.SIGQUIT, signal.SIG_DFL)
+resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
 print(len(np.fromfile(sys.argv[1], np.uint8)))
 """
 
@@ -46,6 +44,9 @@ def start_mount(cluster, version, directory):
             assert process.stdout.readline() == f"{version.label}\n", process.stderr.read()
             yield process
         finally:
+            process.terminate()
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                process.wait(TIMEOUT_SECONDS)
             process.kill()
 
 
@@ -103,12 +104,14 @@ def test_stale_mount_point_and_synced_writes_are_recovered(cluster, version, tmp
         for child in children:
             child.kill()
         wait_until(lambda: all(child.status() == "zombie" and child.num_threads() == 1 for child in children))
+        process.kill()
     assert is_mounted(str(tmp_path / "data"))
     with start_mount(cluster, version, tmp_path):
         assert (tmp_path / "data/data.bin").read_bytes() == b"synced" + CONTENT[6:]
 
 
-def test_read_of_a_lost_chunk_waits_and_only_sigint_interrupts_it(cluster, tmp_path):
+@pytest.mark.parametrize("ends_reader", [False, True])
+def test_read_of_a_lost_chunk_waits_unless_a_signal_is_fatal(cluster, tmp_path, ends_reader):
     version = cluster.publish_files({"data.bin": CONTENT, "lost.bin": create_random_bytes(100_000, 2)})
     chunk_files = [path for paths in cluster.find_chunk_files(version.dataset_id).values() for path in paths]
     lost_files = {path: path.read_bytes() for path in chunk_files if 100_000 <= path.stat().st_size < 200_000}
@@ -121,13 +124,39 @@ def test_read_of_a_lost_chunk_waits_and_only_sigint_interrupts_it(cluster, tmp_p
                 assert "waiting for chunk 0 of lost.bin" in process.stderr.readline()
                 assert (tmp_path / "data/data.bin").read_bytes() == CONTENT
                 reader.send_signal(signal.SIGINT)
-                assert reader.stdout.readline() == "interrupted\n"
-                wait_until(lambda: psutil.Process(reader.pid).status() in ("sleeping", "disk-sleep"))
+                assert "receives SIGINT once its stalled read completes" in process.stderr.readline()
                 reader.send_signal(signal.SIGUSR1)
                 with pytest.raises(subprocess.TimeoutExpired):
                     reader.wait(1)
+                if ends_reader:
+                    reader.send_signal(signal.SIGQUIT)
+                    assert reader.wait(TIMEOUT_SECONDS) == -signal.SIGQUIT
+                    return
                 for path, content in lost_files.items():
                     path.write_bytes(content)
                 assert reader.stdout.read() == "100000\n"
             finally:
                 reader.kill()
+
+
+def test_truncation_to_the_same_size_updates_mtime(cluster, version, tmp_path):
+    with start_mount(cluster, version, tmp_path):
+        path = tmp_path / "data/stamp"
+        path.touch()
+        os.utime(path, (1, 1))
+        path.write_bytes(b"")
+        assert path.stat().st_mtime > 1
+
+
+def test_deletion_of_a_patched_file_is_recovered_from_an_older_state(cluster, version, tmp_path):
+    state_file = tmp_path / "output/.pinch-overlay/changes.json"
+    with start_mount(cluster, version, tmp_path):
+        with open(tmp_path / "data/data.bin", "r+b", buffering=0) as file:
+            file.write(b"synced")
+            os.fsync(file.fileno())
+        state_before_deletion = state_file.read_bytes()
+        (tmp_path / "data/data.bin").unlink()
+    state_file.write_bytes(state_before_deletion)
+    for _ in range(2):
+        with start_mount(cluster, version, tmp_path):
+            assert os.listdir(tmp_path / "data") == []

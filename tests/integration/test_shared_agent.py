@@ -10,6 +10,7 @@ import psutil
 import pytest
 
 from benchmarks.cache_sampler import find_unlinked_files, sample_cache_bytes
+from pinch.mount.processes import read_start_time
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.runs import Analysis, write_script
 from tests.support.trees import create_random_bytes
@@ -167,15 +168,19 @@ def test_run_is_configured_by_its_own_environment(agent, version):
     assert "PINCH_SHARING" in outcome.stderr
 
 
-def test_standalone_mount_uses_the_agent_and_ends_with_it(agent, version, tmp_path):
+def test_standalone_mount_uses_the_agent_and_outlives_it(agent, version, tmp_path):
     agent.start_analysis(version).finish()
     command = [*PINCH_COMMAND, "mount", version.label, tmp_path / "mount"]
     with subprocess.Popen(command, env=agent.environment, stdout=subprocess.PIPE) as mount:
         mount.stdout.readline()
         assert (tmp_path / "mount" / "data.bin").read_bytes() == CONTENT
         assert [run["owner_pid"] for run in agent.get_status()["runs"]] == [mount.pid]
+        [run] = agent.get_status()["runs"]
         agent.process.kill()
-    assert mount.returncode == 69
+        wait_until(lambda: read_start_time(run["agent_pid"]) is None)
+        assert (tmp_path / "mount" / "data.bin").read_bytes() == CONTENT
+        mount.terminate()
+    assert mount.returncode == 0
     assert not (tmp_path / "mount").exists()
 
 

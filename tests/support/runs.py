@@ -13,6 +13,7 @@ from pathlib import Path
 
 import psutil
 
+from pinch.mount.mountpoint import detach_mount, list_mounts
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.waiting import TIMEOUT_SECONDS
 
@@ -34,7 +35,7 @@ class Analysis:
         self.directory = Path(directory)
         # Below tmp_path, the paths of multiprocessing's sockets would be too long.
         self.temporary_directory = Path(tempfile.mkdtemp(prefix="pinch-test-"))
-        weakref.finalize(self, shutil.rmtree, self.temporary_directory, ignore_errors=True)
+        weakref.finalize(self, remove_temporary_directory, self.temporary_directory)
         self.report_file = self.directory / "report.json"
         script = write_script(self.directory, code)
         command = [*prefix, *PINCH_COMMAND, "run", reference, "--report", self.report_file, *options, "--"]
@@ -70,6 +71,14 @@ class Analysis:
         return Outcome(
             self.process.returncode, stdout, stderr, json.loads(self.report_file.read_text() or "{}")
         )
+
+
+def remove_temporary_directory(directory):
+    """Deleting through the mount of an unfinished run would create ./pinch-output-*."""
+    for mount_directory in list_mounts():
+        if Path(mount_directory).parent == directory.resolve():
+            detach_mount(mount_directory)
+    shutil.rmtree(directory, ignore_errors=True)
 
 
 def write_script(directory, code):

@@ -1,21 +1,20 @@
 """`pinch mount`."""
 
 import contextlib
-import fcntl
 import math
 import os
 import signal
-import socket
 import sys
 import time
 
 import click
 
 from pinch.agent.identity import create_trace_query
+from pinch.agent.record import print_notice
 from pinch.agent.settings import AgentSettings
 from pinch.config import load_client_config
 from pinch.ipc.channel import Channel, finish_agent
-from pinch.ipc.messages import OpenedVersion, OpenVersion
+from pinch.ipc.messages import OpenedVersion, OpenVersion, Report
 from pinch.launcher.children import start_agent
 from pinch.model.names import parse_reference, parse_size
 from pinch.mount.process import Mount
@@ -45,6 +44,7 @@ def command(
     """Mount one version on DIRECTORY, which must be empty or absent, until Ctrl-C or SIGTERM.
 
     Prints the version once it is mounted. A read of unavailable data waits, and its chunk is logged.
+    The mount stays until the processes that have opened its files exit.
     """
     started_at = time.time()
     parse_reference(reference)
@@ -57,32 +57,50 @@ def command(
     with contextlib.ExitStack() as stack:
         agent, address = start_agent(settings, reference)
         stack.callback(agent.stop)
-        mount = Mount(address, directory, output_directory, is_standalone=True)
+        mount = Mount(address, settings, directory, output_directory, agent)
         stack.callback(mount.close)
         channel = Channel(address)
         channel.close_descriptors()
         version = channel.call(OpenVersion(reference), OpenedVersion).version
         mount.serve(version)
-        wait_for_signal(version.label, agent.connection)
+        wait_for_stop(mount, version.label)
         mount.close()
         report = finish_agent(address, 0)
+    mount.release_server()
+    if not report.cache_budget_bytes:  # The agent has exited, which fails no read: the server replaces it.
+        report = Report(status="succeeded")
     report.version, report.manifest_digest = version.label, version.manifest_digest
     mount.update_report(report)
-    click.echo(report.format_summary(), err=True)
+    if report.cache_budget_bytes or report.failure:
+        with contextlib.suppress(OSError):  # The terminal has hung up.
+            click.echo(report.format_summary(), err=True)
     record_run(report, words, started_at)
     sys.exit(report.exit_status)
 
 
-def wait_for_signal(ready_line: str, agent_connection: socket.socket) -> None:
-    """Return on a request to stop, or once the agent or the mount server has exited."""
-    awaited_signals = {signal.SIGCHLD, signal.SIGINT, signal.SIGTERM, signal.SIGIO}
+def wait_for_stop(mount: Mount, ready_line: str) -> None:
+    """Return once the server has unmounted, or on SIGINT or SIGTERM after an earlier signal or its death."""
+    awaited_signals = {signal.SIGCHLD, signal.SIGINT, signal.SIGTERM}
     if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:  # As under nohup.
         awaited_signals.add(signal.SIGHUP)
     signal.pthread_sigmask(signal.SIG_BLOCK, awaited_signals)
-    # A shared agent is no child, so its exit shows only on the connection.
-    fcntl.fcntl(agent_connection, fcntl.F_SETOWN, os.getpid())
-    fcntl.fcntl(agent_connection, fcntl.F_SETFL, os.O_ASYNC)
     click.echo(ready_line)
-    while not os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT):
-        if signal.sigwait(awaited_signals) != signal.SIGCHLD:
+    is_stopping, has_server = False, True
+    while True:
+        if has_server and (
+            result := os.waitid(os.P_PID, mount.server.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        ):
+            if result.si_status == 0:
+                return
+            is_stopping, has_server = True, False
+            print_notice(
+                f"the mount server has died, so requests to {mount.directory} block. "
+                "Kill its readers, and then press Ctrl-C or send SIGTERM"
+            )
+        received = signal.sigwaitinfo(awaited_signals)
+        if received.si_signo == signal.SIGCHLD:
+            continue
+        if is_stopping and received.si_signo != signal.SIGHUP:  # One hangup can send it twice.
             return
+        is_stopping = True
+        mount.request_stop(received.si_pid)

@@ -10,6 +10,7 @@ from pinch.agent.signals import JOB_SIGNALS
 from pinch.errors import PinchError
 
 PR_SET_PDEATHSIG = 1
+PR_SET_CHILD_SUBREAPER = 36
 SI_KERNEL = 0x80
 
 
@@ -17,9 +18,13 @@ class CommandError(PinchError):
     exit_status = 127
 
 
-def run_analysis(command: list[str], environment: dict[str, str], on_interrupt: Callable[[], None]) -> int:
-    """Return the exit status, which is 128 plus the signal's number if a signal ended the analysis."""
+def run_analysis(
+    command: list[str], environment: dict[str, str], on_interrupt: Callable[[], None]
+) -> tuple[int, list[int]]:
+    """Return the exit status, or 128 + N after signal N, and the analysis's orphans that are running."""
     prctl = ctypes.CDLL(None).prctl
+    prctl(PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
+    earlier_pids = list_children()
     awaited_signals = {signal.SIGCHLD, *JOB_SIGNALS}
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     original_mask = signal.pthread_sigmask(signal.SIG_BLOCK, awaited_signals)
@@ -39,9 +44,24 @@ def run_analysis(command: list[str], environment: dict[str, str], on_interrupt: 
     while (status := process.poll()) is None:
         received = signal.sigwaitinfo(awaited_signals)
         if received.si_signo == signal.SIGCHLD:
+            reap_orphans({*earlier_pids, process.pid})
             continue
         if received.si_code != SI_KERNEL:  # A terminal has signalled the analysis too.
             process.send_signal(received.si_signo)
         if received.si_signo in (signal.SIGINT, signal.SIGTERM):
             on_interrupt()
-    return status if status >= 0 else 128 - status
+    return status if status >= 0 else 128 - status, reap_orphans(earlier_pids)
+
+
+def list_children() -> set[int]:
+    with open("/proc/thread-self/children", "rb") as file:
+        return set(map(int, file.read().split()))
+
+
+def reap_orphans(excluded_pids: set[int]) -> list[int]:
+    """Reap the exited children other than `excluded_pids`, and return the running ones."""
+    while True:
+        pids = list_children() - excluded_pids
+        running_pids = [pid for pid in pids if not os.waitpid(pid, os.WNOHANG)[0]]
+        if len(running_pids) == len(pids):  # Otherwise an exit may have added orphans.
+            return running_pids

@@ -39,7 +39,7 @@ def launch_run(
         environment = {**os.environ, AGENT_ADDRESS_VARIABLE: address}
         environment.pop("PINCH_DATA", None)
         try:
-            mount = Mount(address, mount_path, output_directory) if is_mounted else None
+            mount = Mount(address, settings, mount_path, output_directory) if is_mounted else None
         except AdmissionError:
             if mount_path or output_directory or not uses_only_handles(command):
                 raise
@@ -54,12 +54,14 @@ def launch_run(
         if mount is not None:
             mount.serve(version)
         environment["PINCH_VERSION"] = version.label
-        exit_status = run_analysis(command, environment, lambda: interrupt_reads(channel))
+        exit_status, orphan_pids = run_analysis(command, environment, lambda: interrupt_reads(channel))
         if mount is not None:
-            mount.close()  # Saving what was written may read the version.
+            # Saving what was written may read the version. A failed run's output is invalid in any case.
+            mount.close(orphan_pids if exit_status == 0 else [])
         report = finish_agent(address, exit_status)
     report.version, report.manifest_digest = version.label, version.manifest_digest
     if mount is not None:
+        mount.release_server()
         mount.update_report(report)
     return report
 

@@ -21,9 +21,8 @@ ENTRY_OUT = struct.Struct("<QQQQ8x")  # node ID, generation, entry and attribute
 ATTRIBUTES_OUT = struct.Struct("<Q8x")  # lifetime; ATTRIBUTES follow
 OPEN_OUT = struct.Struct("<QI4x")  # handle, flags
 READ_IN = struct.Struct("<QQI")  # handle, offset, size
-READ_FLAGS = struct.Struct("<20xI")
 OPEN_IN = struct.Struct("<I")  # flags
-HANDLE = NODE_ID = UNIQUE = struct.Struct("<Q")
+HANDLE = NODE_ID = struct.Struct("<Q")
 CREATE_IN = struct.Struct("<4xI8x")  # mode; the name follows
 MKNOD_IN = struct.Struct("<I12x")  # mode; the name follows
 MKDIR_IN = struct.Struct("<I4x")  # mode; the name follows
@@ -51,9 +50,8 @@ FUSE_DIRECT_IO_ALLOW_MMAP = 1 << 36
 
 FOPEN_DIRECT_IO = 1 << 0
 FOPEN_KEEP_CACHE = 1 << 1
+FOPEN_CACHE_DIR = 1 << 3
 FOPEN_NOFLUSH = 1 << 5
-
-FUSE_READ_LOCKOWNER = 1 << 1
 
 FATTR_MODE = 1 << 0
 FATTR_UID = 1 << 1

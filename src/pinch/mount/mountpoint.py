@@ -13,6 +13,7 @@ from pinch.errors import AdmissionError, UsageError
 DIRECTORY_PREFIX = "pinch-mount-"
 MS_NOSUID, MS_NODEV, MS_NOATIME = 2, 4, 1024
 MNT_DETACH = 2
+IDLE_BLOCK_BYTES = 512  # The block size in statfs that marks a mount as replaceable.
 REMEDY = "or pass --no-mount and read through pinch.open"
 
 libc = ctypes.CDLL(None, use_errno=True)
@@ -28,7 +29,7 @@ def create_mount(path: str | None = None) -> tuple[str, int]:
             os.mkdir(directory, 0o700)
         else:
             directory = path
-            if is_mounted(directory) and is_stale(directory):
+            if is_mounted(directory) and is_replaceable(directory):
                 detach_mount(directory)
             os.makedirs(directory, 0o700, exist_ok=True)
         lock = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
@@ -39,7 +40,7 @@ def create_mount(path: str | None = None) -> tuple[str, int]:
         # A second mount on top would show the first analysis another version.
         fcntl.flock(lock, fcntl.LOCK_EX)
         if is_mounted(directory):
-            raise UsageError(f"{directory} is in use by another run or `pinch mount`")
+            raise UsageError(f"{directory} is in use by another run or `pinch mount`, or by their readers")
         if os.listdir(lock):
             raise UsageError(f"the mount point {directory} is not empty")
         return directory, mount_as_root(directory) if os.geteuid() == 0 else mount_as_user(directory)
@@ -102,16 +103,27 @@ def remove_mount(directory: str, keeps_directory: bool = False) -> None:
             os.rmdir(directory)
 
 
-def list_mounts() -> list[str]:
-    with open("/proc/self/mounts", "rb") as mounts:
-        paths = [line.split()[1] for line in mounts if b" fuse.pinch " in line]
-    return [
-        os.fsdecode(re.sub(rb"\\([0-7]{3})", lambda match: bytes([int(match[1], 8)]), path)) for path in paths
-    ]
+def list_mounts() -> dict[str, bytes]:
+    """Return the device number of each of Pinch's mounts, by directory."""
+    with open("/proc/self/mountinfo", "rb") as mounts:
+        records = [line.split() for line in mounts if b" - fuse.pinch " in line]
+    return {
+        os.fsdecode(re.sub(rb"\\([0-7]{3})", lambda match: bytes([int(match[1], 8)]), fields[4])): fields[2]
+        for fields in records
+    }
+
+
+def get_mount_device(directory: str) -> bytes | None:
+    return list_mounts().get(directory)
 
 
 def is_mounted(directory: str) -> bool:
     return directory in list_mounts()
+
+
+def is_replaceable(directory: str) -> bool:
+    """Whether the mount's server has died, or has outlived its command and has no reader."""
+    return is_stale(directory) or os.statvfs(directory).f_bsize == IDLE_BLOCK_BYTES
 
 
 def is_stale(directory: str) -> bool:

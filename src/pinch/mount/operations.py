@@ -29,7 +29,10 @@ DIRECTORY_CACHE_SIZE = 16
 class Operations:
     """The kernel handles flock and POSIX locks. Only node IDs in `_nodes` involve the overlay."""
 
-    def __init__(self, reader: VersionReader, writes: WriteOperations, allows_direct_io: bool) -> None:
+    def __init__(
+        self, reader: VersionReader, writes: WriteOperations, allows_direct_io: bool, tracks_listings: bool
+    ) -> None:
+        self._tracks_listings = tracks_listings
         self._reader = reader
         self._writes = writes
         self._nodes = writes.overlay.nodes
@@ -58,6 +61,12 @@ class Operations:
             Opcode.BATCH_FORGET: self._forget_nodes,
         }
 
+    def get_retry_operation(self, opcode: int) -> Operation:
+        """Return the operation for a thread that is no longer the leader."""
+        if opcode == Opcode.READ:
+            return functools.partial(self._read_file, is_leader=False)
+        return self.table[opcode]
+
     def _get_file(self, node_id: int) -> File:
         file = self._files.get(node_id) or self._reader.manifest.get_file(node_id - 1)
         assert file is not None
@@ -81,7 +90,7 @@ class Operations:
             | kernel.FUSE_INIT_EXT
         )
         flags |= kernel.FUSE_DO_READDIRPLUS | kernel.FUSE_READDIRPLUS_AUTO
-        if offered & kernel.FUSE_NO_OPENDIR_SUPPORT:
+        if offered & kernel.FUSE_NO_OPENDIR_SUPPORT and not self._tracks_listings:
             del self.table[Opcode.OPENDIR]  # The kernel then opens directories itself, and caches listings.
         # Direct I/O keeps a second copy of the data out of the page cache and shows every read as it is.
         # Before Linux 6.6 it rules out shared mappings, so those kernels get buffered reads.
@@ -120,16 +129,18 @@ class Operations:
         self._reader.client.check_run()
         if node_id not in self._nodes and not kernel.OPEN_IN.unpack_from(arguments)[0] & os.O_ACCMODE:
             return kernel.OPEN_OUT.pack(0, self._open_flags)
-        self._writes.open_file(node_id)
+        self._writes.open_file(node_id, bool(kernel.OPEN_IN.unpack_from(arguments)[0] & os.O_ACCMODE))
         flags = CREATED_FILE_FLAGS if node_id >= FIRST_CREATED_NODE_ID else self._open_flags
         return kernel.OPEN_OUT.pack(COUNTED_HANDLE, flags)
 
-    def _read_file(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes | memoryview:
+    def _read_file(
+        self, node_id: int, arguments: memoryview, thread_id: int, is_leader: bool = True
+    ) -> bytes | memoryview:
         _, offset, size = kernel.READ_IN.unpack_from(arguments)
         if node_id not in self._nodes:
             file = self._files.get(node_id)
             # Nothing here waits, so this thread is the leader, and the buffer's only user, until its reply.
-            if file and size >= MIN_LARGE_READ_BYTES:
+            if file and size >= MIN_LARGE_READ_BYTES and is_leader:
                 length = self._reader.read_into_if_cached(file, offset, self._reply_buffer[:size], thread_id)
                 if length is not None:
                     return self._reply_buffer[:length]
@@ -141,7 +152,7 @@ class Operations:
         )
 
     def _open_directory(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
-        return kernel.OPEN_OUT.pack(0, 0)
+        return kernel.OPEN_OUT.pack(0, kernel.FOPEN_CACHE_DIR | kernel.FOPEN_KEEP_CACHE)
 
     def _iterate_directory(self, node_id: int, offset: int) -> Iterator[tuple[bytes, File | Node | None]]:
         """Yield one name for each offset from `offset` on, with None if that entry is deleted."""

@@ -64,7 +64,7 @@ class OutputDirectory:
 
     def acquire(self, version: Version) -> None:
         """Lock a directory that the user has named, and check that its contents belong to `version`."""
-        if self._is_default:
+        if self._is_default or self._lock is not None:
             return
         try:
             self._lock_directory()

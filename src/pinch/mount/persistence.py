@@ -123,6 +123,11 @@ def restore_change(overlay: Overlay, parent: Node, name: bytes, change: Change) 
         parent.attach_child(name, node)
     node.mode, node.size, node.mtime_ns = change.mode, change.size, change.mtime_ns
     node.inherited, node.has_patch = change.inherited, change.has_patch
+    # The server died between deleting the file, or making its patch an ordinary file, and saving the state.
+    if node.has_patch and not os.path.lexists(overlay.get_stored_path(node)):
+        node.has_patch = False
+        parent.detach_child(name)
+        overlay.has_unsaved_changes = True
 
 
 def walk_tree(root: bytes, directory: bytes) -> Iterator[tuple[bytes, os.stat_result]]:

@@ -1,63 +1,93 @@
 """One mount and its server process, as the launcher and `pinch mount` see them."""
 
+import contextlib
 import mmap
 import os
 import select
-from typing import TYPE_CHECKING
+import socket
 
 from pinch.agent.record import print_notice
+from pinch.agent.settings import AgentSettings
 from pinch.errors import PinchError
-from pinch.ipc.messages import Report
+from pinch.ipc.launch import AgentHandle
+from pinch.ipc.messages import Report, encode_packet
 from pinch.launcher.children import Child
 from pinch.model.protocol import Version
-from pinch.mount.mountpoint import create_mount, is_mounted, remove_mount
+from pinch.mount.messages import Detach, Stop
+from pinch.mount.mountpoint import create_mount, remove_mount
 from pinch.mount.output import OutputDirectory
-
-if TYPE_CHECKING:
-    from pinch.mount.server import FuseServer
 
 BUFFERED_MOUNT_VARIABLE = "PINCH_BUFFERED_MOUNT"
 MAX_FAILURE_BYTES = 16 << 10
-SAVE_INTERVAL_MILLISECONDS = 1000
+# Helpers such as multiprocessing's resource tracker exit a few milliseconds after the analysis.
+DETACH_GRACE_MILLISECONDS = 100
+MAX_DESCENDANT_COUNT = 10_000  # So that a Detach fits into one packet.
 
 
 class Mount:
     """Create it, call `serve` once the version is known, and `close` before the agent finishes.
 
+    `standalone_agent` is the agent of `pinch mount`, which the server keeps running if its owner is killed.
     Raises AdmissionError if this machine cannot mount, and UsageError if a directory is unusable.
     """
 
     def __init__(
         self,
         agent_address: str,
+        settings: AgentSettings,
         mount_path: str | None = None,
         output_directory: str | None = None,
-        is_standalone: bool = False,
+        standalone_agent: AgentHandle | None = None,
     ) -> None:
         mount_path = None if mount_path is None else os.path.realpath(mount_path)
         self._agent_address = agent_address
-        self._is_standalone = is_standalone
+        self._settings = settings
+        self._agent_connection = standalone_agent and standalone_agent.connection
+        self._is_serving = self._is_detached = False
         self._output = OutputDirectory(output_directory, mount_path)
         self._keeps_directory = mount_path is not None and os.path.lexists(mount_path)
         self._write_failure = mmap.mmap(-1, MAX_FAILURE_BYTES)  # Shared with the server.
         self._exit_status: int | None = None
         self.directory, self._descriptor = create_mount(mount_path)
-        try:
-            self.server = Child(self._run_server, self._descriptor)
-        finally:
+        kept_descriptors = [self._agent_connection.fileno()] if self._agent_connection else []
+        self.server = Child(self._run_server, self._descriptor, *kept_descriptors)
+        # While this descriptor is open, the server's death blocks requests instead of failing them.
+        if standalone_agent is None:
             os.close(self._descriptor)
 
     def serve(self, version: Version) -> None:
         self._output.acquire(version)
         self.server.send(version.label.encode())
+        self._is_serving = True
 
-    def close(self) -> None:
-        """Save what was written and unmount. Further calls do nothing."""
-        if self._exit_status is None:
-            self._exit_status = self.server.stop()
-            if self._exit_status:
-                remove_mount(self.directory, self._keeps_directory)
-            self._output.release()
+    def request_stop(self, sender_pid: int) -> None:
+        """Make a standalone server exit once all readers other than `sender_pid` have exited."""
+        self.server.send(encode_packet(Stop(sender_pid)))
+
+    def close(self, descendant_pids: list[int] | None = None) -> None:
+        """Save what was written and unmount. Further calls do nothing.
+
+        While `descendant_pids` or a standalone mount's readers run, the mount stays, read-only.
+        """
+        if self._exit_status is not None:
+            return
+        if self._is_serving:
+            self.server.send(encode_packet(Detach((descendant_pids or [])[:MAX_DESCENDANT_COUNT])))
+            with contextlib.suppress(ConnectionError):
+                self._is_detached = bool(self.server.connection.recv(1))
+        self._exit_status = 0 if self._is_detached else self.server.stop()
+        # A dead standalone mount stays: its path then gives ENOTCONN, not ENOENT.
+        if self._exit_status and not (self._agent_connection and self._is_serving):
+            remove_mount(self.directory, self._keeps_directory)
+        self._output.release()
+
+    def release_server(self) -> None:
+        """After the agent has stopped, allow a server that `close` left running to start its own."""
+        if self._is_detached:
+            self.server.connection.shutdown(socket.SHUT_WR)
+            poller = select.poll()
+            poller.register(self.server.connection, select.POLLIN)
+            poller.poll(DETACH_GRACE_MILLISECONDS)
 
     def update_report(self, report: Report) -> None:
         """After `close`, fail the run if the server died or a write failed."""
@@ -73,10 +103,12 @@ class Mount:
 
     def _run_server(self, owner_descriptor: int) -> None:
         from pinch.mount.kernel import OperationError
+        from pinch.mount.lifetime import MountLifetime
         from pinch.mount.server import FuseServer
 
+        owner = socket.socket(fileno=owner_descriptor)
         # After a failure the mount stays, so that the analysis gets errors and not an empty directory.
-        if label := os.read(owner_descriptor, select.PIPE_BUF).decode():
+        if label := owner.recv(select.PIPE_BUF).decode():
             try:
                 server = FuseServer(
                     self._descriptor,
@@ -84,33 +116,29 @@ class Mount:
                     label,
                     self._output,
                     self._record_write_failure,
-                    allows_direct_io=not os.environ.get(BUFFERED_MOUNT_VARIABLE),
-                    is_interruptible=self._is_standalone,
+                    not os.environ.get(BUFFERED_MOUNT_VARIABLE),
+                    self._settings,
+                    AgentHandle(self._agent_connection) if self._agent_connection else None,
                 )
             except (PinchError, OperationError):  # The run has ended already, or its failure is recorded.
                 os.close(self._descriptor)
-                os.read(owner_descriptor, 1)
+                if self._agent_connection:
+                    os._exit(os.EX_UNAVAILABLE)
+                owner.recv(1)
             else:
                 server.start_thread()
-                was_unmounted = self._wait_for_end(server, owner_descriptor)
-                server.close()
-                if was_unmounted and not self._is_standalone:  # The analysis may have found no files.
+                lifetime = MountLifetime(
+                    server, owner, self.directory, self._keeps_directory, self._agent_address
+                )
+                if self._agent_connection:
+                    lifetime.serve_standalone()
+                elif not lifetime.serve_run():  # The analysis may have found no files.
                     os._exit(os.EX_UNAVAILABLE)
+                os._exit(0)
         remove_mount(self.directory, self._keeps_directory)
-
-    def _wait_for_end(self, server: "FuseServer", owner_descriptor: int) -> bool:
-        """Return whether something else has unmounted the directory."""
-        poller = select.poll()
-        poller.register(owner_descriptor, select.POLLIN)
-        while not poller.poll(SAVE_INTERVAL_MILLISECONDS):
-            server.save_changes()
-            # The connection stays open while another mount namespace has a copy of the mount.
-            if server.is_unmounted or (self._is_standalone and not is_mounted(self.directory)):
-                return True
-        return not is_mounted(self.directory)
 
     def _record_write_failure(self, text: str) -> None:
         if not self._write_failure.tell():
             self._write_failure.write(text.encode(errors="backslashreplace")[:MAX_FAILURE_BYTES])
-            if self._is_standalone:
+            if self._agent_connection:
                 print_notice(text)

@@ -12,20 +12,25 @@ import os
 import resource
 import signal
 import threading
+import time
 import traceback
 from collections.abc import Callable
 
 from pinch.agent.record import print_notice
+from pinch.agent.settings import AgentSettings
 from pinch.client.reader import AgentClient, VersionReader
-from pinch.errors import PinchError
+from pinch.errors import PinchError, UsageError
+from pinch.ipc.launch import AgentHandle
 from pinch.mount import kernel
 from pinch.mount.kernel import Opcode, OperationError
-from pinch.mount.mountpoint import libc
+from pinch.mount.mountpoint import IDLE_BLOCK_BYTES, libc
 from pinch.mount.operations import MAX_WRITE_BYTES, Operations
 from pinch.mount.output import OutputDirectory
 from pinch.mount.overlay import Overlay
 from pinch.mount.persistence import close_overlay, restore_overlay, save_changes
 from pinch.mount.polling import RequestReader
+from pinch.mount.processes import ProcessSet, get_pending_signals
+from pinch.mount.recovery import WAIT_INTERVAL_SECONDS, AgentRecovery
 from pinch.mount.writes import WriteOperations
 
 M_ARENA_MAX = -8
@@ -33,11 +38,20 @@ MAX_THREAD_COUNT = 128
 REQUEST_BUFFER_BYTES = MAX_WRITE_BYTES + mmap.PAGESIZE
 IN_HEADER_BYTES, unpack_in_header = kernel.IN_HEADER.size, kernel.IN_HEADER.unpack_from
 OUT_HEADER_BYTES, pack_out_header = kernel.OUT_HEADER.size, kernel.OUT_HEADER.pack
+# A process that sends one of these is a reader. File managers and shells send the others all the time.
+READER_OPCODES = frozenset({Opcode.OPEN, Opcode.CREATE, Opcode.OPENDIR, Opcode.READ})
+# The kernel turns other fatal signals into SIGKILL.
+FATAL_SIGNAL_MASK = 1 << signal.SIGKILL - 1 | 1 << signal.SIGQUIT - 1
+
+
+class OverlayBusyError(Exception):
+    """A waiting request must release the overlay's lock for `close`, and then start again."""
 
 
 class ThreadState(threading.local):
     is_leader = False
     request: memoryview | None = None  # The buffer that holds the thread's current request.
+    interrupted_unique = 0  # The last request during which SIGINT was logged.
 
 
 class FuseServer:
@@ -49,15 +63,20 @@ class FuseServer:
         output: OutputDirectory,
         on_write_failure: Callable[[str], None],
         allows_direct_io: bool,
-        is_interruptible: bool,
+        settings: AgentSettings,
+        standalone_agent: AgentHandle | None,
     ) -> None:
+        """`standalone_agent` is the agent of `pinch mount`, or None under a launcher."""
         # With one heap for all threads, the replies' buffers are reused and memory does not grow with them.
         libc.mallopt(M_ARENA_MAX, 1)
         gc.enable()
         # Each open file of the overlay takes a descriptor here, whichever process has opened it.
         resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
         self._descriptor = descriptor
-        self._is_interruptible = is_interruptible
+        self._is_standalone = standalone_agent is not None
+        # True while no exit status could report a failed request, which Zarr takes for an absent file.
+        self.retries_failures = self._is_standalone
+        self.readers = ProcessSet()
         self._requests = RequestReader(descriptor)
         self._state = ThreadState()
         self._lead = threading.Lock()
@@ -65,15 +84,21 @@ class FuseServer:
         self._thread_count = 0
         self._is_closing = False
         self.is_unmounted = False
-        # The requests that are waiting for the agent, and whether a signal has interrupted each.
-        self._waiting_requests: dict[int, bool] = {}
-        reader = VersionReader(AgentClient(agent_address, self._handle_wait), reference)
+        reader = self.reader = VersionReader(AgentClient(agent_address, self._handle_wait), reference)
+        self.recovery = AgentRecovery(reader, settings, standalone_agent)
         self._overlay = Overlay(reader.manifest, reader.version, output)
         self._writes = WriteOperations(self._overlay, self._pass_lead, on_write_failure)
-        self._operations = Operations(reader, self._writes, allows_direct_io).table
-        self._operations[Opcode.INTERRUPT] = self._interrupt_request
+        operations = Operations(reader, self._writes, allows_direct_io, tracks_listings=self._is_standalone)
+        self._operations, self._get_retry_operation = operations.table, operations.get_retry_operation
+        self._get_active_statistics = self._operations[Opcode.STATFS]
+        self._operations[Opcode.STATFS] = self._get_statistics
         with self._writes.lock_overlay():
             restore_overlay(self._overlay)
+
+    def lock_output_directory(self) -> None:
+        """Take over the lock of an owner that was killed."""
+        with contextlib.suppress(UsageError):
+            self._overlay.output.acquire(self.reader.version)
 
     def save_changes(self) -> None:
         if self._overlay.has_unsaved_changes:
@@ -81,7 +106,7 @@ class FuseServer:
                 save_changes(self._overlay)
 
     def close(self) -> None:
-        """Save what has been written. Later writes get no reply, and fail when this process exits."""
+        """Save what has been written. Later writes fail with EROFS."""
         self._is_closing = True
         for node in list(self._overlay.nodes.values()):
             if node.open_count:  # Invalidation makes the kernel write back a mapping's dirty pages.
@@ -90,9 +115,12 @@ class FuseServer:
                     length = OUT_HEADER_BYTES + len(arguments)
                     header = pack_out_header(length, kernel.NOTIFY_INVALIDATE_INODE, 0)
                     os.write(self._descriptor, header + arguments)
-        with contextlib.suppress(OperationError), self._writes.lock_overlay(is_last=True):
+        with contextlib.suppress(OperationError), self._writes.lock_overlay():
+            self._writes.is_closed = True
             if summary := close_overlay(self._overlay):
                 print_notice(summary)
+        self._overlay.output.release()
+        self._is_closing = not self.retries_failures
 
     def start_thread(self) -> None:
         self._thread_count += 1
@@ -131,12 +159,15 @@ class FuseServer:
         reply: bytes | memoryview = b""
         error_number = errno.ENOSYS
         if operation := self._operations.get(opcode):
+            client = self.reader.client
             try:
+                if thread_id not in self.readers.thread_ids and opcode in READER_OPCODES:
+                    self.readers.add_thread(thread_id)
                 reply, error_number = operation(node_id, buffer[IN_HEADER_BYTES:length], thread_id), 0
             except OperationError as error:
                 error_number = error.error_number
-            except PinchError:  # The agent has recorded it on the run, or is itself lost.
-                error_number = errno.EIO
+            except (PinchError, OverlayBusyError) as error:
+                reply, error_number = self._retry_request(buffer[:length], client, error)
         if opcode not in kernel.UNANSWERED_OPCODES:
             header = pack_out_header(OUT_HEADER_BYTES + len(reply), -error_number, unique)
             try:
@@ -144,12 +175,31 @@ class FuseServer:
             except OSError as error:
                 if error.errno not in (errno.ENOENT, errno.ENODEV):  # Withdrawn, or unmounted.
                     raise
-        self._waiting_requests.pop(unique, None)
 
-    def _interrupt_request(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
-        if (unique := kernel.UNIQUE.unpack_from(arguments)[0]) in self._waiting_requests:
-            self._waiting_requests[unique] = True
-        return b""
+    def _retry_request(
+        self, request: memoryview, client: AgentClient, error: Exception
+    ) -> tuple[bytes | memoryview, int]:
+        """Return the reply and the errno for a request that has failed with `error` on `client`."""
+        opcode, _, node_id, thread_id = unpack_in_header(request)
+        while self.retries_failures:
+            self._pass_lead()
+            try:
+                if isinstance(error, PinchError):
+                    self.recovery.wait_for_agent(client, error)
+                else:
+                    time.sleep(WAIT_INTERVAL_SECONDS)
+                client = self.reader.client
+                return self._get_retry_operation(opcode)(node_id, request[IN_HEADER_BYTES:], thread_id), 0
+            except OperationError as final_error:
+                return b"", final_error.error_number
+            except (PinchError, OverlayBusyError) as next_error:
+                error = next_error
+        return b"", errno.EIO  # The agent has recorded the failure on the run, or is itself lost.
+
+    def _get_statistics(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes | memoryview:
+        if self._writes.is_closed and not self.readers.list_running():
+            return kernel.STATFS_OUT.pack(0, 0, 0, 0, 0, IDLE_BLOCK_BYTES, kernel.MAX_NAME_BYTES, 0)
+        return self._get_active_statistics(node_id, arguments, thread_id)
 
     def _pass_lead(self) -> None:
         if self._state.is_leader:
@@ -159,38 +209,29 @@ class FuseServer:
             self._lead.release()
 
     def _handle_wait(self) -> None:
-        """End the request on a fatal signal, which the kernel cannot deliver until the reply, or on Ctrl-C.
+        """End the request on a fatal signal, which the kernel cannot deliver until the reply.
 
         Other signals never end a request: libraries turn an interrupted read into a truncated result.
         """
-        if (request := self._state.request) is None:
+        state = self._state
+        if state.request is None:
             return
-        opcode, unique, _, thread_id = unpack_in_header(request)
-        is_interrupted = self._waiting_requests.setdefault(unique, False)
-        if self._state.is_leader:
+        if state.is_leader:
             self._pass_lead()
             return
-        if self._is_closing:
-            raise OperationError(errno.ENOTCONN)
-        pending = get_pending_signals(thread_id)
-        if pending & 1 << signal.SIGKILL - 1:
+        _, unique, _, thread_id = unpack_in_header(state.request)
+        pending_signals, unhandled_signals = get_pending_signals(thread_id)
+        if unhandled_signals & FATAL_SIGNAL_MASK:
             raise OperationError(errno.EINTR)
-        if self._is_interruptible and is_interrupted and pending & 1 << signal.SIGINT - 1:
-            # A read without a lock owner fills the page cache, and its failure would be a SIGBUS.
-            arguments = request[IN_HEADER_BYTES:]
-            if (
-                opcode != Opcode.READ
-                or kernel.READ_FLAGS.unpack_from(arguments)[0] & kernel.FUSE_READ_LOCKOWNER
-            ):
-                print_notice(f"SIGINT has interrupted a stalled read of thread {thread_id}")
-                raise OperationError(errno.EINTR)
-
-
-def get_pending_signals(thread_id: int) -> int:
-    """Return a mask with bit N - 1 set for each signal N that is pending for the thread or its process."""
-    try:
-        with open(f"/proc/{thread_id}/status", "rb") as file:
-            fields = file.read().partition(b"\nSigPnd:")[2].split()
-    except OSError:
-        return 0
-    return (int(fields[0], 16) | int(fields[2], 16)) & ~int(fields[4], 16)  # SigPnd, ShdPnd, SigBlk.
+        if self._is_closing:
+            raise OverlayBusyError if self.retries_failures else OperationError(errno.ENOTCONN)
+        if (
+            self.retries_failures
+            and pending_signals & 1 << signal.SIGINT - 1
+            and state.interrupted_unique != unique
+        ):
+            state.interrupted_unique = unique
+            print_notice(
+                f"thread {thread_id} receives SIGINT once its stalled read completes. "
+                f"To end its process now, press Ctrl-\\ or run `kill -KILL {thread_id}`"
+            )

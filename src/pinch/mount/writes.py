@@ -27,6 +27,7 @@ class WriteOperations:
     ) -> None:
         """`pass_lead` is called before blocking, so that another thread serves requests meanwhile."""
         self.overlay = overlay
+        self.is_closed = False  # The output directory is released, so the mount is read-only.
         self._pass_lead = pass_lead
         self._on_failure = on_failure
         self._lock = threading.Lock()
@@ -36,7 +37,6 @@ class WriteOperations:
             Opcode.MKDIR: self._create_directory,
             Opcode.SYMLINK: self._create_symbolic_link,
             Opcode.LINK: self._create_hard_link,
-            Opcode.READLINK: self._read_link,
             Opcode.UNLINK: self._remove,
             Opcode.RMDIR: self._remove,
             Opcode.RENAME: self._rename,
@@ -44,10 +44,11 @@ class WriteOperations:
             Opcode.SETATTR: self._set_attributes,
         }
         self.table = {opcode: self._serialize(operation) for opcode, operation in operations.items()}
+        self.table[Opcode.READLINK] = self._read_link
         self.table[Opcode.FSYNC] = self.table[Opcode.FSYNCDIR] = self._sync
 
     @contextlib.contextmanager
-    def lock_overlay(self, is_last: bool = False) -> Iterator[Overlay]:
+    def lock_overlay(self) -> Iterator[Overlay]:
         """Record any error of the output directory, since a writer through a mapping never sees it."""
         if not self._lock.acquire(blocking=False):
             self._pass_lead()
@@ -56,13 +57,15 @@ class WriteOperations:
             yield self.overlay
         except (OSError, FormatError) as error:
             self._on_failure(f"cannot use the output directory {self.overlay.output.path}: {error}")
-            raise OperationError(getattr(error, "errno", None) or errno.EIO) from None
+            error_number = None if self.is_closed else getattr(error, "errno", None)
+            raise OperationError(error_number or errno.EIO) from None
         finally:
-            if not is_last:
-                self._lock.release()
+            self._lock.release()
 
-    def open_file(self, node_id: int) -> None:
+    def open_file(self, node_id: int, is_writable: bool) -> None:
         with self.lock_overlay() as overlay:
+            if is_writable and self.is_closed:
+                raise OperationError(errno.EROFS)
             overlay.get_node(node_id).open_count += 1
 
     def release_file(self, node_id: int) -> None:
@@ -74,6 +77,8 @@ class WriteOperations:
     def _serialize(self, operation: Operation) -> Operation:
         def run_operation(node_id: int, arguments: memoryview, thread_id: int) -> bytes | memoryview:
             with self.lock_overlay():
+                if self.is_closed:
+                    raise OperationError(errno.EROFS)
                 return operation(node_id, arguments, thread_id)
 
         return run_operation
@@ -107,9 +112,10 @@ class WriteOperations:
         return pack_entry(node)
 
     def _read_link(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
-        if not (node := self.overlay.nodes[node_id]).exists:
-            raise OperationError(errno.ENOENT)
-        return os.readlink(self.overlay.get_stored_path(node))
+        with self.lock_overlay() as overlay:
+            if not (node := overlay.nodes[node_id]).exists:
+                raise OperationError(errno.ENOENT)
+            return os.readlink(overlay.get_stored_path(node))
 
     def _remove(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         self.overlay.remove_child(self.overlay.get_node(node_id), bytes(arguments[:-1]))
@@ -135,7 +141,11 @@ class WriteOperations:
         node = self.overlay.get_node(node_id)
         if valid & kernel.FATTR_SIZE:
             self.overlay.truncate_file(node, size)
-        if valid & kernel.FATTR_MTIME_NOW:
+        # The kernel leaves the mtime of a truncation to the server, even if the size stays the same.
+        if (
+            valid & kernel.FATTR_MTIME_NOW
+            or valid & (kernel.FATTR_SIZE | kernel.FATTR_MTIME) == kernel.FATTR_SIZE
+        ):
             mtime_ns = time.time_ns()
         else:
             mtime_ns = seconds * 10**9 + nanoseconds if valid & kernel.FATTR_MTIME else node.mtime_ns
@@ -146,5 +156,6 @@ class WriteOperations:
         if node := self.overlay.nodes.get(node_id):
             self._pass_lead()
             with self.lock_overlay() as overlay:
-                sync_node(overlay, node)
+                if not self.is_closed:
+                    sync_node(overlay, node)
         return b""
