@@ -102,8 +102,7 @@ limit and 190 to 530 µs far below it, following the machine's load in both case
 
 - Under a launcher, `FUSE_INTERRUPT` is ignored: `np.fromfile` turns an interrupted read into a truncated array. A request is
   given up only when its thread has a fatal signal pending. Ctrl-C reaches stalled reads through the launcher, which fails the run.
-- `pinch mount` honours it if SIGINT is pending and the read is not a page fault. `np.fromfile` needs a second Ctrl-C, because
-  glibc's `fseek` swallows the first failure. Failing the thread's next read too would truncate a retry silently.
+- `pinch mount` ignores it too (mount-lifetime.md).
 - `auto_unmount` was rejected. The agent and the mount server run in their own sessions and clean up when the launcher's
   pipe closes, and the next run removes the mount of a job that was killed whole.
 - Bug found by the promise checker: the mount server made its own admission request, which could fail while the

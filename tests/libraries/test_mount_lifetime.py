@@ -106,6 +106,25 @@ def test_stop_waits_for_readers(cluster, version, tmp_path, zarr_version, signal
     assert os.listdir(tmp_path) == ["output"]
 
 
+def test_stop_waits_for_the_fork_of_a_reader(cluster, version, tmp_path):
+    command = [
+        sys.executable,
+        "-c",
+        READER.replace("input()", "os.fork() and os._exit(0); input()"),
+        tmp_path / "data",
+    ]
+    with (
+        start_mount(cluster, version, tmp_path) as mount,
+        start_process(command, os.environ | create_variables(2)) as parent,
+    ):
+        assert parent.stdout.readline() == "ready\n"
+        parent.wait(TIMEOUT_SECONDS)
+        mount.terminate()
+        assert "until these processes exit" in mount.stderr.readline()
+        finish_reader(parent)
+        assert mount.wait(TIMEOUT_SECONDS) == 0
+
+
 @for_both_zarr_versions
 @pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
 def test_mount_outlives_its_command(cluster, version, tmp_path, zarr_version, signal_number):

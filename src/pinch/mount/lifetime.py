@@ -46,6 +46,8 @@ class MountLifetime:
             if isinstance(message, Stop):
                 self._ignored_pids.add(message.sender_pid)
             is_stopping = is_stopping or message is not None or not self._has_owner
+            if is_stopping and not self._list_readers():
+                server.readers.add_forks(self._ignored_pids)
             pids = self._list_readers()
             if isinstance(message, Detach) or (is_stopping and not pids):
                 break

@@ -18,6 +18,7 @@ class ProcessSet:
     def __init__(self) -> None:
         self.thread_ids: set[int] = set()  # Those passed to `add_thread` since the last `list_running`.
         self._start_times: dict[int, int] = {}
+        self._image_start_times: dict[int, int] = {}  # The first start time for each `hash_image` value.
         self._lock = threading.Lock()
         self._is_sealed = False
 
@@ -31,7 +32,19 @@ class ProcessSet:
             if status and not is_interactive_shell(status):
                 pid = int(status["Tgid"])
                 if (start_time := read_start_time(pid)) is not None:
+                    is_new = self._start_times.get(pid) != start_time
                     self._start_times[pid] = start_time
+                    if is_new and status["Name"] not in SHELL_NAMES and (image_hash := hash_image(pid)):
+                        self._image_start_times.setdefault(image_hash, start_time)
+
+    def add_forks(self, ignored_pids: set[int]) -> None:
+        """Add the forks of past members, which inherit their open arrays without sending any request."""
+        for pid in ignored_pids:
+            self._image_start_times.pop(hash_image(pid), None)
+        for pid in list_pids() if self._image_start_times else ():
+            first_start_time = self._image_start_times.get(hash_image(pid))
+            if first_start_time is not None and (read_start_time(pid) or 0) >= first_start_time:
+                self.add_thread(pid)
 
     def list_running(self) -> list[int]:
         with self._lock:
@@ -45,17 +58,27 @@ class ProcessSet:
 
     def seal_if_empty(self, ignored_pids: set[int]) -> bool:
         """If only `ignored_pids` are running, refuse later additions and return True."""
-        self.list_running()
+        if set(self.list_running()) <= ignored_pids:
+            self.add_forks(ignored_pids)
         with self._lock:
             self._is_sealed = self._start_times.keys() <= ignored_pids
             return self._is_sealed
 
 
-def read_process_file(pid: int | str, name: str) -> bytes:
+def read_process_file(pid: int, name: str) -> bytes:
     """Return b"" if the process has exited or belongs to another user."""
     with contextlib.suppress(OSError), open(f"/proc/{pid}/{name}", "rb", buffering=0) as file:
         return file.read()
     return b""
+
+
+def list_pids() -> list[int]:
+    return [int(name) for name in os.listdir("/proc") if name.isdigit()]
+
+
+def hash_image(pid: int) -> int:
+    """Hash the auxiliary vector, whose randomized addresses survive fork but not exec. 0 if unreadable."""
+    return hash(read_process_file(pid, "auxv"))
 
 
 def read_status(thread_id: int) -> dict[str, str]:
@@ -89,8 +112,7 @@ def get_pending_signals(thread_id: int) -> tuple[int, int]:
 def find_processes(variable: str, value: str) -> list[int]:
     """Return the processes that were started with `value` in the environment variable `variable`."""
     entry = os.fsencode(f"{variable}={value}")
-    pids = filter(str.isdigit, os.listdir("/proc"))
-    return [int(pid) for pid in pids if entry in read_process_file(pid, "environ").split(b"\0")]
+    return [pid for pid in list_pids() if entry in read_process_file(pid, "environ").split(b"\0")]
 
 
 def describe_processes(pids: Iterable[int]) -> str:
