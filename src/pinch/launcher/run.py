@@ -61,7 +61,8 @@ def launch_run(
         report = finish_agent(address, exit_status)
     report.version, report.manifest_digest = version.label, version.manifest_digest
     if mount is not None:
-        mount.release_server()
+        # A daemon has a session of its own, and will not exit soon.
+        mount.release_server(expects_exit=all(os.getsid(pid) == os.getsid(0) for pid in orphan_pids))
         mount.update_report(report)
     return report
 

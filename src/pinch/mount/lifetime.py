@@ -86,12 +86,15 @@ class MountLifetime:
         for pid in descendant_pids:
             descendants.add_thread(pid)
         is_detached, poll_seconds = False, MIN_POLL_SECONDS
+        finds_forks = not descendant_pids  # A run's forks are among its descendants.
         last_use_time = time.monotonic()
         while self._is_mounted():
             if descendant_pids and not descendants.list_running():  # They may have forked before exiting.
                 descendant_pids = find_processes(AGENT_ADDRESS_VARIABLE, self._agent_address)
                 for pid in descendant_pids:
                     descendants.add_thread(pid)
+            if finds_forks and is_detached and not self._list_readers():
+                server.readers.add_forks(self._ignored_pids)
             if not descendant_pids and server.readers.seal_if_empty(self._ignored_pids):
                 remove_mount(self._directory, self._keeps_directory)
                 break

@@ -81,10 +81,14 @@ class Mount:
             remove_mount(self.directory, self._keeps_directory)
         self._output.release()
 
-    def release_server(self) -> None:
-        """After the agent has stopped, allow a server that `close` left running to start its own."""
+    def release_server(self, expects_exit: bool = False) -> None:
+        """After the agent has stopped, allow a server that `close` left running to start its own.
+
+        With `expects_exit`, wait briefly for it to unmount.
+        """
         if self._is_detached:
             self.server.connection.shutdown(socket.SHUT_WR)
+        if self._is_detached and expects_exit:
             poller = select.poll()
             poller.register(self.server.connection, select.POLLIN)
             poller.poll(DETACH_GRACE_MILLISECONDS)

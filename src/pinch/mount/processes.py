@@ -58,8 +58,7 @@ class ProcessSet:
 
     def seal_if_empty(self, ignored_pids: set[int]) -> bool:
         """If only `ignored_pids` are running, refuse later additions and return True."""
-        if set(self.list_running()) <= ignored_pids:
-            self.add_forks(ignored_pids)
+        self.list_running()
         with self._lock:
             self._is_sealed = self._start_times.keys() <= ignored_pids
             return self._is_sealed
