@@ -111,7 +111,8 @@ def execute_run(
         memory_limit.remove()
     operations = read_operations(log_path)
     if plan.fault == "memory_cache" and fault.was_injected:
-        operations = operations[:1]  # A run trusts its own memory. Only its peers' reads are checked.
+        # A run trusts its own memory, so only its peers' reads are checked.
+        operations = [operation for operation in operations if operation[0] in ("start", "error", "end")]
     report_text = report_path.read_text() if report_path.exists() else ""
     event = history.append(
         "run",

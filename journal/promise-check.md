@@ -20,7 +20,15 @@ fuzzer. `checker/README.md` describes the load, the faults and the checks.
 | Guarantees 3 | A dead agent or mount server fails the run; a killed launcher leaves nothing | failure reporting, cleanup |
 | Brief 4 | The cache never exceeds its budget | budget, from allocated blocks |
 | Brief 4 | Reads stall at `--max-fetch`, and every run states the share fetched | fetch limit |
-| Guarantees | A full disk is an error; bad tokens are refused; scrubbing; adding a node under load; handles without `pinch run` | Not by the checker |
+| Scale | No run fails or gets a wrong byte because of a dead, paused or corrupt peer or cache; `PINCH_SHARING` is obeyed | content, availability, sharing, under herds |
+| Scale, Guarantees 3 | Live traces and the admission queue affect speed only | content and availability under herds. The queue is never full at this size |
+| Workers | A shared agent's runs keep to one budget; its cache is verified again; one run's death affects no other; its own death gives 69 | budget, content, availability, failure reporting, cleanup |
+| Mount | Writes give what they give on a local copy, continue in a later run, survive a killed launcher, and never change the version | overlay, content |
+| Datasets | An export equals the source, also when resumed; `diff` and `verify` report exactly the differences | copies |
+| Datasets | A tag names one version, moves only with `--force`, and keeps its version from deletion | tags |
+| Operations | A revoked token is refused once `revoke` returns, through replica faults and a restore | revocation |
+| Runbooks | A restore brings back the backup's versions whole, and reuses no number | durability, version numbers |
+| Guarantees | A full disk is an error; scrubbing; adding a node under load; handles without `pinch run`; `pinch mount`; status 74; a running job's revocation | Not by the checker |
 
 ## Can it fail?
 
@@ -75,6 +83,74 @@ load ran through 5 power losses (one storage node, one replica, all storage node
 atheris ran for 120 s on each parser (`tests/fuzz/fuzz_parsers.py`): 2.6 million manifests, 8.7 million trace segments,
 26 million request bodies and 0.3 million connections, in at most 78 MB. It found a negative file size in a trace. Bodies are
 parsed in C, where it sees no coverage; boundary values sent to a live cluster found an identifier with a trailing newline.
+
+## The second check
+
+It added the last eight promises above. Its author wrote none of the product, and read the source of the new features only after
+writing their checks. All runs were on one busy 32-vCPU machine.
+
+| Build | Seed | Setup | Node faults | Client faults | Runs | GB from peers, caches, the shared cache | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 6cd1764 | 21 | 4 nodes, loopback, 40 s | 6 | 72 | 308 | 0.8, 0.004, 0.5 | None |
+| 756a6e5 | 31 | 8 nodes, TLS, 300 s | 49 | 347 | 1,171 | 1.6, 1.7, 3.8 | None |
+| 1490083 | 32 | 6 nodes, TLS, 300 s | 41 | 321 | 1,122 | 1.9, 2.4, 3.8 | 11, once |
+| 9c70a52 | 41 to 43 | 3 `load` processes on an existing cluster, 90 s | 4 | 186 | 498 | 1.0, 2.1, 2.7 | 11, twice |
+| dd146f0 | 33 | 4 nodes, TLS, 300 s | 48 | 305 | 1,070 | 1.8, 0.6, 3.7 | None |
+
+No run received a wrong byte, no acknowledged version was lost, and no cache exceeded its budget. Number 11 came from the checker. The
+others came from trying each limit and warning in the documents with default settings.
+
+| | Finding | Outcome |
+| --- | --- | --- |
+| 11 | `O_TRUNC` on an empty file leaves its modification time, unlike a local copy | Fixed in dae1fef. Two of the failing seeds were repeated, and pass |
+| 12 | When `pinch mount` ends (a signal, or the death of its agent or shared agent), a Zarr reader gets fill values for 40 of 40 chunks and exits 0 | Fixed in dae1fef: 0 of 40 in all five cases. docs/mount.md lists the cases that remain |
+| 13 | So does a background process that outlives the analysis, in a run that exits 0 | Fixed in dae1fef, and repeated |
+| 14 | A publish acknowledges a torn file while another process writes it through `np.memmap` | Open; the documents only warn |
+| 15 | Without `pinch run`, a `multiprocessing` worker that alone imports `pinch` and catches the error leaves status 0, and nothing names the chunk | Open; a stated limit |
+| 16 | h5py reads a virtual dataset as zeros through a handle, with status 0, as it does through any file object | Open; a stated limit |
+| 17 | If the mount server dies just after a patched file is deleted, each later run that reads or deletes it exits 74 | Fixed in dae1fef, and repeated |
+
+Tried without a finding: 4,000 mixed reads and writes through a mapping and a descriptor of one file, under a 2 kHz timer signal, on direct
+and buffered mounts; a running job's revocation (status 69 about 14 s later); a command's arguments in the cluster's files; the modes of the
+backup, token files, run history and output directory. A symbolic link that leaves the source tree publishes its target, as designed.
+
+### The two relaxed checks
+
+- **Short reads (2).** The relaxation is sound. The kernel splits a read, and returns the bytes that it has if a later piece fails; the brief
+  requires only that such a run fail and name the chunk. But the check accepted a short read at any time in a run that failed later. It now
+  also requires that no read succeeds afterwards, unless threads or the page cache can explain it.
+- **`--max-fetch` (5).** That relaxation excused a defect. The check is strict again, but its one workload was mostly refused at admission,
+  so runs with new commands and random limits were added. Of 80 such runs, 20 of them threaded, none passed its limit; with the guard on
+  cache hits removed, 11 did.
+
+### Mutants
+
+The first eleven ran for 25 to 40 s with only the client concerned.
+
+| Mutation | Violations |
+| --- | --- |
+| Neither a peer nor its reader verifies a block | 9 content |
+| A caching node reverses its chunks, and readers do not verify them | 25 content |
+| `PINCH_SHARING` is ignored | 30 sharing |
+| The shared cache does not compare seals | 16 content |
+| The shared agent's disk tier takes the whole budget | 1 budget |
+| Truncation keeps inherited ranges | 4 overlay |
+| Deletions are not saved | 3 overlay |
+| A local piece is compared by length only | 6 copies |
+| `diff` calls every change `metadata` | 2 copies |
+| A tag moves without `--force`; it does not move with it | 4 tags; 5 tags |
+| `revoke --user` has no effect | 3 revocation |
+| A restore reuses version numbers | 5 durability, 1 version numbers |
+| The rewritten publisher stores one replica (5-fault scenario) | 28 durability, 1 availability |
+| The rewritten collector marks only one version (5-fault scenario) | 10 durability, 1 availability |
+
+Four mutants escaped at first, and the workload was strengthened. A peer that was corrupted once was never asked again, so it is now corrupted
+continuously. Herds of 12 got 4 MB from caches, which start at about 16 readers, so those herds have 36, and a run must be long enough to
+include one. Random writes never extended a truncated file of the version. One run with `--max-fetch` was too few.
+
+The checker had three errors of its own. It counted deleted output files, which are outside the budget, as cache. It dropped the end record of a corrupted peer, which
+then seemed incomplete if it finished before it was killed. And it ran `restore` before any
+replica listened, when every command fails at once by design.
 
 ## Losing a node under 200 readers
 

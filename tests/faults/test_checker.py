@@ -24,3 +24,26 @@ def test_promises_hold_under_seeded_faults(tmp_path):
     assert summary["commands"]["audit run status 0"] >= 6
     assert summary["commands"]["data_loss run status 69"] == 3
     assert summary["coverage"]["runs with sampled allocation"] > 0
+
+
+def test_further_clients_find_no_violation_on_an_existing_cluster(cluster, tmp_path):
+    options = (
+        "--seed 2 --seconds 0 --readers 0 --publishers 1 --recording-mib 2 --herd-size 6 --herd-period 1"
+    )
+    checker = [sys.executable, "-m", "checker"]
+
+    subprocess.run(
+        [*checker, "load", tmp_path, "--config", cluster.config_file, *options.split()], cwd=ROOT, check=True
+    )
+    result = subprocess.run(
+        [*checker, "check", tmp_path / "history.jsonl"], cwd=ROOT, capture_output=True, text=True
+    )
+
+    summary = json.loads(result.stdout)
+    assert summary["violations"] == []
+    assert summary["coverage"]["herd runs"] >= 6
+    assert summary["coverage"]["agent runs"] == 13
+    assert summary["coverage"]["overlay runs compared"] == 3
+    assert summary["commands"]["verify status 1"] == 1
+    assert summary["commands"]["token_use status 77"] == 2
+    assert summary["coverage"]["tags runs"] == 2
