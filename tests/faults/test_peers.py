@@ -187,6 +187,9 @@ def test_another_node_caches_a_hot_chunk_for_authorized_readers(cluster, herd, t
     request = herd.request._replace(sharing=IS_REDIRECTED)
     assert send_range_request(cache, request, capability) == (425, b"")
     wait_until(lambda: send_range_request(cache, request, capability) == (200, RESPONSE), "the cached chunk")
+    small = request._replace(first_block=14, block_count=2)
+    expected = (200, hash_blocks(CONTENT) + CONTENT[14 * BLOCK_BYTES :])
+    wait_until(lambda: send_range_request(cache, small, capability) == expected, "the cached range")
     assert send_range_request(cache, request, cluster.config.token[:-4])[0] == 401
     assert send_range_request(cache, request._replace(dataset_id="0" * 32), capability)[0] == 403
     absent = request._replace(digest_hex="1" * 64)

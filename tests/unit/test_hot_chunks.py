@@ -1,13 +1,16 @@
 import random
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from pinch.agent.sharing import Sharing
+from pinch.agent.transfer import Transfer
 from pinch.errors import UsageError
 from pinch.model.chunk_request import ACCEPTS_CACHES, ACCEPTS_PEERS, Offer, RangeRequest, parse_request_line
+from pinch.model.digest import create_chunk_reference
 from pinch.model.placement import OWNER_PAIR, ClusterMap, StorageNode
 from pinch.storage import hot_chunks
 from pinch.storage.hot_chunks import HOT_RUN_COUNT, IDLE_SECONDS, HotChunks
@@ -91,6 +94,21 @@ def test_caches_spread_a_herd_over_the_nodes():
         copies[redirect.holders[0].address if redirect else "replica"] += 1
     assert 80 <= len(copies) <= 94
     assert max(copies.values()) <= 48
+
+
+def test_a_crowded_run_sends_small_requests_through_one_group_of_nodes():
+    sharing, origin = Sharing(100), SimpleNamespace(dataset_id="d" * 32, cluster_map=CLUSTER_MAP)
+
+    def list_relays(block_indexes, now):
+        chunks = (create_chunk_reference(b"%d" % index) for index in range(300))
+        transfers = (Transfer(origin, chunk, block_indexes, None, True, start_time=now) for chunk in chunks)
+        return {holder for transfer in transfers for holder in sharing.choose_relays(transfer)}
+
+    assert not list_relays({0}, 100)
+    sharing.start_relaying(100)
+    assert len(list_relays({0}, 101)) == 16
+    assert not list_relays({0, 1, 2}, 101)
+    assert not list_relays({0}, 200)
 
 
 def test_memory_is_bounded(monkeypatch):

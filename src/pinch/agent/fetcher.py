@@ -72,6 +72,7 @@ class Fetcher:
     def start_transfer(self, transfer: Transfer) -> None:
         self._transfers[transfer] = None
         self.sharing.record_fetch(len(transfer.missing_indexes), transfer.start_time)
+        transfer.holders = self.sharing.choose_relays(transfer)
         self._start_attempt(transfer)
         if self._check_time is None:
             self._schedule_check()

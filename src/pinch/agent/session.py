@@ -96,6 +96,8 @@ class Session:
         services = self._services
         services.start_task(self._renew_registration())
         services.start_task(self._follow_map())
+        if admission.is_crowded:
+            services.fetcher.sharing.start_relaying(time.monotonic())
         connections = services.fetcher.open_connections(self.cluster_map)
         if not services.settings.is_prefetch_enabled:
             return

@@ -5,6 +5,7 @@ It listens on no port until a storage node invites it, which happens only when m
 
 import math
 import os
+import random
 import re
 import time
 from typing import TYPE_CHECKING
@@ -13,7 +14,14 @@ import msgspec
 
 from pinch.agent.transfer import Transfer
 from pinch.errors import UsageError
-from pinch.model.chunk_request import ACCEPTS_CACHES, ACCEPTS_PEERS, OFFER_HEADER, RangeRequest, Redirect
+from pinch.model.chunk_request import (
+    ACCEPTS_CACHES,
+    ACCEPTS_PEERS,
+    OFFER_HEADER,
+    Holder,
+    RangeRequest,
+    Redirect,
+)
 
 if TYPE_CHECKING:
     from pinch.agent.peer_server import PeerServer
@@ -29,6 +37,11 @@ RATE_WINDOW_SECONDS = 1
 MIN_HOLD_LIMIT_SECONDS = 2
 MAX_HOLD_SECONDS = 60
 HOLD_SHARE = 0.5  # Of the time that the worker's fetches take to replace its memory tier.
+# In a crowd, a run's small requests go through one group of caching nodes. A TLS handshake with each chunk's
+# replica would cost more than the blocks do (journal/hot-chunks.md).
+RELAY_GROUP_SIZE = 16
+MIN_NODE_COUNT_FOR_RELAYS = 96
+RELAY_SECONDS = 60
 
 
 def read_mode() -> int:
@@ -57,6 +70,8 @@ class Sharing:
         self._start_time = self._rate_time = time.monotonic()
         self._recent_blocks = 0.0
         self._active_until = 0.0
+        self._relay_until = 0.0
+        self._relay_group = random.getrandbits(32)
         self._unreachable_count = 0
         self._paused_until = 0.0
         self._pause_seconds = MIN_PAUSE_SECONDS
@@ -64,6 +79,23 @@ class Sharing:
     def is_active(self, now: float) -> bool:
         """Whether a storage node has redirected this worker recently."""
         return now < self._active_until
+
+    def start_relaying(self, now: float) -> None:
+        if self._mode & ACCEPTS_CACHES:
+            self._relay_until = now + RELAY_SECONDS
+
+    def choose_relays(self, transfer: Transfer) -> list[Holder]:
+        """Return the holders to ask before any replica."""
+        nodes = transfer.origin.cluster_map.nodes
+        if (
+            transfer.start_time > self._relay_until
+            or len(nodes) < MIN_NODE_COUNT_FOR_RELAYS
+            or not transfer.create_request().is_small
+        ):
+            return []
+        group_index = self._relay_group % (len(nodes) // RELAY_GROUP_SIZE)
+        index = group_index * RELAY_GROUP_SIZE + transfer.chunk.digest[-1] % RELAY_GROUP_SIZE
+        return [Holder(nodes[index].address)]
 
     def record_fetch(self, block_count: int, now: float) -> None:
         decay = math.exp((self._rate_time - now) / RATE_WINDOW_SECONDS)

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import time
+from collections import deque
 
 from aiohttp import web
 
@@ -17,6 +19,9 @@ from pinch.transport.server import DATASET_ID, RUN_ID, create_response, get_clai
 from pinch.transport.tokens import Claims, TokenSigner
 
 TRACE_SEARCH_TIMEOUT_SECONDS = 2
+# A dataset is crowded once this replica has admitted this many runs on it within the time.
+CROWD_RUN_COUNT = 16
+CROWD_SECONDS = 5
 
 
 class RunEndpoints:
@@ -34,6 +39,7 @@ class RunEndpoints:
         self._traces = traces
         self._signer = signer
         self._queue = AdmissionQueue()
+        self._recent_runs: deque[tuple[str, float]] = deque(maxlen=8 * CROWD_RUN_COUNT)
 
     def get_routes(self) -> list[web.RouteDef]:
         return [
@@ -62,7 +68,18 @@ class RunEndpoints:
                 async with asyncio.timeout(TRACE_SEARCH_TIMEOUT_SECONDS):
                     traces = await self._traces.search_traces(dataset_id, admission.trace_query)
         capability = self._signer.create_capability("read", dataset_id, admission.run_id, holder=claims)
-        return Admission(record.version, capability, self._fence.placement.cluster_map, root_page, traces)
+        cluster_map = self._fence.placement.cluster_map
+        return Admission(
+            record.version, capability, cluster_map, root_page, traces, self._detect_crowd(dataset_id)
+        )
+
+    def _detect_crowd(self, dataset_id: str) -> bool:
+        now = time.monotonic()
+        self._recent_runs.append((dataset_id, now))
+        run_count = sum(
+            other == dataset_id and now - start < CROWD_SECONDS for other, start in self._recent_runs
+        )
+        return run_count >= CROWD_RUN_COUNT
 
     async def _renew_run(self, request: web.Request) -> web.Response:
         dataset_id, run_id = _authorize_run(request)

@@ -13,6 +13,7 @@ from pinch.model.digest import Digest
 REDIRECT_STATUS = 307
 TOO_EARLY_STATUS = 425
 MAX_HOLDER_COUNT = 3
+SMALL_REQUEST_BLOCKS = 2
 MAX_PEER_REQUEST_BLOCKS = 16
 OFFER_HEADER = "pinch-offer"
 
@@ -37,6 +38,11 @@ class RangeRequest(NamedTuple):
     is_prefetch: bool
     sharing: int = 0
     hold_milliseconds: int = 0  # How long the worker expects to keep the blocks in memory.
+
+    @property
+    def is_small(self) -> bool:
+        """Whether the request costs less to serve than a redirect and a new connection do."""
+        return self.block_count <= SMALL_REQUEST_BLOCKS
 
     @property
     def block_mask(self) -> int:

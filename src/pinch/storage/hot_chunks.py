@@ -23,7 +23,6 @@ POPULAR_BURST_BLOCKS = 512
 POPULAR_BLOCKS_PER_SECOND = 256
 # From this many runs on, it redirects even below that rate, unless serving costs little more.
 HOT_RUN_COUNT = 8
-SMALL_REQUEST_BLOCKS = 2
 COPIES_PER_CACHE = 16
 
 
@@ -56,8 +55,7 @@ class HotChunks:
         demand = self._get_demand(request, now)
         if len(demand.runs) < HOT_RUN_COUNT:
             demand.runs.add(hash(authorization))
-        is_small = request.block_count <= SMALL_REQUEST_BLOCKS
-        is_hot = (len(demand.runs) == HOT_RUN_COUNT and not is_small) or (
+        is_hot = (len(demand.runs) == HOT_RUN_COUNT and not request.is_small) or (
             len(demand.runs) >= POPULAR_RUN_COUNT
             and not self._popular_blocks.take_tokens(request.block_count, now)
         )
@@ -66,7 +64,7 @@ class HotChunks:
                 return self._redirect_to_peers(demand, request, offer, is_hot, now)
             return create_invitation(authorization) if is_hot else None
         # A cache copies the whole chunk, which only large requests repay.
-        if is_hot and request.sharing & ACCEPTS_CACHES and not is_small:
+        if is_hot and request.sharing & ACCEPTS_CACHES and not request.is_small:
             return self._redirect_to_cache(demand, request)
         return None
 

@@ -154,10 +154,10 @@ class ReadProtocol(asyncio.Protocol):
         self._first_request_timer.cancel()
         if request.sharing == IS_REDIRECTED and reader.remote_cache is not None:
             reader.admit_response(request)
-            if (chunk := reader.remote_cache.get_chunk(request)) is None:
+            if (blocks := reader.remote_cache.get_blocks(request)) is None:
                 self._send_message(TOO_EARLY_STATUS, b"")
                 return False
-            self._range = MemoryRange(chunk, request)
+            self._range = MemoryRange(*blocks)
             reader.statistics.cached_bytes += self._range.remaining_bytes
             self._transport.write(format_prefix(self._range))
             return True

@@ -10,14 +10,14 @@ from typing import NamedTuple
 from pinch.config import ClientConfig
 from pinch.errors import NotFoundError, UnavailableError
 from pinch.model.chunk_request import IS_WHOLE_CHUNK, RangeRequest
-from pinch.model.digest import CHUNK_BYTES
+from pinch.model.digest import BLOCKS_PER_CHUNK, CHUNK_BYTES
 from pinch.model.placement import ClusterMap
 from pinch.storage.chunk_store import HEADER, get_data_size, get_file_size
 from pinch.transport.connection import BufferedResponse, Connection, ResponseError
 from pinch.transport.tls import create_client_context
 
-MAX_CHUNK_COUNT = 16
-MAX_FILL_COUNT = 8
+MAX_CACHED_BLOCKS = 1024
+MAX_FILLING_BLOCKS = 512
 LIFETIME_SECONDS = 30
 FILL_TIMEOUT_SECONDS = 5
 FAILURE_LIFETIME_SECONDS = 2
@@ -33,37 +33,52 @@ class RemoteCache:
         self._token = config.token
         self._tls_context = create_client_context(config.ca_certificate)
         self._get_cluster_map = get_cluster_map
-        self._fills: OrderedDict[tuple[str, str], asyncio.Task[CachedChunk | None]] = OrderedDict()
+        self._fills: OrderedDict[RangeRequest, asyncio.Task[CachedChunk | None]] = OrderedDict()
 
-    def get_chunk(self, request: RangeRequest) -> CachedChunk | None:
-        """Return None while the chunk is being fetched, which all its readers share."""
-        key = request.dataset_id, request.digest_hex
+    def get_blocks(self, request: RangeRequest) -> tuple[CachedChunk, RangeRequest] | None:
+        """Return cached data and the range of it to send, or None while all its readers wait for one fill.
+
+        A small request is cached by itself, as its whole response. Any other caches the whole chunk.
+        """
+        whole = RangeRequest(
+            request.dataset_id, request.digest_hex, 0, BLOCKS_PER_CHUNK, 0, False, IS_WHOLE_CHUNK
+        )
+        key = RangeRequest(*request[:4], 0, False) if request.is_small else whole
         if key not in self._fills:
-            if sum(not fill.done() for fill in self._fills.values()) >= MAX_FILL_COUNT:
-                raise UnavailableError(f"the node is busy: it is fetching {MAX_FILL_COUNT} chunks to cache")
-            if len(self._fills) == MAX_CHUNK_COUNT:
-                self._fills.popitem(last=False)[1].cancel()
-            self._fills[key] = asyncio.create_task(self._fill_cache(*key))
+            self._start_fill(key)
         self._fills.move_to_end(key)
         if not self._fills[key].done():
             return None
         if (chunk := self._fills[key].result()) is None:
             raise NotFoundError(f"no replica sent chunk {request.digest_hex} to this cache")
-        return chunk
+        return chunk, whole if request.is_small else request
 
-    async def _fill_cache(self, dataset_id: str, digest_hex: str) -> CachedChunk | None:
+    def _start_fill(self, key: RangeRequest) -> None:
+        # A fill also holds a connection, so it counts as more than a small range.
+        filling_blocks = sum(
+            max(other.block_count, 4) for other, fill in self._fills.items() if not fill.done()
+        )
+        if filling_blocks >= MAX_FILLING_BLOCKS:
+            raise UnavailableError(f"the node is busy: it is fetching {filling_blocks} blocks to cache")
+        self._fills[key] = asyncio.create_task(self._fill_cache(key))
+        cached_blocks = sum(max(other.block_count, 1) for other in self._fills)
+        while cached_blocks > MAX_CACHED_BLOCKS:
+            oldest, fill = self._fills.popitem(last=False)
+            cached_blocks -= max(oldest.block_count, 1)
+            fill.cancel()
+
+    async def _fill_cache(self, key: RangeRequest) -> CachedChunk | None:
         cluster_map = self._get_cluster_map()
-        request = RangeRequest(dataset_id, digest_hex, 0, 0, cluster_map.epoch, False, IS_WHOLE_CHUNK)
-        nodes = cluster_map.get_read_nodes(bytes.fromhex(digest_hex))[:2] if cluster_map.nodes else []
+        nodes = cluster_map.get_read_nodes(bytes.fromhex(key.digest_hex))[:2] if cluster_map.nodes else []
         chunk = None
         for node in random.sample(nodes, len(nodes)):
             with contextlib.suppress(ResponseError, TimeoutError):
-                chunk = chunk or await self._fetch_chunk(node.address, request)
+                chunk = chunk or await self._fetch_blocks(node.address, key._replace(epoch=cluster_map.epoch))
         lifetime_seconds = LIFETIME_SECONDS if chunk else FAILURE_LIFETIME_SECONDS
-        asyncio.get_running_loop().call_later(lifetime_seconds, self._expire_chunk, (dataset_id, digest_hex))
+        asyncio.get_running_loop().call_later(lifetime_seconds, self._expire_fill, key)
         return chunk
 
-    async def _fetch_chunk(self, address: str, request: RangeRequest) -> CachedChunk | None:
+    async def _fetch_blocks(self, address: str, request: RangeRequest) -> CachedChunk | None:
         connection = Connection(address, self._tls_context)
         response = BufferedResponse(get_file_size(CHUNK_BYTES))
         connection.send("GET", request.format_target(), self._token, None, response)
@@ -71,9 +86,9 @@ class RemoteCache:
             status, body = await asyncio.wait_for(response.future, FILL_TIMEOUT_SECONDS)
         finally:
             connection.close("closed")
-        size = get_data_size(HEADER.size + len(body))
+        size = len(body) if request.is_small else get_data_size(HEADER.size + len(body))
         return CachedChunk(body[:-size], memoryview(body)[-size:]) if status == 200 else None
 
-    def _expire_chunk(self, key: tuple[str, str]) -> None:
+    def _expire_fill(self, key: RangeRequest) -> None:
         if key in self._fills and self._fills[key].done():
             del self._fills[key]
