@@ -28,18 +28,18 @@ import msgspec
 import psutil
 
 from pinch.cluster.administration import call_cluster, fetch_status
-from pinch.cluster.node import run_node
 from pinch.cluster.provisioning import (
     create_cluster_directory,
     get_node_directory,
     load_credentials,
     write_node_directory,
 )
-from pinch.cluster.settings import NodeRole, Replica, Tuning, load_node_settings
 from pinch.errors import UnavailableError
 from pinch.metadata.server import serve_metadata
 from pinch.metadata.store.settings import MEMBER_COUNT
 from pinch.model.ownership import Member
+from pinch.node.runner import run_node
+from pinch.node.settings import NodeRole, Replica, Tuning, load_node_settings
 from pinch.storage.server import serve_storage
 from pinch.transport.addresses import format_address, parse_address
 from pinch.transport.client import MetadataClient

@@ -4,9 +4,9 @@ import time
 
 import pytest
 
-from pinch.cluster.settings import load_node_settings
 from pinch.config import load_client_config
 from pinch.metadata.store.peers import PEER_PATH
+from pinch.node.settings import load_node_settings
 from pinch.transport.tokens import Claims, TokenSigner, create_signing_key
 from tests.support.cluster import Cluster
 from tests.support.trees import write_tree

@@ -13,10 +13,10 @@ import msgspec
 import psutil
 import pytest
 
-from pinch.cluster.backup import Backup
-from pinch.cluster.files import read_checked_file, write_checked_file
 from pinch.cluster.ports import reserve_port
 from pinch.cluster.processes import find_process, load_local_cluster
+from pinch.metadata.backup import Backup
+from pinch.system.files import read_checked_file, write_checked_file
 from pinch.transport.addresses import format_address, parse_address
 from tests.support.cluster import run_pinch
 from tests.support.trees import write_tree

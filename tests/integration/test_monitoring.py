@@ -8,8 +8,8 @@ import subprocess
 from prometheus_client.parser import text_string_to_metric_families
 
 from pinch.cli._status import print_cluster_status
-from pinch.cluster.logs import JsonFormatter
 from pinch.model.messages import ClusterStatus, NodeStatus
+from pinch.node.logs import JsonFormatter
 from tests.support.wire import send_request
 
 

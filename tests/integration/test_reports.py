@@ -8,8 +8,8 @@ import sys
 import msgspec
 import pytest
 
+from pinch.model.timeline import decode_timeline
 from pinch.reports.history import find_run
-from pinch.reports.timeline import decode_timeline
 from tests.support.runs import write_script
 from tests.support.trees import create_random_bytes
 

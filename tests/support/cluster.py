@@ -18,9 +18,9 @@ from pinch.cluster.processes import (
     stop_processes,
 )
 from pinch.cluster.provisioning import load_credentials
-from pinch.cluster.settings import Tuning
 from pinch.config import load_client_config
 from pinch.errors import UnavailableError
+from pinch.node.settings import Tuning
 from pinch.publisher.publish import publish_directory
 from tests.support.trees import write_tree
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until

@@ -8,17 +8,17 @@ from types import SimpleNamespace
 
 import pytest
 
-from pinch.cluster.settings import Tuning
 from pinch.errors import UnavailableError, UsageError
 from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES, create_chunk_reference
 from pinch.model.membership import add_nodes
 from pinch.model.messages import Chunk, Inventory, InventoryRequest
 from pinch.model.ownership import Member, Placement
 from pinch.model.placement import get_group_index
-from pinch.storage import filesystem
+from pinch.node.settings import Tuning
 from pinch.storage.chunk_store import ChunkStore, get_data_size, get_file_size
 from pinch.storage.epoch import EpochFence
 from pinch.storage.reconciler import Reconciler, is_union_complete
+from pinch.system import synchronizer
 from pinch.transport.status import StaleEpochError
 from tests.support.trees import create_random_bytes
 
@@ -38,7 +38,7 @@ def store(tmp_path):
 @pytest.fixture
 def synced_paths(monkeypatch):
     paths = []
-    monkeypatch.setattr(filesystem, "sync_path", lambda path: paths.append(Path(path)))
+    monkeypatch.setattr(synchronizer, "sync_path", lambda path: paths.append(Path(path)))
     return paths
 
 

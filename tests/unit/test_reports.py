@@ -14,11 +14,11 @@ from pinch.agent.record import RunRecord
 from pinch.agent.timeline import MAX_ACCESS_COUNT, MAX_COUNTERS_COUNT, MAX_ENCODED_BYTES, TimelineRecorder
 from pinch.errors import NotFoundError, UsageError
 from pinch.ipc.messages import MissingChunk, Report
+from pinch.model.timeline import AccessSample, Counters, SampledAccess, Timeline, decode_timeline
 from pinch.reports import history
 from pinch.reports.advice import create_advice
 from pinch.reports.history import RecordedRun, find_run, iterate_runs, record_run
 from pinch.reports.page import render_page
-from pinch.reports.timeline import AccessSample, Counters, SampledAccess, Timeline, decode_timeline
 from pinch.scheduler.budget import divide_budget
 from pinch.scheduler.scheduler import Scheduler
 from pinch.simulator.workload import create_manifest

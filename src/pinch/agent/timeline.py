@@ -6,7 +6,7 @@ from pinch.agent.record import RunRecord
 from pinch.ipc.messages import MAX_MESSAGE_BYTES
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.manifest import File
-from pinch.reports.timeline import AccessSample, Counters, Outcome, SampledAccess, Timeline
+from pinch.model.timeline import AccessSample, Counters, Outcome, SampledAccess, Timeline
 from pinch.scheduler.budget import Budget
 from pinch.scheduler.scheduler import Scheduler
 

@@ -11,7 +11,6 @@ import click
 from pinch.cli._status import print_cluster_status, print_replicas
 from pinch.cli._tables import print_json, print_table
 from pinch.cluster.administration import call_cluster, probe_cluster
-from pinch.cluster.files import lock_directory, report_file_errors
 from pinch.cluster.launcher import DEFAULT_HOST, DEFAULT_STORAGE_NODE_COUNT, start_cluster, stop_cluster
 from pinch.cluster.monitoring import write_prometheus_files
 from pinch.cluster.provisioning import (
@@ -21,11 +20,12 @@ from pinch.cluster.provisioning import (
     create_replica,
     get_node_directory,
 )
-from pinch.cluster.settings import Tuning
 from pinch.config import load_client_config
 from pinch.errors import UsageError
 from pinch.metadata.store.settings import MEMBER_COUNT
 from pinch.model.ownership import MAX_NODE_COUNT, REPLICA_COUNT
+from pinch.node.settings import Tuning
+from pinch.system.files import lock_directory, report_file_errors
 
 STATUS_POLL_SECONDS = 0.5
 DIRECTORY = click.Path(path_type=Path, file_okay=False)

@@ -7,15 +7,16 @@ from pathlib import Path
 import click
 
 from pinch.cluster.administration import call_cluster
-from pinch.cluster.backup import Backup, fetch_backup, restore_backup
-from pinch.cluster.files import lock_directory, read_checked_file, report_file_errors, write_checked_file
-from pinch.cluster.node import run_node
+from pinch.cluster.backup import fetch_backup, restore_backup
 from pinch.cluster.provisioning import get_node_directory, move_replica
-from pinch.cluster.settings import load_node_settings
 from pinch.errors import UsageError
+from pinch.metadata.backup import Backup
 from pinch.metadata.catalog import PLACEMENT_KEY
 from pinch.metadata.restores import get_first_version_number
 from pinch.metadata.server import serve_metadata
+from pinch.node.runner import run_node
+from pinch.node.settings import load_node_settings
+from pinch.system.files import lock_directory, read_checked_file, report_file_errors, write_checked_file
 
 
 @click.group()

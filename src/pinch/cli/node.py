@@ -8,14 +8,14 @@ from typing import TextIO
 import click
 
 from pinch.cluster.administration import call_cluster
-from pinch.cluster.files import report_file_errors
 from pinch.cluster.installation import install_node
 from pinch.cluster.provisioning import add_node_directories, get_node_directory, load_credentials
-from pinch.cluster.settings import SETTINGS_FILE_NAME, load_node_settings
 from pinch.errors import NotFoundError, UsageError
 from pinch.model.names import NAME_PATTERN
 from pinch.model.ownership import MAX_NODE_COUNT, Member, Placement
+from pinch.node.settings import SETTINGS_FILE_NAME, load_node_settings
 from pinch.storage.client import fetch_placement
+from pinch.system.files import report_file_errors
 from pinch.transport.addresses import format_address, parse_address
 from pinch.transport.client import MetadataClient
 

@@ -12,9 +12,9 @@ from pinch.cli._tables import print_json
 from pinch.errors import FormatError, UsageError
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.names import format_size, parse_size
+from pinch.model.timeline import decode_timeline
 from pinch.reports.formatting import format_duration, format_share, print_fields
 from pinch.reports.history import iterate_runs
-from pinch.reports.timeline import decode_timeline
 from pinch.scheduler.limit import resolve_max_fetch
 from pinch.scheduler.link import INITIAL_BLOCKS_PER_SECOND
 

@@ -7,6 +7,7 @@ import msgspec
 
 from pinch.cli._tables import print_json, print_table
 from pinch.model.names import format_size
+from pinch.model.timeline import decode_timeline
 from pinch.reports.advice import create_advice
 from pinch.reports.formatting import (
     format_command,
@@ -16,7 +17,6 @@ from pinch.reports.formatting import (
     print_fields,
 )
 from pinch.reports.history import RecordedRun, find_run, iterate_runs
-from pinch.reports.timeline import decode_timeline
 
 MAX_COMMAND_WIDTH = 60
 

@@ -5,8 +5,8 @@ from pathlib import Path
 
 import click
 
-from pinch.cluster.node import run_node
-from pinch.cluster.settings import load_node_settings
+from pinch.node.runner import run_node
+from pinch.node.settings import load_node_settings
 from pinch.storage.server import serve_storage
 
 

@@ -10,13 +10,13 @@ import msgspec
 
 from pinch.cli._tables import print_json, print_table
 from pinch.cluster.administration import call_cluster, create_token, parse_dataset_name
-from pinch.cluster.files import report_file_errors, write_private_file
 from pinch.cluster.provisioning import load_credentials
-from pinch.cluster.tokens import RevocationRequest, RevocationResult, TokenStatus
 from pinch.config import load_client_config
 from pinch.errors import UsageError
 from pinch.model.messages import Role, TokenRequest
+from pinch.system.files import report_file_errors, write_private_file
 from pinch.transport.client import decode_message
+from pinch.transport.revocations import RevocationRequest, RevocationResult, TokenStatus
 
 
 class TokenSummary(msgspec.Struct, frozen=True):

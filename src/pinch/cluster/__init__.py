@@ -1,1 +1,1 @@
-"""Cluster creation and the local launcher."""
+"""An administrator's operations: creation, installation, backup, garbage collection, local launch."""

@@ -7,14 +7,14 @@ import uvloop
 
 from pinch.config import ClientConfig, load_client_config
 from pinch.errors import UnavailableError, UsageError
-from pinch.model.messages import ClusterStatus, ReplicaStatus, TokenRequest
+from pinch.metadata.client import probe_replica
+from pinch.model.messages import ClusterStatus, TokenRequest
 from pinch.model.names import parse_reference
 from pinch.model.protocol import Version
-from pinch.transport.client import HttpClient, MetadataClient, connect_cluster, decode_message
+from pinch.transport.client import MetadataClient, connect_cluster, decode_message
 from pinch.transport.tasks import gather_all
 from pinch.transport.tokens import create_token_id
 
-REPLICA_PROBE_TIMEOUT_SECONDS = 2
 STATUS_TIMEOUT_SECONDS = 15  # Probing 2,048 nodes takes up to 9 s if some are silent.
 
 T = TypeVar("T")
@@ -68,13 +68,3 @@ async def fetch_datasets(metadata: MetadataClient) -> dict[str, list[Version]]:
 
 async def fetch_versions(metadata: MetadataClient, name: str) -> list[Version]:
     return decode_message(await metadata.send_request("GET", f"/v1/datasets/{name}/versions"), list[Version])
-
-
-async def probe_replica(http: HttpClient, name: str, address: str) -> ReplicaStatus:
-    try:
-        body = await http.send_request(
-            address, "GET", "/v1/replica/state", timeout_seconds=REPLICA_PROBE_TIMEOUT_SECONDS
-        )
-    except UnavailableError as error:
-        return ReplicaStatus(name, address, "unreachable", detail=str(error))
-    return decode_message(body, ReplicaStatus)

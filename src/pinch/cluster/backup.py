@@ -1,13 +1,11 @@
 """Backs up and restores the catalog. journal/backup-and-restore.md has the safety argument."""
 
 from collections.abc import Collection, Iterator, Mapping
-from datetime import UTC, datetime
-from typing import Literal
 
 import msgspec
 
-from pinch.cluster.checkpoint import Checkpoint
 from pinch.errors import PinchError, UnavailableError, UsageError
+from pinch.metadata.backup import Backup
 from pinch.metadata.catalog import PLACEMENT_KEY, DatasetRecord
 from pinch.metadata.restores import COLLECTION_HOLD_KEY, UNCONFIRMED_PLACEMENT_KEY, get_next_generation_epoch
 from pinch.metadata.store.interface import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS
@@ -19,6 +17,7 @@ from pinch.metadata.token_endpoints import (
     wait_for_lease_expiry,
 )
 from pinch.model.ownership import Member, Placement
+from pinch.storage.checkpoint import Checkpoint
 from pinch.transport.client import HttpClient, MetadataClient, decode_message
 from pinch.transport.status import ConflictError
 from pinch.transport.tasks import run_for_each
@@ -27,26 +26,6 @@ from pinch.transport.tokens import Revocations
 CHECKPOINT_CONCURRENCY = 64
 CHECKPOINT_TIMEOUT_SECONDS = 10
 EXPORT_TIMEOUT_SECONDS = 120
-
-
-class Backup(msgspec.Struct, frozen=True):
-    """Every record, as of one revision. Manifest pages are chunks on storage nodes too, so it has none."""
-
-    cluster_id: str
-    created_at: int  # Unix time.
-    records: dict[str, bytes]
-    format_version: Literal[1] = 1
-
-    @property
-    def date(self) -> str:
-        return f"{datetime.fromtimestamp(self.created_at, UTC):%Y-%m-%d %H:%M:%S} UTC"
-
-    def select_records(self, prefix: str) -> dict[str, bytes]:
-        return {key: value for key, value in self.records.items() if key.startswith(prefix)}
-
-    def describe_content(self) -> str:
-        dataset_count, version_count = (len(self.select_records(key)) for key in ("datasets/", "versions/"))
-        return f"{dataset_count} dataset(s) and {version_count} version(s) as of {self.date}"
 
 
 async def fetch_backup(metadata: MetadataClient) -> Backup:

@@ -8,11 +8,11 @@ import sys
 from importlib.resources import files
 from pathlib import Path
 
-from pinch.cluster.files import write_private_file
-from pinch.cluster.node import BOOTSTRAP_FILE_NAME, IDENTITY_FILE_NAME, claim_data_directory
-from pinch.cluster.settings import SETTINGS_FILE_NAME, NodeSettings, load_node_settings
 from pinch.errors import UsageError
 from pinch.metadata.store.process import find_etcd
+from pinch.node.runner import BOOTSTRAP_FILE_NAME, IDENTITY_FILE_NAME, claim_data_directory
+from pinch.node.settings import SETTINGS_FILE_NAME, NodeSettings, load_node_settings
+from pinch.system.files import write_private_file
 
 CONFIGURATION_DIRECTORY = Path("/etc/pinch")
 UNIT_DIRECTORY = Path("/etc/systemd/system")

@@ -9,7 +9,6 @@ from collections.abc import Callable
 from pathlib import Path
 
 from pinch.cluster.administration import call_cluster, fetch_status
-from pinch.cluster.files import lock_directory
 from pinch.cluster.ports import reserve_port
 from pinch.cluster.processes import (
     STATE_FILE_NAME,
@@ -23,12 +22,13 @@ from pinch.cluster.processes import (
     stop_processes,
 )
 from pinch.cluster.provisioning import create_cluster_directory, load_credentials, write_node_directory
-from pinch.cluster.settings import NodeRole, Replica, Tuning
 from pinch.errors import UnavailableError, UsageError
 from pinch.metadata.store.process import find_etcd
 from pinch.metadata.store.settings import MEMBER_COUNT
 from pinch.model.messages import ClusterStatus
 from pinch.model.ownership import Member
+from pinch.node.settings import NodeRole, Replica, Tuning
+from pinch.system.files import lock_directory
 from pinch.transport.addresses import format_address
 from pinch.transport.client import MetadataClient
 

@@ -6,8 +6,8 @@ from pathlib import Path
 import msgspec
 
 from pinch.cluster.administration import create_token, fetch_status
-from pinch.cluster.files import write_private_file
 from pinch.model.messages import TokenRequest
+from pinch.system.files import write_private_file
 from pinch.transport.addresses import parse_address
 from pinch.transport.client import MetadataClient
 from pinch.transport.tls import requires_tls

@@ -27,9 +27,9 @@ from typing import Any, NamedTuple, TypeVar
 import uvloop
 
 from pinch.agent.resources import get_memory_limit
-from pinch.cluster.allocator import retain_large_buffers
 from pinch.config import ClientConfig
 from pinch.errors import PinchError
+from pinch.system.allocator import retain_large_buffers
 from pinch.transport.client import MetadataClient, connect_cluster
 
 BATCHES_PER_PROCESS = 2  # With fewer, starting a process takes longer than the work that it does.

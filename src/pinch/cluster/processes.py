@@ -12,10 +12,10 @@ from typing import Literal
 import msgspec
 import psutil
 
-from pinch.cluster.files import write_private_file
 from pinch.cluster.provisioning import get_node_directory
-from pinch.cluster.settings import NodeRole
 from pinch.errors import UsageError
+from pinch.node.settings import NodeRole
+from pinch.system.files import write_private_file
 
 STATE_FILE_NAME = "cluster.json"
 STOP_TIMEOUT_SECONDS = 10

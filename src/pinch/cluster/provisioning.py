@@ -12,8 +12,10 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
-from pinch.cluster.files import write_private_file
-from pinch.cluster.settings import (
+from pinch.config import ClientConfig, load_client_config
+from pinch.errors import UsageError
+from pinch.model.ownership import Member
+from pinch.node.settings import (
     SETTINGS_FILE_NAME,
     NodeRole,
     NodeSettings,
@@ -21,9 +23,7 @@ from pinch.cluster.settings import (
     Tuning,
     load_node_settings,
 )
-from pinch.config import ClientConfig, load_client_config
-from pinch.errors import UsageError
-from pinch.model.ownership import Member
+from pinch.system.files import write_private_file
 from pinch.transport.addresses import format_address, parse_address
 from pinch.transport.certificates import Credentials, create_certificate_authority, issue_node_certificate
 from pinch.transport.tokens import Claims, TokenSigner, create_claims, create_signing_key

@@ -16,7 +16,6 @@ from pathlib import Path
 import msgspec
 from blake3 import blake3
 
-from pinch.cluster.files import lock_directory, sync_path
 from pinch.cluster.process_pool import ProcessPool
 from pinch.datasets.directory import FileState, Selection, compare_files, convert_os_errors, is_piece_equal
 from pinch.datasets.fetcher import ChunkFetcher, Registration
@@ -25,7 +24,8 @@ from pinch.model.digest import CHUNK_BYTES
 from pinch.model.manifest import Entry
 from pinch.publisher.batches import create_batches
 from pinch.publisher.publish import ProgressCallback
-from pinch.storage.filesystem import Synchronizer
+from pinch.system.files import lock_directory, sync_path
+from pinch.system.synchronizer import Synchronizer
 from pinch.transport.client import MetadataClient
 from pinch.transport.status import ConflictError
 from pinch.transport.tasks import run_for_each

@@ -149,7 +149,7 @@ class Report(msgspec.Struct):
     cache_budget_bytes: int = 0
     peak_cache_bytes: int = 0
     predictors: dict[str, PredictorReport] = {}
-    timeline: bytes = b""  # See pinch.reports.timeline.
+    timeline: bytes = b""  # See pinch.model.timeline.
 
     def mark_unavailable(self, failure: str) -> None:
         self.status = "unavailable"

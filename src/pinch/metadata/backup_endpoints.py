@@ -5,7 +5,7 @@ import time
 
 from aiohttp import web
 
-from pinch.cluster.backup import Backup
+from pinch.metadata.backup import Backup
 from pinch.metadata.catalog import PLACEMENT_KEY
 from pinch.metadata.restores import COLLECTION_HOLD_KEY
 from pinch.metadata.store.interface import ABSENT, MAX_TRANSACTION_BYTES, KeyValueStore

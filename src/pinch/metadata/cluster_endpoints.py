@@ -7,9 +7,8 @@ from functools import partial
 
 from aiohttp import web
 
-from pinch.cluster.administration import probe_replica
-from pinch.cluster.settings import NodeSettings
 from pinch.metadata.catalog import Catalog
+from pinch.metadata.client import probe_replica
 from pinch.metadata.health import create_cluster_status
 from pinch.metadata.monitor import Monitor
 from pinch.metadata.restores import check_placement_confirmed
@@ -17,6 +16,7 @@ from pinch.metadata.store.interface import KeyValueStore
 from pinch.model.membership import add_nodes, remove_node, set_draining
 from pinch.model.messages import ReplicaStatus
 from pinch.model.ownership import Member, Placement
+from pinch.node.settings import NodeSettings
 from pinch.storage.epoch import EpochFence
 from pinch.transport.client import HttpClient
 from pinch.transport.server import (

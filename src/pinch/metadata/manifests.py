@@ -6,12 +6,12 @@ import time
 from collections.abc import Sequence
 from operator import attrgetter
 
-from pinch.cluster.settings import Tuning
 from pinch.errors import FormatError, PinchError, UnavailableError
 from pinch.metadata.catalog import Catalog
 from pinch.model.digest import ChunkReference
 from pinch.model.manifest import MAX_PAGE_BYTES, decode_page
 from pinch.model.messages import CommitRequest, Inventory, InventoryRequest
+from pinch.node.settings import Tuning
 from pinch.storage.chunk_store import ChunkStore
 from pinch.storage.client import ChunkClient, split_into_batches
 from pinch.storage.epoch import EpochFence

@@ -9,7 +9,6 @@ import time
 
 from msgspec.structs import replace
 
-from pinch.cluster.settings import NodeSettings
 from pinch.errors import PinchError
 from pinch.metadata.catalog import Catalog
 from pinch.metadata.failure_detector import FailureDetector
@@ -17,6 +16,7 @@ from pinch.metadata.prober import Prober
 from pinch.model.balancing import update_placement
 from pinch.model.messages import Heartbeat
 from pinch.model.ownership import Placement
+from pinch.node.settings import NodeSettings
 from pinch.storage.epoch import EpochFence
 from pinch.transport.client import HttpClient, decode_message
 from pinch.transport.tasks import capture_error, gather_all, repeat_forever

@@ -4,10 +4,10 @@ import asyncio
 import contextlib
 import time
 
-from pinch.cluster.settings import NodeSettings
 from pinch.errors import PinchError
 from pinch.model.messages import Heartbeat
 from pinch.model.ownership import Member, Placement
+from pinch.node.settings import NodeSettings
 from pinch.transport.client import decode_message
 from pinch.transport.pipelined_client import PipelinedClient
 from pinch.transport.tasks import run_for_each

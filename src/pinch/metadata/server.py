@@ -5,11 +5,6 @@ import logging
 from functools import partial
 from pathlib import Path
 
-from pinch.cluster.checkpoint import CheckpointFile
-from pinch.cluster.files import sync_path
-from pinch.cluster.metrics import collect_node_metrics, collect_replica_metrics
-from pinch.cluster.node import BOOTSTRAP_FILE_NAME
-from pinch.cluster.settings import NodeSettings
 from pinch.errors import PinchError, UnavailableError, UsageError
 from pinch.metadata.backup_endpoints import BackupEndpoints
 from pinch.metadata.catalog import PLACEMENT_KEY, Catalog
@@ -18,6 +13,7 @@ from pinch.metadata.dataset_endpoints import DatasetEndpoints
 from pinch.metadata.health import create_cluster_status
 from pinch.metadata.live_trace_endpoints import LiveTraceEndpoints
 from pinch.metadata.manifests import ManifestStore
+from pinch.metadata.metrics import collect_replica_metrics
 from pinch.metadata.monitor import Monitor
 from pinch.metadata.placement_endpoints import PlacementEndpoints
 from pinch.metadata.restores import UNCONFIRMED_PLACEMENT_KEY
@@ -31,15 +27,20 @@ from pinch.metadata.token_endpoints import TokenEndpoints
 from pinch.metadata.trace_endpoints import TraceEndpoints
 from pinch.metadata.trace_store import TraceStore
 from pinch.model.chunk_request import RangeRequest
+from pinch.node.runner import BOOTSTRAP_FILE_NAME
+from pinch.node.server import serve_routes
+from pinch.node.settings import NodeSettings
+from pinch.storage.checkpoint import CheckpointFile
 from pinch.storage.chunk_store import ChunkStore
 from pinch.storage.endpoints import ChunkEndpoints
 from pinch.storage.epoch import EpochFence
+from pinch.storage.metrics import collect_node_metrics
 from pinch.storage.read_protocol import ReadProtocol
 from pinch.storage.reader import ChunkReader
+from pinch.system.files import sync_path
 from pinch.transport.addresses import parse_address
 from pinch.transport.client import HttpClient, connect_cluster
 from pinch.transport.metrics import MetricSource
-from pinch.transport.server import serve_routes
 from pinch.transport.tasks import gather_all, repeat_forever
 from pinch.transport.tokens import TokenSigner, TokenVerifier
 

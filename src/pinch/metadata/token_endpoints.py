@@ -13,12 +13,12 @@ import msgspec
 from aiohttp import web
 from blake3 import blake3
 
-from pinch.cluster.settings import NodeSettings
-from pinch.cluster.tokens import RevocationRequest, RevocationResult, RevocationUpdate, TokenStatus
 from pinch.errors import AuthorizationError, NotFoundError, UsageError
 from pinch.metadata.catalog import Catalog, decode_record
 from pinch.metadata.store.interface import ABSENT, KeyValueStore
 from pinch.model.messages import TokenRequest
+from pinch.node.settings import NodeSettings
+from pinch.transport.revocations import RevocationRequest, RevocationResult, RevocationUpdate, TokenStatus
 from pinch.transport.server import create_response, get_claims, read_message, require_role
 from pinch.transport.tasks import CoalescedCall, repeat_forever
 from pinch.transport.tokens import (

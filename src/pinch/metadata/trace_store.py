@@ -15,10 +15,10 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from pinch.cluster.settings import Tuning
 from pinch.errors import UnavailableError
 from pinch.model.messages import TraceChange, TraceChanges, TraceCursor
 from pinch.model.protocol import MAX_TRACE_MATCH_COUNT, TraceQuery, TraceSummary
+from pinch.node.settings import Tuning
 
 FORMAT_VERSION = 1
 CANDIDATES_PER_KEY = 16

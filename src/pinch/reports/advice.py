@@ -5,9 +5,9 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from pinch.model.names import format_size
+from pinch.model.timeline import Timeline
 from pinch.reports.formatting import format_duration, format_share
 from pinch.reports.history import RecordedRun
-from pinch.reports.timeline import Timeline
 
 MIN_STALL_SHARE = 0.1
 MIN_STALL_SECONDS = 0.1

@@ -9,8 +9,8 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from pinch.model.names import format_size
+from pinch.model.timeline import Counters, Outcome, Timeline
 from pinch.reports.formatting import format_path
-from pinch.reports.timeline import Counters, Outcome, Timeline
 
 BIN_COUNT = 96
 MAX_TICK_COUNT = 4

@@ -4,11 +4,11 @@ import jinja2
 
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.names import format_size
+from pinch.model.timeline import decode_timeline
 from pinch.reports.advice import create_advice
 from pinch.reports.charts import TimelineCharts
 from pinch.reports.formatting import format_command, format_duration, format_share, format_time
 from pinch.reports.history import RecordedRun
-from pinch.reports.timeline import decode_timeline
 
 SOURCE_DESCRIPTIONS = {
     "hint": "Announced with dataset.prefetch",

@@ -5,7 +5,7 @@ import errno
 import os
 from pathlib import Path
 
-from pinch.storage.filesystem import get_filesystem_type
+from pinch.system.synchronizer import get_filesystem_type
 
 _SYS_OPENAT2 = 437  # The same on every architecture that Python supports, except MIPS.
 _AT_FDCWD = -100

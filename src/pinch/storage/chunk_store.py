@@ -15,7 +15,6 @@ import struct
 from collections.abc import Callable, Collection, Iterable
 from pathlib import Path
 
-from pinch.cluster.files import sync_path
 from pinch.errors import UsageError
 from pinch.model.digest import (
     CHUNK_BYTES,
@@ -27,7 +26,8 @@ from pinch.model.digest import (
 )
 from pinch.model.messages import Chunk, InventoryRequest
 from pinch.model.placement import get_group_index
-from pinch.storage.filesystem import Synchronizer
+from pinch.system.files import sync_path
+from pinch.system.synchronizer import Synchronizer
 
 HEADER = struct.Struct("<4sI")  # MAGIC and the size of the data.
 MAGIC = b"PCH1"

@@ -3,12 +3,12 @@
 import asyncio
 import time
 
-from pinch.cluster.settings import NodeSettings
 from pinch.errors import NotFoundError, PinchError, UnavailableError
 from pinch.model.chunk_request import RangeRequest
 from pinch.model.messages import Heartbeat, Inventory, InventoryRequest
 from pinch.model.ownership import Placement
 from pinch.model.placement import get_group_index
+from pinch.node.settings import NodeSettings
 from pinch.storage.chunk_store import ChunkStore
 from pinch.storage.client import ChunkClient
 from pinch.storage.epoch import EpochFence

@@ -5,11 +5,11 @@ import time
 
 import msgspec
 
-from pinch.cluster.files import write_private_file
-from pinch.cluster.settings import Tuning
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.messages import InventoryRequest
+from pinch.node.settings import Tuning
 from pinch.storage.chunk_store import ChunkStore
+from pinch.system.files import write_private_file
 from pinch.transport.tasks import RateLimiter
 
 

@@ -7,16 +7,16 @@ from pathlib import Path
 
 from aiohttp import web
 
-from pinch.cluster.checkpoint import Checkpoint, CheckpointFile
-from pinch.cluster.metrics import collect_node_metrics, collect_storage_metrics
-from pinch.cluster.settings import NodeSettings
-from pinch.cluster.tokens import RevocationFollower
 from pinch.errors import UnavailableError
 from pinch.model.ownership import Placement
+from pinch.node.server import serve_routes
+from pinch.node.settings import NodeSettings
+from pinch.storage.checkpoint import Checkpoint, CheckpointFile
 from pinch.storage.chunk_store import ChunkStore
 from pinch.storage.endpoints import ChunkEndpoints
 from pinch.storage.epoch import EpochFence
 from pinch.storage.hot_chunks import HotChunks
+from pinch.storage.metrics import collect_node_metrics, collect_storage_metrics
 from pinch.storage.placement_follower import PlacementFollower
 from pinch.storage.read_protocol import ReadProtocol
 from pinch.storage.reader import ChunkReader
@@ -25,7 +25,8 @@ from pinch.storage.remote_cache import RemoteCache
 from pinch.storage.scrubber import run_scrub_pass
 from pinch.transport.client import connect_cluster
 from pinch.transport.metrics import MetricSource
-from pinch.transport.server import create_response, get_claims, get_integer_parameter, serve_routes
+from pinch.transport.revocations import RevocationFollower
+from pinch.transport.server import create_response, get_claims, get_integer_parameter
 from pinch.transport.tasks import gather_all, repeat_forever
 from pinch.transport.tokens import TokenVerifier
 

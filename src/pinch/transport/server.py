@@ -4,8 +4,7 @@ import asyncio
 import errno
 import logging
 import time
-from collections.abc import AsyncIterator, Callable, Iterable
-from contextlib import asynccontextmanager
+from collections.abc import Callable
 from typing import Any, TypeVar
 
 import msgspec
@@ -13,16 +12,12 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
-from pinch.cluster.settings import NodeSettings
 from pinch.errors import PinchError, UnavailableError, UsageError
 from pinch.model.messages import Role
 from pinch.model.names import NAME_PATTERN
-from pinch.transport.addresses import parse_address
 from pinch.transport.client import decode_message
-from pinch.transport.listener import Listener
-from pinch.transport.metrics import METRICS_PATH, MetricSource, NodeMetrics
+from pinch.transport.metrics import METRICS_PATH, NodeMetrics
 from pinch.transport.status import DiskError, ForbiddenError, get_error_status
-from pinch.transport.tls import create_server_context, requires_tls
 from pinch.transport.tokens import Claims, TokenVerifier
 
 DATASET_ID = "{dataset_id:[0-9a-f]{32}}"
@@ -32,7 +27,7 @@ DEFAULT_MAX_BODY_BYTES = 64 << 10
 MAX_BUFFERED_BODY_BYTES = 256 << 20
 MAX_ACTIVE_REQUEST_COUNT = 4096
 BODY_TIMEOUT_SECONDS = 120
-KEEPALIVE_SECONDS = 3600
+
 
 T = TypeVar("T")
 ProtocolFactory = Callable[[], asyncio.Protocol]
@@ -116,7 +111,7 @@ _VERIFIER = web.AppKey("verifier", TokenVerifier)
 _LOAD = web.AppKey("load", _Load)
 
 
-def _create_application(node_name: str, verifier: TokenVerifier, metrics: NodeMetrics) -> web.Application:
+def create_application(node_name: str, verifier: TokenVerifier, metrics: NodeMetrics) -> web.Application:
     load = _Load()
 
     @web.middleware
@@ -156,44 +151,3 @@ def _create_application(node_name: str, verifier: TokenVerifier, metrics: NodeMe
     application[_VERIFIER] = verifier
     application[_LOAD] = load
     return application
-
-
-@asynccontextmanager
-async def serve_routes(
-    settings: NodeSettings,
-    verifier: TokenVerifier,
-    routes: Iterable[web.RouteDef],
-    create_protocol: Callable[[ProtocolFactory], asyncio.Protocol],
-    metric_sources: Iterable[MetricSource] = (),
-) -> AsyncIterator[None]:
-    """Listen on the node's address. create_protocol receives the factory of aiohttp's protocol."""
-    application = _create_application(settings.name, verifier, NodeMetrics(metric_sources))
-    application.add_routes(routes)
-    runner = web.AppRunner(
-        application,
-        logger=logger,
-        access_log=None,
-        keepalive_timeout=KEEPALIVE_SECONDS,
-        shutdown_timeout=0.1,
-        auto_decompress=False,
-    )
-    await runner.setup()
-    http_server = runner.server
-    assert http_server is not None
-    listen_address = settings.listen_address or settings.address
-    host, port = parse_address(listen_address)
-    uses_tls = requires_tls(parse_address(settings.address)[0])
-    if requires_tls(host) and not uses_tls:
-        raise UsageError(f"listen_address {listen_address} must be a loopback address, as address is")
-    try:
-        tls_context = (
-            create_server_context(settings.certificate_file, settings.key_file) if uses_tls else None
-        )
-        listener = Listener(host, port, lambda: create_protocol(http_server), tls_context)
-    except OSError as error:
-        raise UsageError(f"cannot listen on {listen_address}: {error}") from None
-    try:
-        yield
-    finally:
-        listener.close()
-        await runner.cleanup()

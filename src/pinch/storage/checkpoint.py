@@ -10,10 +10,10 @@ from typing import Literal
 
 import msgspec
 
-from pinch.cluster.files import read_checked_file, write_checked_file
 from pinch.errors import FormatError
 from pinch.model.ownership import Placement
 from pinch.storage.epoch import EpochFence
+from pinch.system.files import read_checked_file, write_checked_file
 from pinch.transport.tasks import repeat_forever
 from pinch.transport.tokens import Revocations, TokenVerifier
 

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import psutil
 
-from pinch.cluster.files import sync_path
+from pinch.system.files import sync_path
 
 MIN_PATHS_FOR_SYNCFS = 16
 # Elsewhere, for example on FUSE, syncfs may do less than fsync.

@@ -14,11 +14,11 @@ from typing import Any
 import msgspec
 import uvloop
 
-from pinch.cluster.allocator import release_free_memory, retain_large_buffers
-from pinch.cluster.files import lock_directory, sync_path, write_private_file
-from pinch.cluster.logs import configure_logging
-from pinch.cluster.settings import NodeSettings
 from pinch.errors import UsageError
+from pinch.node.logs import configure_logging
+from pinch.node.settings import NodeSettings
+from pinch.system.allocator import release_free_memory, retain_large_buffers
+from pinch.system.files import lock_directory, sync_path, write_private_file
 from pinch.transport.tasks import gather_all, repeat_forever
 
 DATA_FORMAT_VERSION = 1

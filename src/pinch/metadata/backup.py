@@ -1,0 +1,26 @@
+"""The format of a catalog backup."""
+
+from datetime import UTC, datetime
+from typing import Literal
+
+import msgspec
+
+
+class Backup(msgspec.Struct, frozen=True):
+    """Every record, as of one revision. Manifest pages are chunks on storage nodes too, so it has none."""
+
+    cluster_id: str
+    created_at: int  # Unix time.
+    records: dict[str, bytes]
+    format_version: Literal[1] = 1
+
+    @property
+    def date(self) -> str:
+        return f"{datetime.fromtimestamp(self.created_at, UTC):%Y-%m-%d %H:%M:%S} UTC"
+
+    def select_records(self, prefix: str) -> dict[str, bytes]:
+        return {key: value for key, value in self.records.items() if key.startswith(prefix)}
+
+    def describe_content(self) -> str:
+        dataset_count, version_count = (len(self.select_records(key)) for key in ("datasets/", "versions/"))
+        return f"{dataset_count} dataset(s) and {version_count} version(s) as of {self.date}"

@@ -1,0 +1,1 @@
+"""What storage nodes and metadata replicas share: settings, logs and the process that runs one."""

@@ -1,0 +1,1 @@
+"""Operating-system services: durable files, locks and the allocator."""
