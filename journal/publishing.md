@@ -64,6 +64,31 @@ Inline files reach 18,000 a second. Scanning twice and building the manifest run
 Skipping files by size and mtime was rejected: a wrong guess publishes stale bytes under a valid digest. An unchanged
 2 GiB takes 1.3 to 1.6 s.
 
+## Writers that use mmap
+
+The checker published a file while a thread wrote to its `np.memmap`, and got a torn version with status 0. Whether a
+write through a mapping changes ctime, measured on Linux 7.3:
+
+| Write | ext4 | tmpfs |
+|---|---|---|
+| First to a page, after a read of it | yes | no |
+| Second to that page | no | no |
+| After `fdatasync` by another descriptor | yes | no |
+
+`fdatasync` before the read therefore fixes only disks, and took 59 µs for a clean file. A read lease takes 3 µs, and is
+refused on both while a writable mapping exists. Refusing such files would reject any notebook with an idle `np.memmap`,
+whose default mode is `r+`, and only the owner can take a lease. So a chunk is read and hashed a second time, after all
+first reads, unless a lease was granted and the file is not on tmpfs. A change that is undone before the second read is
+not detected.
+
+Seconds for `pinch publish` of an unchanged tree, alternately, on a busy machine:
+
+| Source | Before | After |
+|---|---|---|
+| 50,000 files of 1 kB on ext4 | 3.41, 2.56 | 3.02, 2.62, 2.57 |
+| The same on tmpfs | 2.91, 2.82 | 3.76, 4.21, 3.71 |
+| 1 GiB on tmpfs | 0.89, 0.88 | 1.33, 1.26, 1.50 |
+
 ## Sync order
 
 A chunk store on a loop-mounted ext4 image was shut down with `EXT4_IOC_SHUTDOWN`, without flushing the journal, right

@@ -1,10 +1,13 @@
 """Publishing, through the library and the command."""
 
 import json
+import mmap
 import multiprocessing
 import os
 import socket
 import stat
+import tempfile
+from pathlib import Path
 
 import pytest
 
@@ -165,6 +168,44 @@ def test_changing_source_is_refused(cluster, tmp_path, step, change):
     with pytest.raises(UsageError, match=r"/data(-2)?: (it changed during the publish|No such file)"):
         cluster.publish_directory(tmp_path, name, report_progress=change_source)
     assert_not_published(cluster, name)
+
+
+@pytest.fixture(params=[None, "/dev/shm"], ids=["disk", "tmpfs"])
+def source_directory(request):
+    with tempfile.TemporaryDirectory(dir=request.param) as directory:
+        yield Path(directory)
+
+
+def map_file(path):
+    with path.open("r+b") as file:
+        return mmap.mmap(file.fileno(), 0)
+
+
+@pytest.mark.parametrize("size", [10, CHUNK_BYTES + 10])
+@pytest.mark.parametrize("is_mapped_before", [True, False])
+def test_write_through_mapping_is_refused(cluster, source_directory, size, is_mapped_before):
+    name = create_dataset_name()
+    path = write_tree(source_directory, {"data": bytes(size)}) / "data"
+    mapping = map_file(path) if is_mapped_before else None
+    if is_mapped_before:
+        mapping[-1] = 1  # Later writes to the dirty page cause no fault.
+
+    def change_source(step, done_bytes, total_bytes):
+        if step == "saving the manifest":
+            with mapping or map_file(path) as view:
+                view[-1] += 1
+
+    with pytest.raises(UsageError, match="/data: it changed during the publish"):
+        cluster.publish_directory(source_directory, name, report_progress=change_source)
+    assert_not_published(cluster, name)
+
+
+def test_file_with_idle_mapping_is_published(cluster, source_directory):
+    with map_file(write_tree(source_directory, {"data": bytes(10000)}) / "data") as mapping:
+        mapping[0] = 1
+        version = cluster.publish_directory(source_directory)
+    with Run(cluster.config, version.label) as run:
+        assert run.read_files() == {"data": b"\1" + bytes(9999)}
 
 
 @pytest.mark.parametrize(

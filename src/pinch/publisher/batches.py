@@ -9,7 +9,7 @@ import msgspec
 from pinch.model.digest import CHUNK_BYTES, count_chunks, create_chunk_reference
 from pinch.model.manifest import MAX_INLINE_BYTES
 from pinch.model.messages import Chunk, PublishRegistration
-from pinch.publisher.source import SourceFile, read_chunk
+from pinch.publisher.source import SourceFile, create_source_error, read_chunk
 from pinch.publisher.uploader import Uploader
 from pinch.transport.client import MetadataClient
 
@@ -33,9 +33,14 @@ class Piece(msgspec.Struct, frozen=True, array_like=True, gc=False):
     size: int
 
 
+class HashedPiece(Piece, frozen=True):
+    content: bytes  # The digest, or the data if the piece is inline.
+
+
 class BatchResult(NamedTuple):
     contents: list[bytes]  # For each piece, its digest, or its data if it is inline.
     uploaded_bytes: int
+    untracked_indexes: list[int]  # The pieces that can change without a change of ctime.
 
 
 async def create_batches(pieces: AsyncIterable[P]) -> AsyncIterator[list[P]]:
@@ -66,12 +71,29 @@ def create_batch_uploader(
 async def _upload_batch(uploader: Uploader, root: bytes, batch: list[Piece]) -> BatchResult:
     contents = []
     chunks = {}
-    for piece in batch:
-        data = read_chunk(root, piece.file, piece.chunk_index) if piece.size else b""
+    untracked_indexes = []
+    for index, piece in enumerate(batch):
+        data, is_tracked = read_chunk(root, piece.file, piece.chunk_index) if piece.size else (b"", True)
+        if not is_tracked:
+            untracked_indexes.append(index)
         if piece.file.size <= MAX_INLINE_BYTES:
             contents.append(data)
         else:
             reference = create_chunk_reference(data)
             chunks[reference] = Chunk(reference, memoryview(data))
             contents.append(reference.digest)
-    return BatchResult(contents, await uploader.upload_chunks(chunks))
+    return BatchResult(contents, await uploader.upload_chunks(chunks), untracked_indexes)
+
+
+def create_batch_verifier(
+    root: bytes, metadata: MetadataClient
+) -> Callable[[list[HashedPiece]], Awaitable[None]]:
+    return partial(_verify_batch, root)
+
+
+async def _verify_batch(root: bytes, batch: list[HashedPiece]) -> None:
+    for piece in batch:
+        data, _ = read_chunk(root, piece.file, piece.chunk_index)
+        content = data if piece.file.size <= MAX_INLINE_BYTES else create_chunk_reference(data).digest
+        if content != piece.content:
+            raise create_source_error(root, piece.file.path, "it changed during the publish")

@@ -23,8 +23,10 @@ from pinch.model.messages import Chunk, CommitRequest, CommitResult, PublishRegi
 from pinch.model.protocol import Version
 from pinch.publisher.batches import (
     BatchResult,
+    HashedPiece,
     Piece,
     create_batch_uploader,
+    create_batch_verifier,
     create_batches,
     iterate_pieces,
 )
@@ -36,7 +38,7 @@ from pinch.publisher.source import (
     verify_tree,
     wait_for_timestamp_tick,
 )
-from pinch.publisher.spool import FileTable, open_spool
+from pinch.publisher.spool import FileTable, PieceTable, open_spool
 from pinch.publisher.uploader import Confirmation, Uploader
 from pinch.storage.client import split_into_batches
 from pinch.transport.client import decode_message
@@ -84,6 +86,7 @@ def publish_directory(
                 ProcessPool(config, metadata, process_count or get_default_process_count()),
                 root,
                 files,
+                PieceTable(database),
                 ManifestWriter(database),
                 dataset_name,
                 timeout_seconds,
@@ -99,6 +102,7 @@ class _Publish:
         pool: ProcessPool,
         root: bytes,
         files: FileTable,
+        untracked_pieces: PieceTable,
         manifest: ManifestWriter,
         dataset_name: str,
         timeout_seconds: float,
@@ -108,6 +112,7 @@ class _Publish:
         self._metadata = pool.metadata
         self._root = root
         self._files = files
+        self._untracked_pieces = untracked_pieces
         self._manifest = manifest
         self._dataset_path = f"/v1/datasets/{dataset_name}"
         self._timeout_seconds = timeout_seconds
@@ -129,6 +134,7 @@ class _Publish:
             root = self._manifest.finish_manifest()
             pages = self._manifest.pages.iterate_items()
             await self._upload_pages(ChunkReference(digest, len(data)) for digest, data in pages)
+            await self._verify_untracked_pieces()
             verify_tree(self._root, self._files.iterate_in_scan_order(), scan_tree(self._root, is_excluded))
             result = await self._commit_version(root)
         except BaseException:
@@ -161,12 +167,29 @@ class _Publish:
             for piece, content in zip(batch, result.contents, strict=True):
                 record_content(piece, content)
                 done_bytes += piece.size
+            for index in result.untracked_indexes:
+                piece = batch[index]
+                self._untracked_pieces.add_piece(
+                    HashedPiece(piece.file, piece.chunk_index, piece.size, result.contents[index])
+                )
             self._uploaded_bytes += result.uploaded_bytes
             self._report_progress("uploading", done_bytes, total_bytes)
 
         self._report_progress("uploading", 0, total_bytes)
         create_handler = partial(create_batch_uploader, self._root, self._registration, self._timeout_seconds)
         await self._pool.run_batches(create_handler, create_batches(pieces), record_result)
+
+    async def _verify_untracked_pieces(self) -> None:
+        """If two passes read equal contents, the source had those contents between the passes."""
+        done_bytes = 0
+
+        def record_result(batch: list[HashedPiece], result: None) -> None:
+            nonlocal done_bytes
+            done_bytes += sum(piece.size for piece in batch)
+            self._report_progress("verifying the source", done_bytes, self._untracked_pieces.size)
+
+        batches = create_batches(chain_items(self._untracked_pieces.iterate_pieces()))
+        await self._pool.run_batches(partial(create_batch_verifier, self._root), batches, record_result)
 
     async def _upload_pages(self, references: Iterable[ChunkReference]) -> None:
         """In digest order, a batch has few owners."""

@@ -1,9 +1,12 @@
 """Scans and reads the source tree, and detects changes to it."""
 
+import contextlib
 import errno
+import fcntl
 import fnmatch
 import os
 import re
+import signal
 import stat
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator
@@ -24,7 +27,7 @@ class SourceError(UsageError):
 
 
 class SourceFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """A file or directory. Any write to it changes ctime_ns, which a user cannot set."""
+    """A file or directory. A write changes ctime_ns, which a user cannot set, unless it uses mmap."""
 
     path: bytes  # Relative to the root, which is empty.
     mode: int
@@ -112,13 +115,15 @@ def verify_tree(root: bytes, earlier_scan: Iterable[SourceFile], later_scan: Ite
         raise create_source_error(root, changed.path, "it changed during the publish")
 
 
-def read_chunk(root: bytes, file: SourceFile, chunk_index: int) -> bytes:
+def read_chunk(root: bytes, file: SourceFile, chunk_index: int) -> tuple[bytes, bool]:
+    """Return the data, and whether any write after the start of the read will change the file's ctime."""
     offset = chunk_index * CHUNK_BYTES
     size = min(CHUNK_BYTES, file.size - offset)
     try:
         # O_NONBLOCK has no effect on a file, and prevents a hang if it was replaced with a named pipe.
         descriptor = os.open(root + b"/" + file.path, os.O_RDONLY | os.O_NONBLOCK)
         try:
+            is_tracked = _are_writes_tracked(descriptor)
             data = os.pread(descriptor, size, offset)
             while len(data) < size and (rest := os.pread(descriptor, size - len(data), offset + len(data))):
                 data += rest
@@ -129,7 +134,26 @@ def read_chunk(root: bytes, file: SourceFile, chunk_index: int) -> bytes:
         raise create_source_error(root, file.path, str(error.strerror)) from None
     if len(data) != size or _describe_file(file.path, status) != file:
         raise create_source_error(root, file.path, "it changed during the publish")
-    return data
+    return data, is_tracked
+
+
+def _are_writes_tracked(descriptor: int) -> bool:
+    """A write through a mapping changes ctime only if it causes a write fault.
+
+    The first write through a new mapping does, except on tmpfs. journal/publishing.md has the measurements.
+    """
+    with contextlib.suppress(OSError):
+        fcntl.fcntl(descriptor, fcntl.F_GET_SEALS)  # Only tmpfs and hugetlbfs support it.
+        return False
+    try:
+        # A lease break sends SIGIO, which is fatal by default. SIGURG is ignored.
+        fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGURG)
+        # Refused if the file is open or mapped for writing, has another owner, or does not support leases.
+        fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+        fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+    except OSError:
+        return False
+    return True
 
 
 def _describe_file(path: bytes, status: os.stat_result) -> SourceFile:

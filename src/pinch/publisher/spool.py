@@ -11,6 +11,7 @@ from pinch.model.digest import DIGEST_BYTES, ChunkReference
 from pinch.model.manifest import create_entry_key
 from pinch.model.ownership import MAX_GROUP_COUNT
 from pinch.model.placement import get_group_index
+from pinch.publisher.batches import HashedPiece
 from pinch.publisher.source import SourceFile
 
 CACHE_KIBIBYTES = 16 << 10
@@ -58,6 +59,23 @@ class FileTable:
     def _select_files(self, clause: str, *parameters: bytes) -> Iterator[SourceFile]:
         rows = self._database.execute(f"SELECT file FROM files {clause}", parameters)
         return (self._decode_file(data) for (data,) in rows)
+
+
+class PieceTable:
+    """Pieces in the order of their insertion."""
+
+    def __init__(self, database: sqlite3.Connection) -> None:
+        self.size = 0
+        self._database = database
+        database.execute("CREATE TABLE pieces (piece BLOB)")
+
+    def add_piece(self, piece: HashedPiece) -> None:
+        self.size += piece.size
+        self._database.execute("INSERT INTO pieces VALUES (?)", (msgspec.msgpack.encode(piece),))
+
+    def iterate_pieces(self) -> Iterator[HashedPiece]:
+        decode_piece = msgspec.msgpack.Decoder(HashedPiece).decode
+        return (decode_piece(data) for (data,) in self._database.execute("SELECT piece FROM pieces"))
 
 
 class BlobTable:
