@@ -4,9 +4,11 @@ import errno
 import io
 import operator
 import os
+import sys
 from typing import TYPE_CHECKING, Any
 
 from pinch.client.reader import VersionReader
+from pinch.errors import UsageError
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.manifest import File
 
@@ -60,6 +62,8 @@ class LazyFile(io.BufferedIOBase):
         self._check_open()
         if whence not in (os.SEEK_SET, os.SEEK_CUR, os.SEEK_END):
             raise ValueError(f"invalid whence {whence}")
+        if whence == os.SEEK_END and (caller := sys._getframe().f_back):
+            self._check_hdf5_reopen(caller.f_globals.get("__name__", ""))
         position = operator.index(offset) + (0, self._position, self.size)[whence]
         if position < 0:
             raise OSError(errno.EINVAL, f"negative position {position} in {self.name}")
@@ -127,6 +131,17 @@ class LazyFile(io.BufferedIOBase):
             self._position,
         )
         return self._buffer
+
+    def _check_hdf5_reopen(self, caller_module: str) -> None:
+        """h5py opens the target of a link by reopening this object, and then returns the wrong file's data.
+
+        HDF5 seeks to the end when it opens a file, and only h5py.File opens one on purpose.
+        """
+        if caller_module.startswith("h5py._hl.") and caller_module != "h5py._hl.files":
+            raise UsageError(
+                f"h5py cannot follow a virtual dataset or an external link of {self.name} through a file "
+                "object: open the file by its path under $PINCH_DATA (`pinch run`) or under `pinch mount`"
+            )
 
     def _check_open(self) -> None:
         if self.closed:
