@@ -5,12 +5,17 @@ have its own budget and versions, and no exit handler. All processes of the tree
 key, so they derive the run's address from it.
 """
 
+import contextlib
 import os
 import socket
 import sys
 from collections.abc import Callable
 
 from blake3 import blake3
+
+from pinch.errors import FormatError, PinchError, UnavailableError
+
+_printed_pids: set[int] = set()
 
 
 def get_tree_address() -> str | None:
@@ -25,6 +30,17 @@ def get_parent_pid() -> int | None:
     """Return None unless this process is a multiprocessing worker."""
     parent = sys.modules["multiprocessing"].parent_process() if "multiprocessing" in sys.modules else None
     return None if parent is None else parent.pid
+
+
+def print_worker_failure(error: PinchError) -> None:
+    """Print a worker's first failure: a main process that never imports pinch has no exit handler."""
+    is_unreported = get_parent_pid() is not None and "PINCH_VERSION" not in os.environ
+    pid = os.getpid()
+    if is_unreported and isinstance(error, UnavailableError | FormatError) and pid not in _printed_pids:
+        _printed_pids.add(pid)
+        message = f"pinch: a read failed in worker process {pid}, so discard this run's results: {error}\n"
+        with contextlib.suppress(OSError):
+            os.write(2, message.encode(errors="backslashreplace"))
 
 
 def read_command(pid: int) -> list[str]:

@@ -12,6 +12,7 @@ from collections.abc import Callable, Iterable
 from itertools import islice
 from typing import TypeVar
 
+from pinch.client.process_tree import print_worker_failure
 from pinch.errors import FormatError
 from pinch.ipc.access_log import AccessLog
 from pinch.ipc.arena import ArenaReader
@@ -46,7 +47,7 @@ may_wait_for_pages = contextvars.ContextVar("may_wait_for_pages", default=True)
 
 class ThreadState:
     def __init__(self, client: "AgentClient") -> None:
-        self.channel = Channel(client.address, client.on_wait)
+        self.channel = Channel(client.address, client.on_wait, print_worker_failure)
         self.stream = threading.get_native_id()
         greeting = self.channel.greeting
         try:

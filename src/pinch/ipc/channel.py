@@ -7,7 +7,7 @@ import socket
 from collections.abc import Callable
 from typing import TypeVar
 
-from pinch.errors import UnavailableError
+from pinch.errors import PinchError, UnavailableError
 from pinch.ipc.messages import (
     MAX_MESSAGE_BYTES,
     Failure,
@@ -32,11 +32,20 @@ class AgentLostError(UnavailableError):
 
 
 class Channel:
-    def __init__(self, address: str, on_wait: Callable[[], None] | None = None) -> None:
-        """`on_wait` is called before each wait for a reply and periodically during it. It may raise."""
+    def __init__(
+        self,
+        address: str,
+        on_wait: Callable[[], None] | None = None,
+        on_error: Callable[[PinchError], None] = lambda error: None,
+    ) -> None:
+        """`on_wait` is called before each wait for a reply and periodically during it. It may raise.
+
+        `on_error` is called with each error that `call` is about to raise.
+        """
         self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         self._socket.settimeout(None)
         self._on_wait = on_wait
+        self._on_error = on_error
         self._request_ids = itertools.count(1)
         self._replies: dict[int, Reply | None] = {}
         try:
@@ -72,6 +81,9 @@ class Channel:
             while (reply := self._replies[request_id]) is None:
                 self._receive_reply()
             return check_reply(reply, reply_type)
+        except PinchError as error:
+            self._on_error(error)
+            raise
         finally:
             del self._replies[request_id]
 
