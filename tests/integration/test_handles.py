@@ -1,8 +1,11 @@
+import os
+
 import h5py
 import numpy as np
 import pytest
 import zarr
 
+from tests.support.cluster import create_dataset_name
 from tests.support.runs import Analysis, run_script
 from tests.support.trees import create_random_bytes, write_tree
 
@@ -156,3 +159,18 @@ def test_two_datasets_share_one_agent(cluster, run_code):
     print(pinch.open("{other.label}").open("large.bin").read(10))
     """
     assert run_code(code) == "b'otherother'\n"
+
+
+def test_checksum_differs_between_versions_with_equal_size_and_mtime(cluster, tmp_path):
+    name = create_dataset_name()
+    code = """
+        import sys, fsspec
+        print(fsspec.filesystem("pinch").checksum(f"pinch://{sys.argv[1]}/data"))
+    """
+    checksums = set()
+    for content in (b"a", b"b"):
+        directory = write_tree(tmp_path / "source", {"data": content})
+        os.utime(directory / "data", ns=(0, 0))
+        cluster.publish_directory(directory, name)
+        checksums.add(int(run_script(cluster, code, tmp_path, name).stdout))
+    assert len(checksums) == 2

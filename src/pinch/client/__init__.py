@@ -1,1 +1,1 @@
-"""Lazy handles and the publisher."""
+"""Lazy handles: file objects, the fsspec filesystem and the Zarr store."""

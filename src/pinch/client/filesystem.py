@@ -9,6 +9,7 @@ from datetime import UTC, datetime
 from typing import Any
 
 from fsspec import AbstractFileSystem
+from fsspec.utils import tokenize
 
 from pinch.client.attachment import restore_reader
 from pinch.client.dataset import Dataset, create_os_error, open_dataset
@@ -79,6 +80,10 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def ukey(self, path: str) -> str:
         dataset, _, relative_path = self._resolve_path(path)
         return f"{dataset.manifest_digest}-{dataset.get_file(relative_path).ordinal}"
+
+    def checksum(self, path: str) -> int:
+        """The base class hashes `info`, which is equal for two versions with the same size and mtime."""
+        return int(tokenize(self.ukey(path)), 16)
 
     def cat_file(self, path: str, start: int | None = None, end: int | None = None, **kwargs: Any) -> bytes:
         dataset, extent = self._resolve_range(path, start, end)
