@@ -121,7 +121,13 @@ class ReplayPredictor:
             self._context.scheduler.cancel_plan(weakest)
         extents = self._iterate_extents(position, stream)
         prediction = Prediction(
-            "replay", Priority.REPLAY, extents, initial_blocks, is_exhaustive=True, knows_reuse=True
+            "replay",
+            Priority.REPLAY,
+            extents,
+            initial_blocks,
+            is_exhaustive=True,
+            knows_reuse=True,
+            may_omit_hits=True,
         )
         self._context.traces.set_anchor(position, is_certain)
         if not is_certain:

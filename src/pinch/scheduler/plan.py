@@ -3,7 +3,7 @@
 import math
 from array import array
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
 from pinch.model.access import Extent, get_block_keys
@@ -23,6 +23,9 @@ class Prediction:
     # The extents are all the reads to come, so they may guide eviction and fill spare slots.
     is_exhaustive: bool = False
     knows_reuse: bool = False  # A block that the extents do not name again is not worth writing to disk.
+    # Reads of cached blocks may be absent from the extents or from the observed reads, because an agent
+    # that is behind omits them. Only the other reads then determine the reader's position.
+    may_omit_hits: bool = False
     is_persistent: bool = False  # Keep it however long the reader does something else.
     min_reorder_count: int = 3  # An entry expires after this many accesses have matched later entries.
     initial_accuracy: float = 1
@@ -82,6 +85,7 @@ class Plan:
         self._unbuffered_keys = range(0)
         self._recent = RecentBlocks(recent_count)
         self._reach = 0
+        self._uncached_position = 0  # Of the next uncached entry after the last one that was confirmed.
         self._retired_count = 0
         self._matched_positions: deque[int] = deque()
         self._last_match_time: float | None = None
@@ -153,6 +157,31 @@ class Plan:
         self.pinned_count = 0
         self.frontier = self.head
         return keys
+
+    def precedes_uncached_entry(self, keys: list[int], is_uncached: Callable[[int], bool]) -> bool:
+        """Return whether any of `keys` has an entry before the next entry that needs a fetch."""
+        position = min(self.first_positions.get(key, self.end) for key in keys)
+        self._uncached_position = max(self._uncached_position, self.head)
+        while self._uncached_position < position < self.end:
+            index = self._uncached_position - self._base
+            if self._states[index] != RETIRED and is_uncached(self._keys[index]):
+                return False
+            self._uncached_position += 1
+        return position < self.end
+
+    def skip_cached_entries(self, is_uncached: Callable[[int], bool], slack: int) -> list[tuple[int, bool]]:
+        """After a match of uncached blocks, retire the cached entries more than `slack` before it."""
+        position = self._matched_positions[-1]
+        self._uncached_position = max(self._uncached_position, position)
+        retired = []
+        while self.head < position - slack:
+            index = self.head - self._base
+            if self._states[index] != RETIRED:
+                if is_uncached(self._keys[index]):
+                    break
+                retired.append((self._keys[index], self._retire(self.head)))
+            self.head += 1
+        return retired
 
     def match_keys(self, keys: list[int], time: float, slack: int) -> list[tuple[int, bool]]:
         """Retire the entries that a read confirms, and return (key, was pinned) for each.

@@ -163,7 +163,7 @@ class Scheduler:
         return is_urgent or self._completed_count >= min(BATCH_BLOCKS, len(self.cache.in_flight))
 
     def fail_block(self, key: int) -> None:
-        """Give up a transfer, unless a request waits for it: that is fetched again as a demand."""
+        """Abandon a transfer, unless a request waits for it: that is fetched again as a demand."""
         if self.is_awaited(key):
             self.cache.instructions.append(Fetch(key, [self.cache.slots[key]], True))
         else:
@@ -215,9 +215,14 @@ class Scheduler:
     def _match_plans(self, keys: list[int], uncached_keys: set[int], time: float) -> list[Plan]:
         matched_plans = []
         is_explained = False
+        is_uncached = self.cache.is_uncached
         for plan in self.plans:
             # While trusted plans explain nearly every read, partial plans see none and expire.
             if is_explained and self.coverage > MIN_EXCLUSIVE_COVERAGE and not plan.is_trusted:
+                continue
+            may_omit_hits = plan.prediction.may_omit_hits
+            # A later entry of a cached block is no evidence that the reader has passed an uncached one.
+            if may_omit_hits and not (uncached_keys or plan.precedes_uncached_entry(keys, is_uncached)):
                 continue
             confirmed = plan.match_keys(keys, time, MATCH_SLACK_BLOCKS)
             if not confirmed:
@@ -231,8 +236,11 @@ class Scheduler:
                 REORDER_COUNT_PER_STREAM * self.stream_count * (self.stream_count > 1)
             )
             used_count = sum(key in uncached_keys for key, _ in confirmed)
-            wasted_count = sum(self.cache.is_uncached(key) for key, _ in expired)
+            wasted_count = sum(is_uncached(key) for key, _ in expired)
             cached_balance = len(confirmed) - used_count - (len(expired) - wasted_count)
+            if may_omit_hits and used_count and not wasted_count:
+                expired += plan.skip_cached_entries(is_uncached, MATCH_SLACK_BLOCKS)
+                cached_balance = max(cached_balance, 0)
             plan.record_outcome(used_count, wasted_count, cached_balance, self._budget.memory_slot_count + 64)
             for key, was_pinned in confirmed + expired:
                 if was_pinned:
