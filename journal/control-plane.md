@@ -106,10 +106,35 @@ together gain nothing.
 Recorded by a real run in a 256 MiB cgroup: 1,245 segments, 11 MB on each replica, found by an admission in 16 ms. The
 cgroup's unreclaimable memory was 98 MiB in the first tenth of the run and 99 MiB at most.
 
-**Replay loses this trace partway, and the cause is open.** With 200,000 reads the rerun has 0 misses against 2,017. With
-5.1 million it had 28,032 against 50,322, in 96 MiB. I guessed that a starved agent omits hits, and that replay cannot
-realign because the segment is not loaded. The simulator shows such a loss when 30% of the hits are omitted: 1,506 misses of
-2,000, and 142 once the four segments around the expected position are loaded. But the real rerun with that change, and
-60 instead of 100 µs of compute for each read, had 42,182 misses against 50,333. An untested guess: the analysis's cyclic hot
-set makes a wrong alignment look confident, which moves the expected position. Nothing searches the whole trace, so a run
-that is more than about two segments from the expected position never finds it again.
+**Replay lost this trace partway.** With 200,000 reads the rerun had 0 misses against 2,017. With 5.1 million it had 28,032
+against 50,322, in 96 MiB. The first guess was that replay cannot realign because the segment is not loaded. Loading the four
+segments around the expected position helped in the simulator, but the real rerun still had 42,182 misses against 50,333. The
+second guess, a wrong expected position, was wrong too: in a logged rerun that missed most new blocks, it was right.
+
+The cause was that an agent that is behind omits hits, in different stretches in each run, and a plan took hits as evidence
+of the reader's position:
+
+- Where the trace lacks hits, the run's hot reads match later entries. The plan runs ahead of the reader for good, and
+  expires each uncached entry before it is read. Now a hit matches only an entry before the next uncached one.
+- Where the run lacks hits, their entries expire and use up the plan's credit. Now a correctly predicted uncached read
+  retires the cached entries behind it at no cost.
+
+The two changes were not measured apart, but the first and second rows isolate their cases. Simulated misses of a rerun
+with 300,000 reads, of which 3,080 miss without a trace and 85 with an identical one:
+
+| Hits omitted from | Before | After |
+|---|---|---|
+| The trace, 100 to 600 at a time, 10% in all | 1,364 | 85 |
+| The rerun, 5,000 to 30,000 at a time, with their compute time | 819 | 234 |
+| Both, 100 to 600 at a time | 1,269 | 85 |
+| Both, as logged in two real runs (200,000 reads) | 831 | 85 |
+
+The total stall of `python -m benchmarks.simulate` went from 70.22 to 70.27 s. Real reruns of
+`python -m benchmarks.cluster.long_trace`, on a busy machine:
+
+| | Reads | Misses of the first run | Misses of the rerun |
+|---|---|---|---|
+| Before, with logging | 1,200,000 | 11,870 | 10,425 |
+| After | 600,000 | 5,933 | 0 |
+
+Nothing searches the whole trace, so a run that really diverges by more than about two segments does not find it again.
