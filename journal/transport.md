@@ -58,3 +58,17 @@ starts it too.
 
 Nodes ask for BBR on workers' connections, because CUBIC restarts slowly after 0.2 s of idleness. That effect was
 not measured: BBR is this machine's default.
+
+## A suspected regression of the loopback rate
+
+`python -m benchmarks.data_path` gave 684 MB/s at 3cc2d61 and later 501. To compare them, three clusters of 16 nodes ran at
+once, and that benchmark's fetch probe read 768 MiB from each in turn, 15 times. Three series, at load averages of 20 to 45,
+as median MB/s (range) and the worker's median CPU seconds:
+
+| Build | First series | CPU | Second series | CPU | Third series | CPU |
+|---|---|---|---|---|---|---|
+| 3cc2d61 | 379 (289 to 474) | 2.48 | 471 (394 to 707) | 2.46 | 511 (424 to 697) | 2.17 |
+| f3c7045 | 374 (299 to 439) | 2.66 | 496 (401 to 641) | 2.40 | 501 (432 to 680) | 2.24 |
+| d9d3f5b without `TCP_NOTSENT_LOWAT` | 368 (315 to 459) | 2.63 | 492 (322 to 639) | 2.41 | 513 (313 to 623) | 2.26 |
+
+No build differs by more than the noise, and 3cc2d61 alone spans both figures. An idle machine was not compared.
