@@ -149,18 +149,22 @@ def test_verify_finds_and_repairs_bad_replicas(create_cluster):
     }
     wait_until(lambda: count_replicas(cluster, version, chunks) == {2}, "the repair")
 
-    def verify_corrupt_page():  # A replica's own check of a new version may repair the page first.
-        corrupt_file(cluster.find_chunk_files(version.dataset_id, version.root.chunk.digest)["metadata-0"][0])
-        return run_json(cluster, "verify", version.label)[1]["problems"]
+    page = version.root.chunk
 
-    assert [(item["problem"], item["node"], item["path"]) for item in wait_until(verify_corrupt_page)] == [
-        ("damaged", cluster.get_node("metadata-0").address, None)
-    ]
-    wait_until(
-        lambda: all(
-            find_valid_copies(cluster, version.dataset_id, [version.root.chunk], ["metadata-0"]).values()
-        )
-    )
+    def is_page_valid():
+        return all(find_valid_copies(cluster, version.dataset_id, [page], ["metadata-0"]).values())
+
+    def verify_corrupt_page():
+        corrupt_file(cluster.find_chunk_files(version.dataset_id, page.digest)["metadata-0"][0])
+        status, report = run_json(cluster, "verify", version.label)
+        return status, [(item["problem"], item["node"], item["path"]) for item in report["problems"]]
+
+    result = verify_corrupt_page()
+    # A replica checks each new version once, and that check may repair the page before `verify` reads it.
+    if result == (0, []) and is_page_valid():
+        result = verify_corrupt_page()
+    assert result == (1, [("damaged", cluster.get_node("metadata-0").address, None)])
+    wait_until(is_page_valid, "the repair of the page")
 
     for _, path in find_replicas("file-00003"):
         corrupt_file(path)
