@@ -24,6 +24,7 @@ import msgspec
 
 from pinch.errors import FormatError, UsageError
 from pinch.metadata.store import wal
+from pinch.system.files import sync_path, write_private_file
 
 FORMAT_VERSION = 1
 SOCKET_NAME = "client:0"  # etcd requires host:port syntax, and resolves it against its working directory.
@@ -113,11 +114,7 @@ class MemberDirectory:
     def adopt_copy(self, copy: Path) -> None:
         """Durably make copy the one that a recovery uses."""
         for path in copy / "member" / "snap", copy / "member", copy:
-            descriptor = os.open(path, os.O_RDONLY)  # etcd does not sync the directories it creates.
-            try:
-                os.fsync(descriptor)
-            finally:
-                os.close(descriptor)
+            sync_path(path)  # etcd does not sync the directories it creates.
         self._write_member_file(msgspec.structs.replace(self._content, current_copy=copy.name))
 
     @_run_in_disk_thread
@@ -162,15 +159,8 @@ class MemberDirectory:
         self._content = content
 
     def _write_member_file(self, content: _MemberFile) -> None:
-        temporary_path = self.path / "member.json.tmp"
-        with temporary_path.open("wb") as file:
-            file.write(
-                msgspec.json.encode(msgspec.structs.replace(content, checksum=_compute_checksum(content)))
-            )
-            file.flush()
-            os.fsync(file.fileno())
-        temporary_path.replace(self.path / "member.json")
-        os.fsync(self.descriptor)
+        checked_content = msgspec.structs.replace(content, checksum=_compute_checksum(content))
+        write_private_file(self.path / "member.json", msgspec.json.encode(checked_content))
         self._content = content
 
 
