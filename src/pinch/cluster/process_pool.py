@@ -34,9 +34,8 @@ from pinch.transport.client import MetadataClient, connect_cluster
 
 BATCHES_PER_PROCESS = 2  # With fewer, starting a process takes longer than the work that it does.
 PROCESS_MEMORY_BYTES = 512 << 20
-KEEPALIVE_SECONDS = (
-    5  # An idle TLS connection holds over 0.5 MiB, and there may be one for each of 2,048 nodes.
-)
+# An idle TLS connection holds over 0.5 MiB, and there may be one for each of 2,048 nodes.
+KEEPALIVE_SECONDS = 5
 
 T = TypeVar("T")
 R = TypeVar("R")

@@ -17,14 +17,13 @@ from pinch.model.placement import ClusterMap
 from pinch.model.protocol import RENEWAL_INTERVAL_SECONDS, Admission, AdmissionRequest, Renewal, TraceQuery
 from pinch.storage.client import ChunkClient
 from pinch.transport.client import HttpClient, MetadataClient, decode_message
+from pinch.transport.retries import FINAL_ERROR_GRACE_SECONDS, draw_backoff_seconds
 from pinch.transport.status import StaleEpochError
 from pinch.transport.tasks import CoalescedCall, capture_error
 
 MIN_ATTEMPT_TIMEOUT_SECONDS = 5
 AVOIDANCE_SECONDS = 30
-# Nodes that all answer "absent" or send corrupt bytes get this long to repair, or to publish a newer map.
-FINAL_ERROR_GRACE_SECONDS = 3
-MAX_BACKOFF_SECONDS = 2
+INITIAL_BACKOFF_SECONDS = 0.1
 
 
 class Registration(NamedTuple):
@@ -95,7 +94,7 @@ class ChunkFetcher:
                     f"{subject} in {self.version.label} (digest {chunk.digest.hex()}) is unavailable: "
                     f"{details}"
                 )
-            await asyncio.sleep(random.uniform(0.5, 1) * min(0.1 * 2**round_count, MAX_BACKOFF_SECONDS))
+            await asyncio.sleep(draw_backoff_seconds(INITIAL_BACKOFF_SECONDS, round_count))
             await capture_error(self._refresh_map())
             round_count = min(round_count + 1, 16)
 
