@@ -31,8 +31,8 @@ Only the chosen options were built.
 ## One surviving disk
 
 `--bootstrap` on the last disk used to continue with its records. That disk may have been the one replica that lacked
-the last commits, so it reused version numbers exactly as a plain restore would. I first wrote a runbook step, "back up
-at once and restore that", which left a window. Now the supervisor renames the placement before it lets a second member
+the last commits, so it reused version numbers exactly as a plain restore would. A runbook step, "back up
+at once and restore that", left a window. Now the supervisor renames the placement before it lets a second member
 join, and the catalog stays unusable until `pinch metadata restore` has started a generation.
 
 ## Not built

@@ -43,7 +43,7 @@ Limits of realism:
   `cell_tuning` reads 11% of its files, so streaming a whole file is faster than one round trip per read. Compare
   bytes as well as time.
 - Recordings are short and stationary, and each index is an exact affine function of its offsets or chunk grid.
-- The predictors' authors can read these scripts. Generality needs a mix that was written independently.
+- The predictors were tuned on these scripts. Generality needs a mix that was written independently.
 
 ## Peers
 

@@ -29,7 +29,7 @@ handshakes, which kept it slow: handshakes were 55% of its profile, and it staye
 | From registering 1,000 nodes until healthy | 58 s | 12 to 50 s in 11 starts, median 30 |
 | An idle replica's CPU | 13%, or 100% in the collapse | 4 to 7% |
 
-Registering is one map change, and takes 0.3 to 1.3 s once the replicas serve. I did not profile the rest; in it, each node
+Registering is one map change, and takes 0.3 to 1.3 s once the replicas serve. The rest was not profiled; in it, each node
 opens connections to about 16 partners, here all on the same cores.
 
 A node asks for the placement with the digest of the one that it has, and gets the changed members and groups. An epoch

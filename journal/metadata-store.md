@@ -47,7 +47,7 @@ Each value therefore carries a CRC-32, checked on reads, on joins, on recoveries
 ## Reads and writes
 
 - **Reads go through the log.** etcd's changelog lists stale linearizable reads after a process pause, from
-  3.4.20 until 3.4.42, which includes Debian 12's version. I did not reproduce it. A read waits for a no-op
+  3.4.20 until 3.4.42, which includes Debian 12's version. It was not reproduced. A read waits for a no-op
   entry, shared among concurrent reads, and then reads locally. The cost is an fsync in each read's latency.
 - **Writes are retried after 1 s.** A proposal forwarded to a dead leader is dropped, and etcd's own timeout
   is 6 s, twice the permitted pause. A blind retry of a compare-and-swap would report a conflict with itself,
@@ -91,7 +91,7 @@ Not tested: loss of unsynced data (SIGKILL keeps the page cache), a full disk, a
 
 ## Failures and wrong guesses
 
-- Recovery first took 8 to 14 s, and I suspected `--force-new-cluster`. There were two other causes. Raft drops a
+- Recovery first took 8 to 14 s, and `--force-new-cluster` was suspected. There were two other causes. Raft drops a
   membership change, with no error, while another is pending, which cost a 5 s timeout; the sponsor now
   serializes them. And a learner that received a snapshot opened its gateway 6 s late, apparently because the
   snapshot contained the entry that announces its start; it is now restarted once. Together: 2.3 to 3.2 s.

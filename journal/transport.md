@@ -19,7 +19,7 @@ The price is about 250 lines of client around httptools' parser.
 | `recv_into` one 96 KiB buffer, httptools for the head only | 1.8 | 19 MiB |
 
 Decryption was only 7% of the first profile; copies and `brk` were over 30%. What remains: 30% receiving and
-decrypting, 15% hashing and copying, 35% the scheduler's Python work for each block. The roofline of this machine is
+decrypting, 15% hashing and copying, 35% the scheduler's Python work for each block. The roofline of the test machine is
 about 1.6 GB/s for one core (AES-GCM 2.2 GB/s, BLAKE3 5.8 GB/s), and the agent reaches 0.55 to 0.6. Reaching 1 GB/s
 needs either ranges instead of blocks in the scheduler or a second fetching process; neither was built, since `wan`
 carries only 0.6 GB/s. Planning once for 16 completed blocks instead of after each socket event gained nothing measurable.
@@ -57,7 +57,7 @@ warm-up when an identical command had a trace; an unseeded random analysis then 
 starts it too.
 
 Nodes ask for BBR on workers' connections, because CUBIC restarts slowly after 0.2 s of idleness. That effect was
-not measured: BBR is this machine's default.
+not measured: BBR is the test machine's default.
 
 ## A suspected regression of the loopback rate
 
