@@ -14,6 +14,7 @@ import json
 import os
 import random
 import shutil
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -144,8 +145,8 @@ def run_workers(
 @click.option("--seconds", type=float, required=True)
 def monitor_nodes(log_directory, start_time, seconds):
     """Measure, from outside, what each storage node of this machine writes to its sockets."""
-    processes = find_node_processes(log_directory, "storage")
     sleep_until(start_time)
+    processes = find_node_processes(log_directory, "storage")
     before = {name: process.io_counters().write_chars for name, process in processes.items()}
     with monitor_machine("storage"):
         sleep_until(start_time + seconds)
@@ -176,7 +177,9 @@ def report_workers(workers):
     )
     print(f"{len(statuses) - statuses.count(0) - statuses.count('timed out')} failed", end="")
     if form == "zipf":
-        fetch_rate = sum(worker["bytes_fetched"] for worker in workers) / int(numbers[1])
+        fetch_rate = sum(worker["bytes_fetched"] for worker in workers) / statistics.median(
+            worker["seconds"] for worker in workers
+        )
         print(f", {fetch_rate / 1e9:.2f} GB/s fetched")
         print("  read seconds:", format_distribution(value for output in outputs for value in output))
     else:

@@ -111,6 +111,16 @@ def test_a_crowded_run_sends_small_requests_through_one_group_of_nodes():
     assert not list_relays({0}, 200)
 
 
+def test_no_replica_and_no_dead_node_is_a_cache():
+    cluster_map = ClusterMap(1, NODES[:4], OWNER_PAIR.pack(0, 1), {}, {2})
+    assert [cluster_map.get_cache_node(index, bytes(32)) for index in range(4)] == [
+        None,
+        None,
+        None,
+        NODES[3],
+    ]
+
+
 def test_memory_is_bounded(monkeypatch):
     monkeypatch.setattr(hot_chunks, "MAX_CHUNK_COUNT", 50)
     router = create_hot_router()

@@ -13,6 +13,7 @@ from pinch.agent.session import Services, Session
 from pinch.agent.transfer import Transfer
 from pinch.ipc.messages import MissingChunk
 from pinch.model.access import BLOCK_INDEX_BITS, BLOCK_INDEX_MASK, ORDINAL_BITS, ORDINAL_MASK
+from pinch.model.chunk_request import MAX_PEER_REQUEST_BLOCKS
 from pinch.model.digest import BLOCKS_PER_CHUNK, Buffer, ChunkReference
 from pinch.model.manifest import MAX_FILE_BYTES, File, PageMissingError
 from pinch.scheduler.instructions import Fetch, Instruction, Load, Reply, Spill
@@ -22,7 +23,7 @@ if TYPE_CHECKING:
 
 # A fetch is cut into transfers of at most these sizes, so that both replicas of a chunk share it.
 DEMAND_TRANSFER_BLOCKS = 8
-PREFETCH_TRANSFER_BLOCKS = 16
+PREFETCH_TRANSFER_BLOCKS = MAX_PEER_REQUEST_BLOCKS
 MAX_DISK_BATCH_BLOCKS = 32
 DISK_THREAD_COUNT = 4
 

@@ -15,6 +15,7 @@ from pinch.model.chunk_request import ACCEPTS_PEERS, IS_REDIRECTED, TOO_EARLY_ST
 from pinch.model.placement import ClusterMap
 from pinch.model.token_bucket import TokenBucket
 from pinch.transport.connection import Connection
+from pinch.transport.retries import FINAL_ERROR_GRACE_SECONDS, MAX_BACKOFF_SECONDS, draw_backoff_seconds
 
 MAX_EAGER_CONNECTION_COUNT = 48
 CHECK_INTERVAL_SECONDS = 0.025
@@ -23,15 +24,12 @@ CONNECTION_TIMEOUT_SECONDS = 5
 MAX_LATENCY_SECONDS = 4
 HEDGE_BACKOFF = 1.25
 STALL_NOTICE_SECONDS = 5
-# Nodes that all answer "absent" or "corrupt" get this long to repair, or to publish a newer map.
-FINAL_ERROR_GRACE_SECONDS = 3
-MAX_BACKOFF_SECONDS = 2
 # A new connection costs as much time as this many queued blocks.
 COLD_CONNECTION_BLOCKS = 32
 MAX_RETRY_BLOCKS = 256
 RETRY_BLOCKS_PER_SECOND = 32
 RETRY_BLOCKS_PER_FETCHED_BLOCK = 0.1
-# A herd that gave up on its holders as soon as on a replica would all return to the replica.
+# A herd that timed out on its holders as soon as on a replica would all return to the replica.
 MIN_HOLDER_SILENCE_SECONDS = 0.4
 MIN_POLL_SECONDS = 0.01
 MAX_POLL_SECONDS = 0.2
@@ -209,7 +207,9 @@ class Fetcher:
         has_failed = attempt.error is not None and attempt.status not in (404, 503, TOO_EARLY_STATUS)
         if not source.fingerprint:
             self.sharing.bytes_from_caches += attempt.delivered_bytes
-            if has_failed:
+            if attempt.error is None:
+                source.failure_count = 0
+            elif has_failed and attempt.is_transient:  # A cache's corrupt bytes are its replica's fault.
                 source.record_failure(now)
             return
         self.sharing.bytes_from_peers += attempt.delivered_bytes
@@ -219,7 +219,9 @@ class Fetcher:
             self.sharing.record_unreachable_peer(now)
         if has_failed:
             is_corrupt = attempt.status == 200 and not attempt.is_transient
-            source.avoid_until = math.inf if is_corrupt else now + HOLDER_AVOIDANCE_SECONDS
+            source.avoid_until = max(
+                source.avoid_until, math.inf if is_corrupt else now + HOLDER_AVOIDANCE_SECONDS
+            )
 
     def _end_round(self, transfer: Transfer) -> None:
         now = time.monotonic()
@@ -233,8 +235,7 @@ class Fetcher:
             transfer.receiver.report_stall(transfer.errors, is_final=True)
             self._end_transfer(transfer)
         else:
-            backoff = min(0.05 * 2 ** min(transfer.round_count, 8), MAX_BACKOFF_SECONDS)
-            self._retry_times[transfer] = now + random.uniform(0.5, 1) * backoff
+            self._retry_times[transfer] = now + draw_backoff_seconds(0.05, transfer.round_count)
             transfer.round_count += 1
 
     def _end_transfer(self, transfer: Transfer) -> None:

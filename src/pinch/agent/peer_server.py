@@ -9,6 +9,7 @@ import random
 import re
 import socket
 import ssl
+import weakref
 from functools import partial
 
 from pinch.agent.shared_blocks import SharedBlocks, copy_blocks
@@ -52,6 +53,7 @@ class PeerServer:
         fingerprint = hashlib.sha256(ssl.PEM_cert_to_DER_cert(invitation.certificate_pem)).digest()
         self.offer = Offer(host, self._listener.getsockname()[1], fingerprint, os.urandom(32))
         self._tasks: dict[ssl.SSLSocket, asyncio.Task[None]] = {}  # Least recently authorized first.
+        self._authorized: weakref.WeakSet[ssl.SSLSocket] = weakref.WeakSet()
         self._response_slots = asyncio.Semaphore(MAX_RESPONSE_COUNT)
         self._listener.setblocking(False)
         asyncio.get_running_loop().add_reader(self._listener.fileno(), self._accept_connection)
@@ -66,7 +68,8 @@ class PeerServer:
                 connection, server_side=True, do_handshake_on_connect=False
             )
             if len(self._tasks) == MAX_CONNECTION_COUNT:
-                self._tasks.pop(next(iter(self._tasks))).cancel()
+                # Connections without a ticket give way first, so that a port scan cuts off no reader.
+                self._tasks.pop(min(self._tasks, key=self._authorized.__contains__)).cancel()
             self._tasks[connection] = asyncio.create_task(self._serve_connection(connection))
 
     async def _serve_connection(self, connection: ssl.SSLSocket) -> None:
@@ -97,6 +100,7 @@ class PeerServer:
             await send_response(connection, 403, [])
             raise PermissionError("the request is malformed, or its ticket is not valid")
         self._tasks[connection] = self._tasks.pop(connection)
+        self._authorized.add(connection)
         try:
             async with asyncio.timeout_at(deadline):
                 transfers = await self.blocks.wait_for_blocks(request)

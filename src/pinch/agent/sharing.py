@@ -95,7 +95,8 @@ class Sharing:
             return []
         group_index = self._relay_group % (len(nodes) // RELAY_GROUP_SIZE)
         index = group_index * RELAY_GROUP_SIZE + transfer.chunk.digest[-1] % RELAY_GROUP_SIZE
-        return [Holder(nodes[index].address)]
+        node = transfer.origin.cluster_map.get_cache_node(index, transfer.chunk.digest)
+        return [Holder(node.address)] if node else []
 
     def record_fetch(self, block_count: int, now: float) -> None:
         decay = math.exp((self._rate_time - now) / RATE_WINDOW_SECONDS)

@@ -1,11 +1,11 @@
 """The storage nodes and peers that the agent fetches from: their connections, queues and failures."""
 
-import random
 import ssl
 import time
 from dataclasses import dataclass
 
 from pinch.transport.connection import Connection
+from pinch.transport.retries import draw_backoff_seconds
 from pinch.transport.tls import create_pinning_context
 
 MAX_IDLE_CONNECTION_COUNT = 96
@@ -28,7 +28,7 @@ class Source:
     def record_failure(self, now: float) -> None:
         if self.avoid_until <= now or not self.failure_count:
             self.failure_count += 1
-            self.avoid_until = now + random.uniform(0.5, 1) * min(0.25 * 2 ** min(self.failure_count, 8), 30)
+            self.avoid_until = now + draw_backoff_seconds(0.25, self.failure_count, 30)
 
 
 class SourcePool:

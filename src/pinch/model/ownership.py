@@ -66,6 +66,7 @@ class Placement(msgspec.Struct, frozen=True, dict=True):
             [StorageNode(member.name, member.address) for member in self.members],
             b"".join(OWNER_PAIR.pack(*group.owners) for group in self.groups),
             overrides,
+            {index for index, member in enumerate(self.members) if not member.is_live},
         )
 
     def get_group(self, digest: bytes) -> Group:

@@ -17,6 +17,7 @@ class ClusterMap(msgspec.Struct):
     nodes: list[StorageNode]
     owners: bytes  # For each placement group, an OWNER_PAIR of indexes into `nodes`.
     overrides: dict[int, list[int]] = {}  # The read order of groups that are migrating or have a dead owner.
+    dead_indexes: set[int] = set()
 
     def get_read_nodes(self, digest: bytes) -> list[StorageNode]:
         """Return every node that may hold the chunk, dead nodes last. The first two are preferred."""
@@ -25,6 +26,11 @@ class ClusterMap(msgspec.Struct):
             OWNER_PAIR.unpack_from(self.owners, group_index * OWNER_PAIR.size)
         )
         return [self.nodes[index] for index in indexes]
+
+    def get_cache_node(self, index: int, digest: bytes) -> StorageNode | None:
+        """Return the node at `index`, unless it is dead or a replica of the chunk."""
+        node = self.nodes[index]
+        return None if index in self.dead_indexes or node in self.get_read_nodes(digest) else node
 
 
 def get_group_index(digest: bytes, group_count: int) -> int:

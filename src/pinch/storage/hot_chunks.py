@@ -109,7 +109,6 @@ class HotChunks:
         if not (cache_index and (cluster_map := self._get_cluster_map()).nodes):
             return None
         # Both replicas choose the same caches.
-        node = random.Random(f"{request.digest_hex}/{cache_index}").choice(cluster_map.nodes)
-        if node in cluster_map.get_read_nodes(bytes.fromhex(request.digest_hex)):
-            return None
-        return Redirect([Holder(node.address)])
+        index = random.Random(f"{request.digest_hex}/{cache_index}").randrange(len(cluster_map.nodes))
+        node = cluster_map.get_cache_node(index, bytes.fromhex(request.digest_hex))
+        return Redirect([Holder(node.address)]) if node else None
