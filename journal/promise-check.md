@@ -97,6 +97,8 @@ writing their checks. All runs were on one busy 32-vCPU machine.
 | 9c70a52 | 41 to 43 | 3 `load` processes on an existing cluster, 90 s | 4 | 186 | 498 | 1.0, 2.1, 2.7 | 11, twice |
 | dd146f0 | 33 | 4 nodes, TLS, 300 s | 48 | 305 | 1,070 | 1.8, 0.6, 3.7 | None |
 | 0114d1f | 32 | 4 nodes, TLS, 75 s | 16 | 89 | 402 | 0.5, 0.1, 1.2 | None |
+| 8280212 | 34 | 4 nodes, TLS, 55 s | 12 | 49 | 212 | 0.5, 0.0, 0.5 | None |
+| 50fa404 | 35 | 8 nodes, TLS, 240 s | 44 | 257 | 1,085 | 1.4, 0.6, 2.3 | None |
 
 No run received a wrong byte, no acknowledged version was lost, and no cache exceeded its budget. Number 11 came from the checker. The
 others came from trying each limit and warning in the documents with default settings.
