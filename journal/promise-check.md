@@ -1,6 +1,6 @@
 # Checking the promises from outside
 
-The tests were written with the code and share its assumptions. `checker/` was written from the brief and the documents
+The tests were written with the code and share its assumptions. `checker/` was written from the requirements and the documents
 alone, and committed (506cd23) before its author read any source. The source was read afterwards, for the mutants and the
 fuzzer. `checker/README.md` describes the load, the faults and the checks.
 
@@ -8,18 +8,18 @@ fuzzer. `checker/README.md` describes the load, the faults and the checks.
 
 | Source | Promise | Checked by |
 | --- | --- | --- |
-| Brief 1 | An acknowledged version survives the loss of any one node | durability; an audit with each node stopped; an empty disk right after a publish; power loss |
+| Requirement 1 | An acknowledged version survives the loss of any one node | durability; an audit with each node stopped; an empty disk right after a publish; power loss |
 | Guarantees 1 | A killed publish is complete or invisible; a retry makes no duplicate; concurrent publishers get distinct numbers | version numbers |
 | Guarantees 1 | Empty, rolled-back and corrupted disks recover with no operator, also after a total outage | availability |
 | Guarantees 1 | Collection removes nothing that a version, a run or a publish needs; nodes drain under load | durability, availability |
 | Reference | A reference without a version is the latest; numbers are never reused | durability, version numbers |
-| Brief 2 | Every byte matches the pinned version, from a server or from the disk tier; no run mixes versions | content, for every read of every run |
-| Brief 3 | The output equals the local copy's, or the run exits 69 and names the chunk, even if errors are swallowed | content, failure reporting |
+| Requirement 2 | Every byte matches the pinned version, from a server or from the disk tier; no run mixes versions | content, for every read of every run |
+| Requirement 3 | The output equals the local copy's, or the run exits 69 and names the chunk, even if errors are swallowed | content, failure reporting |
 | Guarantees 3 | Sizes, modes, times and sorted listings are kept; a read is short only in a failed run | content |
 | Guarantees 3 | Runs survive any single fault, and a running job needs no metadata replica | availability |
 | Guarantees 3 | A dead agent or mount server fails the run; a killed launcher leaves nothing | failure reporting, cleanup |
-| Brief 4 | The cache never exceeds its budget | budget, from allocated blocks |
-| Brief 4 | Reads stall at `--max-fetch`, and every run states the share fetched | fetch limit |
+| Requirement 4 | The cache never exceeds its budget | budget, from allocated blocks |
+| Requirement 4 | Reads stall at `--max-fetch`, and every run states the share fetched | fetch limit |
 | Scale | No run fails or gets a wrong byte because of a dead, paused or corrupt peer or cache; `PINCH_SHARING` is obeyed | content, availability, sharing, under herds |
 | Scale, Guarantees 3 | Live traces and the admission queue affect speed only | content and availability under herds. The queue is never full at this size |
 | Workers | A shared agent's runs keep to one budget; its cache is verified again; one run's death affects no other; its own death gives 69 | budget, content, availability, failure reporting, cleanup |
@@ -99,6 +99,7 @@ writing their checks. All runs were on one busy 32-vCPU machine.
 | 0114d1f | 32 | 4 nodes, TLS, 75 s | 16 | 89 | 402 | 0.5, 0.1, 1.2 | None |
 | 8280212 | 34 | 4 nodes, TLS, 55 s | 12 | 49 | 212 | 0.5, 0.0, 0.5 | None |
 | 50fa404 | 35 | 8 nodes, TLS, 240 s | 44 | 257 | 1,085 | 1.4, 0.6, 2.3 | None |
+| 226e756 | 36 | 5 nodes, TLS, 200 s | 32 | 205 | 834 | 1.3, 0.3, 2.4 | None |
 
 No run received a wrong byte, no acknowledged version was lost, and no cache exceeded its budget. Number 11 came from the checker. The
 others came from trying each limit and warning in the documents with default settings.
@@ -108,9 +109,9 @@ others came from trying each limit and warning in the documents with default set
 | 11 | `O_TRUNC` on an empty file leaves its modification time, unlike a local copy | Fixed in dae1fef. Two of the failing seeds were repeated, and pass |
 | 12 | When `pinch mount` ends (a signal, or the death of its agent or shared agent), a Zarr reader gets fill values for 40 of 40 chunks and exits 0 | Fixed in dae1fef: 0 of 40 in all five cases. docs/mount.md lists the cases that remain |
 | 13 | So does a background process that outlives the analysis, in a run that exits 0 | Fixed in dae1fef, and repeated |
-| 14 | A publish acknowledges a torn file while another process writes it through `np.memmap` | Open; the documents only warn |
-| 15 | Without `pinch run`, a `multiprocessing` worker that alone imports `pinch` and catches the error leaves status 0, and nothing names the chunk | Open; a stated limit |
-| 16 | h5py reads a virtual dataset as zeros through a handle, with status 0, as it does through any file object | Open; a stated limit |
+| 14 | A publish acknowledges a torn file while another process writes it through `np.memmap` | Fixed in 98a1596: refused in 3 of 3 trials |
+| 15 | Without `pinch run`, a `multiprocessing` worker that alone imports `pinch` and catches the error leaves status 0, and nothing names the chunk | Since d9d3f5b the worker prints the chunk. The status is still 0, a stated limit. A caught `AdmissionError` prints nothing |
+| 16 | h5py reads a virtual dataset as zeros through a handle, with status 0, as it does through any file object | Fixed in 963d193: the read raises |
 | 17 | If the mount server dies just after a patched file is deleted, each later run that reads or deletes it exits 74 | Fixed in dae1fef, and repeated |
 
 Tried without a finding: 4,000 mixed reads and writes through a mapping and a descriptor of one file, under a 2 kHz timer signal, on direct
@@ -119,8 +120,8 @@ backup, token files, run history and output directory. A symbolic link that leav
 
 ### The two relaxed checks
 
-- **Short reads (2).** The relaxation is sound. The kernel splits a read, and returns the bytes that it has if a later piece fails; the brief
-  requires only that such a run fail and name the chunk. But the check accepted a short read at any time in a run that failed later. It now
+- **Short reads (2).** The relaxation is sound. The kernel splits a read, and returns the bytes that it has if a later piece fails; the requirements
+  say only that such a run must fail and name the chunk. But the check accepted a short read at any time in a run that failed later. It now
   also requires that no read succeeds afterwards, unless threads or the page cache can explain it.
 - **`--max-fetch` (5).** That relaxation excused a defect. The check is strict again, but its one workload was mostly refused at admission,
   so runs with new commands and random limits were added. Of 80 such runs, 20 of them threaded, none passed its limit; with the guard on
