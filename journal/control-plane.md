@@ -136,5 +136,6 @@ The total stall of `python -m benchmarks.simulate` went from 70.22 to 70.27 s. R
 |---|---|---|---|
 | Before, with logging | 1,200,000 | 11,870 | 10,425 |
 | After | 600,000 | 5,933 | 0 |
+| After | 5,000,000 | 49,305 | 0 |
 
 Nothing searches the whole trace, so a run that really diverges by more than about two segments does not find it again.
