@@ -14,7 +14,7 @@ The replica is the tracker. Options considered on paper and rejected:
   cycles, and needs a ticket for the whole dataset. Choosing the nearest holder by address gives the same stable sources with
   none of that.
 - **Announcing completed blocks.** It doubles the tracker's messages. A worker instead states how long it expects to hold what it
-  requests: half the time that its fetches take to replace its memory tier. Under 2% of redirects ended in "evicted".
+  requests: half the time that its fetches take to replace its memory tier. At most 3% of redirects ended in "evicted".
 - **Fan-out of 1.** It balances uploads, but a burst becomes a few chains that are hundreds of workers long.
 - **Pinning blocks for peers.** A slow peer would then take a worker's own window. The server copies and rehashes a slot instead,
   so a recycled slot can never leak another dataset's bytes.
