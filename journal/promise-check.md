@@ -29,6 +29,10 @@ fuzzer. `checker/README.md` describes the load, the faults and the checks.
 | Operations | A revoked token is refused once `revoke` returns, through replica faults and a restore | revocation |
 | Runbooks | A restore brings back the backup's versions whole, and reuses no number | durability, version numbers |
 | Guarantees | A full disk is an error; scrubbing; adding a node under load; handles without `pinch run`; `pinch mount`; status 74; a running job's revocation | Not by the checker |
+| Guarantees 2, 3, Libraries | A second version in one run is an error; fsspec, the Zarr store and real libraries; processes that outlive a run; `fsync` under the mount | Not by the checker |
+| Guarantees 4, Workers | Status 75 for a budget that the machine cannot give, or beyond `--max-runs`; the bound on prefetch past `--max-fetch`; signal forwarding | Not by the checker |
+| Access, Scale | Missing tokens, tokens for another dataset, peers' tickets; refusals under overload | Not by the checker |
+| Datasets, Runbooks | A source that changes during a publish is refused; moving a replica; rolling upgrades | Not by the checker |
 
 ## Can it fail?
 
@@ -155,6 +159,56 @@ include one. Random writes never extended a truncated file of the version. One r
 The checker had three errors of its own. It counted deleted output files, which are outside the budget, as cache. It dropped the end record of a corrupted peer, which
 then seemed incomplete if it finished before it was killed. And it ran `restore` before any
 replica listened, when every command fails at once by design.
+
+## The third check: real machines, after the last fixes
+
+One run of e451658, installed as a package, with TLS, hot chunks and all predictors on. Its author wrote neither the product nor the
+checker. Comparing the list of promises with the requirements and the documents added its last four rows.
+
+The 14 virtual machines were 3 replicas (4 cores each), 6 storage nodes (2 cores) and 5 workers (8 cores). `benchmarks.cluster.nodes` started
+the nodes, on file systems that drop unsynced writes at a power loss. Four workers ran the default `checker load` for 780 s, with seeds 79
+to 82, mostly at 80 to 99% of their CPU. The fifth (seed 83) ran only herds, and polled the cluster's health.
+
+| Fault | Count | Detail |
+| --- | --- | --- |
+| Power loss of a storage node | 2 | For 3 s, and for 20 s, which exceeds the failure timeout |
+| Power loss of a replica | 4 | For 6 s; each replica, once as the leader |
+| Partition of a storage node | 3 | 15 to 18 s: two-way, outbound only, inbound only |
+| Partition of a replica | 3 | 12 to 14 s: the leader two-way, the leader inbound, a follower outbound |
+| Partition between workers | 1 | Three sides for 58 s. All 230 herd runs within it that the checker did not kill succeeded |
+| Storage machine destroyed and replaced | 1 | Healthy 44 s after the empty node started |
+| Power loss of all storage nodes; of all replicas; of all 9 nodes | 1; 1; 2 | Restarted after 5 s, and healthy 19; 14; 18 and 24 s after the loss. The only declared outages |
+| Power loss of the fifth worker | 1 | During a herd of 12 |
+
+Between 2 and 9 publishes were in progress at each power loss of nodes. The cluster was healthy before each fault. Clients had 2,838 faults
+of their own.
+
+**The merged history has no violation.** It holds 1,183 acknowledged versions, and 10,202 runs with 3.5 million operations. Runs got 37.6 GB
+from peers, 43.4 GB from caching nodes and 24.7 GB from shared agents' caches. Every predictor but `listing` had blocks used. All 868 audit runs were
+whole: 124 versions with the cluster healthy, and with each storage node powered off in turn. The first three of those rounds also had one replica
+off, each in turn. `pinch verify` then passed on the same versions. No node logged a traceback.
+
+The runs that exited with status 69 were examined, since the checks excuse them:
+
+| Runs | Cause |
+| --- | --- |
+| 926 | The checker killed an agent or mount server |
+| 411 | `--max-fetch` |
+| 96 | Not admitted during an outage |
+| 5 | A `--stall-timeout` of 1.5 s during an outage |
+| 3 | The version was deleted with `--force` and collected during the run |
+| 1 | A `--stall-timeout` of 1.5 s with no fault in force. Only one replica had been tried, so no hedge was sent in that time. The cause is not established; the hedge's delay grows with measured latency, and the worker was saturated |
+
+Not covered by this run: a private run's disk tier (no `--memory-cgroup`), damaged or rolled-back disks, a restore, and a worker cut off from
+the cluster. Reports do not say whether a peer was on another machine. The sensitivity of the power losses is still unmeasured.
+
+### Review of the checker's three corrections
+
+| Correction | Verdict |
+| --- | --- |
+| Deleted output files are not cache (18c5b1c) | As strict. Only paths under the output directory and the mount point are excluded, and only in overlay runs. Their caches are still seen: the median sample was 83% of the budget, and the largest 89% |
+| A corrupted peer keeps its `end` record (f3c7045) | As strict. It also keeps `error` records, so status 0 after an error or without an end is still a violation |
+| Wait for a listening replica before `restore` (54f7ea2) | As strict. The restore has one attempt, and its failure is a violation. The runbook does not say that the command fails at once until a replica listens |
 
 ## Losing a node under 200 readers
 
