@@ -46,7 +46,8 @@ def test_preempted_job_without_root_leaves_nothing_after_its_requeue(cluster, ve
     environment.pop("PINCH_CACHE_DIR", None)
     command = [*AS_NOBODY, *PINCH_COMMAND, "run", version.label, "--"]
     with create_memory_cgroup(256 * MIB) as cgroup:
-        script = 'wc -c < "$PINCH_DATA/data.bin"; exec sleep 999'
+        # `wc` has exited before its result is printed, so every listed process still exists below.
+        script = 'echo $(wc -c < "$PINCH_DATA/data.bin"); exec sleep 999'
         job = subprocess.Popen(
             [*cgroup.build_prefix(), *command, "sh", "-c", script], env=environment, stdout=subprocess.PIPE
         )
