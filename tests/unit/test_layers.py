@@ -13,13 +13,6 @@ SERVER_LAYERS = ["node", "storage", "metadata"]
 COMMAND_LAYERS = ["cluster", "publisher", "datasets", "planning", "doctor", "demo", "cli"]
 LAYERS = [*DECISION_LAYERS, *SHARED_LAYERS, *WORKER_LAYERS, *SERVER_LAYERS, *COMMAND_LAYERS]
 
-# (importing package, imported module). Remove an entry when its module moves to a lower layer.
-KNOWN_VIOLATIONS = {
-    ("ipc", "pinch.agent.settings"),
-    ("mount", "pinch.launcher.children"),
-    ("shared_agent", "pinch.launcher.children"),
-}
-
 
 def iterate_imported_modules(node):
     """Include imports inside functions, but not those under `if TYPE_CHECKING`."""
@@ -47,7 +40,7 @@ def test_packages_import_only_lower_layers():
         for package, imported_package, module in iterate_imports()
         if LAYERS.index(imported_package) > LAYERS.index(package)
     }
-    assert violations == KNOWN_VIOLATIONS
+    assert not violations
 
 
 def test_servers_do_not_import_worker_packages():

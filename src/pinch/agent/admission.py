@@ -6,8 +6,8 @@ import os
 import ssl
 
 from pinch.agent.metadata_client import MetadataClient
-from pinch.agent.settings import AgentSettings
 from pinch.errors import PinchError, UsageError
+from pinch.ipc.settings import AgentSettings
 from pinch.model.names import parse_reference
 from pinch.model.protocol import Admission, AdmissionRequest
 from pinch.transport.tls import create_client_context

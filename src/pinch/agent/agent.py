@@ -19,10 +19,10 @@ from pinch.agent.report import create_report
 from pinch.agent.scratch import resolve_budget
 from pinch.agent.server import Reader, ReaderServer
 from pinch.agent.session import Services, Session
-from pinch.agent.settings import AgentSettings
 from pinch.errors import PinchError, UnavailableError, UsageError
 from pinch.ipc import messages
 from pinch.ipc.messages import Done, Failure, Request
+from pinch.ipc.settings import AgentSettings
 from pinch.model.access import MAX_OPEN_VERSION_COUNT, ORDINAL_BITS, ORDINAL_MASK
 from pinch.model.manifest import PageMissingError
 from pinch.model.names import parse_reference

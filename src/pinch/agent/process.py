@@ -14,10 +14,10 @@ import uvloop
 
 from pinch.agent.admission import AdmissionClient
 from pinch.agent.record import print_notice
-from pinch.agent.signals import ignore_job_signals
 from pinch.errors import PinchError
 from pinch.ipc.launch import Launch, receive_launch
 from pinch.ipc.messages import MAX_MESSAGE_BYTES, Failure, encode_packet
+from pinch.system.signals import ignore_job_signals
 
 if TYPE_CHECKING:
     from pinch.shared_agent.cache import Lease

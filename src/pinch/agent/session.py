@@ -13,10 +13,10 @@ from pinch.agent.fetcher import Fetcher
 from pinch.agent.metadata_client import MetadataClient
 from pinch.agent.pages import PageStore
 from pinch.agent.record import RunRecord
-from pinch.agent.settings import AgentSettings
 from pinch.agent.trace_exchange import TraceExchange
 from pinch.agent.warmup import ConnectionWarmer
 from pinch.errors import FormatError, PinchError
+from pinch.ipc.settings import AgentSettings
 from pinch.model.manifest import File, Manifest, PageMissingError
 from pinch.model.placement import ClusterMap
 from pinch.model.protocol import RENEWAL_INTERVAL_SECONDS, Admission, Renewal

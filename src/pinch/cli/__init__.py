@@ -10,7 +10,7 @@ from pinch.errors import PinchError
 def main() -> None:
     if sys.argv[1:2] == ["run"]:
         gc.disable()  # Until the imports are done.
-        from pinch.launcher.children import fork_spare_agent
+        from pinch.launcher.agents import fork_spare_agent
 
         if len(os.sched_getaffinity(0)) > 1:  # On one core, importing modules twice only costs time.
             fork_spare_agent()

@@ -5,12 +5,12 @@ import os
 from collections.abc import Iterator
 
 from pinch.agent.resources import get_memory_limit
-from pinch.agent.settings import AgentSettings
 from pinch.client.dataset import Dataset
 from pinch.client.reader import AgentClient, VersionReader
 from pinch.config import load_client_config
 from pinch.errors import NotFoundError
-from pinch.launcher.children import start_agent
+from pinch.ipc.settings import AgentSettings
+from pinch.launcher.agents import start_agent
 from pinch.model.manifest import File
 from pinch.model.names import parse_location
 

@@ -11,11 +11,11 @@ import click
 
 from pinch.agent.identity import create_trace_query
 from pinch.agent.record import print_notice
-from pinch.agent.settings import AgentSettings
 from pinch.config import load_client_config
 from pinch.ipc.channel import Channel, finish_agent
 from pinch.ipc.messages import OpenedVersion, OpenVersion, Report
-from pinch.launcher.children import start_agent
+from pinch.ipc.settings import AgentSettings
+from pinch.launcher.agents import start_agent
 from pinch.model.names import parse_reference, parse_size
 from pinch.mount.process import Mount
 from pinch.reports.history import record_run

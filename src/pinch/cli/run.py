@@ -8,10 +8,10 @@ import click
 import msgspec
 
 from pinch.agent.identity import create_trace_query
-from pinch.agent.settings import DEFAULT_STALL_TIMEOUT_SECONDS, AgentSettings
 from pinch.config import load_client_config
 from pinch.errors import PinchError, UsageError
 from pinch.ipc.messages import Failure, Report
+from pinch.ipc.settings import DEFAULT_STALL_TIMEOUT_SECONDS, AgentSettings
 from pinch.launcher.run import DATA_PLACEHOLDER, launch_run
 from pinch.model.names import parse_reference, parse_size
 from pinch.reports.history import record_run

@@ -14,7 +14,6 @@ import time
 import msgspec
 
 from pinch.agent.identity import create_trace_query
-from pinch.agent.settings import AgentSettings
 from pinch.client.process_tree import call_after_workers, get_parent_pid, get_tree_address, read_command
 from pinch.client.reader import AgentClient, VersionReader
 from pinch.config import load_client_config
@@ -22,6 +21,7 @@ from pinch.errors import UsageError
 from pinch.ipc.channel import AgentLostError, finish_agent
 from pinch.ipc.launch import AgentHandle, Launch
 from pinch.ipc.messages import AGENT_ADDRESS_VARIABLE
+from pinch.ipc.settings import AgentSettings
 from pinch.reports.history import record_run
 from pinch.shared_agent.protocol import launch_shared_run
 

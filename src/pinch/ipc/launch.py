@@ -13,8 +13,8 @@ from collections.abc import Callable, Sequence
 
 import msgspec
 
-from pinch.agent.settings import AgentSettings
 from pinch.ipc.messages import MAX_MESSAGE_BYTES, encode_packet
+from pinch.ipc.settings import AgentSettings
 
 # Of these messages, the readers' messages and the shared memory. A shared agent may be another installation.
 PROTOCOL_VERSION = 1

@@ -6,8 +6,8 @@ import signal
 import subprocess
 from collections.abc import Callable
 
-from pinch.agent.signals import JOB_SIGNALS
 from pinch.errors import PinchError
+from pinch.system.signals import JOB_SIGNALS
 
 PR_SET_PDEATHSIG = 1
 PR_SET_CHILD_SUBREAPER = 36

@@ -5,7 +5,6 @@ import os
 import re
 
 from pinch.agent.identity import read_program
-from pinch.agent.settings import AgentSettings
 from pinch.errors import AdmissionError, UnavailableError
 from pinch.ipc.channel import Channel, finish_agent
 from pinch.ipc.messages import (
@@ -15,7 +14,8 @@ from pinch.ipc.messages import (
     OpenVersion,
     Report,
 )
-from pinch.launcher.children import start_agent
+from pinch.ipc.settings import AgentSettings
+from pinch.launcher.agents import start_agent
 
 DATA_PLACEHOLDER = "{data}"
 

@@ -7,15 +7,15 @@ import select
 import socket
 
 from pinch.agent.record import print_notice
-from pinch.agent.settings import AgentSettings
 from pinch.errors import PinchError
 from pinch.ipc.launch import AgentHandle
 from pinch.ipc.messages import Report, encode_packet
-from pinch.launcher.children import Child
+from pinch.ipc.settings import AgentSettings
 from pinch.model.protocol import Version
 from pinch.mount.messages import Detach, Stop
 from pinch.mount.mountpoint import create_mount, remove_mount
 from pinch.mount.output import OutputDirectory
+from pinch.system.child import Child
 
 BUFFERED_MOUNT_VARIABLE = "PINCH_BUFFERED_MOUNT"
 MAX_FAILURE_BYTES = 16 << 10

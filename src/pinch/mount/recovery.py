@@ -9,11 +9,11 @@ from typing import NoReturn
 import msgspec
 
 from pinch.agent.record import print_notice
-from pinch.agent.settings import AgentSettings
 from pinch.client.reader import AgentClient, VersionReader
 from pinch.errors import PinchError, UnavailableError
 from pinch.ipc.channel import AgentLostError, finish_agent
 from pinch.ipc.launch import AgentHandle, Launch
+from pinch.ipc.settings import AgentSettings
 from pinch.shared_agent.protocol import launch_shared_run
 
 WAIT_INTERVAL_SECONDS = 0.05

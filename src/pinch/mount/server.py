@@ -17,10 +17,10 @@ import traceback
 from collections.abc import Callable
 
 from pinch.agent.record import print_notice
-from pinch.agent.settings import AgentSettings
 from pinch.client.reader import AgentClient, VersionReader
 from pinch.errors import PinchError, UsageError
 from pinch.ipc.launch import AgentHandle
+from pinch.ipc.settings import AgentSettings
 from pinch.mount import kernel
 from pinch.mount.kernel import Opcode, OperationError
 from pinch.mount.mountpoint import IDLE_BLOCK_BYTES, libc

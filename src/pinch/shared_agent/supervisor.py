@@ -22,7 +22,6 @@ from pinch.agent.scratch import (
     get_default_budget_bytes,
     get_default_memory_bytes,
 )
-from pinch.agent.signals import ignore_job_signals
 from pinch.errors import AdmissionError, PinchError, UsageError
 from pinch.ipc.launch import (
     MAX_DESCRIPTOR_COUNT,
@@ -33,7 +32,6 @@ from pinch.ipc.launch import (
     is_same_user,
 )
 from pinch.ipc.messages import MAX_MESSAGE_BYTES, Done, Failure, encode_packet
-from pinch.launcher.children import Child
 from pinch.model.digest import BLOCK_BYTES
 from pinch.shared_agent.cache import Lease
 from pinch.shared_agent.layout import create_layout
@@ -48,6 +46,8 @@ from pinch.shared_agent.protocol import (
     get_address,
 )
 from pinch.shared_agent.store import BlockStore, Lane
+from pinch.system.child import Child
+from pinch.system.signals import ignore_job_signals
 
 VERSION_ERROR = "the shared agent is another release of Pinch: stop it, and start it from this installation"
 
