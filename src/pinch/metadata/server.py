@@ -65,7 +65,7 @@ def create_store(
     member_settings = MemberSettings(
         name=settings.name,
         data_directory=directory,
-        cluster_id=settings.public_key,
+        cluster_id=settings.cluster_id,
         peer_addresses=etcd_addresses,
         ca_certificate_file=settings.ca_certificate_file,
         certificate_file=settings.certificate_file,
@@ -129,7 +129,7 @@ async def serve_metadata(settings: NodeSettings, data_directory: Path, bootstrap
             *ChunkEndpoints(pages, reader, fence).get_routes(),
             *DatasetEndpoints(catalog, manifests, signer, http, metadata.addresses).get_routes(),
             *ClusterEndpoints(settings, store, catalog, fence, monitor, http).get_routes(),
-            *BackupEndpoints(store, settings.public_key).get_routes(),
+            *BackupEndpoints(store, settings.cluster_id).get_routes(),
             *tokens.get_routes(),
         ]
         metric_sources: list[MetricSource] = [

@@ -61,6 +61,8 @@ class TokenEndpoints:
         verifier: TokenVerifier,
     ) -> None:
         self._replica_names = {replica.name for replica in settings.replicas}
+        # A rotation of the keys invalidates all tokens, so it starts a new list.
+        self._token_prefix = TOKEN_PREFIX + (f"{settings.public_key}/" if settings.first_public_key else "")
         self._store = store
         self._catalog = catalog
         self._signer = signer
@@ -134,7 +136,7 @@ class TokenEndpoints:
             token_id=token_id,
             issued_at=max(now, self._verifier.revocations.get(get_user_key(message.subject), 0) + 1),
         )
-        key = TOKEN_PREFIX + token_id
+        key = self._token_prefix + token_id
         if await self._store.commit({key: ABSENT}, {key: msgspec.msgpack.encode(claims)}):
             details = {"token_id": token_id, "role": claims.role, "user": claims.subject}
             logger.info("created a token", extra={**details, "requester": get_claims(request).subject})
@@ -143,7 +145,8 @@ class TokenEndpoints:
         return create_response(self._signer.sign_claims(claims))
 
     async def _load_tokens(self) -> dict[str, Claims]:
-        tokens = (decode_record(record, Claims) for record in await self._store.get_range(TOKEN_PREFIX))
+        records = await self._store.get_range(self._token_prefix)
+        tokens = (decode_record(record, Claims) for record in records)
         return {claims.token_id: claims for claims in tokens}
 
     async def _list_tokens(self, request: web.Request) -> web.Response:

@@ -31,7 +31,7 @@ MEMORY_RELEASE_INTERVAL_SECONDS = 10
 def claim_data_directory(settings: NodeSettings, data_directory: Path) -> None:
     """Refuse the data of another node, cluster or format version."""
     path = data_directory / IDENTITY_FILE_NAME
-    identity = {"format_version": DATA_FORMAT_VERSION, "cluster": settings.public_key, "name": settings.name}
+    identity = {"format_version": DATA_FORMAT_VERSION, "cluster": settings.cluster_id, "name": settings.name}
     expected = msgspec.json.encode(identity)
     actual = path.read_bytes() if path.exists() else expected
     # A checksum tells a damaged file, which is written again, from another node's.

@@ -41,12 +41,17 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     role: NodeRole
     address: Address
     listen_address: Address | None = None  # By default `address`.
-    public_key: HexKey  # Verifies tokens, and identifies the cluster.
+    public_key: HexKey  # Verifies tokens.
+    first_public_key: HexKey | None = None  # Set once the keys have been rotated.
     signing_key: HexKey | None = None  # Metadata replicas only.
     token: str
     replicas: list[Replica]
     tuning: Tuning = Tuning()
     directory: str = ""  # Set on loading.
+
+    @property
+    def cluster_id(self) -> str:
+        return self.first_public_key or self.public_key
 
     @property
     def ca_certificate_file(self) -> Path:
