@@ -8,7 +8,7 @@ import pinch
 SOURCE_DIRECTORY = Path(pinch.__file__).parent
 DECISION_LAYERS = ["errors", "model", "scheduler", "inference", "predictors", "simulator"]
 SHARED_LAYERS = ["config", "system", "transport"]
-WORKER_LAYERS = ["ipc", "reports", "agent", "shared_agent", "client", "mount", "launcher"]
+WORKER_LAYERS = ["ipc", "reports", "agent", "shared_agent", "client", "exit_hook", "mount", "launcher"]
 SERVER_LAYERS = ["node", "storage", "metadata"]
 COMMAND_LAYERS = ["cluster", "publisher", "datasets", "planning", "doctor", "demo", "cli"]
 LAYERS = [*DECISION_LAYERS, *SHARED_LAYERS, *WORKER_LAYERS, *SERVER_LAYERS, *COMMAND_LAYERS]
