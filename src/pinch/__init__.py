@@ -1,10 +1,8 @@
 """Run unmodified analyses on workers far smaller than their datasets."""
 
-import atexit
-import os
-import sys
 from typing import TYPE_CHECKING
 
+from pinch import exit_hook  # noqa: F401
 from pinch.errors import (
     AdmissionError,
     AuthorizationError,
@@ -30,15 +28,6 @@ __all__ = [
     "UsageError",
     "open",
 ]
-
-
-@atexit.register
-def _finish_run_of_workers() -> None:
-    """A script whose multiprocessing workers do all the reading has no other exit handler."""
-    if "multiprocessing.util" in sys.modules and "PINCH_AGENT" not in os.environ:
-        from pinch.client.process_tree import call_after_workers, finish_tree_run
-
-        call_after_workers(finish_tree_run, os.getpid())
 
 
 def __getattr__(name: str) -> object:

@@ -40,7 +40,7 @@ class Channel:
     ) -> None:
         """`on_wait` is called before each wait for a reply and periodically during it. It may raise.
 
-        `on_error` is called with each error that `call` is about to raise.
+        `on_error` is called with each PinchError that the constructor or a method is about to raise.
         """
         self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         self._socket.settimeout(None)
@@ -52,8 +52,12 @@ class Channel:
             self._socket.connect("\0" + address)
             packet, self.descriptors, _, _ = socket.recv_fds(self._socket, MAX_MESSAGE_BYTES, 2)
         except ConnectionError:
-            raise AgentLostError from None
-        self.greeting = check_reply(decode_packet(packet)[1], Greeting)
+            packet = b""
+        try:
+            self.greeting = check_reply(decode_packet(packet)[1], Greeting)
+        except PinchError as error:
+            on_error(error)
+            raise
 
     def __del__(self) -> None:
         self._socket.close()
@@ -70,7 +74,9 @@ class Channel:
         try:
             self._socket.send(encode_packet((request_id, message)), socket.MSG_NOSIGNAL)
         except ConnectionError:
-            raise AgentLostError from None
+            error = AgentLostError()
+            self._on_error(error)
+            raise error from None
 
     def call(self, message: Request, reply_type: type[ExpectedReply], request_id: int = 0) -> ExpectedReply:
         # A signal handler can interrupt a call or nest another, so replies are matched by their ID.
