@@ -39,6 +39,7 @@ BATCH_SECONDS = 0.025  # How long predicted reads are collected before they are 
 POLL_SECONDS = 0.001
 FETCH_TIMEOUT_SECONDS = 2
 MAX_PREFETCH_BLOCKS = 64
+MAX_PLAN_COUNT = 4
 # Isolated from the working directory, the environment and .pth files, but with the agent's import path.
 BOOTSTRAP = (
     "import sys; sys.path = sys.argv[1:]; from pinch.inference.process import serve_agent; serve_agent()"
@@ -228,13 +229,17 @@ class InferenceHost:
         scheduler = self._services.scheduler
         blocks = min(sum(count_blocks(length) + 1 for _, _, length in extents), MAX_PREFETCH_BLOCKS)
         prediction = Prediction(
-            "layout", Priority.READ, iter(extents), blocks, min_window_blocks=blocks, waste_penalty=0
+            "layout",
+            Priority.READ,
+            iter(extents),
+            blocks,
+            ignores_source_accuracy=True,  # The analysis need not read these blocks.
+            min_window_blocks=blocks,
+            waste_penalty=0,
         )
         plan = scheduler.start_plan(prediction, self._session.file_id_base)
-        # The analysis need not read these blocks, so the source's record does not apply.
-        plan.credit = blocks
         self._plans.append(plan)
-        if len(self._plans) > 4:
+        if len(self._plans) > MAX_PLAN_COUNT:
             scheduler.cancel_plan(self._plans.pop(0))
         self._services.schedule_step()
         return plan

@@ -23,7 +23,7 @@ MAX_TRACK_COUNT = 16
 MAX_MODEL_COUNT = 6  # For one target: streams may each follow their own group.
 TRANSFER_SOURCE_COUNT = 3
 MAX_CHECK_INTERVAL = 128  # Visits between two fits of a model that predicts well.
-EAGER_SEARCH_COUNT = 12  # After this many fruitless searches, the interval between them grows.
+EAGER_SEARCH_COUNT = 12  # After this many searches without a result, the interval between them grows.
 ESTABLISHED_BITS = 40
 MAX_FOLLOW_COUNT = 6  # Fits with an established relation alone, before others are searched.
 LOAD_COUNTS = (6, 12)  # A large index is scanned in steps, with a forecast after each.
@@ -43,7 +43,7 @@ class Track:
     selection_start_count: int = 0  # The visit count at which the selection last changed.
     next_check_count: int = 0
     next_search_count: int = 2
-    doubt_count: int = 0  # Fits since the last that gave good evidence.
+    inconclusive_fit_count: int = 0  # Fits since the last that gave good evidence.
     earlier_visit_count: int = 0  # Of the targets from which its model was carried over.
     successor_extents: list[Extent] | None = None
 
@@ -95,18 +95,20 @@ class Engine:
 
     def _update_track(self, track: Track) -> Iterator[Forecast]:
         history = track.history
-        is_surprised = history.take_surprise()
+        has_misprediction = history.take_misprediction()
         count, previous = history.visit_count, track.model
-        if not history.visits or not (is_surprised or (previous and count >= track.next_check_count)):
+        if not history.visits or not (has_misprediction or (previous and count >= track.next_check_count)):
             return
         may_search = count >= track.next_search_count
-        if not may_search and track.doubt_count > EAGER_SEARCH_COUNT:
+        if not may_search and track.inconclusive_fit_count > EAGER_SEARCH_COUNT:
             return
         track.next_check_count = count + 4
         if may_search:
-            track.doubt_count += 1
-            track.next_search_count = count + 1 + max(track.doubt_count - EAGER_SEARCH_COUNT, 0) ** 2 // 4
-        search = Search(self._catalog, self._cache, history, is_surprised)
+            track.inconclusive_fit_count += 1
+            track.next_search_count = (
+                count + 1 + max(track.inconclusive_fit_count - EAGER_SEARCH_COUNT, 0) ** 2 // 4
+            )
+        search = Search(self._catalog, self._cache, history, has_misprediction)
         previous = next(
             (model for model in reversed(track.models.values()) if model.stream == history.stream), previous
         )
@@ -116,18 +118,20 @@ class Engine:
         if (
             may_search
             and not is_conclusive(best)
-            and not (is_established and track.doubt_count <= MAX_FOLLOW_COUNT)
+            and not (is_established and track.inconclusive_fit_count <= MAX_FOLLOW_COUNT)
         ):
             rival = search.search_models()
             # Each further search is one more chance of a coincidence.
             required_bits = (
-                CONCLUSIVE_BITS / 2 if is_established else MIN_EVIDENCE_BITS + track.doubt_count // 3
+                CONCLUSIVE_BITS / 2
+                if is_established
+                else MIN_EVIDENCE_BITS + track.inconclusive_fit_count // 3
             )
             best = choose_best([best, rival if rival and rival.bits >= required_bits else None])
         if best is None:
             return
         if best.bits >= CONCLUSIVE_BITS / 2:
-            track.doubt_count = track.next_search_count = 0
+            track.inconclusive_fit_count = track.next_search_count = 0
         track.best_bits = max(track.best_bits, best.bits)
         table = search.get_table(best.evidence.page.table_rows)
         yield from self._issue_forecasts(track, create_model(best, previous, history, table))

@@ -63,12 +63,12 @@ def is_conclusive(candidate: Candidate | None) -> bool:
 
 
 class Search:
-    def __init__(self, catalog: Catalog, cache: PageCache, history: History, is_surprised: bool) -> None:
+    def __init__(self, catalog: Catalog, cache: PageCache, history: History, has_misprediction: bool) -> None:
         self._catalog = catalog
         self._cache = cache
         self._history = history
         self._target = history.target
-        self._is_surprised = is_surprised
+        self._has_misprediction = has_misprediction
         self._views: dict[int, tuple[View, Array]] = {}
         self._tables = catalog.get_tables(
             lambda column: (
@@ -93,9 +93,13 @@ class Search:
             min_rank = max(model.next_rank - REORDER_ROWS, 0) if page.start == model.page.start else 0
             same = score_selection(evidence, selection, 0, min_rank)
             candidates.append(same)
-            if selection.group_column is not None and self._is_surprised:
+            if selection.group_column is not None and self._has_misprediction:
                 candidates.append(score_groups(evidence, selection.group_column, selection))
-            if self._is_surprised or not is_conclusive(same) or (same and same.alignment.skipped_count > 1):
+            if (
+                self._has_misprediction
+                or not is_conclusive(same)
+                or (same and same.alignment.skipped_count > 1)
+            ):
                 candidates.append(search_selections(evidence, self.get_table(page.table_rows)))
             if is_conclusive(choose_best(candidates)):
                 break
@@ -124,7 +128,7 @@ class Search:
     def _get_view(self, axis: int) -> tuple[View, Array]:
         if axis not in self._views:
             view = self._history.create_view(axis)
-            self._views[axis] = view, view.get_focus(self._is_surprised)
+            self._views[axis] = view, view.get_focus(self._has_misprediction)
         return self._views[axis]
 
     def _create_evidence(self, relation: Relation, page: Page) -> Evidence:

@@ -16,7 +16,7 @@ MAX_CELL_COUNT = 1024
 SCORED_VISIT_COUNT = 32
 NEIGHBOR_AGES = 8
 MIN_JOINED_CELLS = 4
-MAX_SURPRISE_COUNT = 4  # For one visit that keeps growing.
+MAX_MISPREDICTION_COUNT = 4  # For one visit that keeps growing.
 MAX_MINOR_BYTES = 8 << 10
 PAGE_BYTES = 4096
 UNCOVERED = -1
@@ -34,7 +34,7 @@ class Visit:
     stream: int
     is_predicted: bool | None
     cell: Cell = ()
-    surprise_count: int = 0
+    misprediction_count: int = 0
 
     def touches(self, start: int, stop: int) -> bool:
         return start <= self.stop and self.start <= stop
@@ -95,11 +95,11 @@ class View:
         spacing = int(np.gcd.reduce((starts[:-1] if len(starts) > 3 else starts) - starts[0]))
         return spacing, int(starts[0]) % max(spacing, 1)
 
-    def get_focus(self, is_surprised: bool) -> Array:
+    def get_focus(self, has_misprediction: bool) -> Array:
         """Return the ages at which a hypothesis may end."""
         count = min(self.scored_count, NEIGHBOR_AGES)
         is_focus = (self.is_major & (self.is_own | bool(self.cell_size)))[:count]
-        if is_surprised:
+        if has_misprediction:
             # If the newest visit was predicted, the reader has moved on along its sequence.
             is_newest = (is_focus.cumsum() == 1) & bool(self.visits[int(is_focus.argmax())].is_predicted)
             is_focus &= is_newest | [visit.is_predicted is False for visit in self.visits[:count]]
@@ -167,21 +167,21 @@ class History:
             for cell in position:
                 self._add_visit(Visit(0, 0, read.stream, read.is_predicted, cell))
 
-    def take_surprise(self) -> bool:
+    def take_misprediction(self) -> bool:
         """Return whether a visit since the last call was wholly unpredicted, and turn to its stream."""
         visits, self._new_visits = self._new_visits, []
         minor_length = self._get_minor_length()
         visits = [visit for visit in visits if visit.cell or visit.stop - visit.start > minor_length]
-        surprises = [
+        mispredicted = [
             visit
             for visit in visits
-            if visit.is_predicted is False and visit.surprise_count < MAX_SURPRISE_COUNT
+            if visit.is_predicted is False and visit.misprediction_count < MAX_MISPREDICTION_COUNT
         ]
-        for visit in surprises:
-            visit.surprise_count += 1
+        for visit in mispredicted:
+            visit.misprediction_count += 1
         if visits:
-            self.stream = (surprises or visits)[-1].stream
-        return bool(surprises)
+            self.stream = (mispredicted or visits)[-1].stream
+        return bool(mispredicted)
 
     def mark_cached(self, ages: Array, positions: Array) -> None:
         """Set the age CACHED where only a visit older than a view's covers a position."""

@@ -62,7 +62,7 @@ class IndexPredictor:
             self._limit_credit(plan)
             if plan.credit >= TRUSTED_BLOCKS // 2 and plan.accuracy > MIN_FOLLOWING_ACCURACY:
                 self._last_match = get_target_key(access.file), self._context.scheduler.access_index
-                self._cancel_coincidences(matched_plans)
+                self._cancel_spurious_plans(matched_plans)
         if not self._is_useful and self._has_index and self._context.runs.current.access_count == 1:
             # Zarr's chunks and an HDF5 file's header start at offset 0.
             path = self._path
@@ -121,6 +121,7 @@ class IndexPredictor:
             self._resolve_extents(extents),
             min(blocks, MAX_INITIAL_BLOCKS),
             is_exhaustive=True,
+            ignores_source_accuracy=True,  # Being replaced early says nothing against a forecast.
             min_reorder_count=forecast.reorder_count,
         )
         replaced = [self._plans.pop(key) for key in forecast.replaced_ids if key in self._plans]
@@ -128,8 +129,6 @@ class IndexPredictor:
         if len(self._plans) >= MAX_PLAN_COUNT:
             replaced.append(self._plans.pop(next(iter(self._plans))))
         plan = self._plans[forecast.forecast_id] = self._context.start_plan(prediction)
-        # Being replaced early says nothing against a forecast, so the source's record does not apply.
-        plan.credit = prediction.initial_blocks
         for other in replaced:
             if forecast.is_continuation and other.accuracy > CARRIED_CREDIT_ACCURACY:
                 plan.credit = max(plan.credit, other.credit)
@@ -146,7 +145,7 @@ class IndexPredictor:
             self._has_index = True
             touch_entry(self._index_reads, self._path, lambda: read, MAX_INDEX_FILE_COUNT)
 
-    def _cancel_coincidences(self, matched_plans: list[Plan]) -> None:
+    def _cancel_spurious_plans(self, matched_plans: list[Plan]) -> None:
         """Popular chunks keep confirming replay plans, and dense reads keep confirming scans."""
         for plan in matched_plans:
             is_scan = plan.prediction.source in ("readahead", "stream")

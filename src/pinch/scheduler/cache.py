@@ -94,7 +94,7 @@ class Cache:
         else:
             return
         if queue.discard(key):
-            queue.add(key, self._get_next_use(key), key in self._frequent)
+            self._enqueue_block(queue, key)
 
     def start_transfer(self, key: int, is_demand: bool) -> None:
         """Bring an absent block to memory. `available_count` must be positive."""
@@ -150,7 +150,7 @@ class Cache:
         if is_written and key not in self._pin_counts:
             self.free_slots.append(self.slots.pop(key))
             self.disk_slots[key] = disk_slot
-            self._disk_evictable.add(key, self._get_next_use(key), key in self._frequent)
+            self._enqueue_block(self._disk_evictable, key)
             return
         self._free_disk_slots.append(disk_slot)
         if key not in self._pin_counts:
@@ -174,7 +174,10 @@ class Cache:
             if key not in self.disk_slots:
                 self._forget(key)
         elif key not in self.in_flight and key not in self.spilling:
-            self.evictable.add(key, self._get_next_use(key), key in self._frequent)
+            self._enqueue_block(self.evictable, key)
+
+    def _enqueue_block(self, queue: EvictionQueue, key: int) -> None:
+        queue.add(key, self._get_next_use(key), key in self._frequent)
 
     def _drop(self, key: int) -> None:
         self.free_slots.append(self.slots.pop(key))

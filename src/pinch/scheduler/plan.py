@@ -27,6 +27,7 @@ class Prediction:
     # that is behind omits them. Only the other reads then determine the reader's position.
     may_omit_hits: bool = False
     is_persistent: bool = False  # Keep it however long the reader does something else.
+    ignores_source_accuracy: bool = False  # It gets `initial_blocks` even if the last plans were wrong.
     min_reorder_count: int = 3  # An entry expires after this many accesses have matched later entries.
     initial_accuracy: float = 1
     min_window_blocks: int = 0  # Prefetch this far, credit permitting, however slow the reader is.

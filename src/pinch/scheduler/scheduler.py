@@ -78,7 +78,7 @@ class Scheduler:
         statistics = self.statistics.setdefault(prediction.source, SourceStatistics())
         # What a plan has prefetched when the reader leaves it is wasted, so short-lived plans grow slowly.
         plan.growth *= min(max(statistics.accuracy / 0.8, 0.5), 1)
-        if statistics.accuracy < MIN_SOURCE_ACCURACY:
+        if statistics.accuracy < MIN_SOURCE_ACCURACY and not prediction.ignores_source_accuracy:
             plan.credit = 0  # The plan is still followed, and earns credit if it is right.
         if len(self.plans) >= MAX_PLAN_COUNT:
             self.cancel_plan(
