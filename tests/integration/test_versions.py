@@ -90,10 +90,27 @@ def test_datalad_tree_publishes_its_annexed_content(cluster, tmp_path):
     (tmp_path / "sub-01/anat/T2w.nii").symlink_to("../../.git/annex/objects/ab/cd/MD5E-s9--1.nii")
     name = create_dataset_name()
     assert "datalad get" in cluster.run_pinch("publish", tmp_path, name, check=False).stderr
-    exclusions = ["--exclude", ".git", "--exclude", "sub-*/anat/T2*"]
+    exclusions = ["--exclude", "sub-*/anat/T2*"]
     assert run_json(cluster, "publish", tmp_path, name, *exclusions)[1]["file_count"] == 1
     assert cluster.read_files(name) == {"sub-01/anat/T1w.nii": data}
     assert run_json(cluster, "verify", name, tmp_path, *exclusions)[1]["differences"] == []
+
+
+def test_git_repositories_are_published_only_on_request(cluster, tmp_path):
+    files = {".gitattributes": b"* annex.backend=MD5E", "sub-01/data.git": b"data"}
+    repositories = {".git/config": b"url = https://ada:secret@example.org", "sub-01/.git": b"gitdir: ../.git"}
+    write_tree(tmp_path, files | repositories)
+    name = create_dataset_name()
+    result = cluster.run_pinch("publish", tmp_path, name, "--json")
+    assert "skipped .git and 1 more .git (see --include-git)" in result.stderr
+    assert json.loads(result.stdout)["skipped_repositories"] == [".git", "sub-01/.git"]
+    assert cluster.read_files(name) == files
+
+    assert "skipped" not in cluster.run_pinch("publish", tmp_path, name, "--include-git").stderr
+    assert cluster.read_files(name) == files | repositories
+    (tmp_path / ".git/config").write_bytes(b"changed")
+    assert run_json(cluster, "verify", f"{name}@1", tmp_path)[0] == 0
+    assert run_json(cluster, "verify", f"{name}@2", tmp_path)[0] == 1
 
 
 def test_verify_compares_a_directory_by_content(cluster, tmp_path):

@@ -8,6 +8,7 @@ import click
 
 from pinch.cli._datasets import (
     exclude_option,
+    format_path,
     interrupt_on_sigterm,
     json_option,
     processes_option,
@@ -25,6 +26,9 @@ from pinch.publisher.publish import PublishResult, publish_directory
 @click.argument("source_directory", type=click.Path(), callback=refuse_empty_path)
 @click.argument("name")
 @exclude_option
+@click.option(
+    "--include-git", is_flag=True, help="Also publish each .git, with its history and any credentials in it."
+)
 @processes_option
 @timeout_option
 @json_option
@@ -32,6 +36,7 @@ def command(
     source_directory: str,
     name: str,
     exclude: tuple[str, ...],
+    include_git: bool,
     processes: int | None,
     timeout: float,
     as_json: bool,
@@ -48,6 +53,9 @@ def command(
     def print_result(result: PublishResult) -> None:
         version = result.version
         progress_bar.close()
+        if paths := result.skipped_repositories:
+            others = f" and {len(paths) - 1} more .git" if len(paths) > 1 else ""
+            click.echo(f"pinch: skipped {format_path(paths[0])}{others} (see --include-git)", err=True)
         click.echo(
             f"pinch: {'published' if result.is_new else 'already published as'} {version.label}: "
             f"{version.file_count} files, {format_size(version.size)}; "
@@ -63,6 +71,7 @@ def command(
                     "file_count": version.file_count,
                     "is_new": result.is_new,
                     "uploaded_bytes": result.uploaded_bytes,
+                    "skipped_repositories": list(map(format_path, result.skipped_repositories)),
                 }
             )
         else:
@@ -74,6 +83,7 @@ def command(
             Path(source_directory),
             name,
             exclude_patterns=exclude,
+            includes_git=include_git,
             process_count=processes,
             timeout_seconds=timeout,
             report_progress=progress_bar.enter_context(show_progress()),

@@ -23,7 +23,7 @@ from pinch.datasets.directory import FileState, compare_directory, create_select
 from pinch.datasets.replicas import Problem, ProblemKind, verify_replicas
 from pinch.datasets.tree import VersionTree
 from pinch.model.names import format_size, parse_location
-from pinch.publisher.source import create_exclusion_filter
+from pinch.publisher.source import create_exclusion_filter, is_git_repository
 
 
 async def print_bad_replicas(
@@ -76,6 +76,8 @@ async def print_differences(
     printer = RecordPrinter("differences", as_json)
 
     def print_difference(path: bytes, state: FileState) -> None:
+        if state == FileState.EXTRA and is_git_repository(path):  # A publish skips it.
+            return
         kind = state.name.lower()
         counts[kind] += 1
         printer.print_record(

@@ -34,6 +34,7 @@ from pinch.publisher.manifest_writer import ManifestWriter
 from pinch.publisher.source import (
     create_exclusion_filter,
     create_source_error,
+    is_git_repository,
     scan_tree,
     verify_tree,
     wait_for_timestamp_tick,
@@ -56,6 +57,7 @@ class PublishResult(NamedTuple):
     version: Version
     is_new: bool  # False if the tree equals the latest version, or the result of an interrupted attempt.
     uploaded_bytes: int
+    skipped_repositories: list[bytes]  # Relative paths, sorted.
 
 
 def publish_directory(
@@ -64,6 +66,7 @@ def publish_directory(
     dataset_name: str,
     *,
     exclude_patterns: Collection[str] = (),
+    includes_git: bool = False,
     process_count: int | None = None,
     timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     report_progress: ProgressCallback = lambda step, done_bytes, total_bytes: None,
@@ -76,7 +79,16 @@ def publish_directory(
     """
     parse_dataset_name(dataset_name)
     root = os.fsencode(source_directory.absolute())
-    is_excluded = create_exclusion_filter(exclude_patterns)
+    matches_pattern = create_exclusion_filter(exclude_patterns)
+    skipped_repositories = set()
+
+    def is_excluded(path: bytes) -> bool:
+        if matches_pattern(path):
+            return True
+        if is_skipped := not includes_git and is_git_repository(path):
+            skipped_repositories.add(path)
+        return is_skipped
+
     with open_spool() as database:
         report_progress("scanning", 0, 0)
         files = FileTable(database, scan_tree(root, is_excluded))
@@ -91,7 +103,7 @@ def publish_directory(
                 dataset_name,
                 timeout_seconds,
                 report_progress,
-            ).run(is_excluded, acknowledge),
+            ).run(is_excluded, sorted(skipped_repositories), acknowledge),
             config,
         )
 
@@ -124,7 +136,10 @@ class _Publish:
         self._may_be_committed = False
 
     async def run(
-        self, is_excluded: Callable[[bytes], bool], acknowledge: Callable[[PublishResult], None]
+        self,
+        is_excluded: Callable[[bytes], bool],
+        skipped_repositories: list[bytes],
+        acknowledge: Callable[[PublishResult], None],
     ) -> PublishResult:
         await self._register_publish()
         try:
@@ -141,7 +156,7 @@ class _Publish:
             if not self._may_be_committed:
                 await self._end_publish()
             raise
-        published = PublishResult(result.version, result.is_new, self._uploaded_bytes)
+        published = PublishResult(result.version, result.is_new, self._uploaded_bytes, skipped_repositories)
         acknowledge(published)
         await self._end_publish()
         return published

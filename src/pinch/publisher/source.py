@@ -59,6 +59,11 @@ def create_exclusion_filter(patterns: Collection[str]) -> Callable[[bytes], bool
     return lambda path: bool(paths.match(text := os.fsdecode(path)) or names.match(text.rpartition("/")[2]))
 
 
+def is_git_repository(path: bytes) -> bool:
+    """It holds remote URLs, which may have credentials, deleted files, and every annexed file once more."""
+    return os.path.basename(path) == b".git"
+
+
 def scan_tree(root: bytes, is_excluded: Callable[[bytes], bool]) -> Iterator[SourceFile]:
     """Yield the root and everything below it, following symlinks, depth first and sorted by name."""
     stack: list[tuple[bytes, tuple[tuple[int, int], ...]]] = [(b"", ())]
