@@ -1,4 +1,4 @@
-"""The procedures of docs/operations.md. The tests share one deployment, and each leaves it healthy."""
+"""The procedures of docs/runbooks.md. The tests share one deployment, and each leaves it healthy."""
 
 import itertools
 import json
@@ -7,8 +7,11 @@ import subprocess
 
 import msgspec
 import pytest
+from cryptography import x509
+from cryptography.exceptions import InvalidSignature
 
 from pinch.cluster.provisioning import load_credentials
+from pinch.node.settings import load_node_settings
 from pinch.publisher.publish import publish_directory
 from pinch.transport.status import ConflictError
 from tests.support.cluster import create_dataset_name
@@ -139,6 +142,51 @@ def test_upgrade_one_node_at_a_time(deployment):
             assert run.read_files() == read_files(deployment, "study") == FILES
             deployment.start_nodes(name)
             deployment.wait_until_healthy()
+
+
+def test_rotation_keeps_data_settings_and_backups_and_invalidates_old_credentials(deployment, tmp_path):
+    names = list(deployment.processes)
+    old_credentials = load_credentials(deployment.cluster_directory)
+    old_config = deployment.config
+    token = deployment.run_pinch("token", "create", "--role=admin", "--user=bob").stdout.strip()
+    backup_file = deployment.run_pinch("metadata", "backup", tmp_path).stdout.strip()
+    node_directory = deployment.cluster_directory / "nodes" / list_storage_names(deployment)[0]
+    with (node_directory / "node.toml").open("a") as file:
+        file.write("scrub_interval_seconds = 999\n")  # The file ends with the table [tuning].
+    assert deployment.run_pinch(
+        "cluster", "rotate-keys", deployment.cluster_directory, check=False
+    ).returncode
+    assert load_credentials(deployment.cluster_directory) == old_credentials
+
+    deployment.stop_nodes(*names)
+    for _ in range(2):
+        deployment.run_pinch("cluster", "rotate-keys", deployment.cluster_directory, "--yes")
+    for name in names:
+        deployment.join_node(name)
+    deployment.start_nodes(*names)
+    status = deployment.wait_until_healthy()
+
+    assert read_files(deployment, "study") == FILES
+    assert load_node_settings(node_directory).tuning.scrub_interval_seconds == 999
+    forged_token = old_credentials.create_admin_config().token
+    for node in status["metadata_replicas"] + status["storage_nodes"]:
+        for old_token in (token, old_config.token, forged_token):
+            assert (
+                send_request(deployment.config, node["address"], "GET", "/v1/map", token=old_token)[0] == 401
+            )
+    for name in names:
+        certificate_file = deployment.get_root(name) / "etc/pinch" / name / "certificate.pem"
+        certificate = x509.load_pem_x509_certificate(certificate_file.read_bytes())
+        old_ca, new_ca = (
+            x509.load_pem_x509_certificate(config.ca_certificate.encode())
+            for config in (old_config, deployment.config)
+        )
+        certificate.verify_directly_issued_by(new_ca)
+        with pytest.raises(InvalidSignature):
+            certificate.verify_directly_issued_by(old_ca)
+    assert json.loads(deployment.run_pinch("token", "list", "--all", "--json").stdout) == []
+    # The backup is still of this cluster, so only the live catalog prevents its restore.
+    assert "is in use" in deployment.run_pinch("metadata", "restore", backup_file, check=False).stderr
 
 
 def test_restore_reuses_no_number_and_keeps_later_chunks_placement_and_revocations(deployment, tmp_path):

@@ -19,6 +19,7 @@ from pinch.cluster.provisioning import (
     create_cluster_directory,
     create_replica,
     get_node_directory,
+    rotate_keys,
 )
 from pinch.config import load_client_config
 from pinch.errors import UsageError
@@ -93,6 +94,22 @@ def create_cluster(directory: Path, addresses: tuple[str, ...]) -> None:
         ("NAME", "ADDRESS", "NODE DIRECTORY"),
         ((item.name, item.address, get_node_directory(directory, item.name)) for item in replicas),
     )
+
+
+@command.command("rotate-keys")
+@click.argument("directory", type=click.Path(path_type=Path, file_okay=False, exists=True))
+@click.confirmation_option(
+    prompt="Every node must then be installed again, and every token replaced. Continue?",
+    help="Do not ask for confirmation.",
+)
+def rotate_cluster_keys(directory: Path) -> None:
+    """Replace the CA, the token signing key and all certificates and tokens in DIRECTORY. The data stays.
+
+    Stop every node first. Prints the node directories to install.
+    """
+    with lock_directory(directory), report_file_errors():
+        for node_directory in rotate_keys(directory):
+            click.echo(node_directory)
 
 
 @command.command("status")

@@ -74,7 +74,7 @@ def install_node(settings: NodeSettings, data_directory: Path, user: str, bootst
         for path in (CONFIGURATION_DIRECTORY / settings.name, UNIT_DIRECTORY, data_directory)
     )
     if (node_directory / SETTINGS_FILE_NAME).exists() and (
-        load_node_settings(node_directory).public_key != settings.public_key
+        load_node_settings(node_directory).cluster_id != settings.cluster_id
     ):
         raise UsageError(f"{node_directory} belongs to another cluster")
     existing_names = set(os.listdir(data_directory)) - {"lost+found"} if data_directory.exists() else set()

@@ -14,7 +14,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 from pinch.errors import FormatError, UsageError
 
 # Validity depends on no clock, so a node whose clock is wrong still connects. The end date is
-# RFC 5280's value for "no expiration". To revoke a certificate, replace the CA.
+# RFC 5280's value for "no expiration". `pinch cluster rotate-keys` replaces them all.
 NOT_VALID_BEFORE = datetime(1970, 1, 1, tzinfo=UTC)
 NOT_VALID_AFTER = datetime(9999, 12, 31, 23, 59, 59, tzinfo=UTC)
 
