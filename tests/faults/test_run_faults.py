@@ -1,6 +1,7 @@
 import hashlib
 import os
 import signal
+import time
 
 import pytest
 
@@ -44,8 +45,8 @@ def published(create_cluster):
     return cluster, cluster.publish_files({"data.bin": CONTENT})
 
 
-def start_stalled_analysis(cluster, version, tmp_path):
-    analysis = Analysis(cluster, version.label, READ_TWICE, tmp_path, OPTIONS)
+def start_stalled_analysis(cluster, version, tmp_path, *options):
+    analysis = Analysis(cluster, version.label, READ_TWICE, tmp_path, [*OPTIONS, *options])
     analysis.process.stdout.readline()
     cluster.kill_nodes(*cluster.storage_names)
     analysis.process.stdin.write("\n")
@@ -87,6 +88,18 @@ def test_run_waits_for_both_replicas_to_return(published, tmp_path):
     cluster, version = published
     analysis = start_stalled_analysis(cluster, version, tmp_path)
     cluster.start_nodes()
+    assert analysis.finish().stdout.strip() == hashlib.sha256(CONTENT).hexdigest()
+
+
+def test_suspension_does_not_count_towards_the_stall_timeout(published, tmp_path):
+    cluster, version = published
+    analysis = start_stalled_analysis(cluster, version, tmp_path, "--stall-timeout", "15")
+    agent = analysis.get_children()[0]
+    agent.suspend()
+    deadline = time.monotonic() + 11
+    cluster.start_nodes()
+    time.sleep(max(deadline - time.monotonic(), 0))
+    agent.resume()
     assert analysis.finish().stdout.strip() == hashlib.sha256(CONTENT).hexdigest()
 
 

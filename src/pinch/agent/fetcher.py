@@ -24,6 +24,7 @@ CONNECTION_TIMEOUT_SECONDS = 5
 MAX_LATENCY_SECONDS = 4
 HEDGE_BACKOFF = 1.25
 STALL_NOTICE_SECONDS = 5
+MIN_SUSPENSION_SECONDS = 0.25
 # A new connection costs as much time as this many queued blocks.
 COLD_CONNECTION_BLOCKS = 32
 MAX_RETRY_BLOCKS = 256
@@ -190,7 +191,7 @@ class Fetcher:
         if attempt.delivered_bytes:
             for source in transfer.active_sources:
                 if source.fingerprint:  # The peer has lost to a hedge.
-                    source.avoid_until = max(source.avoid_until, now + HOLDER_AVOIDANCE_SECONDS)
+                    source.extend_avoidance(now + HOLDER_AVOIDANCE_SECONDS)
 
     def _record_replica_failure(self, attempt: Attempt, name: str, error: str, now: float) -> None:
         transfer, source = attempt.transfer, attempt.route.source
@@ -219,9 +220,7 @@ class Fetcher:
             self.sharing.record_unreachable_peer(now)
         if has_failed:
             is_corrupt = attempt.status == 200 and not attempt.is_transient
-            source.avoid_until = max(
-                source.avoid_until, math.inf if is_corrupt else now + HOLDER_AVOIDANCE_SECONDS
-            )
+            source.extend_avoidance(math.inf if is_corrupt else now + HOLDER_AVOIDANCE_SECONDS)
 
     def _end_round(self, transfer: Transfer) -> None:
         now = time.monotonic()
@@ -253,6 +252,8 @@ class Fetcher:
         now = time.monotonic()
         # While this process waited for a CPU, responses may have arrived that it has not read.
         lag_seconds = max(now - (self._check_time or now), 0)
+        if lag_seconds > MIN_SUSPENSION_SECONDS:
+            self._extend_stall_timeouts(lag_seconds)
         silence_limit = max(MIN_SILENCE_SECONDS, 3 * self._latency_seconds) + lag_seconds
         silent_sources = set()
         for source, connection, silence in self._sources.list_silences():
@@ -270,6 +271,12 @@ class Fetcher:
         if self._transfers:
             self._schedule_check()
 
+    def _extend_stall_timeouts(self, suspended_seconds: float) -> None:
+        """A job that was suspended could not ask any node meanwhile."""
+        for transfer in self._transfers:
+            if transfer.awaited_since is not None:
+                transfer.awaited_since += suspended_seconds
+
     def _check_transfer(
         self, transfer: Transfer, now: float, silence_limit: float, silent: set[Source]
     ) -> None:
@@ -282,6 +289,10 @@ class Fetcher:
                 transfer.receiver.report_stall(transfer.errors, is_final)
             if is_final:
                 self._end_transfer(transfer)
+                return
+            # However slow or costly hedging is, a run does not fail before every replica has been asked.
+            is_expiring = now - transfer.awaited_since > self._stall_timeout / 2
+            if is_expiring and not transfer.round_count and self._start_attempt(transfer):
                 return
         block_count = len(transfer.missing_indexes)
         if transfer in self._retry_times:

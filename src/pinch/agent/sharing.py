@@ -104,7 +104,7 @@ class Sharing:
 
     def add_offer(self, transfer: Transfer, request: RangeRequest, now: float) -> RangeRequest:
         """Return the request with what this worker accepts, and how long it can serve the blocks."""
-        sharing = self._mode & ~ACCEPTS_PEERS if now < self._paused_until else self._mode
+        sharing = self._mode & ~ACCEPTS_PEERS if self.are_peers_paused(now) else self._mode
         hold_seconds = 0.0
         if self.server is not None and sharing & ACCEPTS_PEERS:
             self.server.blocks.add_transfer(transfer, request)
@@ -137,7 +137,7 @@ class Sharing:
 
     def record_unreachable_peer(self, now: float) -> None:
         self._unreachable_count += 1
-        if self._unreachable_count >= MAX_UNREACHABLE_COUNT and now >= self._paused_until:
+        if self._unreachable_count >= MAX_UNREACHABLE_COUNT and not self.are_peers_paused(now):
             self._unreachable_count = 0
             self._paused_until = now + self._pause_seconds
             self._pause_seconds = min(4 * self._pause_seconds, MAX_PAUSE_SECONDS)

@@ -25,6 +25,9 @@ class Source:
     def is_warm(self) -> bool:
         return self.connection is not None and not self.connection.is_closed
 
+    def extend_avoidance(self, deadline: float) -> None:
+        self.avoid_until = max(self.avoid_until, deadline)
+
     def record_failure(self, now: float) -> None:
         if self.avoid_until <= now or not self.failure_count:
             self.failure_count += 1
