@@ -9,6 +9,7 @@ import psutil
 import pytest
 
 from pinch.mount.mountpoint import detach_mount, is_mounted
+from pinch.mount.processes import read_start_time
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.trees import create_random_bytes
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
@@ -100,10 +101,10 @@ def test_stale_mount_point_and_synced_writes_are_recovered(cluster, version, tmp
             file.write(b"synced")
             os.fsync(file.fileno())
         process.send_signal(signal.SIGSTOP)
-        children = psutil.Process(process.pid).children()
+        children = psutil.Process(process.pid).children(recursive=True)[::-1]  # The guard process first.
         for child in children:
             child.kill()
-        wait_until(lambda: all(child.status() == "zombie" and child.num_threads() == 1 for child in children))
+        wait_until(lambda: all(read_start_time(child.pid) is None for child in children))
         process.kill()
     assert is_mounted(str(tmp_path / "data"))
     with start_mount(cluster, version, tmp_path):

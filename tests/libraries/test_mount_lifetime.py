@@ -6,13 +6,14 @@ import shlex
 import signal
 import subprocess
 import sys
+import time
 
 import numpy as np
 import psutil
 import pytest
 import zarr
 
-from pinch.mount.mountpoint import detach_mount, is_mounted
+from pinch.mount.mountpoint import is_mounted
 from pinch.mount.processes import read_start_time
 from tests.integration.test_mount_command import start_mount
 from tests.libraries.launching import create_variables
@@ -29,6 +30,7 @@ print("ready", flush=True)
 input()
 print(array[:].sum())
 """
+FORKING_READER = READER.replace("input()", "os.fork() and os._exit(0); input()")
 for_both_zarr_versions = pytest.mark.parametrize("zarr_version", [2, 3])
 
 
@@ -50,8 +52,8 @@ def start_process(command, environment, **options):
 
 
 @contextlib.contextmanager
-def start_reader(directory, zarr_version):
-    command = [sys.executable, "-c", READER, directory]
+def start_reader(directory, zarr_version, code=READER):
+    command = [sys.executable, "-c", code, directory]
     with start_process(command, os.environ | create_variables(zarr_version)) as reader:
         assert reader.stdout.readline() == "ready\n"
         yield reader
@@ -72,6 +74,11 @@ def get_helpers(mount):
         return [psutil.Process(int(pid)) for pid in file.read().split()]
 
 
+def list_agents(server):
+    running_children = [child for child in server.children() if child.status() != "zombie"]
+    return [child for child in running_children if "pinch.mount.guard" not in child.cmdline()]
+
+
 @for_both_zarr_versions
 def test_dead_agents_are_replaced(cluster, version, tmp_path, zarr_version):
     with start_mount(cluster, version, tmp_path) as mount:
@@ -81,7 +88,7 @@ def test_dead_agents_are_replaced(cluster, version, tmp_path, zarr_version):
                 kill_process(agent)
                 finish_reader(reader)
             (tmp_path / "data/absent").exists()
-            if children := [child for child in server.children() if child.status() != "zombie"]:
+            if children := list_agents(server):
                 [agent] = children
         mount.terminate()
         assert mount.wait(TIMEOUT_SECONDS) == 0
@@ -107,17 +114,10 @@ def test_stop_waits_for_readers(cluster, version, tmp_path, zarr_version, signal
 
 
 def test_stop_waits_for_the_fork_of_a_reader(cluster, version, tmp_path):
-    command = [
-        sys.executable,
-        "-c",
-        READER.replace("input()", "os.fork() and os._exit(0); input()"),
-        tmp_path / "data",
-    ]
     with (
         start_mount(cluster, version, tmp_path) as mount,
-        start_process(command, os.environ | create_variables(2)) as parent,
+        start_reader(tmp_path / "data", 2, FORKING_READER) as parent,
     ):
-        assert parent.stdout.readline() == "ready\n"
         parent.wait(TIMEOUT_SECONDS)
         mount.terminate()
         assert "until these processes exit" in mount.stderr.readline()
@@ -144,19 +144,50 @@ def test_mount_outlives_its_command(cluster, version, tmp_path, zarr_version, si
     assert not (tmp_path / "data").exists()
 
 
-@for_both_zarr_versions
-def test_reads_block_after_the_server_dies(cluster, version, tmp_path, zarr_version):
+def check_reader_blocks(reader):
+    with pytest.raises(subprocess.TimeoutExpired):
+        reader.communicate("\n", 1)
+
+
+@pytest.mark.parametrize("zarr_version, signal_number", [(2, signal.SIGTERM), (3, signal.SIGKILL)])
+def test_reads_block_after_the_server_and_the_command_exit(
+    cluster, version, tmp_path, zarr_version, signal_number
+):
+    with (
+        start_mount(cluster, version, tmp_path) as mount,
+        start_reader(tmp_path / "data", zarr_version) as reader,
+    ):
+        kill_process(get_helpers(mount)[1])
+        assert "the mount server has died" in mount.stderr.readline()
+        mount.send_signal(signal_number)
+        assert mount.wait(TIMEOUT_SECONDS) in (69, -signal.SIGKILL)
+        check_reader_blocks(reader)
+    wait_until(lambda: "data" not in os.listdir(tmp_path))
+
+
+def test_command_fails_once_the_readers_of_a_dead_server_have_exited(cluster, version, tmp_path):
     with start_mount(cluster, version, tmp_path) as mount:
-        with start_reader(tmp_path / "data", zarr_version) as reader:
+        with start_reader(tmp_path / "data", 2) as reader:
             kill_process(get_helpers(mount)[1])
-            assert "the mount server has died" in mount.stderr.readline()
-            with pytest.raises(subprocess.TimeoutExpired):
-                reader.communicate("\n", 1)
-        mount.terminate()
+            check_reader_blocks(reader)
+            assert mount.poll() is None
         assert mount.wait(TIMEOUT_SECONDS) == 69
-    with pytest.raises(OSError, match="not connected"):
-        (tmp_path / "data/absent").stat()
-    detach_mount(str(tmp_path / "data"))
+    wait_until(lambda: "data" not in os.listdir(tmp_path))
+
+
+@pytest.mark.parametrize("code", [READER, FORKING_READER], ids=["reader", "fork"])
+def test_unmount_is_refused_under_an_idle_reader(cluster, version, tmp_path, code):
+    def try_unmount():
+        return subprocess.run(["fusermount3", "-uq", tmp_path / "data"]).returncode == 0
+
+    with start_mount(cluster, version, tmp_path) as mount:
+        with start_reader(tmp_path / "data", 2, code) as reader:
+            for _ in range(5):
+                assert not try_unmount()
+                time.sleep(0.1)
+            finish_reader(reader)
+        wait_until(try_unmount)
+        assert mount.wait(TIMEOUT_SECONDS) == 0
 
 
 def test_interactive_shell_does_not_delay_a_stop(cluster, version, tmp_path):
@@ -188,6 +219,75 @@ def test_descendant_reads_after_the_run(cluster, version, tmp_path, zarr_version
     wait_until(lambda: not (tmp_path / "data").exists())
 
 
+@contextlib.contextmanager
+def start_forking_run(cluster, version, directory):
+    """The analysis opens the array and forks. It exits with the status that the first input line gives."""
+    code = READER.replace(
+        "input()",
+        """
+receiver, sender = os.pipe()
+if pid := os.fork():
+    print(pid, flush=True)
+    os._exit(int(input()))
+os.close(sender)
+os.read(receiver, 1)
+sys.stdin.readline()""",
+    )
+    command = [*PINCH_COMMAND, "run", version.label, "--mount-path", "data", "--", sys.executable, "-c", code]
+    with start_process([*command, "{data}"], cluster.environment | create_variables(2), cwd=directory) as run:
+        assert run.stdout.readline() == "ready\n"
+        child = psutil.Process(int(run.stdout.readline()))
+        try:
+            yield run, child
+        finally:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                child.kill()
+    wait_until(lambda: "data" not in os.listdir(directory))
+
+
+def test_descendant_reads_after_the_analysis_has_failed(cluster, version, tmp_path):
+    with start_forking_run(cluster, version, tmp_path) as (run, _):
+        print(3, file=run.stdin, flush=True)
+        assert run.wait(TIMEOUT_SECONDS) == 3
+        assert subprocess.run(["fusermount3", "-uq", tmp_path / "data"]).returncode
+        result = cluster.run_pinch("mount", version.label, tmp_path / "data", check=False)
+        assert "in use" in result.stderr
+        finish_reader(run)
+
+
+@pytest.mark.parametrize("victim", ["launcher", "agent", "server"])
+def test_descendant_is_killed_if_reads_may_have_failed(cluster, version, tmp_path, victim):
+    with start_forking_run(cluster, version, tmp_path) as (run, child):
+        agent, server, _ = get_helpers(run)
+        kill_process({"launcher": run, "agent": agent, "server": server}[victim])
+        if victim != "launcher":
+            print(0, file=run.stdin, flush=True)
+            assert run.wait(TIMEOUT_SECONDS) == 69
+        wait_until(lambda: read_start_time(child.pid) is None)
+        assert run.stdout.read() == ""
+
+
+def test_descendant_blocks_after_the_background_server_dies(cluster, version, tmp_path):
+    with start_forking_run(cluster, version, tmp_path) as (run, _):
+        server = get_helpers(run)[1]
+        print(0, file=run.stdin, flush=True)
+        assert run.wait(TIMEOUT_SECONDS) == 0
+        wait_until(server.children)  # The guard process.
+        kill_process(server)
+        check_reader_blocks(run)
+
+
+def test_mount_of_a_run_outlives_a_reader_that_is_no_descendant(cluster, version, tmp_path):
+    command = [*PINCH_COMMAND, "run", version.label, "--mount-path", "data", "--", "sh", "-c", "echo; read x"]
+    with start_process(command, cluster.environment, cwd=tmp_path) as run:
+        run.stdout.readline()
+        with start_reader(tmp_path / "data", 2) as reader:
+            run.communicate("\n", TIMEOUT_SECONDS)
+            assert run.returncode == 0
+            finish_reader(reader)
+    wait_until(lambda: "data" not in os.listdir(tmp_path))
+
+
 def test_daemon_keeps_no_run_stream_cache_or_directory_in_use(cluster, version, tmp_path):
     options = ["--mount-path", tmp_path / "data", "--output-directory", tmp_path / "output", "--", "sh", "-c"]
     script = "echo saved > {data}/result; sleep 999 <&- >&- 2>&- & echo $!"
@@ -205,7 +305,7 @@ def test_daemon_keeps_no_run_stream_cache_or_directory_in_use(cluster, version, 
                 )
             )
         )
-        assert not server.children()
+        assert not list_agents(server)
         assert subprocess.check_output(["cat", tmp_path / "data/result"]) == b"saved\n"
         assert b"Read-only" in subprocess.run(["touch", tmp_path / "data/new"], capture_output=True).stderr
         assert cluster.run_pinch("run", version.label, *options, "cat {data}/result").stdout == "saved\n"

@@ -21,6 +21,8 @@ from pinch.mount.process import Mount
 from pinch.reports.history import record_run
 from pinch.scheduler.limit import resolve_max_fetch
 
+POLL_SECONDS = 0.2
+
 
 @click.command()
 @click.argument("reference", metavar="NAME[@VERSION]")
@@ -79,14 +81,14 @@ def command(
 
 
 def wait_for_stop(mount: Mount, ready_line: str) -> None:
-    """Return once the server has unmounted, or on SIGINT or SIGTERM after an earlier signal or its death."""
+    """Return once the mount is removed, or on SIGINT or SIGTERM after an earlier signal or its death."""
     awaited_signals = {signal.SIGCHLD, signal.SIGINT, signal.SIGTERM}
     if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:  # As under nohup.
         awaited_signals.add(signal.SIGHUP)
     signal.pthread_sigmask(signal.SIG_BLOCK, awaited_signals)
     click.echo(ready_line)
     is_stopping, has_server = False, True
-    while True:
+    while has_server or mount.point.is_mounted():
         if has_server and (
             result := os.waitid(os.P_PID, mount.server.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
         ):
@@ -95,10 +97,10 @@ def wait_for_stop(mount: Mount, ready_line: str) -> None:
             is_stopping, has_server = True, False
             print_notice(
                 f"the mount server has died, so requests to {mount.directory} block. "
-                "Kill its readers, and then press Ctrl-C or send SIGTERM"
+                "It is unmounted once its readers have exited or been killed"
             )
-        received = signal.sigwaitinfo(awaited_signals)
-        if received.si_signo == signal.SIGCHLD:
+        received = signal.sigtimedwait(awaited_signals, POLL_SECONDS)
+        if received is None or received.si_signo == signal.SIGCHLD:
             continue
         if is_stopping and received.si_signo != signal.SIGHUP:  # One hangup can send it twice.
             return

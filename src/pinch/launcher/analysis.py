@@ -19,12 +19,14 @@ class CommandError(PinchError):
 
 
 def run_analysis(
-    command: list[str], environment: dict[str, str], on_interrupt: Callable[[], None]
+    command: list[str], environment: dict[str, str], earlier_pids: set[int], on_interrupt: Callable[[], None]
 ) -> tuple[int, list[int]]:
-    """Return the exit status, or 128 + N after signal N, and the analysis's orphans that are running."""
+    """Return the exit status, or 128 + N after signal N, and the analysis's orphans that are running.
+
+    `earlier_pids` are the children that this process already has.
+    """
     prctl = ctypes.CDLL(None).prctl
     prctl(PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
-    earlier_pids = list_children()
     awaited_signals = {signal.SIGCHLD, *JOB_SIGNALS}
     signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     original_mask = signal.pthread_sigmask(signal.SIG_BLOCK, awaited_signals)
@@ -65,3 +67,14 @@ def reap_orphans(excluded_pids: set[int]) -> list[int]:
         running_pids = [pid for pid in pids if not os.waitpid(pid, os.WNOHANG)[0]]
         if len(running_pids) == len(pids):  # Otherwise an exit may have added orphans.
             return running_pids
+
+
+def kill_orphans(excluded_pids: set[int]) -> None:
+    """Kill the children other than `excluded_pids`, and then the children that this process inherits."""
+    while pids := list_children() - excluded_pids:
+        for pid in pids:
+            try:
+                os.kill(pid, signal.SIGKILL)
+                os.waitpid(pid, 0)
+            except PermissionError:  # It runs as another user, who cannot read the mount.
+                excluded_pids = {*excluded_pids, pid}

@@ -33,7 +33,7 @@ def launch_run(
         agent, address = start_agent(settings, reference)
         stack.callback(agent.stop)
         # These imports overlap with admission.
-        from pinch.launcher.analysis import run_analysis
+        from pinch.launcher.analysis import kill_orphans, list_children, run_analysis
         from pinch.mount.process import Mount
 
         environment = {**os.environ, AGENT_ADDRESS_VARIABLE: address}
@@ -54,16 +54,21 @@ def launch_run(
         if mount is not None:
             mount.serve(version)
         environment["PINCH_VERSION"] = version.label
-        exit_status, orphan_pids = run_analysis(command, environment, lambda: interrupt_reads(channel))
+        earlier_pids = list_children()
+        exit_status, orphan_pids = run_analysis(
+            command, environment, earlier_pids, lambda: interrupt_reads(channel)
+        )
         if mount is not None:
-            # Saving what was written may read the version. A failed run's output is invalid in any case.
-            mount.close(orphan_pids if exit_status == 0 else [])
+            mount.close(orphan_pids)  # Saving what was written may read the version.
         report = finish_agent(address, exit_status)
     report.version, report.manifest_digest = version.label, version.manifest_digest
     if mount is not None:
+        mount.update_report(report)
+        if report.status == "unavailable":  # They may have taken a failed read for fill values.
+            kill_orphans(earlier_pids)
+            orphan_pids = []
         # A daemon has a session of its own, and will not exit soon.
         mount.release_server(expects_exit=all(os.getsid(pid) == os.getsid(0) for pid in orphan_pids))
-        mount.update_report(report)
     return report
 
 

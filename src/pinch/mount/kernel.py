@@ -33,6 +33,7 @@ SETATTR_IN = struct.Struct("<I12xQ16xq12xI4xI4xII")
 BATCH_FORGET_IN_BYTES = 8
 FORGET_ONE = struct.Struct("<Q8x")  # node ID
 NOTIFY_INVALIDATE_INODE = 2
+NOTIFY_RESEND = 7
 INVALIDATE_INODE_OUT = struct.Struct("<Qqq")  # node ID, offset, length
 DIRECTORY_ENTRY = struct.Struct("<QQII")  # inode, next offset, name length, type; the padded name follows
 # blocks, free, available, files, free files, block size, name length, fragment size

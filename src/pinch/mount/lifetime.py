@@ -5,31 +5,35 @@ import gc
 import os
 import select
 import socket
-import stat
 import time
 
 import msgspec
 
 from pinch.agent.record import print_notice
-from pinch.ipc.messages import AGENT_ADDRESS_VARIABLE, MAX_MESSAGE_BYTES
+from pinch.ipc.messages import MAX_MESSAGE_BYTES
+from pinch.mount.guard import MountGuard, is_standard_error_a_pipe
 from pinch.mount.messages import Detach, Stop
-from pinch.mount.mountpoint import get_mount_device, remove_mount
-from pinch.mount.processes import ProcessSet, describe_processes, find_processes
+from pinch.mount.mountpoint import MountPoint, is_mounted
+from pinch.mount.processes import ProcessSet, describe_processes, find_descendants, kill_descendants
 from pinch.mount.server import FuseServer
 
 SAVE_INTERVAL_SECONDS = 1.0
 AGENT_IDLE_SECONDS = 30
-MIN_POLL_SECONDS, STOP_POLL_SECONDS = 0.002, 0.1
+MIN_POLL_SECONDS, READER_POLL_SECONDS = 0.002, 0.1
 
 
 class MountLifetime:
     def __init__(
-        self, server: FuseServer, owner: socket.socket, directory: str, keeps_directory: bool, address: str
+        self,
+        server: FuseServer,
+        owner: socket.socket,
+        mount_point: MountPoint,
+        guard: MountGuard,
+        address: str,
     ) -> None:
         self._server = server
-        self._directory = directory
-        self._keeps_directory = keeps_directory
-        self._device = get_mount_device(directory)
+        self._mount_point = mount_point
+        self._guard = guard
         self._agent_address = address
         self._owner = owner
         self._poller = select.poll()
@@ -41,26 +45,28 @@ class MountLifetime:
         """Serve until a stop is requested and the readers have exited."""
         server, is_stopping, is_announced = self._server, False, False
         server.recovery.is_allowed.set()
+        server.readers.watch_changes(self._guard.update_readers)
+        next_save_time = 0.0
         while self._is_mounted():
-            message = self._receive_message(STOP_POLL_SECONDS if is_stopping else SAVE_INTERVAL_SECONDS)
+            message = self._receive_message(READER_POLL_SECONDS)
             if isinstance(message, Stop):
                 self._ignored_pids.add(message.sender_pid)
             is_stopping = is_stopping or message is not None or not self._has_owner
-            if is_stopping and not self._list_readers():
-                server.readers.add_forks(self._ignored_pids)
             pids = self._list_readers()
             if isinstance(message, Detach) or (is_stopping and not pids):
                 break
             if is_stopping and not is_announced:
                 is_announced = True
+                advice = ". Press Ctrl-C or send SIGTERM to leave it read-only in the background"
                 print_notice(
-                    f"{self._directory} stays mounted until these processes exit: {describe_processes(pids)}"
-                    + self._has_owner
-                    * ". Press Ctrl-C or send SIGTERM to leave it read-only in the background"
+                    f"{self._mount_point.directory} stays mounted until these processes exit: "
+                    f"{describe_processes(pids)}{advice if self._has_owner else ''}"
                 )
             if not self._has_owner:
                 server.lock_output_directory()
-            server.save_changes()
+            if time.monotonic() >= next_save_time:
+                server.save_changes()
+                next_save_time = time.monotonic() + SAVE_INTERVAL_SECONDS
         server.close()
         self._serve_remaining_processes([])
 
@@ -71,13 +77,19 @@ class MountLifetime:
             message = self._receive_message(SAVE_INTERVAL_SECONDS)
             server.save_changes()
         was_mounted = self._is_mounted()
-        pids = message.pids if isinstance(message, Detach) else []
-        server.retries_failures = bool(pids) and not server.reader.client.arena.failure_flag[0]
+        pids, is_needed = [], False
+        if isinstance(message, Detach):
+            self._ignored_pids.add(message.caller_pid)
+            pids = message.pids
+            is_needed = bool(pids) or server.readers.has_running_member(self._ignored_pids)
+        elif not self._has_owner:  # Their reads may fail, and no exit status could tell.
+            kill_descendants(self._agent_address)
+        server.retries_failures = is_needed and not server.reader.client.arena.failure_flag[0]
         server.close()
         if server.retries_failures:
             self._serve_remaining_processes(pids)
         elif was_mounted:
-            remove_mount(self._directory, self._keeps_directory)
+            self._mount_point.remove()
         return was_mounted
 
     def _serve_remaining_processes(self, descendant_pids: list[int]) -> None:
@@ -86,21 +98,19 @@ class MountLifetime:
         for pid in descendant_pids:
             descendants.add_thread(pid)
         is_detached, poll_seconds = False, MIN_POLL_SECONDS
-        finds_forks = not descendant_pids  # A run's forks are among its descendants.
         last_use_time = time.monotonic()
         while self._is_mounted():
             if descendant_pids and not descendants.list_running():  # They may have forked before exiting.
-                descendant_pids = find_processes(AGENT_ADDRESS_VARIABLE, self._agent_address)
+                descendant_pids = find_descendants(self._agent_address)
                 for pid in descendant_pids:
                     descendants.add_thread(pid)
-            if finds_forks and is_detached and not self._list_readers():
-                server.readers.add_forks(self._ignored_pids)
             if not descendant_pids and server.readers.seal_if_empty(self._ignored_pids):
-                remove_mount(self._directory, self._keeps_directory)
+                self._mount_point.remove()
                 break
             if not is_detached:
                 is_detached = True
                 self._detach_from_owner()
+                server.readers.watch_changes(self._guard.update_readers)
             had_owner = self._has_owner
             self._receive_message(poll_seconds)
             poll_seconds = min(1.2 * poll_seconds, SAVE_INTERVAL_SECONDS)
@@ -112,19 +122,20 @@ class MountLifetime:
                 server.recovery.is_allowed.set()
                 gc.collect()  # The cache's memory is freed with its last mapping.
         else:
-            if get_mount_device(self._directory) is None and not is_detached:
-                remove_mount(self._directory, self._keeps_directory)
+            # A new mount may have the directory, and even the device number.
+            if not is_detached and not is_mounted(self._mount_point.directory):
+                self._mount_point.remove()
+        self._guard.stop()
         if not self._has_owner or server.recovery.has_started_agent:
             server.recovery.release_agent()
 
     def _detach_from_owner(self) -> None:
         if pids := self._list_readers():
             print_notice(
-                f"{self._directory} stays mounted, read-only, until these processes exit: "
+                f"{self._mount_point.directory} stays mounted, read-only, until these processes exit: "
                 f"{describe_processes(pids)}"
             )
-        # The owner's caller may be waiting for the end of this stream.
-        if stat.S_IFMT(os.fstat(2).st_mode) in (stat.S_IFIFO, stat.S_IFSOCK):
+        if is_standard_error_a_pipe():
             os.dup2(1, 2)  # Standard output is /dev/null.
         os.chdir("/")
         with contextlib.suppress(ConnectionError):
@@ -135,8 +146,7 @@ class MountLifetime:
 
     def _is_mounted(self) -> bool:
         # The connection stays open while another mount namespace has a copy of the mount.
-        device = get_mount_device(self._directory)
-        return not self._server.is_unmounted and device is not None and device == self._device
+        return not self._server.is_unmounted and self._mount_point.is_mounted()
 
     def _receive_message(self, timeout_seconds: float) -> Stop | Detach | None:
         if not self._poller.poll(timeout_seconds * 1000):

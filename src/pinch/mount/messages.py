@@ -13,3 +13,4 @@ class Detach(Message):
     """Close the output directory. If readers or `pids` are running, reply with one byte and serve them."""
 
     pids: list[int]
+    caller_pid: int  # The owner's parent, which learns of the end of a run from its exit status.

@@ -7,6 +7,7 @@ import fcntl
 import os
 import re
 import socket
+from typing import NamedTuple
 
 from pinch.errors import AdmissionError, UsageError
 
@@ -17,6 +18,27 @@ IDLE_BLOCK_BYTES = 512  # The block size in statfs that marks a mount as replace
 REMEDY = "or pass --no-mount and read through pinch.open"
 
 libc = ctypes.CDLL(None, use_errno=True)
+
+
+class MountPoint(NamedTuple):
+    """One mount. Another may take over its directory."""
+
+    directory: str
+    device: str | None
+    keeps_directory: bool
+
+    def is_mounted(self) -> bool:
+        return self.device is not None and get_mount_device(self.directory) == self.device
+
+    def open_root(self) -> int | None:
+        """Return a descriptor that keeps the mount busy. With O_PATH, opening and closing send no request."""
+        with contextlib.suppress(OSError):
+            return os.open(self.directory, os.O_PATH)
+        return None
+
+    def remove(self) -> None:
+        if get_mount_device(self.directory) in (None, self.device):
+            remove_mount(self.directory, self.keeps_directory)
 
 
 def create_mount(path: str | None = None) -> tuple[str, int]:
@@ -103,17 +125,19 @@ def remove_mount(directory: str, keeps_directory: bool = False) -> None:
             os.rmdir(directory)
 
 
-def list_mounts() -> dict[str, bytes]:
+def list_mounts() -> dict[str, str]:
     """Return the device number of each of Pinch's mounts, by directory."""
     with open("/proc/self/mountinfo", "rb") as mounts:
         records = [line.split() for line in mounts if b" - fuse.pinch " in line]
     return {
-        os.fsdecode(re.sub(rb"\\([0-7]{3})", lambda match: bytes([int(match[1], 8)]), fields[4])): fields[2]
+        os.fsdecode(re.sub(rb"\\([0-7]{3})", lambda match: bytes([int(match[1], 8)]), fields[4])): fields[
+            2
+        ].decode()
         for fields in records
     }
 
 
-def get_mount_device(directory: str) -> bytes | None:
+def get_mount_device(directory: str) -> str | None:
     return list_mounts().get(directory)
 
 

@@ -13,7 +13,7 @@ from pinch.ipc.messages import Report, encode_packet
 from pinch.ipc.settings import AgentSettings
 from pinch.model.protocol import Version
 from pinch.mount.messages import Detach, Stop
-from pinch.mount.mountpoint import create_mount, remove_mount
+from pinch.mount.mountpoint import MountPoint, create_mount, get_mount_device
 from pinch.mount.output import OutputDirectory
 from pinch.system.child import Child
 
@@ -45,10 +45,11 @@ class Mount:
         self._agent_connection = standalone_agent and standalone_agent.connection
         self._is_serving = self._is_detached = False
         self._output = OutputDirectory(output_directory, mount_path)
-        self._keeps_directory = mount_path is not None and os.path.lexists(mount_path)
+        keeps_directory = mount_path is not None and os.path.lexists(mount_path)
         self._write_failure = mmap.mmap(-1, MAX_FAILURE_BYTES)  # Shared with the server.
         self._exit_status: int | None = None
         self.directory, self._descriptor = create_mount(mount_path)
+        self.point = MountPoint(self.directory, get_mount_device(self.directory), keeps_directory)
         kept_descriptors = [self._agent_connection.fileno()] if self._agent_connection else []
         self.server = Child(self._run_server, self._descriptor, *kept_descriptors)
         # While this descriptor is open, the server's death blocks requests instead of failing them.
@@ -72,13 +73,15 @@ class Mount:
         if self._exit_status is not None:
             return
         if self._is_serving:
-            self.server.send(encode_packet(Detach((descendant_pids or [])[:MAX_DESCENDANT_COUNT])))
+            self.server.send(
+                encode_packet(Detach((descendant_pids or [])[:MAX_DESCENDANT_COUNT], os.getppid()))
+            )
             with contextlib.suppress(ConnectionError):
                 self._is_detached = bool(self.server.connection.recv(1))
         self._exit_status = 0 if self._is_detached else self.server.stop()
-        # A dead standalone mount stays: its path then gives ENOTCONN, not ENOENT.
+        # The guard process removes a standalone mount, once its readers have exited.
         if self._exit_status and not (self._agent_connection and self._is_serving):
-            remove_mount(self.directory, self._keeps_directory)
+            self.point.remove()
         self._output.release()
 
     def release_server(self, expects_exit: bool = False) -> None:
@@ -106,6 +109,7 @@ class Mount:
             report.failure = failure.decode(errors="replace")
 
     def _run_server(self, owner_descriptor: int) -> None:
+        from pinch.mount.guard import MountGuard
         from pinch.mount.kernel import OperationError
         from pinch.mount.lifetime import MountLifetime
         from pinch.mount.server import FuseServer
@@ -131,15 +135,15 @@ class Mount:
                 owner.recv(1)
             else:
                 server.start_thread()
-                lifetime = MountLifetime(
-                    server, owner, self.directory, self._keeps_directory, self._agent_address
-                )
+                run_address = None if self._agent_connection else self._agent_address
+                guard = MountGuard(self.point, self._descriptor, run_address)
+                lifetime = MountLifetime(server, owner, self.point, guard, self._agent_address)
                 if self._agent_connection:
                     lifetime.serve_standalone()
                 elif not lifetime.serve_run():  # The analysis may have found no files.
                     os._exit(os.EX_UNAVAILABLE)
                 os._exit(0)
-        remove_mount(self.directory, self._keeps_directory)
+        self.point.remove()
 
     def _record_write_failure(self, text: str) -> None:
         if not self._write_failure.tell():

@@ -5,22 +5,32 @@ import errno
 import os
 import signal
 import threading
-from collections.abc import Iterable
+import zlib
+from collections.abc import Callable, Iterable, Iterator
 
 from pinch.mount.kernel import OperationError
 
+MAX_LISTING_COUNT = 8
 SHELL_NAMES = frozenset({"ash", "bash", "csh", "dash", "fish", "ksh", "sh", "tcsh", "zsh"})
+
+ProcessTable = dict[int, tuple[int, int]]  # The start time and the `hash_image` value, by process ID.
 
 
 class ProcessSet:
-    """Running processes. An entry includes the start time, since process IDs are reused."""
+    """Running processes and their forks. An entry includes the start time, since process IDs are reused."""
 
-    def __init__(self) -> None:
+    def __init__(self, table: ProcessTable | None = None) -> None:
         self.thread_ids: set[int] = set()  # Those passed to `add_thread` since the last `list_running`.
-        self._start_times: dict[int, int] = {}
-        self._image_start_times: dict[int, int] = {}  # The first start time for each `hash_image` value.
+        self._table = table or {}
+        self._on_change: Callable[[ProcessTable], None] = lambda table: None
         self._lock = threading.Lock()
         self._is_sealed = False
+
+    def watch_changes(self, on_change: Callable[[ProcessTable], None]) -> None:
+        """Call `on_change` now and after each change, with the set locked."""
+        with self._lock:
+            self._on_change = on_change
+            on_change(self._table)
 
     def add_thread(self, thread_id: int) -> None:
         """Add the thread's process. Raises OperationError once the set is sealed."""
@@ -31,37 +41,43 @@ class ProcessSet:
             self.thread_ids.add(thread_id)
             if status and not is_interactive_shell(status):
                 pid = int(status["Tgid"])
-                if (start_time := read_start_time(pid)) is not None:
-                    is_new = self._start_times.get(pid) != start_time
-                    self._start_times[pid] = start_time
-                    if is_new and status["Name"] not in SHELL_NAMES and (image_hash := hash_image(pid)):
-                        self._image_start_times.setdefault(image_hash, start_time)
+                # A shell keeps no array open, and each command that it runs begins as its fork.
+                self._add_process(pid, 0 if status["Name"] in SHELL_NAMES else hash_image(pid))
 
-    def add_forks(self, ignored_pids: set[int]) -> None:
-        """Add the forks of past members, which inherit their open arrays without sending any request."""
-        for pid in ignored_pids:
-            self._image_start_times.pop(hash_image(pid), None)
-        for pid in list_pids() if self._image_start_times else ():
-            first_start_time = self._image_start_times.get(hash_image(pid))
-            if first_start_time is not None and (read_start_time(pid) or 0) >= first_start_time:
-                self.add_thread(pid)
+    def has_running_member(self, ignored_pids: set[int]) -> bool:
+        """Unlike `list_running`, this does not search for forks."""
+        table = self._table.copy()
+        return any(read_start_time(pid) == table[pid][0] for pid in table.keys() - ignored_pids)
 
     def list_running(self) -> list[int]:
+        """Replace each member that has exited by its forks, which inherit its arrays without any request."""
+        self.thread_ids.clear()
+        exited = {pid: entry for pid, entry in self._table.copy().items() if read_start_time(pid) != entry[0]}
+        first_start_times = {image: time for time, image in sorted(exited.values(), reverse=True) if image}
+        for pid in iterate_pids() if first_start_times else ():
+            image = hash_image(pid)
+            if image in first_start_times and (read_start_time(pid) or 0) >= first_start_times[image]:
+                with self._lock:
+                    self._add_process(pid, image)
         with self._lock:
-            self.thread_ids.clear()
-            self._start_times = {
-                pid: start_time
-                for pid, start_time in self._start_times.items()
-                if read_start_time(pid) == start_time
-            }
-            return list(self._start_times)
+            if exited:
+                self._table = {pid: entry for pid, entry in self._table.items() if exited.get(pid) != entry}
+                self._on_change(self._table)
+            return list(self._table)
 
     def seal_if_empty(self, ignored_pids: set[int]) -> bool:
         """If only `ignored_pids` are running, refuse later additions and return True."""
         self.list_running()
         with self._lock:
-            self._is_sealed = self._start_times.keys() <= ignored_pids
+            self._is_sealed = self._table.keys() <= ignored_pids
             return self._is_sealed
+
+    def _add_process(self, pid: int, image: int) -> None:
+        # A process that has just exited is added too, for the sake of its forks.
+        entry = read_start_time(pid) or -1, image
+        if self._table.get(pid) != entry and (image or entry[0] != self._table.get(pid, (-1,))[0]):
+            self._table[pid] = entry
+            self._on_change(self._table)
 
 
 def read_process_file(pid: int, name: str) -> bytes:
@@ -71,13 +87,20 @@ def read_process_file(pid: int, name: str) -> bytes:
     return b""
 
 
-def list_pids() -> list[int]:
-    return [int(name) for name in os.listdir("/proc") if name.isdigit()]
+def iterate_pids() -> Iterator[int]:
+    """Include the processes that start meanwhile, since one may fork and exit before it is examined."""
+    seen_names: set[str] = set()
+    for _ in range(MAX_LISTING_COUNT):
+        names = set(filter(str.isdigit, os.listdir("/proc"))) - seen_names
+        if not names:
+            break
+        seen_names |= names
+        yield from map(int, names)
 
 
 def hash_image(pid: int) -> int:
     """Hash the auxiliary vector, whose randomized addresses survive fork but not exec. 0 if unreadable."""
-    return hash(read_process_file(pid, "auxv"))
+    return zlib.crc32(read_process_file(pid, "auxv"))
 
 
 def read_status(thread_id: int) -> dict[str, str]:
@@ -108,10 +131,25 @@ def get_pending_signals(thread_id: int) -> tuple[int, int]:
     return pending, pending & ~caught
 
 
-def find_processes(variable: str, value: str) -> list[int]:
-    """Return the processes that were started with `value` in the environment variable `variable`."""
-    entry = os.fsencode(f"{variable}={value}")
-    return [pid for pid in list_pids() if entry in read_process_file(pid, "environ").split(b"\0")]
+def has_pending_kill(pid: int) -> bool:
+    return bool(get_pending_signals(pid)[0] & 1 << signal.SIGKILL - 1)
+
+
+def find_descendants(agent_address: str) -> list[int]:
+    """Return the processes that have inherited the environment of the run with this agent."""
+    from pinch.ipc.messages import AGENT_ADDRESS_VARIABLE  # An idle guard process needs no msgspec.
+
+    entry = os.fsencode(f"{AGENT_ADDRESS_VARIABLE}={agent_address}")
+    return [pid for pid in iterate_pids() if entry in read_process_file(pid, "environ").split(b"\0")]
+
+
+def kill_descendants(agent_address: str) -> None:
+    killed_pids: set[int] = set()
+    while pids := set(find_descendants(agent_address)) - killed_pids:
+        for pid in pids:
+            with contextlib.suppress(ProcessLookupError, PermissionError):
+                os.kill(pid, signal.SIGKILL)
+        killed_pids |= pids
 
 
 def describe_processes(pids: Iterable[int]) -> str:

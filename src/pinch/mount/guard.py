@@ -1,0 +1,105 @@
+"""Protects the readers of a mount that no launcher supervises (journal/mount-lifetime.md).
+
+While there are readers, the server keeps the mount busy, so that an unmount fails. A guard process has a copy
+of the /dev/fuse descriptor, so that after the server's death requests block instead of failing.
+"""
+
+import contextlib
+import json
+import os
+import stat
+import subprocess
+import sys
+import time
+
+from pinch.mount import kernel
+from pinch.mount.mountpoint import MountPoint
+from pinch.mount.processes import (
+    ProcessSet,
+    ProcessTable,
+    describe_processes,
+    find_descendants,
+    has_pending_kill,
+)
+
+POLL_SECONDS = 0.1
+
+
+class MountGuard:
+    """The server's side. The guard process gets a line of JSON for each change to the set of readers."""
+
+    def __init__(self, mount_point: MountPoint, descriptor: int, agent_address: str | None) -> None:
+        """With `agent_address`, the descendants of that run's analysis are protected too."""
+        self._mount_point = mount_point
+        self._descriptor = descriptor
+        self._agent_address = agent_address
+        self._busy_descriptor: int | None = None
+        self._process: subprocess.Popen[bytes] | None = None
+
+    def update_readers(self, readers: ProcessTable) -> None:
+        """Start the guard process unless it is running. Calls must not overlap."""
+        if not readers and self._agent_address is None:
+            if self._busy_descriptor is not None:
+                os.close(self._busy_descriptor)
+                self._busy_descriptor = None
+        elif self._busy_descriptor is None:
+            self._busy_descriptor = self._mount_point.open_root()
+        with contextlib.suppress(OSError):  # The next call tries again.
+            if self._process is None or self._process.poll() is not None:
+                self._process = self._start_process()
+            assert self._process.stdin is not None
+            self._process.stdin.write(json.dumps(readers).encode() + b"\n")
+            self._process.stdin.flush()
+
+    def stop(self) -> None:
+        if self._process is not None:
+            self._process.kill()
+
+    def _start_process(self) -> "subprocess.Popen[bytes]":
+        arguments = json.dumps([self._mount_point, self._descriptor, self._agent_address])
+        return subprocess.Popen(
+            [sys.executable, "-P", "-m", __name__, arguments],
+            stdin=subprocess.PIPE,
+            stderr=subprocess.DEVNULL if is_standard_error_a_pipe() else None,
+            pass_fds=[self._descriptor],
+            start_new_session=True,
+        )
+
+
+def is_standard_error_a_pipe() -> bool:
+    """A caller may wait for the end of a pipe, so a background process must not keep one open."""
+    return stat.S_IFMT(os.fstat(2).st_mode) in (stat.S_IFIFO, stat.S_IFSOCK)
+
+
+def run_guard(mount_point: MountPoint, descriptor: int, agent_address: str | None) -> None:
+    """Wait for the server's death, and then remove the mount once its readers have exited."""
+    os.chdir("/")
+    last_line = b"{}"
+    for line in sys.stdin.buffer:
+        if line.endswith(b"\n"):
+            last_line = line
+    readers = ProcessSet({int(pid): tuple(entry) for pid, entry in json.loads(last_line).items()})
+    mount_point.open_root()
+    # A reader cannot be killed during a request that the server has read. Linux 6.9 can queue those again.
+    with contextlib.suppress(OSError):
+        os.write(descriptor, kernel.OUT_HEADER.pack(kernel.OUT_HEADER.size, kernel.NOTIFY_RESEND, 0))
+    from pinch.agent.record import print_notice  # Not earlier, to keep an idle guard small.
+
+    is_announced = False
+    while mount_point.is_mounted():
+        pids = {*readers.list_running(), *(find_descendants(agent_address) if agent_address else ())}
+        if all(map(has_pending_kill, pids)):
+            break
+        if not is_announced:
+            is_announced = True
+            print_notice(
+                f"{mount_point.directory} has no server, and blocks until these processes exit: "
+                f"{describe_processes(pids)}"
+            )
+        time.sleep(POLL_SECONDS)
+    mount_point.remove()
+
+
+if __name__ == "__main__":
+    mount_point_fields, *other_arguments = json.loads(sys.argv[1])
+    run_guard(MountPoint(*mount_point_fields), *other_arguments)
