@@ -12,8 +12,7 @@ from collections.abc import Callable, Iterable
 from itertools import islice
 from typing import TypeVar
 
-from pinch.client.process_tree import print_worker_failure
-from pinch.errors import FormatError
+from pinch.errors import FormatError, PinchError
 from pinch.ipc.access_log import AccessLog
 from pinch.ipc.arena import ArenaReader
 from pinch.ipc.channel import Channel
@@ -47,7 +46,7 @@ may_wait_for_pages = contextvars.ContextVar("may_wait_for_pages", default=True)
 
 class ThreadState:
     def __init__(self, client: "AgentClient") -> None:
-        self.channel = Channel(client.address, client.on_wait, print_worker_failure)
+        self.channel = Channel(client.address, client.on_wait, client.handle_error)
         self.stream = threading.get_native_id()
         greeting = self.channel.greeting
         try:
@@ -70,6 +69,9 @@ class AgentClient:
         # A piece that starts in the middle of a block touches one block more.
         self.max_piece_bytes = (self.get_thread_state().channel.greeting.max_request_blocks - 1) * BLOCK_BYTES
         _clients.add(self)
+
+    def handle_error(self, error: PinchError) -> None:
+        """Called with each error of a channel before it is raised. The handles' subclass records it."""
 
     def map_memory(self, arena_descriptor: int, log_descriptor: int, slot_count: int) -> None:
         if not hasattr(self, "arena"):
