@@ -16,10 +16,10 @@ from pinch.metadata.store import directory as directory_module
 from pinch.metadata.store import wal
 from pinch.metadata.store.directory import MemberDirectory
 from pinch.metadata.store.embedded import EmbeddedStore
-from pinch.metadata.store.gateway import EtcdGateway
+from pinch.metadata.store.gateway import EtcdGateway, MessageTooLargeError
 from pinch.metadata.store.interface import ABSENT, get_key_range
 from pinch.metadata.store.peers import PEER_PATH
-from pinch.metadata.store.process import EtcdProcess
+from pinch.metadata.store.process import EtcdProcess, find_etcd
 from pinch.metadata.store.records import RecordClient
 from pinch.metadata.store.replicated import EtcdStore
 from pinch.transport.certificates import Credentials, issue_node_certificate
@@ -75,6 +75,42 @@ async def test_missing_etcd_is_reported_with_the_install_command(settings, monke
     monkeypatch.setenv("PATH", str(tmp_path))
     with pytest.raises(UsageError, match="apt-get install etcd-server"):
         await EtcdStore(settings, call_unreachable_peer).start()
+
+
+@pytest.mark.parametrize(
+    ("version", "is_supported"),
+    [
+        ("3.3.25", False),
+        ("3.4.9", False),
+        ("3.4.16", True),
+        ("3.5.2", False),
+        ("3.5.16", True),
+        ("3.6.0", False),
+    ],
+)
+def test_only_supported_etcd_versions_are_accepted(monkeypatch, tmp_path, version, is_supported):
+    (tmp_path / "etcd").write_text(f"#!/bin/sh\necho 'etcd Version: {version}'; echo 'Go Version: 3.4.99'")
+    (tmp_path / "etcd").chmod(0o755)
+    monkeypatch.setenv("PATH", str(tmp_path))
+    if is_supported:
+        assert find_etcd() == str(tmp_path / "etcd")
+    else:
+        with pytest.raises(UsageError, match=f"has version {version}, and Pinch needs etcd 3.4 from 3.4.16"):
+            find_etcd()
+
+
+async def test_pages_shrink_until_they_fit_the_gateway(settings):
+    class LimitedGateway:
+        async def call(self, method, request, *arguments, **options):
+            if request.get("limit", 0) > 2:
+                raise MessageTooLargeError("grpc: received message larger than max")
+            return await gateway.call(method, request, *arguments, **options)
+
+    async with run_member(settings) as gateway:
+        records = RecordClient(LimitedGateway(), "a", str)
+        await records.apply_transaction({}, dict.fromkeys("abcde", b""), ())
+        await records.verify_records()
+        assert [record.key for record in await records.read_range(*get_key_range(""))] == list("abcde")
 
 
 async def test_directory_belongs_to_one_process_and_one_cluster(settings, monkeypatch):

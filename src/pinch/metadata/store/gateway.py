@@ -12,6 +12,10 @@ DEFAULT_TIMEOUT_SECONDS = 2.0
 T = TypeVar("T")
 
 
+class MessageTooLargeError(UnavailableError):
+    """The gateway of etcd 3.4.16 passes on no response above 4 MiB."""
+
+
 # The gateway omits zero values, sends 64-bit integers as strings, and bytes as base64.
 class Header(msgspec.Struct):
     member_id: int = 0
@@ -62,7 +66,8 @@ class EtcdGateway:
         except aiohttp.ClientError as error:
             raise UnavailableError(f"etcd {method}: {error}") from error
         if response.status != 200:
-            raise UnavailableError(f"etcd {method}: {body[:300].decode(errors='replace')}")
+            error_type = MessageTooLargeError if b"message larger than max" in body else UnavailableError
+            raise error_type(f"etcd {method}: {body[:300].decode(errors='replace')}")
         return msgspec.json.decode(body, type=response_type, strict=False)
 
     async def get_status(self, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS) -> EtcdStatus:

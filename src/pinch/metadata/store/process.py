@@ -5,10 +5,13 @@ import contextlib
 import ctypes
 import ipaddress
 import logging
+import math
 import os
 import platform
+import re
 import shutil
 import signal
+import subprocess
 from collections.abc import Collection
 from pathlib import Path
 from typing import Literal, Self
@@ -28,6 +31,15 @@ _MODE_ARGUMENTS: dict[StartMode, list[str]] = {
     "join": ["--initial-cluster-state=existing"],
 }
 _PR_SET_PDEATHSIG = 1
+# 3.3 has no learners, early 3.5 releases lose committed writes in a crash, and 3.6 has other flags and
+# another recovery procedure (journal/release-review.md).
+_MIN_PATCH_VERSIONS = {"3.4": 16, "3.5": 6}
+_INSTALL_ADVICE = (
+    "Install it with `sudo apt-get install etcd-server` on Debian 12 or 13, "
+    "or with `conda install -c conda-forge etcd=3.4.16`."
+)
+# Inherited ETCD_* and proxy variables would reconfigure etcd.
+_ENVIRONMENT = {"ETCD_UNSUPPORTED_ARCH": "arm64"} if platform.machine() == "aarch64" else {}
 
 logger = logging.getLogger(__name__)
 
@@ -39,13 +51,20 @@ class EtcdExitedError(UnavailableError):
 
 
 def find_etcd() -> str:
-    """Return the path of the etcd executable, or raise UsageError with the install command."""
-    if executable := shutil.which("etcd"):
-        return executable
-    raise UsageError(
-        "etcd is not on PATH. Install it with `sudo apt-get install etcd-server` "
-        "or `conda install -c conda-forge etcd`."
-    )
+    """Return the path of a supported etcd executable, or raise UsageError with the install command."""
+    if not (executable := shutil.which("etcd")):
+        raise UsageError(f"etcd is not on PATH. {_INSTALL_ADVICE}")
+    output = subprocess.run(
+        [executable, "--version"], capture_output=True, text=True, env=_ENVIRONMENT
+    ).stdout
+    match = re.search(r"etcd Version: (\d+\.\d+)\.(\d+)", output)
+    if not (match and int(match[2]) >= _MIN_PATCH_VERSIONS.get(match[1], math.inf)):
+        supported = " or ".join(
+            f"{series} from {series}.{patch}" for series, patch in _MIN_PATCH_VERSIONS.items()
+        )
+        version = f"version {match[1]}.{match[2]}" if match else "an unknown version"
+        raise UsageError(f"{executable} has {version}, and Pinch needs etcd {supported}. {_INSTALL_ADVICE}")
+    return executable
 
 
 class EtcdProcess:
@@ -105,11 +124,10 @@ class EtcdProcess:
 
         (self._directory.path / SOCKET_NAME).unlink(missing_ok=True)
         self._process = await asyncio.create_subprocess_exec(
-            find_etcd(),
+            await asyncio.to_thread(find_etcd),  # A package upgrade may have replaced it.
             *self._arguments,
             cwd=self._directory.path,
-            # Inherited ETCD_* and proxy variables would reconfigure etcd.
-            env={"ETCD_UNSUPPORTED_ARCH": "arm64"} if platform.machine() == "aarch64" else {},
+            env=_ENVIRONMENT,
             stdin=asyncio.subprocess.DEVNULL,
             stdout=asyncio.subprocess.DEVNULL,
             stderr=asyncio.subprocess.PIPE,

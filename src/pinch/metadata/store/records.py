@@ -14,14 +14,15 @@ import contextlib
 import logging
 import os
 import zlib
-from collections.abc import AsyncIterator, Callable, Collection, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, TypeVar
 
 import msgspec
 
 from pinch.errors import UnavailableError
-from pinch.metadata.store.gateway import EtcdGateway, Header
+from pinch.metadata.store.gateway import EtcdGateway, Header, MessageTooLargeError
 from pinch.metadata.store.interface import ABSENT, Record
 
 FORMAT_VERSION = 1
@@ -92,20 +93,17 @@ class RecordClient:
         """Read the keys in [start, end) linearizably."""
         if end == b"\0":  # The range holds only the empty key, but etcd would take it for "all keys".
             return []
-        request = {"key": start or b"\0", "range_end": end, "serializable": True, "limit": _PAGE_SIZE}
-        records: list[Record] = []
-        while True:
+        async with _limit_duration():
+            await self._wait_for_barrier()
+
+        async def read_page(request: dict[str, Any]) -> _RangeResponse:
             async with _limit_duration():
-                if not records:
-                    await self._wait_for_barrier()
-                response = await self._call_with_retries("kv/range", request, _RangeResponse)
-            for item in response.kvs:
-                value = _decode_value(item)  # First, since the checksum covers the key too.
-                records.append(Record(item.key.decode(), value, item.mod_revision))
-            if not response.more:
-                return records
-            request["key"] = response.kvs[-1].key + b"\0"
-            request.setdefault("revision", str(response.header.revision))  # Of the first page.
+                return await self._call_with_retries("kv/range", request, _RangeResponse)
+
+        return [
+            Record(key.decode(), value, revision)
+            async for key, value, revision in _iterate_range(read_page, start or b"\0", end, is_snapshot=True)
+        ]
 
     async def apply_transaction(
         self, expected_revisions: Mapping[str, int], puts: Mapping[str, bytes], deletes: Collection[str]
@@ -136,14 +134,9 @@ class RecordClient:
 
     async def verify_records(self) -> None:
         """Raise CorruptRecordError if any of this member's records fails its checksum. Needs no quorum."""
-        request = {"key": b"\0", "range_end": b"\0", "serializable": True, "limit": _PAGE_SIZE}
-        while True:
-            response = await self._gateway.call("kv/range", request, _RangeResponse, timeout_seconds=30)
-            for item in response.kvs:
-                _decode_value(item)
-            if not response.more:
-                return
-            request["key"] = response.kvs[-1].key + b"\0"
+        read_page = partial(self._gateway.call, "kv/range", response_type=_RangeResponse, timeout_seconds=30)
+        async for _ in _iterate_range(read_page, b"\0", b"\0", is_snapshot=False):
+            pass
 
     async def _wait_for_barrier(self) -> None:
         """Wait until this member applies a barrier sent after this call. Concurrent reads share one."""
@@ -186,6 +179,8 @@ class RecordClient:
             incarnation = self._get_incarnation()
             try:
                 response = await self._gateway.call(method, request, response_type, attempt_seconds)
+            except MessageTooLargeError:
+                raise
             except UnavailableError as error:
                 logger.debug("retrying: %s", error)
                 if isinstance(error.__cause__, TimeoutError):
@@ -196,6 +191,34 @@ class RecordClient:
                 # A later process may be a cluster's only voter, whose commits are on one disk.
                 if self._get_incarnation() == incarnation:
                     return response
+
+
+async def _iterate_range(
+    read_page: Callable[[dict[str, Any]], Awaitable[_RangeResponse]],
+    start: bytes,
+    end: bytes,
+    is_snapshot: bool,
+) -> AsyncIterator[tuple[bytes, bytes, int]]:
+    """Yield each key with its verified value and its revision, from this member's copy.
+
+    With is_snapshot, all pages are read at the first one's revision, which compaction may remove.
+    """
+    request: dict[str, Any] = {"key": start, "range_end": end, "serializable": True, "limit": _PAGE_SIZE}
+    while True:
+        try:
+            response = await read_page(request)
+        except MessageTooLargeError:
+            request["limit"] //= 2
+            if not request["limit"]:  # etcd would take 0 for "no limit".
+                raise
+            continue
+        for item in response.kvs:
+            yield item.key, _decode_value(item), item.mod_revision
+        if not response.more:
+            return
+        request["key"] = response.kvs[-1].key + b"\0"
+        if is_snapshot:
+            request.setdefault("revision", str(response.header.revision))
 
 
 @contextlib.asynccontextmanager
