@@ -1,4 +1,4 @@
-"""Copies of other nodes' hot chunks, in memory. They never count as replicas, and readers verify them."""
+"""Verified copies of other nodes' hot chunks, in memory. They never count as replicas."""
 
 import asyncio
 import contextlib
@@ -7,10 +7,21 @@ from collections import OrderedDict
 from collections.abc import Callable
 from typing import NamedTuple
 
+import msgspec
+
 from pinch.config import ClientConfig
 from pinch.errors import NotFoundError, UnavailableError
 from pinch.model.chunk_request import IS_WHOLE_CHUNK, RangeRequest
-from pinch.model.digest import BLOCKS_PER_CHUNK, CHUNK_BYTES
+from pinch.model.digest import (
+    BLOCK_BYTES,
+    BLOCKS_PER_CHUNK,
+    CHUNK_BYTES,
+    DIGEST_BYTES,
+    ChunkReference,
+    count_blocks,
+    hash_block_table,
+    hash_blocks,
+)
 from pinch.model.placement import ClusterMap
 from pinch.storage.chunk_store import HEADER, get_data_size, get_file_size
 from pinch.transport.connection import BufferedResponse, Connection, ResponseError
@@ -26,6 +37,15 @@ FAILURE_LIFETIME_SECONDS = 2
 class CachedChunk(NamedTuple):
     block_table: bytes
     data: memoryview
+
+
+def _split_response(request: RangeRequest, body: bytes) -> CachedChunk:
+    if request.is_small:  # Its blocks are full, unless the last one ends the chunk and so the table.
+        stop_block = request.first_block + request.block_count
+        table_bytes = max(len(body) - request.block_count * BLOCK_BYTES, stop_block * DIGEST_BYTES)
+    else:
+        table_bytes = len(body) - get_data_size(HEADER.size + len(body))
+    return CachedChunk(body[:table_bytes], memoryview(body)[table_bytes:])
 
 
 class RemoteCache:
@@ -79,15 +99,37 @@ class RemoteCache:
         return chunk
 
     async def _fetch_blocks(self, address: str, request: RangeRequest) -> CachedChunk | None:
+        """Return None if the replica's copy is damaged, having asked it to verify that copy."""
         connection = Connection(address, self._tls_context)
-        response = BufferedResponse(get_file_size(CHUNK_BYTES))
-        connection.send("GET", request.format_target(), self._token, None, response)
-        try:
+
+        async def send_request(method: str, target: str, message: bytes | None = None) -> bytes:
+            response = BufferedResponse(get_file_size(CHUNK_BYTES))
+            connection.send(method, target, self._token, message, response)
             status, body = await asyncio.wait_for(response.future, FILL_TIMEOUT_SECONDS)
+            if status != 200:
+                raise ResponseError(f"status {status}")
+            return body
+
+        try:
+            body = await send_request("GET", request.format_target())
+            table, data = chunk = _split_response(request, body)
+            digest, block_count = bytes.fromhex(request.digest_hex), len(table) // DIGEST_BYTES
+            size = request.first_block * BLOCK_BYTES + len(data)
+            # The digest covers the chunk's size, which only its last block reveals. Most are full.
+            if count_blocks(size) < block_count:
+                size = block_count * BLOCK_BYTES
+                if hash_block_table(size, table) != digest:
+                    last = request._replace(first_block=block_count - 1, block_count=1)
+                    size += len(await send_request("GET", last.format_target())) - len(table) - BLOCK_BYTES
+            if hash_block_table(size, table) == digest and table.startswith(
+                hash_blocks(data), request.first_block * DIGEST_BYTES
+            ):
+                return CachedChunk(b"", memoryview(body)) if request.is_small else chunk
+            message = msgspec.msgpack.encode([ChunkReference(digest, size)])
+            await send_request("POST", f"/v1/chunks/{request.dataset_id}/verify", message)
+            return None
         finally:
             connection.close("closed")
-        size = len(body) if request.is_small else get_data_size(HEADER.size + len(body))
-        return CachedChunk(body[:-size], memoryview(body)[-size:]) if status == 200 else None
 
     def _expire_fill(self, key: RangeRequest) -> None:
         if key in self._fills and self._fills[key].done():

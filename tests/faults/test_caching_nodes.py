@@ -1,0 +1,102 @@
+"""Storage nodes that cache other nodes' chunks: what they accept, and the relay of a crowd's small reads."""
+
+import hashlib
+import sys
+
+import pytest
+
+from pinch.metadata.run_endpoints import CROWD_RUN_COUNT
+from pinch.model.chunk_request import IS_REDIRECTED, RangeRequest
+from pinch.model.digest import BLOCK_BYTES, create_chunk_reference, hash_blocks
+from tests.support import runs
+from tests.support.cluster import Cluster
+from tests.support.faults import count_replicas, repeat_in_background
+from tests.support.trees import create_random_bytes, create_random_files
+from tests.support.waiting import wait_until
+from tests.support.wire import Run, send_request
+
+SMALL_CLUSTER_COMMAND = """
+import runpy
+from pinch.agent import sharing
+sharing.MIN_NODE_COUNT_FOR_RELAYS = sharing.RELAY_GROUP_SIZE = 3
+runpy.run_module("pinch", run_name="__main__")
+"""
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("cluster")) as private_cluster:
+        yield private_cluster
+
+
+def request_cached_blocks(run, chunk, first_block, block_count):
+    """Return the final answer of the node that is not a replica of the chunk."""
+    replicas = run.cluster_map.get_read_nodes(chunk.digest)
+    [cache] = [node for node in run.cluster_map.nodes if node not in replicas]
+    request = RangeRequest(
+        run.dataset_id, chunk.digest.hex(), first_block, block_count, 1, False, IS_REDIRECTED
+    )
+
+    def get_response():
+        response = send_request(
+            run.config, cache.address, "GET", request.format_target(), token=run.capability
+        )
+        return response[0] != 425 and response
+
+    return wait_until(get_response, "the end of the fill")
+
+
+@pytest.mark.parametrize("size", [1 + 4 * BLOCK_BYTES, 5 * BLOCK_BYTES - 1, 5 * BLOCK_BYTES])
+def test_cache_serves_every_range_of_an_intact_chunk(cluster, size):
+    content = create_random_bytes(size, 0)
+    with Run(cluster.config, cluster.publish_files({"file": content}).label) as run:
+        for first, count in (0, 1), (2, 2), (3, 2), (4, 1), (1, 3), (0, 5):
+            body = hash_blocks(content) + content[first * BLOCK_BYTES : (first + count) * BLOCK_BYTES]
+            assert request_cached_blocks(run, create_chunk_reference(content), first, count) == (200, body)
+
+
+@pytest.mark.parametrize("block_count", [1, 5])
+@pytest.mark.parametrize("damaged_offset", [100, 1000], ids=["block table", "data"])
+def test_cache_refuses_damaged_copies_and_reports_them(cluster, block_count, damaged_offset):
+    content = create_random_bytes(5 * BLOCK_BYTES - 7, 0)
+    chunk, version = create_chunk_reference(content), cluster.publish_files({"file": content})
+    paths = [path for (path,) in cluster.find_chunk_files(version.dataset_id, chunk.digest).values()]
+    intact = paths[0].read_bytes()
+    for path in paths:
+        path.write_bytes(intact[:damaged_offset] + b"junk" + intact[damaged_offset + 4 :])
+    with Run(cluster.config, version.label) as run:
+        assert request_cached_blocks(run, chunk, 0, block_count)[0] == 404
+        assert not any(path.exists() for path in paths)
+        paths[0].write_bytes(intact)
+        expected = (200, hash_blocks(content) + content[: block_count * BLOCK_BYTES])
+        wait_until(lambda: request_cached_blocks(run, chunk, 0, block_count) == expected, "the intact copy")
+    wait_until(lambda: count_replicas(cluster, version, [chunk]) == {2}, "the repair")
+
+
+def test_small_reads_of_a_crowd_are_relayed(cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr(runs, "PINCH_COMMAND", [sys.executable, "-c", SMALL_CLUSTER_COMMAND])
+    files = create_random_files(40, 100_000, 0)
+    label = cluster.publish_files(files).label
+    code = f"""
+        import hashlib, pinch
+        dataset = pinch.open()
+        print(hashlib.sha256(b"".join(dataset.open(path).read(100) for path in {list(files)})).hexdigest())
+    """
+
+    def count_relayed_bytes():
+        outcome = runs.Analysis(cluster, label, code, tmp_path, ["--max-fetch", "100%"]).finish()
+        assert (
+            outcome.stdout.strip()
+            == hashlib.sha256(b"".join(data[:100] for data in files.values())).hexdigest()
+        )
+        return outcome.report["bytes_from_caches"]
+
+    def admit_crowd():
+        for _ in range(CROWD_RUN_COUNT):
+            with Run(cluster.config, label):
+                pass
+
+    assert count_relayed_bytes() == 0
+    admit_crowd()
+    with repeat_in_background(admit_crowd):
+        assert count_relayed_bytes() > 0
