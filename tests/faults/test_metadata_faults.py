@@ -4,6 +4,7 @@ import pytest
 
 from pinch.errors import PinchError
 from tests.support.faults import count_replicas, find_valid_copies, list_chunks, replace_disk, save_disk
+from tests.support.runs import Analysis
 from tests.support.trees import create_random_files
 from tests.support.waiting import wait_until
 from tests.support.wire import Run, send_request
@@ -43,6 +44,22 @@ def test_returning_replica_has_every_page_before_it_answers(create_cluster, tmp_
 
     assert wait_until(request_versions, "an answer") == 200
     assert has_all_pages(cluster, version, pages, "metadata-1")
+
+
+def test_lost_page_fails_a_run_without_the_stall_timeout(create_cluster, tmp_path):
+    cluster = create_cluster(2)
+    version = cluster.publish_files(FILES)
+    lost_digests = [page.digest for page in list_pages(cluster, version) if page != version.root.chunk]
+    cluster.kill_nodes(*cluster.storage_names, *cluster.metadata_names)
+    for digest in lost_digests:
+        for (path,) in cluster.find_chunk_files(version.dataset_id, digest).values():
+            path.unlink()
+    cluster.start_nodes()
+    code = "import pinch; pinch.open().listdir('inline')"
+    outcome = Analysis(cluster, version.label, code, tmp_path, ["--stall-timeout", "86400"]).finish(69)
+    chunk = outcome.report["missing_chunks"][0]
+    assert (chunk["path"], len(chunk["nodes_tried"])) == (None, 3)
+    assert bytes.fromhex(chunk["digest"]) in lost_digests
 
 
 def test_paused_replica_delays_nothing_for_good_and_catches_up(create_cluster):

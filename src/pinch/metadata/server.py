@@ -5,7 +5,7 @@ import logging
 from functools import partial
 from pathlib import Path
 
-from pinch.errors import PinchError, UnavailableError, UsageError
+from pinch.errors import NotFoundError, PinchError, UnavailableError, UsageError
 from pinch.metadata.backup_endpoints import BackupEndpoints
 from pinch.metadata.catalog import PLACEMENT_KEY, Catalog
 from pinch.metadata.cluster_endpoints import ClusterEndpoints
@@ -81,9 +81,11 @@ def create_store(
     )
 
 
-def create_missing_error(request: RangeRequest) -> PinchError:
-    """A replica cannot know that a page is absent, since a version needs only a majority."""
-    return UnavailableError("the replica has not copied the page")
+def create_missing_error(store: KeyValueStore, request: RangeRequest) -> PinchError:
+    """A majority stored each committed page, so one that every replica reports as absent is lost."""
+    if store.get_state().phase == "serving":
+        return NotFoundError("the replica does not have the page")
+    return UnavailableError("the replica lacks the page and has not caught up")
 
 
 async def finish_start(store: KeyValueStore, bootstrap_file: Path) -> None:
@@ -115,7 +117,7 @@ async def serve_metadata(settings: NodeSettings, data_directory: Path, bootstrap
         manifests: ManifestStore = ManifestStore(pages, fence, http, peer_addresses, settings.tuning)
         traces = TraceStore(data_directory / "traces", settings.tuning)
         monitor = Monitor(catalog, fence, http, peer_addresses, settings)
-        reader = ChunkReader(pages, verifier, create_missing_error)
+        reader = ChunkReader(pages, verifier, partial(create_missing_error, store))
         registry = RunRegistry(store, catalog)
         trace_endpoints = TraceEndpoints(traces, http, peer_addresses)
         checkpoints = CheckpointFile(data_directory, fence, verifier)
