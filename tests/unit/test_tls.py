@@ -55,10 +55,11 @@ def test_client_accepts_certificate_under_strict_verification(tmp_path, authorit
     )
 
 
-def test_client_rejects_certificate_of_another_host(tmp_path, authority):
-    server_context = create_node_context(tmp_path, authority, "node0")
+@pytest.mark.parametrize(("issued_host", "host"), [("node0", "node1"), ("192.0.2.1", "pinch-storage")])
+def test_client_rejects_certificate_of_another_host(tmp_path, authority, issued_host, host):
+    server_context = create_node_context(tmp_path, authority, issued_host)
     with pytest.raises(ssl.SSLCertVerificationError, match="mismatch"):
-        perform_handshake(create_client_context(authority.certificate_pem), server_context, "node1")
+        perform_handshake(create_client_context(authority.certificate_pem), server_context, host)
 
 
 def test_client_rejects_certificate_of_another_cluster(tmp_path, authority):

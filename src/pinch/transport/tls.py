@@ -18,6 +18,7 @@ def create_client_context(ca_certificate_pem: str) -> ssl.SSLContext:
     """Create a context that trusts only the cluster's CA and verifies the server's host name."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.hostname_checks_common_name = False  # That is the node's role, which a host may be named after.
     context.load_verify_locations(cadata=ca_certificate_pem)
     return context
 
