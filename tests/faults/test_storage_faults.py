@@ -265,3 +265,15 @@ def test_forced_removal_of_a_destroyed_node_completes_repair(create_cluster):
     cluster.run_pinch("node", "remove", "storage-0", "--force")
     cluster.wait_until_healthy()
     assert count_replicas(cluster, version, list_chunks(cluster, version), ["storage-0"]) == {2}
+
+
+def test_stored_data_is_private_in_a_directory_that_all_can_read(create_cluster):
+    cluster = create_cluster(2)
+    cluster.kill_nodes("storage-0")
+    replace_disk(cluster, "storage-0")
+    directory = cluster.get_data_directory("storage-0")
+    directory.mkdir(mode=0o755)
+    cluster.start_node("storage-0", ["sh", "-c", 'umask 0; exec "$@"', "sh"])
+    cluster.wait_until_healthy()
+    cluster.publish_files({"file": bytes(5000)})
+    assert {path.stat().st_mode & 0o077 for path in directory.glob("[!.]*")} == {0}

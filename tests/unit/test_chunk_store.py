@@ -1,7 +1,9 @@
 """Chunk files, their write order, and the epoch fence around deletions."""
 
 import asyncio
+import contextlib
 import os
+import shutil
 import threading
 from pathlib import Path
 from types import SimpleNamespace
@@ -20,7 +22,7 @@ from pinch.storage.epoch import EpochFence
 from pinch.storage.reconciler import Reconciler, is_union_complete
 from pinch.system import synchronizer
 from pinch.transport.status import StaleEpochError
-from tests.support.trees import create_random_bytes
+from tests.support.trees import create_random_bytes, write_tree
 
 DATASET_ID = "ab" * 16
 
@@ -75,6 +77,22 @@ def test_batch_with_a_wrong_digest_stores_nothing(store):
     with pytest.raises(UsageError, match="does not match its digest"):
         store.write_chunks(DATASET_ID, [create_chunk(100), wrong])
     assert [path for path in store.data_directory.rglob("*") if path.is_file()] == []
+
+
+def test_start_deletes_only_partial_chunk_files(tmp_path):
+    write_tree(tmp_path, {"incoming/0001": b"recording", "incoming/7.pinch-partial": b"torn"})
+    ChunkStore(tmp_path)
+    assert os.listdir(tmp_path / "incoming") == ["0001"]
+
+
+def test_retried_write_recreates_a_directory_that_was_deleted(store):
+    chunk = create_chunk(100)
+    store.write_chunks(DATASET_ID, [chunk])
+    shutil.rmtree(Path(store.root, DATASET_ID))
+    with contextlib.suppress(FileNotFoundError):
+        store.write_chunks(DATASET_ID, [chunk])
+    store.write_chunks(DATASET_ID, [chunk])
+    assert store.read_chunk(DATASET_ID, chunk.reference.digest) == chunk
 
 
 @pytest.mark.parametrize("damage", [0, 5, 8, 100, -1, "truncate", "empty", "extend"])

@@ -100,8 +100,10 @@ async def test_cursor_of_another_store_restarts_from_the_first_change(store):
 
 async def test_damaged_database_is_discarded(tmp_path):
     (tmp_path / "traces-1.sqlite").write_bytes(b"not a database" * 1000)
+    (tmp_path / "unrelated").touch()
     store = TraceStore(tmp_path, Tuning())
     with pytest.raises(UnavailableError):
         await store.search_traces(DATASET_ID, QUERY)
+    assert [path.name for path in tmp_path.iterdir()] == ["unrelated"]
     summary = await add_trace(store, QUERY)
     assert await store.search_traces(DATASET_ID, QUERY) == [summary]

@@ -3,7 +3,6 @@
 import asyncio
 import json
 import logging
-import shutil
 import sqlite3
 import time
 import uuid
@@ -86,7 +85,7 @@ def rank_trace(query: TraceQuery, summary: TraceSummary) -> tuple[bool, bool, fl
 
 class TraceStore:
     def __init__(self, directory: Path, tuning: Tuning) -> None:
-        self._directory = directory
+        self._path = directory / f"traces-{FORMAT_VERSION}.sqlite"
         self._tuning = tuning
         self._connection: sqlite3.Connection | None = None
         self._executor = ThreadPoolExecutor(1, "traces")
@@ -272,15 +271,16 @@ class TraceStore:
                     if self._connection is not None:
                         self._connection.close()
                     self._connection = None
-                    shutil.rmtree(self._directory, ignore_errors=True)
+                    for suffix in ("-wal", "-journal", ""):
+                        Path(f"{self._path}{suffix}").unlink(missing_ok=True)
                 raise UnavailableError(f"the trace store failed: {error}") from None
 
         return await asyncio.get_running_loop().run_in_executor(self._executor, run)
 
     def _open_database(self) -> sqlite3.Connection:
         if self._connection is None:
-            self._directory.mkdir(exist_ok=True)
-            connection = sqlite3.connect(self._directory / f"traces-{FORMAT_VERSION}.sqlite")
+            self._path.parent.mkdir(exist_ok=True)
+            connection = sqlite3.connect(self._path)
             connection.executescript("PRAGMA synchronous = OFF; PRAGMA locking_mode = EXCLUSIVE;")
             if connection.execute("PRAGMA user_version").fetchone() == (0,):
                 connection.executescript(_SCHEMA)

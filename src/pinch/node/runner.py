@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gc
+import os
 import signal
 import zlib
 from collections.abc import Callable, Coroutine
@@ -63,6 +64,7 @@ def run_node(
         with contextlib.suppress(asyncio.CancelledError):
             await task
 
+    os.umask(0o077)  # The operator may have created data_directory for all to read.
     configure_logging(settings.name)
     retain_large_buffers()
     gc.freeze()

@@ -17,6 +17,7 @@ from pathlib import Path
 
 from pinch.errors import UsageError
 from pinch.model.digest import (
+    BLOCK_BYTES,
     CHUNK_BYTES,
     DIGEST_BYTES,
     ChunkReference,
@@ -31,6 +32,7 @@ from pinch.system.synchronizer import Synchronizer
 
 HEADER = struct.Struct("<4sI")  # MAGIC and the size of the data.
 MAGIC = b"PCH1"
+PARTIAL_SUFFIX = ".pinch-partial"
 
 _DATASET_ID_PATTERN = re.compile("[0-9a-f]{32}")
 _DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
@@ -45,7 +47,7 @@ def get_file_size(size: int) -> int:
 
 def get_data_size(file_size: int) -> int:
     """Invert get_file_size. The result for a damaged file is arbitrary, but is a valid chunk size."""
-    block_count = -(-(file_size - HEADER.size) // (get_file_size(1 << 16) - HEADER.size))
+    block_count = -(-(file_size - HEADER.size) // (get_file_size(BLOCK_BYTES) - HEADER.size))
     return min(max(file_size - HEADER.size - block_count * DIGEST_BYTES, 1), CHUNK_BYTES)
 
 
@@ -57,9 +59,11 @@ class ChunkStore:
         self.on_missing: Callable[[bytes], object] = lambda digest: None  # A reader expected the chunk here.
         self._incoming_directory = data_directory / "incoming"
         self._quarantine_directory = data_directory / "quarantine"
-        shutil.rmtree(self._incoming_directory, ignore_errors=True)
         for directory in (Path(self.root), self._incoming_directory, self._quarantine_directory):
             directory.mkdir(exist_ok=True)
+        os.chmod(self.root, 0o700)
+        for path in self._incoming_directory.glob(f"*{PARTIAL_SUFFIX}"):  # Others may be an operator's.
+            path.unlink()
         sync_path(data_directory)
         self._synchronizer = Synchronizer(data_directory)
         self._temporary_names = itertools.count()
@@ -93,7 +97,9 @@ class ChunkStore:
         with self._synchronizer.begin_writes() as sync_paths:
             try:
                 for chunk in chunks:
-                    temporary_path = f"{self._incoming_directory}/{next(self._temporary_names)}"
+                    temporary_path = (
+                        f"{self._incoming_directory}/{next(self._temporary_names)}{PARTIAL_SUFFIX}"
+                    )
                     paths[temporary_path] = self.get_path(dataset_id, chunk.reference.digest.hex())
                     _write_chunk_file(temporary_path, chunk)
                 sync_paths(paths)
@@ -103,6 +109,7 @@ class ChunkStore:
                 for temporary_path, path in paths.items():
                     os.rename(temporary_path, path)
             except BaseException:
+                self._durable_directories.clear()  # One may have been deleted from outside.
                 for temporary_path in paths:
                     Path(temporary_path).unlink(missing_ok=True)
                 raise
