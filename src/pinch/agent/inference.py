@@ -31,8 +31,8 @@ from pinch.predictors.base import Priority
 from pinch.scheduler.plan import Plan, Prediction
 
 START_HEADROOM_BYTES = 32 << 20
-STOP_HEADROOM_BYTES = 10 << 20
-MEMORY_CHECK_SECONDS = 0.1
+STOP_HEADROOM_BYTES = 16 << 20
+MEMORY_CHECK_SECONDS = 0.05
 NICENESS = 10
 EARLY_START_SECONDS = 2
 BATCH_SECONDS = 0.025  # How long predicted reads are collected before they are sent.

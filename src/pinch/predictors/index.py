@@ -5,7 +5,7 @@ from collections import OrderedDict, deque
 from collections.abc import Callable, Iterator
 
 from pinch.inference import source
-from pinch.inference.protocol import HDF5_SUFFIXES, INDEX_SUFFIXES, PATH_ENCODING, Forecast
+from pinch.inference.protocol import HDF5_SUFFIXES, INDEX_SUFFIXES, PATH_ENCODING, ZARR_SUFFIXES, Forecast
 from pinch.model.access import Access, Extent
 from pinch.model.digest import CHUNK_BYTES, count_blocks
 from pinch.model.manifest import MAX_PATH_BYTES, Entry, File
@@ -44,6 +44,8 @@ class IndexPredictor:
         self._queue: deque[source.Read] = deque(maxlen=MAX_QUEUED_READ_COUNT)
         self._index_reads: OrderedDict[str, source.Read] = OrderedDict()  # They outlast a full queue.
         self._has_index = False
+        self._has_zarr_metadata = False
+        self._zarr_target_key: bytes | None = None  # Of the first array whose chunks were read.
         self._is_useful = False
         self._jump_count = 0.0
         self._last_match = b"", 0  # The target's key and the access index.
@@ -138,12 +140,22 @@ class IndexPredictor:
     def _queue_read(self, access: Access, is_predicted: bool | None) -> None:
         if access.file is not self._file:
             self._file, self._path = access.file, access.file.path.decode(PATH_ENCODING)
+            self._has_index = self._has_index or self._detect_index(access.file)
         size = access.file.entry.size
         read = source.Read(self._path, size, access.offset, access.length, access.stream, is_predicted)
         self._queue.append(read)
         if access.offset == 0 and self._path.lower().endswith(INDEX_SUFFIXES):
-            self._has_index = True
             touch_entry(self._index_reads, self._path, lambda: read, MAX_INDEX_FILE_COUNT)
+
+    def _detect_index(self, file: File) -> bool:
+        """Return whether an index may have been read. A Zarr array is an index only for another target."""
+        name = self._path.lower()
+        if name.endswith(ZARR_SUFFIXES):
+            self._has_zarr_metadata = True
+            return False
+        if self._has_zarr_metadata and self._zarr_target_key is None and name[-1].isdigit():
+            self._zarr_target_key = get_target_key(file)
+        return name.endswith(INDEX_SUFFIXES) or self._zarr_target_key not in (None, get_target_key(file))
 
     def _cancel_spurious_plans(self, matched_plans: list[Plan]) -> None:
         """Popular chunks keep confirming replay plans, and dense reads keep confirming scans."""

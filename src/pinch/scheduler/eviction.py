@@ -4,6 +4,9 @@ import heapq
 from collections import OrderedDict
 from typing import Any
 
+KEY_BITS = 64
+KEY_MASK = (1 << KEY_BITS) - 1
+
 
 class EvictionQueue:
     """Evictable blocks: first the unpredicted ones under ARC, then the farthest predicted use first.
@@ -19,7 +22,8 @@ class EvictionQueue:
         self._lists: tuple[OrderedDict[int, None], ...] = (OrderedDict(), OrderedDict())
         self._ghosts: tuple[OrderedDict[int, None], ...] = (OrderedDict(), OrderedDict())
         self._next_uses: dict[int, int] = {}
-        self._heap: list[tuple[int, int]] = []  # (-next use, key); stale items are skipped.
+        # Items are -next_use << KEY_BITS | key, since tuples load the garbage collector. Some are stale.
+        self._heap: list[int] = []
         self._containers: tuple[dict[int, Any], ...] = (*self._lists, self._next_uses)
 
     def __len__(self) -> int:
@@ -34,9 +38,10 @@ class EvictionQueue:
             self._lists[is_frequent][key] = None
             return
         self._next_uses[key] = next_use
-        heapq.heappush(self._heap, (-next_use, key))
+        heapq.heappush(self._heap, -next_use << KEY_BITS | key)
         if len(self._heap) > 2 * len(self._next_uses) + 64:
-            self._heap = sorted((-use, other) for other, use in self._next_uses.items())
+            self._heap = [-use << KEY_BITS | other for other, use in self._next_uses.items()]
+            heapq.heapify(self._heap)
 
     def discard(self, key: int) -> bool:
         """Remove `key` and return whether it was present."""
@@ -55,9 +60,9 @@ class EvictionQueue:
             return next(iter(recent)), None
         if frequent:
             return next(iter(frequent)), None
-        while self._next_uses.get(self._heap[0][1]) != -self._heap[0][0]:
+        while self._next_uses.get(key := self._heap[0] & KEY_MASK) != -(self._heap[0] >> KEY_BITS):
             heapq.heappop(self._heap)
-        return self._heap[0][1], -self._heap[0][0]
+        return key, self._next_uses[key]
 
     def evict(self) -> tuple[int, int | None]:
         key, next_use = self.get_victim()

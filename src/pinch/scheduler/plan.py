@@ -153,8 +153,11 @@ class Plan:
 
     def unpin_entries(self) -> list[int]:
         """Rewind the frontier, and return the keys of the entries that were pinned."""
-        keys = [key for key, state in zip(self._keys, self._states, strict=True) if state == PINNED]
-        self._states = self._states.replace(bytes([PINNED]), bytes([PENDING]))
+        keys, index = [], 0
+        for _ in range(self.pinned_count):
+            index = self._states.index(PINNED, index)
+            self._states[index] = PENDING
+            keys.append(self._keys[index])
         self.pinned_count = 0
         self.frontier = self.head
         return keys

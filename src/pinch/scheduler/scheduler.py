@@ -23,6 +23,7 @@ PAUSE_IDLE_ACCESS_COUNT = 8
 MATCH_SLACK_BLOCKS = 128
 UNPROVEN_PLAN_BLOCKS = 64
 BATCH_BLOCKS = 16
+MAX_UPDATE_BLOCKS = 4096
 REORDER_COUNT_PER_STREAM = 6
 MIN_EXCLUSIVE_COVERAGE = 0.9
 MIN_SOURCE_ACCURACY = 0.4
@@ -70,6 +71,7 @@ class Scheduler:
         self._requests: dict[int, Request] = {}
         self._queued_request_ids: deque[int] = deque()
         self._waiters: dict[int, list[int]] = {}
+        self._outdated_keys: deque[int] = deque(maxlen=budget.plan_entry_count)  # Of changed next uses.
         self._unread_sources: dict[int, SourceStatistics] = {}
         self._unread_sizes: dict[int, int] = {}
 
@@ -189,6 +191,7 @@ class Scheduler:
     def take_instructions(self) -> list[Instruction]:
         self._completed_count = 0
         self._start_requests()
+        self._update_next_uses()
         for plan in list(self.plans):
             if plan.is_active:
                 self._advance_plan(plan)
@@ -312,8 +315,13 @@ class Scheduler:
     def _set_eviction_guide(self, plan: Plan, guides_eviction: bool) -> None:
         if plan.guides_eviction != guides_eviction:
             plan.guides_eviction = guides_eviction
-            for key in plan.first_positions:
-                self.cache.update_next_use(key)
+            self._outdated_keys.extend(plan.first_positions)
+            self._update_next_uses()
+
+    def _update_next_uses(self) -> None:
+        """A plan can name a million blocks, so each step moves only some in the eviction order."""
+        for _ in range(min(len(self._outdated_keys), MAX_UPDATE_BLOCKS)):
+            self.cache.update_next_use(self._outdated_keys.popleft())
 
     def _fill_window(self, plan: Plan) -> None:
         cache = self.cache
