@@ -5,7 +5,7 @@ import contextlib
 import os
 import ssl
 
-from pinch.agent.metadata_client import MetadataClient
+from pinch.agent.metadata_client import FINAL_TIMEOUT_SECONDS, MetadataClient
 from pinch.errors import PinchError, UsageError
 from pinch.ipc.settings import AgentSettings
 from pinch.model.names import parse_reference
@@ -13,7 +13,6 @@ from pinch.model.protocol import Admission, AdmissionRequest
 from pinch.transport.tls import create_client_context
 
 ADMISSION_TIMEOUT_SECONDS = 20
-WITHDRAWAL_TIMEOUT_SECONDS = 1.5
 
 
 class AdmissionClient:
@@ -38,12 +37,9 @@ class AdmissionClient:
         """End the registration of a run that was refused locally or never opened its version."""
         while self._unclaimed:
             with contextlib.suppress(PinchError, TimeoutError):
-                async with asyncio.timeout(WITHDRAWAL_TIMEOUT_SECONDS):
+                async with asyncio.timeout(FINAL_TIMEOUT_SECONDS):
                     admission, run_id = await self._unclaimed.popitem()[1]
-                    target = f"/v1/runs/{admission.version.dataset_id}/{run_id}"
-                    await self.metadata.request(
-                        "DELETE", target, admission.capability, None, WITHDRAWAL_TIMEOUT_SECONDS
-                    )
+                    await self.metadata.end_run(admission.version.dataset_id, run_id, admission.capability)
 
     async def _request_admission(self, name: str, version: str) -> tuple[Admission, str]:
         run_id = os.urandom(16).hex()

@@ -231,18 +231,21 @@ class Agent:
         if len(self._sessions) == MAX_OPEN_VERSION_COUNT:
             raise UsageError(f"a run can open at most {MAX_OPEN_VERSION_COUNT} datasets")
         admission, run_id = await self._admissions.get_admission(name, version)
-        session = Session(services, admission, run_id, len(self._sessions) << ORDINAL_BITS)
+        end_run = functools.partial(
+            services.metadata.end_run, admission.version.dataset_id, run_id, admission.capability
+        )
         if pinned is not None:
-            await session.end_registration()
-            if session.version.number != pinned.version.number:
+            await end_run()
+            if admission.version != pinned.version:
                 raise create_version_error(pinned, name, version)
             self._pinned_references[name, version] = pinned
             return pinned
         try:
+            session = Session(services, admission, run_id, len(self._sessions) << ORDINAL_BITS)
             query = services.settings.trace_query
             check_earlier_runs(admission.traces, query, session.version.number, session.max_fetch_bytes)
         except PinchError:
-            await session.end_registration()
+            await end_run()
             raise
         self._sessions.append(session)
         for alias in (version, "", str(session.version.number)):

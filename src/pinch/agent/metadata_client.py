@@ -1,5 +1,6 @@
 """Calls to the metadata replicas, with failover and hedging."""
 
+import contextlib
 import random
 import ssl
 from typing import TypeVar
@@ -7,12 +8,13 @@ from typing import TypeVar
 import msgspec
 
 from pinch.agent.record import print_notice
-from pinch.errors import FormatError
+from pinch.errors import FormatError, PinchError
 from pinch.transport.failover import MAX_BUSY_SECONDS, BusyError, send_with_failover
 from pinch.transport.pipelined_client import PipelinedClient
 
 HEDGE_DELAY_SECONDS = 0.75
 SILENCE_TIMEOUT_SECONDS = 10
+FINAL_TIMEOUT_SECONDS = 1.5  # For the requests that delay the end of a run.
 # A cluster in which every replica refuses connections is down, not electing a leader.
 UNREACHABLE_TIMEOUT_SECONDS = 2
 
@@ -31,6 +33,12 @@ class MetadataClient:
 
     def close(self) -> None:
         self._client.close_connections()
+
+    async def end_run(self, dataset_id: str, run_id: str, capability: str) -> None:
+        """End a registration. If that fails, it expires."""
+        with contextlib.suppress(PinchError):
+            target = f"/v1/runs/{dataset_id}/{run_id}"
+            await self.request("DELETE", target, capability, None, FINAL_TIMEOUT_SECONDS)
 
     async def call(
         self,

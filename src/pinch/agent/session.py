@@ -63,7 +63,7 @@ class Session:
         self.fetched_blocks = BlockSet()
         self.blocked_bytes = 0  # The distinct bytes that the run would have read but for the limit.
         self._services = services
-        self._run_target = f"/v1/runs/{self.dataset_id}/{run_id}"
+        self._run_id = run_id
         self._next_refresh_time = 0.0
         self.warmer: ConnectionWarmer | None = None
         self.pages = PageStore(
@@ -122,11 +122,10 @@ class Session:
             self._services.start_task(self._fetch_map())
 
     async def close(self, is_complete: bool) -> None:
-        await asyncio.gather(self.traces.upload_last_segment(is_complete), self.end_registration())
-
-    async def end_registration(self) -> None:
-        with contextlib.suppress(PinchError):
-            await self._services.metadata.request("DELETE", self._run_target, self.capability, None, 1.5)
+        await asyncio.gather(
+            self.traces.upload_last_segment(is_complete),
+            self._services.metadata.end_run(self.dataset_id, self._run_id, self.capability),
+        )
 
     def _get_file(self, ordinal: int) -> File:
         file = self.manifest.get_file(ordinal)
@@ -172,7 +171,7 @@ class Session:
             with contextlib.suppress(PinchError):
                 renewal = await self._services.metadata.call(
                     "POST",
-                    f"{self._run_target}/renew",
+                    f"/v1/runs/{self.dataset_id}/{self._run_id}/renew",
                     self.capability,
                     None,
                     Renewal,

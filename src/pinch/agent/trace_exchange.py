@@ -8,6 +8,7 @@ import msgspec
 
 from pinch.agent.identity import create_key
 from pinch.agent.live_exchange import LiveExchange
+from pinch.agent.metadata_client import FINAL_TIMEOUT_SECONDS
 from pinch.errors import PinchError
 from pinch.model.live_trace import LiveReply, LiveRequest
 from pinch.model.protocol import TraceQuery, TraceSummary, TraceUpload
@@ -20,7 +21,6 @@ if TYPE_CHECKING:
 MAX_FILE_KEY_COUNT = 32
 SEARCH_FILE_COUNTS = (1, 4, 16)
 TIMEOUT_SECONDS = 10
-FINAL_TIMEOUT_SECONDS = 1.5
 LIVE_HEDGE_DELAY_SECONDS = 3  # Else one slow second makes every run connect to another replica.
 MAX_PENDING_UPLOAD_COUNT = 8
 

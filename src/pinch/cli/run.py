@@ -1,5 +1,6 @@
 """`pinch run`."""
 
+import math
 import os
 import time
 from typing import BinaryIO
@@ -74,6 +75,8 @@ def command(
     try:
         parse_reference(reference)
         resolve_max_fetch(max_fetch, 0, 0)
+        if math.isnan(stall_timeout):
+            raise UsageError("--stall-timeout must be a positive number of seconds, not nan")
         if no_mount and any(DATA_PLACEHOLDER in word for word in analysis):
             raise UsageError(f"{DATA_PLACEHOLDER} needs the mount: remove --no-mount")
         if no_mount and (mount_path or output_directory):
