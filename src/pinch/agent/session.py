@@ -61,6 +61,7 @@ class Session:
         )
         self.read_blocks = BlockSet()
         self.fetched_blocks = BlockSet()
+        self.read_blocks.size = self.fetched_blocks.size = settings.earlier_read_bytes
         self.blocked_bytes = 0  # The distinct bytes that the run would have read but for the limit.
         self._services = services
         self._run_id = run_id

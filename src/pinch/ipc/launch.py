@@ -17,7 +17,7 @@ from pinch.ipc.messages import MAX_MESSAGE_BYTES, encode_packet
 from pinch.ipc.settings import AgentSettings
 
 # Of these messages, the readers' messages and the shared memory. A shared agent may be another installation.
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 MAX_DESCRIPTOR_COUNT = 3
 CREDENTIALS = struct.Struct("iII")
 

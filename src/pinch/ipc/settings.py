@@ -15,3 +15,4 @@ class AgentSettings(msgspec.Struct, frozen=True):
     max_fetch: str | None = None
     stall_timeout: float = DEFAULT_STALL_TIMEOUT_SECONDS
     is_prefetch_enabled: bool = True
+    earlier_read_bytes: int = 0  # What the agents that this one replaces have used of `max_fetch`.
