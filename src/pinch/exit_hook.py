@@ -1,14 +1,37 @@
-"""Imported by `import pinch`, so that a script without a launcher exits with its workers' failure."""
+"""Imported by `import pinch`: creates the script's record, and registers the exit handler that reads it.
+
+The record is a memory file. Workers find it by name in /proc, and so learn whether an exit status can report
+their failures (client/script_record.py). Every process of Pinch imports this module, so it imports nothing.
+"""
 
 import atexit
 import os
 import sys
 
+RECORD_NAME = "pinch-record"
+# A Jupyter kernel's exit status is not that of the program that executes the notebook.
+KERNEL_RECORD_NAME = "pinch-kernel-record"
+
+is_kernel = "ipykernel" in sys.modules and hasattr(sys, "ps1")
+record_descriptor = os.memfd_create(KERNEL_RECORD_NAME if is_kernel else RECORD_NAME)
+
+
+def check_record() -> None:
+    try:
+        is_needed = "pinch.client.attachment" in sys.modules or os.fstat(record_descriptor).st_size > 0
+    except OSError:  # The process has closed all its descriptors.
+        return
+    if is_needed:
+        from pinch.client.attachment import finish_script
+
+        finish_script()
+
 
 @atexit.register
-def finish_run_of_workers() -> None:
-    """A script whose multiprocessing workers do all the reading has no other exit handler."""
-    if "multiprocessing.util" in sys.modules and "PINCH_AGENT" not in os.environ:
-        from pinch.client.process_tree import call_after_workers, finish_tree_run
-
-        call_after_workers(finish_tree_run, os.getpid())
+def check_record_after_workers() -> None:
+    """The exit handler of multiprocessing, which joins the workers, may not have run yet."""
+    util = sys.modules.get("multiprocessing.util")
+    if util is None or util.is_exiting():
+        check_record()
+    else:
+        util.Finalize(None, check_record, exitpriority=-sys.maxsize)

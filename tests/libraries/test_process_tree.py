@@ -52,27 +52,6 @@ def test_failure_that_a_worker_swallows_fails_the_script(cluster, name, tmp_path
     assert "chunk 0 of data.bin" in result.stderr
 
 
-@pytest.mark.parametrize("method", ["fork", "spawn"])
-def test_worker_prints_failure_if_main_process_never_imports_pinch(cluster, name, tmp_path, method):
-    code = """
-        import contextlib, multiprocessing, sys
-
-        def read_file():
-            import pinch
-            file = pinch.open(sys.argv[1], max_fetch="100kB", stall_timeout=1).open("data.bin")
-            for _ in range(3):
-                with contextlib.suppress(Exception):
-                    file.read()
-
-        if __name__ == "__main__":
-            with multiprocessing.get_context(sys.argv[2]).Pool(1) as pool:
-                pool.apply(read_file)
-    """
-    result = run_script(cluster, code, tmp_path, name, method)
-    assert result.stderr.count("a read failed in worker process") == 1, result.stderr
-    assert "chunk 0 of data.bin" in result.stderr
-
-
 def test_run_lasts_until_unjoined_workers_have_exited(cluster, name, tmp_path):
     code = """
         def read_late():
@@ -96,4 +75,5 @@ def test_refusal_reaches_a_worker(cluster, name, tmp_path):
             pool.apply(functools.partial(pinch.open, sys.argv[1], cache_budget="1kB"))
     """
     result = run_script(cluster, PREAMBLE + code, tmp_path, name, "fork")
-    assert result.returncode == 0, result.stderr
+    assert result.returncode == 75, result.stderr
+    assert "Traceback" not in result.stderr

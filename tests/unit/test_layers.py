@@ -8,7 +8,7 @@ import pinch
 SOURCE_DIRECTORY = Path(pinch.__file__).parent
 DECISION_LAYERS = ["errors", "model", "scheduler", "inference", "predictors", "simulator"]
 SHARED_LAYERS = ["config", "system", "transport"]
-WORKER_LAYERS = ["ipc", "reports", "agent", "shared_agent", "client", "exit_hook", "mount", "launcher"]
+WORKER_LAYERS = ["ipc", "reports", "agent", "shared_agent", "exit_hook", "client", "mount", "launcher"]
 SERVER_LAYERS = ["node", "storage", "metadata"]
 COMMAND_LAYERS = ["cluster", "publisher", "datasets", "planning", "doctor", "demo", "cli"]
 LAYERS = [*DECISION_LAYERS, *SHARED_LAYERS, *WORKER_LAYERS, *SERVER_LAYERS, *COMMAND_LAYERS]
@@ -30,7 +30,7 @@ def iterate_imports():
     for path in SOURCE_DIRECTORY.rglob("*.py"):
         package = path.relative_to(SOURCE_DIRECTORY).parts[0].removesuffix(".py")
         for module in iterate_imported_modules(ast.parse(path.read_bytes())):
-            if module.startswith("pinch.") and package not in ("__init__", "__main__"):
+            if module.startswith("pinch.") and package not in ("__init__", "__main__", "exit_hook"):
                 yield package, module.split(".")[1], module
 
 

@@ -7,8 +7,8 @@ import os
 import sys
 from typing import TYPE_CHECKING, Any
 
+from pinch.client import linked_files
 from pinch.client.reader import VersionReader
-from pinch.errors import UsageError
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.manifest import File
 
@@ -27,6 +27,7 @@ class LazyFile(io.BufferedIOBase):
     """
 
     mode = "rb"
+    _is_opened_by_hdf5 = False
 
     def __init__(self, reader: VersionReader, file: File, position: int = 0) -> None:
         self._reader = reader
@@ -54,6 +55,10 @@ class LazyFile(io.BufferedIOBase):
     def seekable(self) -> bool:
         return True
 
+    def fileno(self) -> int:
+        linked_files.check_descriptor_query(self.name, sys._getframe().f_back)
+        raise io.UnsupportedOperation(f"{self.name} has no file descriptor: open it under $PINCH_DATA")
+
     def tell(self) -> int:
         self._check_open()
         return self._position
@@ -62,8 +67,8 @@ class LazyFile(io.BufferedIOBase):
         self._check_open()
         if whence not in (os.SEEK_SET, os.SEEK_CUR, os.SEEK_END):
             raise ValueError(f"invalid whence {whence}")
-        if whence == os.SEEK_END and (caller := sys._getframe().f_back):
-            self._check_hdf5_reopen(caller.f_globals.get("__name__", ""))
+        if whence == os.SEEK_END:
+            linked_files.check_seek_to_end(self.name, sys._getframe().f_back)
         position = operator.index(offset) + (0, self._position, self.size)[whence]
         if position < 0:
             raise OSError(errno.EINVAL, f"negative position {position} in {self.name}")
@@ -105,6 +110,10 @@ class LazyFile(io.BufferedIOBase):
     def readinto(self, buffer: "WriteableBuffer") -> int:
         self._check_open()
         view = memoryview(buffer)
+        if not self._position and linked_files.is_hdf5_signature_read(buffer, view.nbytes):
+            if self._is_opened_by_hdf5:
+                linked_files.check_hdf5_reopen(self.name, sys._getframe().f_back)
+            self._is_opened_by_hdf5 = True
         # A view with no elements cannot be cast.
         length = self._reader.read_into(self._file, self._position, view.cast("B")) if view.nbytes else 0
         self._position += length
@@ -131,17 +140,6 @@ class LazyFile(io.BufferedIOBase):
             self._position,
         )
         return self._buffer
-
-    def _check_hdf5_reopen(self, caller_module: str) -> None:
-        """h5py opens the target of a link by reopening this object, and then returns the wrong file's data.
-
-        HDF5 seeks to the end when it opens a file, and only h5py.File opens one on purpose.
-        """
-        if caller_module.startswith("h5py._hl.") and caller_module != "h5py._hl.files":
-            raise UsageError(
-                f"h5py cannot follow a virtual dataset or an external link of {self.name} through a file "
-                "object: open the file by its path under $PINCH_DATA (`pinch run`) or under `pinch mount`"
-            )
 
     def _check_open(self) -> None:
         if self.closed:

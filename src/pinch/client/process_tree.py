@@ -1,72 +1,66 @@
-"""Makes a script without a launcher and its multiprocessing workers one run, whichever opens a dataset first.
+"""Finds the script's main process, so that it and its workers are one run, whichever opens a dataset first.
 
-A worker that started before the first `pinch.open` inherits no PINCH_AGENT. With an agent of its own it would
-have its own budget and versions, and no exit handler. All processes of the tree have the same authentication
-key, so they derive the run's address from it.
+A worker is a forked process or one that `multiprocessing` has started. Its exit status reports nothing. One
+that started before the first `pinch.open` inherits no PINCH_AGENT, so the tree derives the agent's address.
 """
 
-import contextlib
 import os
-import socket
+import re
 import sys
-from collections.abc import Callable
 
 from blake3 import blake3
 
-from pinch.errors import FormatError, PinchError, UnavailableError
+WORKER_COMMAND_PATTERN = re.compile(
+    rb"\0from multiprocessing\.(spawn|forkserver) import |\.popen_loky_posix\0"
+)
 
-_printed_pids: set[int] = set()
+
+def find_main_pid() -> int:
+    """Return the nearest process that is no worker, or the last ancestor that is still running."""
+    pid, parent_pid = os.getpid(), get_multiprocessing_parent_pid()
+    if parent_pid is not None and is_running(parent_pid):
+        pid = parent_pid
+    while parent_pid := find_creator_pid(pid):
+        pid = parent_pid
+    return pid
 
 
-def get_tree_address() -> str | None:
-    """Return None if multiprocessing is not imported: there are then no workers."""
-    if (multiprocessing := sys.modules.get("multiprocessing")) is None:
+def find_creator_pid(pid: int) -> int | None:
+    """Return the parent of `pid` if `pid` is its worker."""
+    if not (status := read_process_file(pid, "stat")):
         return None
-    secret = b"pinch %d %b" % (get_parent_pid() or os.getpid(), multiprocessing.current_process().authkey)
-    return f"pinch-{blake3(secret).hexdigest(16)}"
+    parent_pid = int(status.rpartition(b")")[2].split()[1])
+    # The auxiliary vector has randomized addresses, which survive fork but not exec.
+    if not (parent_vector := read_process_file(parent_pid, "auxv")):
+        return None
+    is_fork = parent_vector == read_process_file(pid, "auxv")
+    return parent_pid if is_fork or WORKER_COMMAND_PATTERN.search(read_process_file(pid, "cmdline")) else None
 
 
-def get_parent_pid() -> int | None:
+def get_multiprocessing_parent_pid() -> int | None:
     """Return None unless this process is a multiprocessing worker."""
     parent = sys.modules["multiprocessing"].parent_process() if "multiprocessing" in sys.modules else None
     return None if parent is None else parent.pid
 
 
-def print_worker_failure(error: PinchError) -> None:
-    """Print a worker's first failure: a main process that never imports pinch has no exit handler."""
-    is_unreported = get_parent_pid() is not None and "PINCH_VERSION" not in os.environ
-    pid = os.getpid()
-    if is_unreported and isinstance(error, UnavailableError | FormatError) and pid not in _printed_pids:
-        _printed_pids.add(pid)
-        message = f"pinch: a read failed in worker process {pid}, so discard this run's results: {error}\n"
-        with contextlib.suppress(OSError):
-            os.write(2, message.encode(errors="backslashreplace"))
+def get_tree_address(main_pid: int) -> str:
+    """Other users cannot predict the address, since they cannot read the auxiliary vector."""
+    secret = b"%d %b" % (main_pid, read_process_file(main_pid, "auxv") or os.urandom(16))
+    return f"pinch-{blake3(secret).hexdigest(16)}"
+
+
+def is_running(pid: int) -> bool:
+    return bool(read_process_file(pid, "cmdline"))
 
 
 def read_command(pid: int) -> list[str]:
-    with open(f"/proc/{pid}/cmdline", "rb") as file:
-        return os.fsdecode(file.read()).removesuffix("\0").split("\0")
+    return os.fsdecode(read_process_file(pid, "cmdline")).removesuffix("\0").split("\0")
 
 
-def call_after_workers(function: Callable[[], None], owner_pid: int) -> None:
-    """An exit handler. That of multiprocessing, which joins the workers, may not have run yet."""
-    if os.getpid() != owner_pid:
-        return
-    util = sys.modules.get("multiprocessing.util")
-    if util is None or util.is_exiting():
-        function()
-    else:
-        util.Finalize(None, function, exitpriority=-sys.maxsize)
-
-
-def finish_tree_run() -> None:
-    """In the main process, finish the run if a worker has started one."""
-    if get_parent_pid() is None and (address := get_tree_address()):
-        with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as probe:
-            if probe.connect_ex("\0" + address):
-                return
-        import psutil
-
-        from pinch.client.attachment import finish_run
-
-        finish_run(address, None, psutil.Process().create_time())
+def read_process_file(pid: int, name: str) -> bytes:
+    """Return no bytes if the process has exited or belongs to another user."""
+    try:
+        with open(f"/proc/{pid}/{name}", "rb", buffering=0) as file:
+            return file.read()
+    except OSError:
+        return b""

@@ -1,0 +1,45 @@
+# Failures that no exit status reports
+
+**Problem.** Without a launcher, the exit handler of `import pinch` was the only report of a swallowed failure, and it asked only
+the agent. `tests/libraries/test_unreported_failures.py` and `test_linked_files.py` got a wrong result with status 0 from:
+
+- a worker whose main process never imports `pinch`, a worker's worker, a child of `os.fork`, and a Jupyter kernel;
+- an agent that a worker had started and that then died, and any refused or failed open, where there is no agent to ask;
+- `EMFILE` when a new thread connects to the agent, which zarr 2 turned into fill values like any `OSError`;
+- h5py's virtual datasets and external links, and tifffile's multi-file OME series ("Missing data are zeroed").
+
+## When the main process has no exit handler
+
+These options were weighed, not measured.
+
+| Option | Kept | Why |
+| --- | --- | --- |
+| Print the error and raise it | No | The status stays 0 |
+| End the worker, or raise a `BaseException` | Only for an orphan | `Pool` then hangs with no chance of recovery, and a bare `Process` ignores its worker's exit code |
+| Signal the main process | No | No signal of ours reaches user code |
+| A `.pth` file that gives every interpreter the handler | No | It would give status 69 and no wait, but it is a start-up hook in programs that never use Pinch |
+| Send the main process a pickle that imports `pinch` | No | It needs a patch of multiprocessing's queues |
+| Wait, and say why on standard error | Yes | As under `pinch mount`. Most outages end, and the result is then right |
+
+The agent of such a script has no stall timeout, even if the worker passes one, and a failed open is repeated every 3 s. After an
+error that no retry cures (a dead agent, a linked file), the worker waits until the main process exits or imports `pinch`. That is
+a hang with a message, accepted because the alternative is a wrong result. One line, `import pinch`, turns it into status 69.
+
+A kernel waits for data in the same way. Its other errors derive from `BaseException`, which IPython shows and `nbconvert` counts,
+since ending the kernel would lose the user's variables. A refusal stays an `AdmissionError` there, and is printed.
+
+## The script's record
+
+Workers must know whether a handler exists, and must reach it without the agent. An environment variable would miss workers that
+started before the import, and would leak into unrelated scripts. So `import pinch` creates a memory file, which workers find in
+`/proc/PID/fd` and append to. The main process is the nearest ancestor that is neither a fork (same `/proc/PID/auxv` as its parent)
+nor started by multiprocessing. That also gives nested workers one agent.
+
+A refusal is withdrawn if the same process is then admitted with other options. Admission with the same options withdraws nothing:
+a loop that skips a subject on any exception would otherwise end with status 0.
+
+## Linked files
+
+They cannot be made to work: HDF5 opens the target through the same driver, and h5py's driver drops the name. The handle sees a
+second signature read, 8 bytes at offset 0 into a buffer of a type from `h5py.h5fd`, which also exposes the low-level API.
+tifffile calls `fileno` just before it would open another file. MNE raises for a split FIF file by itself.

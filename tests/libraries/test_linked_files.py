@@ -1,0 +1,103 @@
+"""Given a file object, h5py and tifffile return fill values for the data that is in other files."""
+
+import h5py
+import numpy as np
+import pytest
+import tifffile
+
+from tests.support.runs import Analysis, run_script
+
+PREAMBLE = """
+    import contextlib, io, sys, fsspec, h5py, numpy, pinch, tifffile
+
+    class Wrapper(io.RawIOBase):
+        def __init__(self, file):
+            self.file = file
+        def seek(self, *arguments):
+            return self.file.seek(*arguments)
+        def readinto(self, buffer):
+            return self.file.readinto(buffer)
+
+    def read_low_level(dataset_id):
+        dataset_id.read(h5py.h5s.ALL, h5py.h5s.ALL, values := numpy.empty(10))
+        return values
+
+    dataset = pinch.open(sys.argv[1])
+    handle = dataset.open("links.h5")
+"""
+SWALLOWED_READ = """
+    with h5py.File({file}) as file, contextlib.suppress(Exception):
+        print({read})
+"""
+
+
+@pytest.fixture(scope="module")
+def name(cluster, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("source")
+    with h5py.File(directory / "target.h5", "w") as file:
+        file["values"] = np.ones(10)
+    with h5py.File(directory / "links.h5", "w") as file:
+        file["values"] = np.arange(10.0)
+        file["link"] = h5py.ExternalLink("target.h5", "values")
+        for name, path in [("virtual", "target.h5"), ("internal", ".")]:
+            layout = h5py.VirtualLayout((10,), "f8")
+            layout[:] = h5py.VirtualSource(path, "values", (10,))
+            file.create_virtual_dataset(name, layout)
+    frames = "".join(
+        f'<TiffData FirstT="{index}" PlaneCount="1"><UUID FileName="{index}.tif">{index}</UUID></TiffData>'
+        for index in range(2)
+    )
+    for index in range(2):
+        description = (
+            f'<?xml version="1.0"?><OME UUID="{index}"><Image><Pixels DimensionOrder="XYCZT" Type="uint8" '
+            f'SizeX="4" SizeY="4" SizeC="1" SizeZ="1" SizeT="2">{frames}</Pixels></Image></OME>'
+        )
+        tifffile.imwrite(
+            directory / f"{index}.tif", np.ones((4, 4), "u1"), description=description, metadata=None
+        )
+    assert tifffile.imread(directory / "0.tif").sum() == 32
+    tifffile.imwrite(directory / "single.ome.tif", np.ones((2, 5, 5), "u1"))
+    return cluster.publish_directory(directory).dataset_name
+
+
+@pytest.mark.parametrize(
+    "file, read",
+    [
+        ("handle", "file['link'][:]"),
+        ("fsspec.open(handle.name).open()", "numpy.array(file.get('virtual'))"),
+        ("io.BufferedReader(handle)", "file['virtual'][:]"),
+        ("Wrapper(handle)", "file['virtual'][:]"),
+        ("handle", "read_low_level(h5py.h5o.open(file.id, b'link'))"),
+        ("Wrapper(handle)", "read_low_level(h5py.h5d.open(file.id, b'virtual'))"),
+        ("handle", "tifffile.imread(dataset.open('0.tif'))"),
+    ],
+)
+def test_swallowed_read_of_another_file_fails_the_script(cluster, name, tmp_path, file, read):
+    result = run_script(cluster, PREAMBLE + SWALLOWED_READ.format(file=file, read=read), tmp_path, name)
+    assert (result.returncode, result.stdout) == (2, ""), result.stderr
+    assert "through a file object" in result.stderr
+
+
+def test_launcher_records_the_failure(cluster, name, tmp_path):
+    code = (
+        PREAMBLE
+        + SWALLOWED_READ.format(file="handle", read="file['virtual'][:]")
+        + "    import os; os._exit(0)"
+    )
+    outcome = Analysis(cluster, name, code, tmp_path, arguments=[name]).finish(69)
+    assert "links.h5 through a file object" in outcome.report["failure"]
+
+
+def test_data_within_one_file_is_read(cluster, name, tmp_path):
+    code = """
+    for _ in range(2):
+        with h5py.File(handle) as file:
+            print(file["values"][:].sum(), read_low_level(file["internal"].id).sum(), file.id.get_filesize())
+    series = tifffile.imread(dataset.open("single.ome.tif"))
+    print(series.sum(), tifffile.imread(dataset.open("0.tif"), key=0).sum())
+    """
+    result = run_script(cluster, PREAMBLE + code, tmp_path, name)
+    assert result.returncode == 0, result.stderr
+    assert [line.split()[:2] for line in result.stdout.splitlines()] == [["45.0", "45.0"]] * 2 + [
+        ["50", "16"]
+    ]

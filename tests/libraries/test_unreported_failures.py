@@ -1,0 +1,215 @@
+"""A failure that a script without a launcher swallows sets its exit status. If it cannot, the read waits."""
+
+import subprocess
+import sys
+import textwrap
+from pathlib import Path
+
+import psutil
+import pytest
+
+from tests.libraries.launching import create_variables
+from tests.support.cluster import PINCH_COMMAND
+from tests.support.runs import run_script, write_script
+from tests.support.waiting import TIMEOUT_SECONDS, wait_until
+
+FILE_BYTES = 1_000_000
+# Only `count_bytes` imports pinch. It swallows every error.
+PREAMBLE = """
+    import concurrent.futures, contextlib, multiprocessing, os, signal, sys
+    import psutil
+
+    def kill_agent():
+        (agent,) = psutil.Process().children()
+        agent.kill()
+        agent.wait()
+
+    def count_bytes(options, kills_agent=False):
+        import pinch
+        with contextlib.suppress(Exception):
+            dataset = pinch.open(sys.argv[1], **options)
+            if kills_agent:
+                kill_agent()
+                dataset.prefetch("data.bin")  # The read may be a hit, which needs no agent.
+            return len(dataset.open("data.bin").read())
+        return 0
+
+    def call_in_worker(kind, function, *arguments):
+        if kind == "os.fork":
+            reader, writer = os.pipe()
+            if not os.fork():
+                os.write(writer, b"%d" % function(*arguments))
+                os._exit(0)
+            return int(os.read(reader, 20))
+        if kind == "nested":
+            return call_in_worker("spawn", call_in_worker, "forkserver", function, *arguments)
+        if kind == "dask":
+            from distributed import Client
+            with Client(n_workers=1, dashboard_address=None, host="127.0.0.1") as client:
+                return client.submit(function, *arguments).result()
+        with concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context(kind)) as executor:
+            return executor.submit(function, *arguments).result()
+
+    LIMITED = {"max_fetch": "100kB", "stall_timeout": 0.1}
+    if __name__ == "__main__":
+"""
+
+
+@pytest.fixture(scope="module")
+def name(cluster):
+    return cluster.publish_files({"data.bin": bytes(FILE_BYTES)}).dataset_name
+
+
+def create_script(body):
+    return PREAMBLE + textwrap.indent(textwrap.dedent(body), " " * 8)
+
+
+@pytest.fixture
+def start_script(cluster, name, tmp_path):
+    processes = []
+
+    def start_process(body):
+        command = [sys.executable, write_script(tmp_path, create_script(body)), name]
+        pipes = dict.fromkeys(("stdout", "stderr"), subprocess.PIPE)
+        processes.append(psutil.Popen(command, env=cluster.environment, text=True, **pipes))
+        return processes[-1]
+
+    yield start_process
+    for process in processes:
+        if process.poll() is None:
+            for member in [*process.children(recursive=True), process]:
+                member.kill()
+        process.communicate()
+
+
+def read_line_with(stream, text):
+    lines = []
+    for line in stream:
+        if text in line:
+            return line
+        lines.append(line)
+    pytest.fail(f"no line has {text!r}: {''.join(lines)}")
+
+
+def raise_limit(notice, environment):
+    assert "within" not in notice  # There is no deadline.
+    subprocess.run([*PINCH_COMMAND, *notice.split()[-3:]], env=environment, check=True)
+
+
+@pytest.mark.parametrize("kind", ["fork", "spawn", "os.fork", "dask"])
+def test_read_waits_if_only_a_worker_imports_pinch(cluster, start_script, kind):
+    process = start_script(f"print(call_in_worker({kind!r}, count_bytes, LIMITED))")
+    raise_limit(read_line_with(process.stderr, "pinch limit"), cluster.environment)
+    assert process.communicate(timeout=TIMEOUT_SECONDS)[0] == f"{FILE_BYTES}\n"
+    assert process.returncode == 0
+
+
+@pytest.mark.parametrize(
+    "arguments, cause", [("{}, True", "the agent has exited"), ("{'cache_budget': '1kB'}", "budget")]
+)
+def test_worker_does_not_return_from_an_unreported_failure(start_script, arguments, cause):
+    process = start_script(f"print(call_in_worker('fork', count_bytes, {arguments}), flush=True)")
+    assert cause in read_line_with(process.stderr, "waits")
+    (worker,) = process.children()
+    process.kill()
+    assert process.communicate(timeout=TIMEOUT_SECONDS)[0] == ""
+    wait_until(lambda: not Path(f"/proc/{worker.pid}/exe").exists())
+
+
+@pytest.mark.parametrize(
+    "call, expected_status, cause",
+    [
+        ("call_in_worker('nested', count_bytes, LIMITED)", 69, "chunk 0 of data.bin"),
+        ("call_in_worker('os.fork', count_bytes, LIMITED)", 69, "chunk 0 of data.bin"),
+        ("call_in_worker('spawn', count_bytes, {}, True)", 69, "the agent has exited"),
+        ("call_in_worker('fork', count_bytes, {'cache_budget': '1kB'})", 75, "budget"),
+        ("count_bytes({'cache_budget': '1kB'})", 75, "budget"),
+    ],
+)
+def test_swallowed_failure_sets_exit_status(cluster, name, tmp_path, call, expected_status, cause):
+    result = run_script(cluster, create_script(f"import pinch; print({call})"), tmp_path, name)
+    assert (result.returncode, result.stdout) == (expected_status, "0\n"), result.stderr
+    assert cause in result.stderr
+
+
+def test_worker_of_a_subprocess_fails_the_script_that_owns_the_agent(cluster, name, tmp_path):
+    body = """
+        if "PINCH_AGENT" in os.environ:
+            call_in_worker("fork", count_bytes, {})
+        else:
+            import pinch, subprocess
+            pinch.open(sys.argv[1], **LIMITED)
+            subprocess.run([sys.executable, *sys.argv])
+    """
+    result = run_script(cluster, create_script(body), tmp_path, name)
+    assert result.returncode == 69, result.stderr
+
+
+def test_refusal_is_no_failure_once_other_options_are_admitted(cluster, name, tmp_path):
+    body = "print(count_bytes({'cache_budget': '1kB'}), count_bytes({'cache_budget': '8MiB'}))"
+    result = run_script(cluster, create_script(body), tmp_path, name)
+    assert (result.returncode, result.stdout) == (0, f"0 {FILE_BYTES}\n"), result.stderr
+
+
+def test_spawned_workers_that_open_on_import_do_not_end_the_run(cluster, name, tmp_path):
+    code = """
+        import multiprocessing, sys, pinch
+
+        if __name__ != "__main__":
+            pinch.open(sys.argv[1])
+        else:
+            for _ in range(2):
+                worker = multiprocessing.get_context("spawn").Process()
+                worker.start()
+                worker.join()
+    """
+    result = run_script(cluster, code, tmp_path, name)
+    assert (result.returncode, result.stderr.count("fetched")) == (0, 1), result.stderr
+
+
+def test_exhausted_descriptors_give_zarr_no_fill_values(cluster, study, tmp_path):
+    code = f"""
+        import sys
+        sys.path[:0] = {create_variables(2)["PYTHONPATH"].split(":")!r}
+        import concurrent.futures, contextlib, os, resource, zarr
+
+        array = zarr.open(f"pinch://{{sys.argv[1]}}/format2.zarr/chunked", mode="r")
+        array[0, 0]
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            resource.setrlimit(resource.RLIMIT_NOFILE, (64, 64))
+            descriptors = []
+            with contextlib.suppress(OSError):
+                while True:
+                    descriptors.append(os.dup(1))
+            print(type(executor.submit(lambda: array[:]).exception()).__name__)
+            for descriptor in descriptors:
+                os.close(descriptor)
+    """
+    result = run_script(cluster, code, tmp_path, study)
+    assert (result.returncode, result.stdout) == (69, "UnavailableError\n"), result.stderr
+    assert "Too many open files" in result.stderr
+
+
+def test_notebook_waits_for_data_and_cannot_swallow_a_dead_agent(cluster, name, start_script, tmp_path):
+    body = f"""
+        from jupyter_client.manager import KernelManager
+
+        manager = KernelManager(transport="ipc", ip="kernel")
+        os.chdir({str(tmp_path)!r})
+        manager.start_kernel()
+        client = manager.blocking_client()
+        client.start_channels()
+        client.wait_for_ready()
+        for cell in (
+            f"import sys; sys.argv = {{sys.argv}}; from analysis import *",
+            "assert count_bytes(LIMITED) == {FILE_BYTES}",
+            "kill_agent()",
+            "concurrent.futures.ThreadPoolExecutor().submit(count_bytes, {{}}).result()",
+        ):
+            print(client.execute_interactive(cell)["content"]["status"])
+        client.stop_channels()
+        manager.shutdown_kernel()
+    """
+    process = start_script(body)
+    raise_limit(read_line_with(process.stderr, "pinch limit"), cluster.environment)
+    assert process.communicate(timeout=TIMEOUT_SECONDS)[0].split() == ["ok", "ok", "ok", "error"]
