@@ -6,15 +6,18 @@ import stat
 from collections.abc import Iterable
 from pathlib import Path
 
+from pinch.exit_hook import RECORD_NAME
+
 
 def find_unlinked_files(process_id: int) -> list[str]:
-    """Return the /proc paths of the process's memfds and unlinked files."""
+    """Return the /proc paths of the process's memfds and unlinked files, except the script's record."""
     paths = []
     with contextlib.suppress(FileNotFoundError, ProcessLookupError, PermissionError):
         for name in os.listdir(f"/proc/{process_id}/fd"):
             path = f"/proc/{process_id}/fd/{name}"
             with contextlib.suppress(FileNotFoundError):
-                if os.readlink(path).endswith(" (deleted)"):
+                target = os.readlink(path)
+                if target.endswith(" (deleted)") and not target.startswith(f"/memfd:{RECORD_NAME} "):
                     paths.append(path)
     return paths
 
