@@ -1,0 +1,133 @@
+"""The batch script of docs/workers.md under a real Slurm."""
+
+import json
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import psutil
+import pytest
+
+from tests.support.slurm import Slurm
+from tests.support.waiting import wait_until
+
+ROOT = Path(__file__).parents[2]
+BATCH_SCRIPT = re.search(
+    r"^#!/bin/bash\n#SBATCH.*?(?=^```)", (ROOT / "docs/workers.md").read_text(), re.M | re.S
+)[0]
+# After SIGTERM, it reads data that it has not read before, as an analysis may while it saves its state.
+WAITING_ANALYSIS = """
+import os, pathlib, signal, sys
+
+if os.environ.get("SLURM_RESTART_COUNT"):
+    sys.exit(0)
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+pathlib.Path("started").touch()
+signal.sigwait([signal.SIGTERM])
+pathlib.Path("checkpoint").write_bytes(pathlib.Path(sys.argv[1], "session.h5").read_bytes())
+sys.exit(3)
+"""
+
+
+@pytest.fixture(scope="module")
+def recordings(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("recordings")
+    subprocess.run([sys.executable, ROOT / "examples/create_recordings.py", directory], check=True)
+    yield directory
+    shutil.rmtree(directory)
+
+
+@pytest.fixture(scope="module")
+def script(cluster, recordings):
+    return BATCH_SCRIPT.replace("study@1", cluster.publish_directory(recordings).label)
+
+
+@pytest.fixture(scope="module")
+def slurm(cluster):
+    environment = cluster.environment
+    environment["PATH"] = f"{Path(sys.executable).parent}:{environment['PATH']}"
+    # The paths of its sockets must be short.
+    with tempfile.TemporaryDirectory() as directory, Slurm(Path(directory), environment) as slurm:
+        Path(directory).chmod(0o755)
+        slurm.start_daemons()
+        yield slurm
+
+
+@pytest.fixture(autouse=True)
+def check_cleanup(slurm, tmp_path):
+    """No process or mount point of a job may remain."""
+    temporary_directory = tmp_path / "tmp"
+    temporary_directory.mkdir()
+    slurm.environment["TMPDIR"] = str(temporary_directory)
+    yield
+    slurm.cancel_jobs()
+    for path in tmp_path.glob("slurm-*.out"):
+        print(path.read_text())
+    wait_until(
+        lambda: (
+            not any(
+                (process.info["environ"] or {}).get("SLURM_SUBMIT_DIR") == str(tmp_path)
+                for process in psutil.process_iter(["environ"])
+            )
+        )
+    )
+    assert list(temporary_directory.iterdir()) == []
+
+
+def start_waiting_job(slurm, script, directory):
+    (directory / "examples").mkdir()
+    (directory / "examples/mean_waveform.py").write_text(WAITING_ANALYSIS)
+    job_id = slurm.submit_job(script, directory, "--array=1")
+    wait_until((directory / "started").exists)
+    return job_id
+
+
+def read_report(directory, subject="sub-01"):
+    return json.loads((directory / f"report-{subject}.json").read_text())
+
+
+def check_checkpoint(directory, recordings):
+    assert (directory / "checkpoint").read_bytes() == (recordings / "sub-01/session.h5").read_bytes()
+
+
+def test_array_tasks_print_the_local_output_and_exit_with_its_status(slurm, script, recordings, tmp_path):
+    (tmp_path / "examples").symlink_to(ROOT / "examples")
+    job_id = slurm.submit_job(script, tmp_path, "--array=1-3", "--mem=256M")
+    states = [slurm.wait_for_job(f"{job_id}_{task}") for task in (1, 2, 3)]
+    assert states == [("COMPLETED", "0:0"), ("COMPLETED", "0:0"), ("FAILED", "1:0")]  # There is no sub-03.
+    for task in (1, 2):
+        command = [sys.executable, "examples/mean_waveform.py", recordings / f"sub-0{task}", "7"]
+        expected = subprocess.check_output(command, cwd=tmp_path, text=True)
+        assert (tmp_path / f"slurm-{job_id}_{task}.out").read_text().startswith(expected)
+    # A quarter of --mem, and at most 16 times that on disk.
+    assert 64 << 20 <= read_report(tmp_path)["cache_budget_bytes"] <= 17 * 64 << 20
+
+
+def test_cancelled_analysis_can_read_while_it_saves_its_state(slurm, script, recordings, tmp_path):
+    job_id = start_waiting_job(slurm, script, tmp_path)
+    slurm.run_command("scancel", job_id)
+    assert slurm.wait_for_job(job_id)[0] == "CANCELLED"
+    check_checkpoint(tmp_path, recordings)
+    assert read_report(tmp_path)["exit_status"] == 3
+
+
+def test_analysis_is_signalled_before_the_time_limit(slurm, script, recordings, tmp_path):
+    job_id = start_waiting_job(slurm, script, tmp_path)
+    slurm.run_command("scontrol", "update", f"JobId={job_id}", "TimeLimit=2")
+    assert slurm.wait_for_job(job_id) == ("FAILED", "3:0")
+    check_checkpoint(tmp_path, recordings)
+
+
+def test_preempted_job_is_requeued(slurm, script, recordings, tmp_path):
+    job_id = start_waiting_job(slurm, script, tmp_path)
+    urgent_id = slurm.submit_job(
+        "#!/bin/true", tmp_path, "--partition=urgent", "--cpus-per-task=16", "--mem=1G"
+    )
+    assert slurm.wait_for_job(urgent_id) == ("COMPLETED", "0:0")
+    assert slurm.wait_for_job(job_id) == ("COMPLETED", "0:0")
+    assert slurm.get_job(job_id)["Restarts"] == "1"
+    assert read_report(tmp_path)["status"] == "succeeded"
+    check_checkpoint(tmp_path, recordings)
