@@ -110,6 +110,9 @@ class Driver:
 
     def step(self, on_reply: Callable[[int], None]) -> None:
         self._update_guard()
+        if self._sessions:
+            self.arena.fetch_counters[0] = self._sessions[0].read_blocks.size
+            self.arena.fetch_counters[1] = min(self._sessions[0].max_fetch_bytes, 1 << 62)
         scheduler = self.services.scheduler
         scheduler.is_prefetch_enabled = self.services.record.failure is None and all(
             session.fetched_blocks.size < session.max_fetch_bytes for session in self._sessions

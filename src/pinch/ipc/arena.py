@@ -22,7 +22,7 @@ Result = TypeVar("Result")
 
 
 def get_data_offset(slot_count: int) -> int:
-    table_bytes = 8 + (slot_count + 1) * (4 * 8 + DIGEST_BYTES) + 8 * (2 * slot_count + 1)
+    table_bytes = 3 * 8 + (slot_count + 1) * (4 * 8 + DIGEST_BYTES) + 8 * (2 * slot_count + 1)
     return -(-table_bytes // mmap.PAGESIZE) * mmap.PAGESIZE
 
 
@@ -39,6 +39,8 @@ class Arena:
         self._data = memory[get_data_offset(slot_count) :]
         self._bucket_count = 2 * slot_count + 1
         row_count = slot_count + 1
+        # The first version's distinct bytes read and its --max-fetch limit, for a replacement agent.
+        self.fetch_counters, memory = memory[:16].cast("q"), memory[16:]
         columns = []
         for size in (1, row_count, row_count, row_count, row_count, self._bucket_count):
             columns.append(memory[: 8 * size].cast("q"))
