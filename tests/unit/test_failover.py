@@ -7,7 +7,7 @@ import pytest
 
 from pinch.errors import AdmissionError, NotFoundError, UnavailableError
 from pinch.transport import failover
-from pinch.transport.failover import BusyError, ConnectionFailedError, send_with_failover
+from pinch.transport.failover import BusyError, ConnectionFailedError, NoResponseError, send_with_failover
 
 SILENT = object()
 
@@ -61,8 +61,14 @@ async def test_refused_connections_fail_early_and_name_each_replica():
 
 
 async def test_silence_fails_at_the_timeout():
-    with pytest.raises(UnavailableError, match="the request to a timed out"):
-        await Replicas(a=[SILENT]).call(timeout_seconds=0.01)
+    with pytest.raises(NoResponseError, match="the request to b timed out"):
+        await Replicas(a=[ConnectionFailedError("a refused")], b=[SILENT]).call(timeout_seconds=1)
+
+
+async def test_a_reported_error_is_not_silence():
+    with pytest.raises(UnavailableError, match="no quorum") as caught:
+        await Replicas(a=[UnavailableError("no quorum")], b=[SILENT]).call(timeout_seconds=1)
+    assert not isinstance(caught.value, NoResponseError)
 
 
 async def test_only_the_busy_replica_is_asked_again():

@@ -7,6 +7,7 @@ from collections.abc import Callable, Coroutine
 from typing import Any
 
 from pinch.errors import AdmissionError, UnavailableError
+from pinch.transport.retries import draw_backoff_seconds
 from pinch.transport.status import StaleEpochError
 
 MIN_BACKOFF_SECONDS = 0.05
@@ -17,6 +18,10 @@ MAX_BUSY_SECONDS = 120
 
 class ConnectionFailedError(UnavailableError):
     """Nothing accepts connections at the address."""
+
+
+class NoResponseError(UnavailableError):
+    """A request timed out and no replica reported an error, as when they are behind with their handshakes."""
 
 
 class BusyError(UnavailableError):
@@ -69,7 +74,7 @@ async def _send_hedged(
     untried = list(addresses)
     attempts: dict[asyncio.Task[bytes], str] = {}
     errors = {address: f"the request to {address} timed out" for address in addresses}
-    backoff_seconds = MIN_BACKOFF_SECONDS
+    round_count = 0
     has_contact = False
     try:
         while time.monotonic() < deadline:
@@ -93,12 +98,12 @@ async def _send_hedged(
             if not (has_contact or attempts) and time.monotonic() - started_at >= unreachable_timeout_seconds:
                 break
             if untried := [address for address in addresses if address not in attempts.values()]:
-                await asyncio.sleep(
-                    min(random.uniform(0.5, 1) * backoff_seconds, deadline - time.monotonic())
-                )
-                backoff_seconds = min(1.5 * backoff_seconds, MAX_BACKOFF_SECONDS)
+                backoff_seconds = draw_backoff_seconds(MIN_BACKOFF_SECONDS, round_count, MAX_BACKOFF_SECONDS)
+                await asyncio.sleep(min(backoff_seconds, deadline - time.monotonic()))
+                round_count += 1
     finally:
         for task in attempts:
             if not task.cancel() and not task.cancelled():
                 task.exception()
-    raise UnavailableError(f"no metadata replica is available: {'; '.join(dict.fromkeys(errors.values()))}")
+    error_type = NoResponseError if attempts and not has_contact else UnavailableError
+    raise error_type(f"no metadata replica is available: {'; '.join(dict.fromkeys(errors.values()))}")

@@ -26,10 +26,11 @@ from pinch.metadata.store.process import EtcdExitedError, EtcdProcess, StartMode
 from pinch.metadata.store.records import CorruptRecordError, RecordClient
 from pinch.metadata.store.settings import JoinHook, MemberSettings
 from pinch.metadata.store.wal import EMPTY_POSITION, LogTail
+from pinch.transport.retries import draw_backoff_seconds
 
 POLL_SECONDS = 0.025
 MONITOR_SECONDS = 0.2
-MAX_RETRY_SECONDS = 2.0
+QUIET_RETRY_COUNT = 7
 STEP_TIMEOUT_SECONDS = 300.0
 SCRUB_INTERVAL_SECONDS = 600.0
 CRASHES_BEFORE_QUARANTINE = 2
@@ -65,7 +66,7 @@ class Supervisor:
 
     async def run(self) -> None:
         """Keep the member in the cluster until cancelled."""
-        retry_seconds = POLL_SECONDS
+        retry_count = 0
         while True:
             try:
                 await self._run_member()
@@ -75,15 +76,15 @@ class Supervisor:
                 is_lost_race = (
                     type(error) is UnavailableError
                     and self.state.phase != "serving"
-                    and retry_seconds < MAX_RETRY_SECONDS
+                    and retry_count < QUIET_RETRY_COUNT
                 )
                 level = logging.DEBUG if is_lost_race else logging.WARNING
                 logger.log(level, "%s: %s", self._settings.name, error, exc_info=not is_expected)
                 if self.state.phase == "serving":
-                    retry_seconds = POLL_SECONDS
+                    retry_count = 0
                 self.state = StoreState("waiting", detail=str(error))
-            await asyncio.sleep(retry_seconds * random.uniform(0.5, 1))
-            retry_seconds = min(2 * retry_seconds, MAX_RETRY_SECONDS)
+            await asyncio.sleep(draw_backoff_seconds(POLL_SECONDS, retry_count))
+            retry_count += 1
 
     async def handle_request(self, request: PeerRequest) -> object:
         if isinstance(request, GetReport):
