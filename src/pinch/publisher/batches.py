@@ -9,7 +9,7 @@ import msgspec
 from pinch.model.digest import CHUNK_BYTES, count_chunks, create_chunk_reference
 from pinch.model.manifest import MAX_INLINE_BYTES
 from pinch.model.messages import Chunk, PublishRegistration
-from pinch.publisher.source import SourceFile, create_source_error, read_chunk
+from pinch.publisher.source import SourceFile, create_source_error, read_chunk, refuse_credentials
 from pinch.publisher.uploader import Uploader
 from pinch.transport.client import MetadataClient
 
@@ -77,6 +77,7 @@ async def _upload_batch(uploader: Uploader, root: bytes, batch: list[Piece]) -> 
         if not is_tracked:
             untracked_indexes.append(index)
         if piece.file.size <= MAX_INLINE_BYTES:
+            refuse_credentials(root, piece.file, data)
             contents.append(data)
         else:
             reference = create_chunk_reference(data)

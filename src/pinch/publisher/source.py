@@ -19,6 +19,8 @@ from pinch.model.digest import CHUNK_BYTES
 from pinch.model.manifest import MAX_FILE_BYTES, MAX_PATH_BYTES
 
 TIMESTAMP_TICK_SECONDS = 0.02
+# The start of every token, which is {"alg":"EdDSA"} and {"r":" in Base64, and a part of credentials.json.
+CREDENTIALS_PATTERN = re.compile(rb'eyJhbGciOiJFZERTQSJ9\.eyJyIjoi|"authority":\{"certificate_pem":')
 
 
 class SourceError(UsageError):
@@ -100,6 +102,14 @@ def scan_tree(root: bytes, is_excluded: Callable[[bytes], bool]) -> Iterator[Sou
         elif not stat.S_ISREG(status.st_mode):
             raise create_source_error(root, path, "it is a special file (a socket, device or named pipe)")
         yield _describe_file(path, status)
+
+
+def refuse_credentials(root: bytes, file: SourceFile, data: bytes) -> None:
+    """Every reader of the dataset would get them."""
+    if CREDENTIALS_PATTERN.search(data):
+        raise create_source_error(
+            root, file.path, "it holds a Pinch token or key: move it, or pass --exclude"
+        )
 
 
 def wait_for_timestamp_tick(latest_ctime_ns: int) -> None:
