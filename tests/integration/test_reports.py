@@ -117,6 +117,18 @@ def test_doctor_names_the_remedies_on_a_broken_machine(cluster, call_pinch, envi
     assert "PINCH_CONFIG" in problems["Configuration"]
 
 
+def test_doctor_warns_of_a_token_that_expires_soon(cluster, tmp_path):
+    for days, expected_checks in ((29, ["Token"]), (31, [])):
+        config_file = tmp_path / f"{days}.toml"
+        cluster.run_pinch(
+            "token", "create", "--role=read", "--all-datasets", "--days", days, "--output", config_file
+        )
+        environment = cluster.environment | {"PINCH_CONFIG": str(config_file)}
+        problems = get_problems(cluster.run_pinch, environment=environment)
+        assert list(problems) == expected_checks
+        assert all(problem.startswith("warning") and "expires" in problem for problem in problems.values())
+
+
 def test_doctor_tells_a_bad_token_from_an_unreachable_node(create_cluster, tmp_path):
     cluster = create_cluster()
     assert "grants no dataset 'absent'" in get_problems(cluster.run_pinch, "absent")["Token"]

@@ -1,12 +1,17 @@
 """Checks of the client configuration, the token, and the connection to each node."""
 
+import time
 from collections.abc import AsyncIterator
+
+import jwt
 
 from pinch.agent.sharing import read_mode, read_ports
 from pinch.cluster.administration import call_cluster, fetch_datasets
+from pinch.config import load_client_config
 from pinch.doctor.finding import Finding
 from pinch.errors import AuthorizationError, PinchError
 from pinch.model.placement import OWNER_PAIR, ClusterMap
+from pinch.reports.formatting import format_time
 from pinch.transport.client import HttpClient, MetadataClient, decode_message
 from pinch.transport.tasks import run_for_each
 
@@ -14,6 +19,9 @@ TIMEOUT_SECONDS = 5
 CONCURRENCY = 256
 MAX_LISTED_COUNT = 5
 CONFIG_REMEDY = "Get this cluster's client.toml from its operator, and set PINCH_CONFIG to its path"
+CA_REMEDY = f"The configuration is of another cluster, or its keys have been rotated since. {CONFIG_REMEDY}"
+TOKEN_REMEDY = "Have an operator issue a new one with `pinch token create`"
+EXPIRY_WARNING_SECONDS = 30 * 86400
 NETWORK_REMEDY = (
     "Let this machine connect to these addresses through any firewall, or have an operator look at "
     "`pinch cluster status`. `pinch cluster up DIRECTORY` restarts a local cluster"
@@ -22,7 +30,7 @@ NETWORK_REMEDY = (
 
 def check_cluster(dataset_name: str | None) -> list[Finding]:
     async def collect_findings(metadata: MetadataClient) -> list[Finding]:
-        return [finding async for finding in iterate_findings(metadata, dataset_name)]
+        return [finding async for finding in iterate_findings(metadata, config.token, dataset_name)]
 
     try:
         read_mode()
@@ -30,12 +38,15 @@ def check_cluster(dataset_name: str | None) -> list[Finding]:
     except PinchError as error:
         return [Finding("Configuration", "failed", str(error))]
     try:
-        return call_cluster(collect_findings)
+        config = load_client_config()
+        return call_cluster(collect_findings, config)
     except PinchError as error:
         return [Finding("Configuration", "failed", str(error), CONFIG_REMEDY)]
 
 
-async def iterate_findings(metadata: MetadataClient, dataset_name: str | None) -> AsyncIterator[Finding]:
+async def iterate_findings(
+    metadata: MetadataClient, token: str, dataset_name: str | None
+) -> AsyncIterator[Finding]:
     """A check is left out if one that it depends on has failed."""
     yield Finding("Configuration", "ok", "metadata replicas at " + ", ".join(metadata.addresses))
     errors = await probe_nodes(metadata.http, metadata.addresses)
@@ -52,19 +63,12 @@ async def iterate_findings(metadata: MetadataClient, dataset_name: str | None) -
         datasets = await fetch_datasets(metadata)
         cluster_map = decode_message(await metadata.send_request("GET", "/v1/map"), ClusterMap)
     except AuthorizationError as error:
-        yield Finding("Token", "failed", str(error), "Have an operator issue one with `pinch token create`")
+        yield Finding("Token", "failed", str(error), TOKEN_REMEDY)
         return
     except PinchError as error:
         yield Finding("Token", "failed", f"could not be checked: {error}", NETWORK_REMEDY)
         return
-    readable = (
-        f"can read {format_list(sorted(datasets), ', ')}" if datasets else "is valid, with no dataset yet"
-    )
-    if dataset_name is None or dataset_name in datasets:
-        yield Finding("Token", "ok", readable)
-    else:
-        remedy = "Check the name, publish the dataset, or have an operator issue a token for it"
-        yield Finding("Token", "failed", f"grants no dataset {dataset_name!r}; it {readable}", remedy)
+    yield describe_token(token, sorted(datasets), dataset_name)
     errors = await probe_nodes(metadata.http, [node.address for node in cluster_map.nodes])
     is_readable = bool(cluster_map.nodes) and all(
         any(
@@ -74,6 +78,22 @@ async def iterate_findings(metadata: MetadataClient, dataset_name: str | None) -
         for index, owners in enumerate(OWNER_PAIR.iter_unpack(cluster_map.owners))
     )
     yield describe_probes("Storage nodes", len(cluster_map.nodes), errors, is_readable)
+
+
+def describe_token(token: str, dataset_names: list[str], expected_name: str | None) -> Finding:
+    """The cluster has accepted `token`."""
+    readable = (
+        f"can read {format_list(dataset_names, ', ')}" if dataset_names else "is valid, with no dataset yet"
+    )
+    if expected_name is not None and expected_name not in dataset_names:
+        remedy = "Check the name, publish the dataset, or have an operator issue a token for it"
+        return Finding("Token", "failed", f"grants no dataset {expected_name!r}; it {readable}", remedy)
+    expires_at = jwt.decode(token, options={"verify_signature": False}).get("exp")
+    if expires_at is not None and expires_at < time.time() + EXPIRY_WARNING_SECONDS:
+        return Finding(
+            "Token", "warning", f"{readable}, but expires at {format_time(expires_at)}", TOKEN_REMEDY
+        )
+    return Finding("Token", "ok", readable)
 
 
 async def probe_nodes(http: HttpClient, addresses: list[str]) -> dict[str, PinchError]:
@@ -104,7 +124,7 @@ def describe_probes(check: str, node_count: int, errors: dict[str, PinchError], 
         check,
         "warning" if can_run else "failed",
         f"{detail}, which is {'enough' if can_run else 'too few'} for runs: {format_list(messages, '; ')}",
-        f"Check this machine's clock. {CONFIG_REMEDY}" if is_other_cluster else NETWORK_REMEDY,
+        CA_REMEDY if is_other_cluster else NETWORK_REMEDY,
     )
 
 
