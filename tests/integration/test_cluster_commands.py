@@ -189,3 +189,10 @@ def test_damaged_or_foreign_backup_is_refused(cluster, tmp_path):
     assert "is damaged" in cluster.run_pinch("metadata", "restore", backup_file, check=False).stderr
     write_checked_file(backup_file, msgspec.structs.replace(backup, cluster_id="other"))
     assert "another cluster" in cluster.run_pinch("metadata", "restore", backup_file, check=False).stderr
+
+
+def test_up_keeps_the_configuration_of_another_cluster(tmp_path):
+    (tmp_path / "client.toml").write_text("token")
+    result = run_pinch("cluster", "up", tmp_path, "--embedded-metadata", check=False)
+    assert (result.returncode, "would be overwritten" in result.stderr) == (2, True)
+    assert os.listdir(tmp_path) == ["client.toml"]

@@ -72,6 +72,8 @@ def check_replica_addresses(replicas: list[Replica]) -> None:
 def create_cluster_directory(directory: Path, replicas: list[Replica], tuning: Tuning) -> ClusterCredentials:
     if (directory / CREDENTIALS_FILE_NAME).exists():
         raise UsageError(f"{directory} already holds a cluster")
+    if (directory / CLIENT_CONFIG_FILE_NAME).exists():
+        raise UsageError(f"{directory} already has a {CLIENT_CONFIG_FILE_NAME}, which would be overwritten")
     credentials = ClusterCredentials(
         1, create_certificate_authority(), create_signing_key(), replicas, tuning
     )
