@@ -102,15 +102,33 @@ def test_git_repositories_are_published_only_on_request(cluster, tmp_path):
     write_tree(tmp_path, files | repositories)
     name = create_dataset_name()
     result = cluster.run_pinch("publish", tmp_path, name, "--json")
-    assert "skipped .git and 1 more .git (see --include-git)" in result.stderr
+    assert "skipped .git and 1 more (see --include-git)" in result.stderr
     assert json.loads(result.stdout)["skipped_repositories"] == [".git", "sub-01/.git"]
     assert cluster.read_files(name) == files
 
     assert "skipped" not in cluster.run_pinch("publish", tmp_path, name, "--include-git").stderr
     assert cluster.read_files(name) == files | repositories
     (tmp_path / ".git/config").write_bytes(b"changed")
-    assert run_json(cluster, "verify", f"{name}@1", tmp_path)[0] == 0
+    assert "has no copy of .git and 1 more" in cluster.run_pinch("verify", f"{name}@1", tmp_path).stderr
     assert run_json(cluster, "verify", f"{name}@2", tmp_path)[0] == 1
+
+
+@pytest.mark.parametrize("path", ["client.toml", "credentials.json", "nodes/storage-0/node.toml"])
+def test_credentials_are_not_published(cluster, tmp_path, path):
+    write_tree(tmp_path, {"data": b"data", "code/settings": (cluster.directory / path).read_bytes()})
+    name = create_dataset_name()
+    result = cluster.run_pinch("publish", tmp_path, name, check=False)
+    assert (result.returncode, "code/settings: it holds a Pinch token or key" in result.stderr) == (2, True)
+    assert cluster.run_pinch("publish", tmp_path, name, "--exclude=settings").stdout == f"{name}@1\n"
+
+
+def test_ls_quotes_control_characters_only_on_a_terminal(cluster):
+    label = cluster.publish_files({"a\x1b[2J": b""}).label
+    assert cluster.run_pinch("ls", label).stdout == "a\x1b[2J\n"
+    controller, terminal = os.openpty()
+    with open(controller, "rb") as output, open(terminal, "wb") as stdout:
+        cluster.run_pinch("ls", label, capture_output=False, stdout=stdout)
+        assert output.readline() == b"'a\\x1b[2J'\r\n"
 
 
 def test_verify_compares_a_directory_by_content(cluster, tmp_path):

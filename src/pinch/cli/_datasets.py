@@ -1,18 +1,15 @@
-"""Options and output that `publish`, `export`, `diff` and `verify` share."""
+"""Options and steps that `publish`, `export`, `diff` and `verify` share."""
 
 import contextlib
-import json
-import os
-import signal
 import sys
-from collections.abc import Awaitable, Callable, Iterator, Mapping
-from types import FrameType
+from collections.abc import Awaitable, Callable, Iterator
 from typing import TypeVar
 
 import click
 from rich.console import Console
 from rich.progress import BarColumn, DownloadColumn, Progress, TimeRemainingColumn, TransferSpeedColumn
 
+from pinch.cli._signals import interrupt_on_sigterm
 from pinch.cluster.administration import call_cluster
 from pinch.cluster.process_pool import ProcessPool, get_default_process_count
 from pinch.config import load_client_config
@@ -42,17 +39,6 @@ timeout_option = click.option(
     help="Seconds to retry while the cluster is unavailable.",
 )
 json_option = click.option("--json", "as_json", is_flag=True, help="Print a JSON object.")
-
-
-def interrupt_on_sigterm() -> None:
-    """Let the command end its registration, as it does after Ctrl-C."""
-
-    def handle_signal(signal_number: int, frame: FrameType | None) -> None:
-        # asyncio's handler cancels the main task. A shell's background job ignores SIGINT, and has none.
-        handler = signal.getsignal(signal.SIGINT)
-        (handler if callable(handler) else signal.default_int_handler)(signal.SIGINT, frame)
-
-    signal.signal(signal.SIGTERM, handle_signal)
 
 
 def refuse_empty_path(context: click.Context, parameter: click.Parameter, path: str | None) -> str | None:
@@ -100,32 +86,3 @@ def show_progress() -> Iterator[ProgressCallback]:
                 progress.update(task, completed=done_bytes, total=total_bytes or None)
 
         yield report_progress
-
-
-def format_path(path: bytes) -> str:
-    """Quote a path that has control characters or is not valid text, so that it stays on its line."""
-    text = os.fsdecode(path) or "."
-    return text if text.isprintable() and text[0] not in "'\"" else repr(text)
-
-
-class RecordPrinter:
-    """Prints a list as it is produced: as lines, or as the array `name` of one JSON object."""
-
-    def __init__(self, name: str, as_json: bool) -> None:
-        self._as_json = as_json
-        self._head = f'{{"{name}": ['
-        self._is_empty = True
-
-    def print_record(self, line: str, record: Mapping[str, object]) -> None:
-        if self._as_json:
-            # Unlike msgspec, json escapes the surrogates that stand for a path's invalid bytes.
-            sys.stdout.write(f"{self._head if self._is_empty else ','}\n{json.dumps(record)}")
-        else:
-            sys.stdout.write(f"{line}\n")
-        self._is_empty = False
-
-    def print_summary(self, message: str, fields: Mapping[str, object]) -> None:
-        if self._as_json:
-            sys.stdout.write(f"{self._head if self._is_empty else ''}\n], {json.dumps(fields)[1:]}\n")
-        sys.stdout.flush()
-        click.echo(f"pinch: {message}", err=True)

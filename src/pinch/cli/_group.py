@@ -17,6 +17,7 @@ class LazyGroup(click.Group):
         if cmd_name not in self.list_commands(ctx):
             return None
         command: click.Command = importlib.import_module(f"pinch.cli.{cmd_name}").command
+        command.short_help = command.get_short_help_str(limit=200)  # Wrap it, rather than cut it off.
         return command
 
 

@@ -4,7 +4,7 @@ from collections import Counter
 
 import click
 
-from pinch.cli._tables import print_table
+from pinch.cli._output import print_table
 from pinch.model.messages import ClusterStatus, NodeStatus
 from pinch.model.names import format_size
 

@@ -55,11 +55,11 @@ def serve_runs(cache_budget: str | None, max_runs: int | None, detach: bool) -> 
 
 
 @command.command("status")
-@click.option("--json", "is_json", is_flag=True, help="Print one JSON object.")
-def print_status(is_json: bool) -> None:
+@click.option("--json", "as_json", is_flag=True, help="Print a JSON object.")
+def print_status(as_json: bool) -> None:
     """Show the budget, the cache and the active runs. The exit status is 69 if no agent is running."""
     status = call_shared_agent(require_connection(), GetStatus(), StatusReply).status
-    click.echo(msgspec.json.encode(status) if is_json else format_status(status))
+    click.echo(msgspec.json.encode(status) if as_json else format_status(status))
 
 
 @command.command("stop")

@@ -1,15 +1,15 @@
 """`pinch cluster`."""
 
 import shlex
-import signal
 import sys
 import time
 from pathlib import Path
 
 import click
 
+from pinch.cli._output import print_json, print_table
+from pinch.cli._signals import interrupt_on_sigterm
 from pinch.cli._status import print_cluster_status, print_replicas
-from pinch.cli._tables import print_json, print_table
 from pinch.cluster.administration import call_cluster, probe_cluster
 from pinch.cluster.launcher import DEFAULT_HOST, DEFAULT_STORAGE_NODE_COUNT, start_cluster, stop_cluster
 from pinch.cluster.monitoring import write_prometheus_files
@@ -54,7 +54,7 @@ def start_local_cluster(
     directory: Path, storage_nodes: int | None, host: str | None, embedded_metadata: bool
 ) -> None:
     """Create a cluster on this machine, or restart its stopped nodes. Returns when it is ready."""
-    signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
+    interrupt_on_sigterm()
     cluster = start_cluster(directory, storage_nodes, host, embedded_metadata)
     storage_count = sum(node.role == "storage" for node in cluster.nodes)
     click.echo(

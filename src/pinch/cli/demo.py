@@ -1,10 +1,11 @@
 """`pinch demo`."""
 
-import signal
 import tempfile
 from pathlib import Path
 
 import click
+
+from pinch.cli._signals import interrupt_on_sigterm
 
 
 @click.command()
@@ -16,6 +17,6 @@ def command() -> None:
     """
     from pinch.demo.steps import run_demo
 
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    interrupt_on_sigterm()
     with tempfile.TemporaryDirectory(prefix="pinch-demo-") as directory:
         run_demo(Path(directory))

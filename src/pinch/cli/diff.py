@@ -7,7 +7,8 @@ from typing import get_args
 
 import click
 
-from pinch.cli._datasets import RecordPrinter, call_with_version, format_path, json_option, timeout_option
+from pinch.cli._datasets import call_with_version, json_option, timeout_option
+from pinch.cli._output import RecordPrinter, quote_path
 from pinch.cluster.process_pool import ProcessPool
 from pinch.datasets.diff import ChangeKind, iterate_changes
 from pinch.datasets.fetcher import open_fetcher
@@ -51,7 +52,7 @@ def command(
                 counts[kind] += 1
                 is_directory = any(stat.S_ISDIR(entry.mode) for entry in [new or old] if entry)
                 printer.print_record(
-                    f"{kind:<8}  {format_path(changed_path)}{'/' * is_directory}",
+                    f"{kind:<8}  {quote_path(changed_path)}{'/' * is_directory}",
                     {
                         "change": kind,
                         "path": os.fsdecode(changed_path),

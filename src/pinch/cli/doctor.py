@@ -4,7 +4,7 @@ import sys
 
 import click
 
-from pinch.cli._tables import print_json
+from pinch.cli._output import print_json
 from pinch.model.names import parse_reference, parse_size
 
 STATUS_COLORS = {"ok": "green", "warning": "yellow", "failed": "red"}

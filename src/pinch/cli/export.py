@@ -15,7 +15,7 @@ from pinch.cli._datasets import (
     show_progress,
     timeout_option,
 )
-from pinch.cli._tables import print_json
+from pinch.cli._output import print_json
 from pinch.cluster.process_pool import ProcessPool
 from pinch.datasets.directory import create_selection
 from pinch.datasets.export import export_selection

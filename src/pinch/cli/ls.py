@@ -6,6 +6,7 @@ import time
 
 import click
 
+from pinch.cli._output import quote_path
 from pinch.cli._paths import open_location
 
 
@@ -17,6 +18,7 @@ from pinch.cli._paths import open_location
 def command(location: str, path: str, is_long: bool, recursive: bool) -> None:
     """List a directory of a version. Names of directories end in a slash."""
     output = sys.stdout.buffer
+    is_terminal = output.isatty()  # A name's control characters must not reach it.
     with open_location(location, path) as (dataset, target):
         files = dataset.iterate_descendants(target) if recursive else dataset.iterate_children(target)
         prefix = target.path if target.is_directory else b""
@@ -24,5 +26,8 @@ def command(location: str, path: str, is_long: bool, recursive: bool) -> None:
             if is_long:
                 modified = time.strftime("%Y-%m-%d %H:%M", time.localtime(file.entry.mtime_ns // 10**9))
                 output.write(f"{stat.filemode(file.entry.mode)} {file.entry.size:>14} {modified} ".encode())
-            output.write(file.path.removeprefix(prefix).lstrip(b"/") + b"/" * file.is_directory + b"\n")
+            name = file.path.removeprefix(prefix).lstrip(b"/")
+            output.write(
+                (quote_path(name).encode() if is_terminal else name) + b"/" * file.is_directory + b"\n"
+            )
         output.flush()

@@ -8,7 +8,7 @@ import click
 
 from pinch.agent.identity import create_trace_query
 from pinch.agent.scratch import resolve_budget
-from pinch.cli._tables import print_json
+from pinch.cli._output import print_json
 from pinch.errors import FormatError, UsageError
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.names import format_size, parse_size

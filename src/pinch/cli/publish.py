@@ -8,15 +8,14 @@ import click
 
 from pinch.cli._datasets import (
     exclude_option,
-    format_path,
-    interrupt_on_sigterm,
     json_option,
     processes_option,
     refuse_empty_path,
     show_progress,
     timeout_option,
 )
-from pinch.cli._tables import print_json
+from pinch.cli._output import print_json, quote_path, summarize_paths
+from pinch.cli._signals import interrupt_on_sigterm
 from pinch.config import load_client_config
 from pinch.model.names import format_size
 from pinch.publisher.publish import PublishResult, publish_directory
@@ -54,8 +53,7 @@ def command(
         version = result.version
         progress_bar.close()
         if paths := result.skipped_repositories:
-            others = f" and {len(paths) - 1} more .git" if len(paths) > 1 else ""
-            click.echo(f"pinch: skipped {format_path(paths[0])}{others} (see --include-git)", err=True)
+            click.echo(f"pinch: skipped {summarize_paths(paths)} (see --include-git)", err=True)
         click.echo(
             f"pinch: {'published' if result.is_new else 'already published as'} {version.label}: "
             f"{version.file_count} files, {format_size(version.size)}; "
@@ -71,7 +69,7 @@ def command(
                     "file_count": version.file_count,
                     "is_new": result.is_new,
                     "uploaded_bytes": result.uploaded_bytes,
-                    "skipped_repositories": list(map(format_path, result.skipped_repositories)),
+                    "skipped_repositories": list(map(quote_path, result.skipped_repositories)),
                 }
             )
         else:

@@ -5,7 +5,7 @@ import itertools
 import click
 import msgspec
 
-from pinch.cli._tables import print_json, print_table
+from pinch.cli._output import print_json, print_table
 from pinch.model.names import format_size
 from pinch.model.timeline import decode_timeline
 from pinch.reports.advice import create_advice

@@ -8,7 +8,7 @@ from typing import get_args
 import click
 import msgspec
 
-from pinch.cli._tables import print_json, print_table
+from pinch.cli._output import print_json, print_table
 from pinch.cluster.administration import call_cluster, create_token, parse_dataset_name
 from pinch.cluster.provisioning import load_credentials
 from pinch.config import load_client_config

@@ -9,15 +9,14 @@ from typing import get_args
 import click
 
 from pinch.cli._datasets import (
-    RecordPrinter,
     call_with_version,
     exclude_option,
-    format_path,
     json_option,
     processes_option,
     show_progress,
     timeout_option,
 )
+from pinch.cli._output import RecordPrinter, quote_path, summarize_paths
 from pinch.cluster.process_pool import ProcessPool
 from pinch.datasets.directory import FileState, compare_directory, create_selection
 from pinch.datasets.replicas import Problem, ProblemKind, verify_replicas
@@ -36,7 +35,7 @@ async def print_bad_replicas(
     def print_problem(problem: Problem) -> None:
         kind, node, digest, path, chunk_index = problem
         counts[kind] += 1
-        subject = "a manifest page" if path is None else f"chunk {chunk_index} of {format_path(path)}"
+        subject = "a manifest page" if path is None else f"chunk {chunk_index} of {quote_path(path)}"
         printer.print_record(
             f"{kind:<7}  {node or 'all nodes'}  {digest.hex()}  {subject}",
             {
@@ -74,24 +73,33 @@ async def print_differences(
     """Return the exit status."""
     counts = {state.name.lower(): 0 for state in FileState if state != FileState.EQUAL}
     printer = RecordPrinter("differences", as_json)
+    skipped_repositories: list[bytes] = []
 
     def print_difference(path: bytes, state: FileState) -> None:
-        if state == FileState.EXTRA and is_git_repository(path):  # A publish skips it.
+        if state == FileState.EXTRA and is_git_repository(path):
+            skipped_repositories.append(path)
             return
         kind = state.name.lower()
         counts[kind] += 1
         printer.print_record(
-            f"{kind:<8}  {format_path(path)}", {"difference": kind, "path": os.fsdecode(path)}
+            f"{kind:<8}  {quote_path(path)}", {"difference": kind, "path": os.fsdecode(path)}
         )
 
     selection = await create_selection(tree, root, is_excluded, os.fsencode(directory))
     with show_progress() as report_progress:
         await compare_directory(pool, selection, print_difference, report_progress)
     is_equal = sum(counts.values()) == counts["metadata"]
+    if skipped_repositories:
+        click.echo(f"pinch: the version has no copy of {summarize_paths(skipped_repositories)}", err=True)
     printer.print_summary(
-        f"the content of {format_path(os.fsencode(directory))} {'equals' if is_equal else 'differs from'} "
+        f"the content of {quote_path(os.fsencode(directory))} {'equals' if is_equal else 'differs from'} "
         f"{tree.version.label}: {', '.join(f'{count} {kind}' for kind, count in counts.items())}",
-        {"version": tree.version.label, "is_equal": is_equal, "counts": counts},
+        {
+            "version": tree.version.label,
+            "is_equal": is_equal,
+            "counts": counts,
+            "skipped_repositories": list(map(quote_path, skipped_repositories)),
+        },
     )
     return int(not is_equal)
 

@@ -4,7 +4,7 @@ import time
 
 import click
 
-from pinch.cli._tables import print_json, print_table
+from pinch.cli._output import print_json, print_table
 from pinch.cluster.administration import call_cluster, fetch_datasets, fetch_versions, parse_dataset_name
 from pinch.model.names import format_size
 from pinch.model.protocol import Version

@@ -9,14 +9,10 @@ import multiprocessing
 import os
 import signal
 import threading
-from collections import deque
 from collections.abc import (
-    AsyncGenerator,
-    AsyncIterable,
     AsyncIterator,
     Awaitable,
     Callable,
-    Iterable,
     Iterator,
 )
 from concurrent.futures import ProcessPoolExecutor
@@ -27,6 +23,8 @@ from typing import Any, NamedTuple, TypeVar
 import uvloop
 
 from pinch.agent.resources import get_memory_limit
+from pinch.cluster.iteration import chain_items as chain_items
+from pinch.cluster.iteration import map_in_order as map_in_order
 from pinch.config import ClientConfig
 from pinch.errors import PinchError
 from pinch.system.allocator import retain_large_buffers
@@ -46,38 +44,6 @@ HandlerFactory = Callable[[MetadataClient], Callable[[T], Awaitable[R]]]
 def get_default_process_count() -> int:
     # A process waits for each batch's fsync, so even a small machine needs several.
     return min(max(len(os.sched_getaffinity(0)), 4), 16, max(get_memory_limit() // PROCESS_MEMORY_BYTES, 1))
-
-
-async def chain_items(*iterables: Iterable[T] | AsyncIterable[T]) -> AsyncIterator[T]:
-    for iterable in iterables:
-        if isinstance(iterable, AsyncIterable):
-            async for item in iterable:
-                yield item
-        else:
-            for item in iterable:
-                yield item
-
-
-async def map_in_order(
-    function: Callable[[T], Awaitable[R]], items: AsyncIterable[T], concurrency: int
-) -> AsyncGenerator[tuple[T, R], None]:
-    """Yield each item with its result, while the next ones are in progress."""
-    pending: deque[tuple[T, asyncio.Future[R]]] = deque()
-    try:
-        async for item in items:
-            future: asyncio.Future[R] = asyncio.ensure_future(function(item))
-            # Only the first error is raised. This keeps asyncio from logging the others.
-            future.add_done_callback(lambda future: future.cancelled() or future.exception())
-            pending.append((item, future))
-            if len(pending) == concurrency:
-                item, future = pending.popleft()
-                yield item, await future
-        while pending:
-            item, future = pending.popleft()
-            yield item, await future
-    finally:
-        for _, future in pending:
-            future.cancel()
 
 
 class ProcessPool(NamedTuple):

@@ -11,9 +11,9 @@ import click
 import msgspec
 import numpy as np
 
-from pinch.errors import AdmissionError, PinchError
+from pinch.doctor.machine import check_mount
+from pinch.errors import PinchError
 from pinch.ipc.messages import Report
-from pinch.mount.mountpoint import create_mount, remove_mount
 
 SUBJECT_COUNT = 4
 RECORDING_BYTES = 96 << 20
@@ -64,11 +64,6 @@ def call_pinch(environment: dict[str, str], *arguments: str) -> str:
 
 
 def can_mount() -> bool:
-    try:
-        directory, descriptor = create_mount()
-    except AdmissionError:
+    if not (is_available := check_mount().status == "ok"):
         click.echo("FUSE is not available here, so the analysis reads through fsspec.")
-        return False
-    os.close(descriptor)
-    remove_mount(directory)
-    return True
+    return is_available

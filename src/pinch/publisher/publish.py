@@ -15,7 +15,8 @@ from pathlib import Path
 from typing import NamedTuple
 
 from pinch.cluster.administration import call_cluster, parse_dataset_name
-from pinch.cluster.process_pool import ProcessPool, chain_items, get_default_process_count
+from pinch.cluster.iteration import chain_items
+from pinch.cluster.process_pool import ProcessPool, get_default_process_count
 from pinch.config import ClientConfig
 from pinch.model.digest import ChunkReference
 from pinch.model.manifest import PageReference
