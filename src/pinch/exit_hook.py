@@ -18,11 +18,11 @@ record_descriptor = os.memfd_create(KERNEL_RECORD_NAME if is_kernel else RECORD_
 
 def check_record() -> None:
     try:
-        is_needed = "pinch.client.attachment" in sys.modules or os.fstat(record_descriptor).st_size > 0
+        is_needed = "pinch.client.script_run" in sys.modules or os.fstat(record_descriptor).st_size > 0
     except OSError:  # The process has closed all its descriptors.
         return
     if is_needed:
-        from pinch.client.attachment import finish_script
+        from pinch.client.script_run import finish_script
 
         finish_script()
 

@@ -15,7 +15,6 @@ from pinch.errors import UsageError
 from pinch.model.access import Extent
 from pinch.model.manifest import File
 from pinch.model.names import normalize_path, parse_reference, parse_size
-from pinch.scheduler.limit import resolve_max_fetch
 
 PathLike = str | bytes | os.PathLike[str]
 
@@ -181,8 +180,10 @@ def open_dataset(
         raise UsageError("pinch.open needs a dataset name outside `pinch run`")
     parse_reference(reference)
     budget_bytes = None if cache_budget is None else parse_size(str(cache_budget))
-    max_fetch = None if max_fetch is None else str(max_fetch)
-    resolve_max_fetch(max_fetch, 0, 0)
+    if max_fetch is not None:
+        from pinch.scheduler.limit import resolve_max_fetch
+
+        resolve_max_fetch(max_fetch := str(max_fetch), 0, 0)
     if stall_timeout is not None and not 0 < stall_timeout < math.inf:
         raise UsageError(f"stall_timeout must be a positive number of seconds, not {stall_timeout}")
     return Dataset(get_reader(reference, budget_bytes, max_fetch, stall_timeout))

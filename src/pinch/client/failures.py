@@ -11,9 +11,10 @@ import time
 from pinch import exit_hook
 from pinch.agent.record import print_notice
 from pinch.client.process_tree import find_main_pid, get_multiprocessing_parent_pid, is_running
+from pinch.client.reader import AgentClient, ThreadState
 from pinch.client.script_record import Failed, FailureWithdrawn, ScriptRecord, find_record
-from pinch.errors import PinchError
-from pinch.ipc.channel import Channel
+from pinch.errors import PinchError, UnavailableError
+from pinch.ipc.channel import AgentLostError, Channel
 from pinch.ipc.messages import AGENT_ADDRESS_VARIABLE, Done, Failure, ReportFailure
 
 # Set beside PINCH_AGENT, so that the failure of a subprocess also fails the script whose agent it uses.
@@ -26,6 +27,25 @@ _is_script_finished = False
 
 class NotebookReadError(BaseException):
     """Ends a notebook's cell. No exit status follows a cell, so `except Exception` must not catch this."""
+
+
+class HandleClient(AgentClient):
+    """Records each failure of the run before it is raised."""
+
+    def handle_error(self, error: PinchError) -> None:
+        # `get_reader` deals with the errors of connecting and of opening a version.
+        if hasattr(self, "arena") and (isinstance(error, AgentLostError) or self.arena.failure_flag[0]):
+            fail_run(error)
+
+    def get_thread_state(self) -> ThreadState:
+        try:
+            return super().get_thread_state()
+        except (OSError, IndexError) as cause:  # IndexError: the greeting's descriptors did not fit.
+            # zarr 2 would turn an OSError into fill values.
+            error = UnavailableError(f"this thread cannot connect to the agent: {cause}")
+            if hasattr(self, "arena"):
+                fail_run(error)
+            raise error from cause
 
 
 def is_under_launcher() -> bool:

@@ -153,7 +153,9 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def _expand_pattern(self, pattern: str) -> list[str]:
         """An existing name such as `power[1]` is no pattern: zarr 2 would use fill values below it."""
         prefix = WILDCARD_PREFIX_PATTERN.match(pattern)
-        return [pattern] if prefix is None or self.exists(prefix[0]) else list(self.glob(pattern))
+        if prefix is None or self.exists(prefix[0]):
+            return [pattern]
+        return [name for name, entry in self.glob(pattern, detail=True).items() if entry["type"] == "file"]
 
     def _resolve_range(self, path: str, start: int | None, end: int | None) -> tuple[Dataset, Extent]:
         dataset, _, relative_path = self._resolve_path(path)

@@ -10,9 +10,7 @@ import sys
 
 from blake3 import blake3
 
-WORKER_COMMAND_PATTERN = re.compile(
-    rb"\0from multiprocessing\.(spawn|forkserver) import |\.popen_loky_posix\0"
-)
+WORKER_COMMAND_PATTERN = rb"\0from multiprocessing\.(spawn|forkserver) import |\.popen_loky_posix\0"
 
 
 def find_main_pid() -> int:
@@ -33,8 +31,9 @@ def find_creator_pid(pid: int) -> int | None:
     # The auxiliary vector has randomized addresses, which survive fork but not exec.
     if not (parent_vector := read_process_file(parent_pid, "auxv")):
         return None
-    is_fork = parent_vector == read_process_file(pid, "auxv")
-    return parent_pid if is_fork or WORKER_COMMAND_PATTERN.search(read_process_file(pid, "cmdline")) else None
+    if parent_vector == read_process_file(pid, "auxv"):
+        return parent_pid
+    return parent_pid if re.search(WORKER_COMMAND_PATTERN, read_process_file(pid, "cmdline")) else None
 
 
 def get_multiprocessing_parent_pid() -> int | None:
