@@ -17,14 +17,23 @@ if TYPE_CHECKING:
 
 BUFFER_BYTES = 8192
 MAX_BUFFERED_READ_BYTES = 512
+EMPTY_BUFFER = 0, b""  # A buffer is its offset in the file and its bytes.
+NEWLINE = ord("\n")
 
 
 class LazyFile(io.BufferedIOBase):
     """A read blocks until its bytes are verified, and is short only at the end of the file.
 
-    The position belongs to the object, so each process has its own after a fork. Lines and small
-    consecutive reads come from a buffer, which ends within its block and so causes no further fetch.
+    The position belongs to the object, so each process has its own after a fork. Threads that share the
+    object get distinct bytes, as from a local file: a read advances the position only if it is unchanged, and
+    otherwise starts again. No call separates that comparison from the assignment, so the GIL makes them
+    atomic. A lock would be slower, and a fork could copy it while it is held.
+
+    Lines and small consecutive reads come from a buffer, which ends within its block and so causes no
+    further fetch.
     """
+
+    __slots__ = ("_buffer", "_failure_flag", "_file", "_last_read_end", "_position", "_reader", "size")
 
     mode = "rb"
     _is_opened_by_hdf5 = False
@@ -33,8 +42,7 @@ class LazyFile(io.BufferedIOBase):
         self._reader = reader
         self._file = file
         self._position = position
-        self._buffer = b""
-        self._buffer_offset = 0
+        self._buffer = EMPTY_BUFFER
         self._last_read_end = -1
         self._failure_flag = reader.client.arena.failure_flag
         self.size = file.entry.size
@@ -77,32 +85,42 @@ class LazyFile(io.BufferedIOBase):
 
     def read(self, size: int | None = -1) -> bytes:
         size = self.size if size is None or size < 0 else operator.index(size)
-        start = self._position - self._buffer_offset
-        if 0 <= start < start + size <= len(self._buffer) and not self._failure_flag[0]:
-            data = self._buffer[start : start + size]
-        else:
-            self._check_open()
-            is_buffered = size <= MAX_BUFFERED_READ_BYTES and self._position == self._last_read_end
-            if is_buffered and 0 < size < BLOCK_BYTES - self._position % BLOCK_BYTES:
-                data = self._fill_buffer()[:size]
+        while True:
+            position = self._position
+            buffer_offset, buffer = self._buffer
+            start = position - buffer_offset
+            if 0 <= start < start + size <= len(buffer) and not self._failure_flag[0]:
+                data = buffer[start : start + size]
             else:
-                data = self._reader.read(self._file, self._position, size)
-        self._last_read_end = self._position = self._position + len(data)
-        return data
+                self._check_open()
+                is_buffered = size <= MAX_BUFFERED_READ_BYTES and position == self._last_read_end
+                if is_buffered and 0 < size < BLOCK_BYTES - position % BLOCK_BYTES:
+                    data = self._fill_buffer(position)[:size]
+                else:
+                    data = self._reader.read(self._file, position, size)
+            end = position + len(data)
+            if self._position == position:
+                self._position = self._last_read_end = end
+                return data
 
     def readline(self, size: int | None = -1, /) -> bytes:
-        start = self._position - self._buffer_offset
-        if size == -1 and start >= 0 and (end := self._buffer.find(b"\n", start) + 1):
-            return self.read(end - start)
-        # The base class can exceed `size` when a line spans two results of `peek`.
-        remaining_bytes = self.size if size is None or size < 0 else size
-        parts = []
-        while data := self.peek()[:remaining_bytes]:
-            parts.append(self.read(data.find(b"\n") + 1 or len(data)))
-            remaining_bytes -= len(parts[-1])
-            if parts[-1].endswith(b"\n") or not remaining_bytes:
-                break
-        return b"".join(parts)
+        while True:
+            position = self._position
+            buffer_offset, buffer = self._buffer
+            start = position - buffer_offset
+            if (
+                size == -1
+                and start >= 0
+                and (stop := buffer.find(NEWLINE, start) + 1)
+                and not self._failure_flag[0]
+            ):
+                line = buffer[start:stop]
+            else:
+                line = self._peek_line(position, self.size if size is None or size < 0 else size)
+            end = position + len(line)
+            if self._position == position:
+                self._position = self._last_read_end = end
+                return line
 
     def read1(self, size: int = -1) -> bytes:
         return self.read(BLOCK_BYTES if size < 0 else size)
@@ -114,32 +132,46 @@ class LazyFile(io.BufferedIOBase):
             if self._is_opened_by_hdf5:
                 linked_files.check_hdf5_reopen(self.name, sys._getframe().f_back)
             self._is_opened_by_hdf5 = True
-        # A view with no elements cannot be cast.
-        length = self._reader.read_into(self._file, self._position, view.cast("B")) if view.nbytes else 0
-        self._position += length
-        return length
+        while True:
+            position = self._position
+            # A view with no elements cannot be cast.
+            length = self._reader.read_into(self._file, position, view.cast("B")) if view.nbytes else 0
+            if self._position == position:
+                self._position = position + length
+                return length
 
     def peek(self, size: int = 0) -> bytes:
         """Return some bytes at the position, without advancing it."""
-        self._check_open()
-        self._reader.client.check_run()
-        start = self._position - self._buffer_offset
-        return self._buffer[start:] if 0 <= start < len(self._buffer) else self._fill_buffer()
+        return self._peek_bytes(self._position)
 
     def close(self) -> None:
         """Raises if the run has failed."""
         if not self.closed:
             super().close()
-            self._buffer = b""
+            self._buffer = EMPTY_BUFFER
             self._reader.client.check_run()
 
-    def _fill_buffer(self) -> bytes:
-        length = min(BUFFER_BYTES, BLOCK_BYTES - self._position % BLOCK_BYTES)
-        self._buffer, self._buffer_offset = (
-            self._reader.read(self._file, self._position, length),
-            self._position,
+    def _peek_bytes(self, position: int) -> bytes:
+        self._check_open()
+        self._reader.client.check_run()
+        buffer_offset, buffer = self._buffer
+        start = position - buffer_offset
+        return buffer[start:] if 0 <= start < len(buffer) else self._fill_buffer(position)
+
+    def _peek_line(self, position: int, max_length: int) -> bytes:
+        line = bytearray()
+        while data := self._peek_bytes(position + len(line))[: max_length - len(line)]:
+            line += data[: data.find(NEWLINE) + 1 or None]
+            if line[-1] == NEWLINE or len(line) == max_length:
+                break
+        return bytes(line)
+
+    def _fill_buffer(self, position: int) -> bytes:
+        data = self._reader.read(
+            self._file, position, min(BUFFER_BYTES, BLOCK_BYTES - position % BLOCK_BYTES)
         )
-        return self._buffer
+        self._buffer = position, data
+        return data
 
     def _check_open(self) -> None:
         if self.closed:

@@ -4,6 +4,7 @@ import io
 import pickle
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
 import pytest
@@ -21,6 +22,7 @@ FILES = {
     "large.bin": create_random_bytes(30_000_000, 2),
     "power[1]/0.0": b"bracketed",
     "power1/0.0": b"plain",
+    "power1/nested/0.0": b"nested",
 }
 OFFSETS = st.builds(int.__add__, st.sampled_from([10, 8192, 65_536, 140_000, 160_000]), st.integers(-10, 10))
 SIZES = st.sampled_from([-1, 0, 1, 7, 512, 513, 9000])
@@ -51,6 +53,26 @@ def test_buffered_reads_equal_those_of_a_local_file(name, operations):
         assert getattr(file, method)(argument) == getattr(local_file, method)(argument)
         assert file.tell() == local_file.tell()
     assert list(file) == list(local_file)
+
+
+def read_into_bytes(file, size):
+    buffer = bytearray(size)
+    return bytes(buffer[: file.readinto(buffer)])
+
+
+@pytest.mark.parametrize(
+    "read_record",
+    [lambda file: file.read(300), lambda file: file.readline(), lambda file: read_into_bytes(file, 5000)],
+)
+def test_threads_that_share_a_file_get_each_record_once(name, read_record):
+    def read_records(file):
+        return list(iter(lambda: read_record(file), b""))
+
+    with ThreadPoolExecutor(4) as executor:
+        results = executor.map(read_records, [pinch.open(name).open("large.bin")] * 4)
+    records = sorted(record for result in results for record in result)
+    is_equal = records == sorted(read_records(io.BytesIO(FILES["large.bin"])))
+    assert is_equal
 
 
 def test_closed_file_does_not_serve_its_buffer(name):
