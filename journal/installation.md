@@ -44,3 +44,25 @@ releases started jobs after each node.
 
 With 1,000 nodes in the map, none of them running, on one busy machine: `node add --file` took 6.5 s, `cluster status`
 1.0 s, and a scrape of a replica 0.07 s.
+
+## At boot
+
+`scripts/check_boot` boots systemd 252 in a `systemd-nspawn` container with no network, three times. The five units started
+by themselves after each clean shutdown, logged to journald, and were restarted after SIGKILL. A container cannot load `tcp_bbr`, and
+has no late disk or network, so those orderings are checked only by `systemd-analyze verify`. It is not in CI, because it needs a
+system Python with `venv`, and a cgroup layout that `systemd-nspawn` accepts.
+
+## Under Slurm
+
+The batch script of docs/workers.md ran under Slurm 22.05 as a user without root, once with `proctrack/linuxproc`, and once with
+`proctrack/cgroup` and `ConstrainRAMSpace` on cgroup v1. `tests/integration/test_slurm.py` keeps the cases that end gracefully,
+without cgroups.
+
+| Case | Result |
+|---|---|
+| `--mem=16G`, `2G`, `256M` | Default budgets of 28.4, 8.5 and 1.06 GiB, with 53 GiB of free scratch space |
+| `scancel`, `scontrol requeue`, preemption, `--signal=B:TERM@120` | The analysis read 12.5 MiB more after SIGTERM. No process or mount remained |
+| The time limit, with an analysis that ignores SIGTERM | `TIMEOUT`. A dead mount and an empty `--report` file remained |
+| The analysis exceeds `--mem` | Only the analysis was killed: status 137, a report, and `OUT_OF_MEMORY` |
+| `exec srun pinch run` with `--signal=B:TERM@120` | `srun` killed its task at once, so `B:` must be omitted there |
+| `pinch agent serve --detach` in the job | With `linuxproc`, the agent outlived the job, so the job must stop it |

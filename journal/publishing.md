@@ -106,6 +106,21 @@ the loop on a cold disk. CPU time for each request:
 | aiohttp and a thread | 299 µs | 349 µs | 2.7 ms | 7.3 ms |
 | Fast path | 64 µs | 115 µs | 2.2 ms | 4.3 ms |
 
+## What is left out
+
+A tree with `.git` gave every reader its remote URLs and deleted files. In a DataLad dataset with one 5 MiB file, it also turned
+9 files and 5 MiB into 147 files and 10.1 MiB, which doubles the default `--max-fetch`.
+
+| Option | Result |
+|---|---|
+| Warn, and publish it | Rejected: the leak has happened by the time the warning is read |
+| Refuse until the user chooses | Rejected: every DataLad publish would need a flag |
+| Skip only `.git/config` and `.git/annex` | Rejected: history and logs leak too, and the rest is a broken repository |
+| **Skip `.git`, say so, and offer `--include-git`** | Chosen, as in `git archive`. `verify` names it too, since a user may delete the source next |
+
+A file with a Pinch token or key is refused instead of skipped, because it can have any name. Only inline files are searched:
+every configuration file is that small, and their data leaves the machine only with the manifest, after the search.
+
 ## What failed
 
 - The commit first copied the manifest and then checked the registration. After a forced collection had deleted the
