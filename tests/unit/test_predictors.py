@@ -200,3 +200,25 @@ def test_random_chunk_files_rarely_restart_transfer_plans(monkeypatch):
     monkeypatch.setattr(Scheduler, "start_plan", record_plan)
     simulate([Read(CHUNK_PATHS[index], 0, MIB, 0.003) for index in sample_offsets(1600, 400)], ["transfer"])
     assert 0 < sources.count("loop") < 50
+
+
+@pytest.mark.parametrize(
+    "budget_bytes, extent_bytes, max_stall_share",
+    [(128 * MIB, 150 * MIB, 0.5), (128 * MIB, 600 * MIB, 0.92), (800 * MIB, 600 * MIB, 0.3)],
+)
+def test_random_reads_fill_the_cache_once(budget_bytes, extent_bytes, max_stall_share):
+    reads = read_large_file(sample_offsets(extent_bytes, 1000), 20 * KIB)
+    budget = divide_budget(budget_bytes, 64 * MIB)
+    result = Simulation(MANIFEST, budget, PROFILES["wan"]).run(reads)
+    demand_only = Simulation(MANIFEST, budget, PROFILES["wan"], predictor_names=()).run(reads)
+    assert result.stall_seconds < max_stall_share * demand_only.stall_seconds
+    filled_blocks = min(budget_bytes, extent_bytes) // (64 * KIB)
+    assert result.fetched_blocks < demand_only.fetched_blocks + 1.5 * filled_blocks
+
+
+def test_retained_chunks_are_released_when_the_reader_leaves_their_file():
+    random_reads = read_large_file(sample_offsets(300 * MIB, 200), 20 * KIB)
+    scan = [Read(path, 0, 40 * MIB, 0.1) for path in SUBJECTS[:2]]
+    once, twice = (simulate(random_reads + scan * count, ["retention"])[0] for count in (1, 2))
+    assert once.statistics["retention"].prefetched_blocks > 1000
+    assert twice.fetched_blocks - once.fetched_blocks < 8 * MIB // (64 * KIB)

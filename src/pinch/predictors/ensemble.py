@@ -11,12 +11,23 @@ from pinch.predictors.index import IndexPredictor
 from pinch.predictors.listing import ListingPredictor
 from pinch.predictors.region import RegionPredictor
 from pinch.predictors.replay import ReplayPredictor
+from pinch.predictors.retention import RetentionPredictor
 from pinch.predictors.sequential import SequentialPredictor
 from pinch.predictors.stride import StridePredictor
 from pinch.predictors.transfer import TransferPredictor
 from pinch.scheduler.plan import Plan
 
-PREDICTOR_NAMES = ("replay", "index", "stride", "listing", "transfer", "sequential", "region", "directory")
+PREDICTOR_NAMES = (
+    "replay",
+    "index",
+    "stride",
+    "listing",
+    "transfer",
+    "sequential",
+    "retention",
+    "region",
+    "directory",
+)
 
 
 class Ensemble:
@@ -25,6 +36,7 @@ class Ensemble:
         self.hints = HintPredictor(context)
         self.index = IndexPredictor(context)
         self._replay = ReplayPredictor(context)
+        self._retention = RetentionPredictor(context)
         predictors: dict[str, Predictor] = {
             "replay": self._replay,
             "index": self.index,
@@ -32,6 +44,7 @@ class Ensemble:
             "listing": ListingPredictor(context),
             "transfer": TransferPredictor(context),
             "sequential": SequentialPredictor(context),
+            "retention": self._retention,
             "region": RegionPredictor(context),
             "directory": DirectoryPredictor(context),
         }
@@ -54,6 +67,7 @@ class Ensemble:
             context.runs.extend_run(access.file, access.offset, access.length)
             return
         context.runs.add_access(access, context.scheduler.stream_count)
+        self._retention.expire_chunks()
         for predictor in self._choose_predictors(access, matched_plans):
             try:
                 predictor.observe(access, matched_plans)
@@ -63,10 +77,12 @@ class Ensemble:
         context.traces.record_access(access)
 
     def _choose_predictors(self, access: Access, matched_plans: list[Plan]) -> list[Predictor]:
-        """While an index explains the reads, their density and their likeness to others are coincidences."""
+        """The density of reads predicts nothing while they are random, or while an index explains them."""
         if is_covered(matched_plans, Priority.STRIDE) and not is_covered(matched_plans, Priority.INDEX):
             return [self.index] if self.index in self._predictors else self._predictors
         if self.index.is_following(access.file):
             kinds = (IndexPredictor, StridePredictor, SequentialPredictor)
             return [predictor for predictor in self._predictors if isinstance(predictor, kinds)]
+        if self._retention.is_active:
+            return [predictor for predictor in self._predictors if not isinstance(predictor, RegionPredictor)]
         return self._predictors

@@ -45,6 +45,7 @@ class ReplayPredictor:
         self._context = context
         self._plans: dict[Plan, Source] = {}
         self._history = create_history()
+        self._history_starts: deque[tuple[int, int]] = deque([(0, 0)], HISTORY_LENGTH)  # In this run's trace.
         self._stream_histories: OrderedDict[int, History] = OrderedDict()
 
     def start_trace(self, summary: TraceSummary, is_same_command: bool) -> None:
@@ -75,6 +76,8 @@ class ReplayPredictor:
         if self._context.runs.current.access_count % PIECES_PER_HISTORY_ITEM == 1:
             for history in (self._history, own_history):
                 history.append((access.file.path, access.offset >> BLOCK_SHIFT))
+            traces = self._context.traces
+            self._history_starts.append((traces.closed_segment_count, len(traces.open_segment)))
 
     def _cancel_overtaken_plans(self) -> None:
         """What the live trace gains next would be reads that this run has already made."""
@@ -88,6 +91,12 @@ class ReplayPredictor:
         best, best_stream, best_score = None, None, -1
         for run_id, segment_index, segment in self._context.traces.get_loaded_segments():
             for index in islice(segment.find_accesses(access.file.path, access.offset), MAX_OCCURRENCE_COUNT):
+                # A read within the history would agree with the reads before it by being one of them.
+                if (
+                    run_id == self._context.traces.run_id
+                    and (segment_index, index) >= self._history_starts[0]
+                ):
+                    continue
                 stream, score = None, count_agreeing_reads(segment, index, self._history, None)
                 if is_parallel:
                     own_score = count_agreeing_reads(segment, index, own_history, segment.streams[index])

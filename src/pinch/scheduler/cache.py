@@ -53,6 +53,10 @@ class Cache:
     def available_count(self) -> int:
         return len(self.free_slots) + len(self.evictable)
 
+    @property
+    def frequent_count(self) -> int:
+        return len(self._frequent)
+
     def count_required_slots(self, keys: range) -> int:
         """Return how far `available_count` can fall when all of `keys` are pinned and in memory."""
         return sum(key not in self.slots or key not in self._pin_counts for key in keys)
@@ -78,9 +82,9 @@ class Cache:
         else:
             self._make_evictable(key)
 
-    def record_read(self, key: int) -> None:
-        if key in self.unread:
-            self.unread.remove(key)
+    def record_read(self, key: int, counts_reuse: bool) -> None:
+        if key in self.unread or not counts_reuse:
+            self.unread.discard(key)
         elif key in self.slots or (
             self.evictable.record_miss(key) | self._disk_evictable.record_miss(key) or key in self.disk_slots
         ):
@@ -138,7 +142,10 @@ class Cache:
         self.peak_slot_count = max(self.peak_slot_count, used_count)
         while len(self.free_slots) + len(self.spilling) < self.free_target and self.evictable:
             key, next_use = self.evictable.evict()
-            is_useful = next_use is not None or (keeps_unpredicted and key not in self.unread)
+            # A block that was prefetched and not read is worth a free disk slot, but no other block's.
+            is_useful = next_use is not None or (
+                keeps_unpredicted and (key not in self.unread or bool(self._free_disk_slots))
+            )
             if is_useful and self._make_disk_room(next_use):
                 self.spilling[key] = self._free_disk_slots.pop()
                 self.instructions.append(Spill(key, self.slots[key], self.spilling[key]))

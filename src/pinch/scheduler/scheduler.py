@@ -10,6 +10,7 @@ leave a reserve of slots, so demand requests always make progress.
 from collections import deque
 from dataclasses import dataclass
 
+from pinch.model.digest import BLOCKS_PER_CHUNK
 from pinch.scheduler.budget import Budget
 from pinch.scheduler.cache import Cache
 from pinch.scheduler.instructions import Fetch, Instruction, Reply
@@ -28,6 +29,9 @@ REORDER_COUNT_PER_STREAM = 6
 MIN_EXCLUSIVE_COVERAGE = 0.9
 MIN_SOURCE_ACCURACY = 0.4
 LEAD_LATENCY_MULTIPLE = 3
+IDLE_LINK_SHARE = 0.5
+REUSE_RESERVE_MULTIPLE = 3  # Where blocks are read again, so are many that were read only once so far.
+RETAINED_NEXT_USE = 1 << 62  # After every use that a plan predicts.
 
 
 @dataclass(slots=True)
@@ -72,8 +76,30 @@ class Scheduler:
         self._queued_request_ids: deque[int] = deque()
         self._waiters: dict[int, list[int]] = {}
         self._outdated_keys: deque[int] = deque(maxlen=budget.plan_entry_count)  # Of changed next uses.
+        self._retained_chunks: set[int] = set()
+        self._retention_queue: deque[tuple[int, SourceStatistics]] = deque(maxlen=4 * BLOCKS_PER_CHUNK)
         self._unread_sources: dict[int, SourceStatistics] = {}
         self._unread_sizes: dict[int, int] = {}
+
+    @property
+    def max_retained_chunk_count(self) -> int:
+        """The slots that neither transfers nor blocks that were read repeatedly need, in chunks."""
+        slot_count = self._budget.memory_slot_count + self._budget.disk_slot_count
+        reserve = self._recent_count + max(self.cache.free_target, self._budget.max_request_blocks)
+        reserve += sum(plan.pinned_count for plan in self.plans)
+        reserve += REUSE_RESERVE_MULTIPLE * self.cache.frequent_count
+        return max(slot_count - reserve, 0) // BLOCKS_PER_CHUNK
+
+    def retain_chunk(self, keys: range, source: str) -> None:
+        """Fetch a chunk's blocks after those of all plans, and evict them only for predicted blocks."""
+        self._retained_chunks.add(keys.start // BLOCKS_PER_CHUNK)
+        self._outdated_keys.extend(keys)
+        statistics = self.statistics.setdefault(source, SourceStatistics())
+        self._retention_queue.extend((key, statistics) for key in keys)
+
+    def release_chunk(self, keys: range) -> None:
+        self._retained_chunks.remove(keys.start // BLOCKS_PER_CHUNK)
+        self._outdated_keys.extend(keys)
 
     def start_plan(self, prediction: Prediction, file_id_base: int) -> Plan:
         plan = Plan(prediction, file_id_base, self._recent_count, self._block_clock, self.access_index)
@@ -195,6 +221,7 @@ class Scheduler:
         for plan in list(self.plans):
             if plan.is_active:
                 self._advance_plan(plan)
+        self._fetch_retained_blocks()
         # Under a trusted plan, a block without a predicted use is not read again soon.
         is_future_known = any(
             plan.is_trusted
@@ -213,7 +240,7 @@ class Scheduler:
         if key in self.cache.unread:
             self.unused_prefetch_bytes -= self._unread_sizes.pop(key, 0)
             self._unread_sources.pop(key).used_blocks += 1
-        self.cache.record_read(key)
+        self.cache.record_read(key, counts_reuse=key // BLOCKS_PER_CHUNK not in self._retained_chunks)
 
     def _match_plans(self, keys: list[int], uncached_keys: set[int], time: float) -> list[Plan]:
         matched_plans = []
@@ -353,13 +380,34 @@ class Scheduler:
                 )
                 if is_disk_behind and lead_count > required_count / 2:
                     return
-                if key not in cache.disk_slots:
-                    statistics.prefetched_blocks += 1
-                    self._unread_sources[key] = statistics
-                    self._unread_sizes.pop(key, None)
-                cache.start_transfer(key, is_demand=False)
+                self._prefetch_block(key, statistics)
             cache.pin(key)
             plan.pin_entry()
+
+    def _fetch_retained_blocks(self) -> None:
+        """Use only an idle link, and wait for the disk tier rather than drop blocks for a slot."""
+        cache, queue = self.cache, self._retention_queue
+        if not (queue and self.is_prefetch_enabled and self.is_widening_enabled) or self._queued_request_ids:
+            return
+        room = min(
+            int(self.link.round_trip_blocks * IDLE_LINK_SHARE) + BATCH_BLOCKS - len(cache.in_flight),
+            cache.available_count - self._demand_reserve,
+            len(cache.free_slots) - BATCH_BLOCKS // 2 if cache.free_target else len(queue),
+        )
+        if room < min(BATCH_BLOCKS, len(queue)):
+            return
+        while queue and room:
+            key, statistics = queue.popleft()
+            if key not in cache.slots and key not in cache.disk_slots:
+                self._prefetch_block(key, statistics)
+                room -= 1
+
+    def _prefetch_block(self, key: int, statistics: SourceStatistics) -> None:
+        if key not in self.cache.disk_slots:
+            statistics.prefetched_blocks += 1
+            self._unread_sources[key] = statistics
+            self._unread_sizes.pop(key, None)
+        self.cache.start_transfer(key, is_demand=False)
 
     def _pause_idle_plans(self, starved_plan: Plan) -> None:
         for plan in self.plans:
@@ -381,4 +429,6 @@ class Scheduler:
             if plan.guides_eviction and (position := plan.first_positions.get(key)) is not None:
                 use = plan.origin + position
                 next_use = use if next_use is None else min(next_use, use)
+        if next_use is None and key // BLOCKS_PER_CHUNK in self._retained_chunks:
+            return RETAINED_NEXT_USE - self.access_index
         return next_use
