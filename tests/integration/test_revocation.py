@@ -2,13 +2,14 @@
 
 import json
 import string
+import time
 import uuid
 
 import msgspec
 import pytest
 
 from pinch.model.protocol import AdmissionRequest, Renewal
-from pinch.transport.tokens import Claims, TokenSigner
+from pinch.transport.tokens import CAPABILITY_LIFETIME_SECONDS, Claims, TokenSigner, TokenVerifier
 from tests.support.cluster import Cluster
 from tests.support.waiting import wait_until
 from tests.support.wire import Run, call_metadata, send_request
@@ -48,18 +49,31 @@ def get_read_statuses(run):
     return {run.request_chunk(node.address, chunk)[0] for node in run.cluster_map.nodes}
 
 
+def get_renewal_path(run):
+    return f"/v1/runs/{run.dataset_id}/{run.run_id}/renew"
+
+
+def get_publish_path(run):
+    return f"/v1/datasets/study/publishes/{run.run_id}"
+
+
+def obtain_capabilities(run):
+    """Return a renewal of the run's capability, and the capability of a publish with the run's token."""
+    renewal = call_metadata(run.config, "POST", get_renewal_path(run), token=run.capability)[1]
+    registration = call_metadata(run.config, "PUT", get_publish_path(run))[1]
+    return [
+        msgspec.msgpack.decode(renewal, type=Renewal).capability,
+        msgspec.msgpack.decode(registration)["capability"],
+    ]
+
+
 def test_revocation_stops_one_token_and_all_of_its_capabilities(cluster):
     config = create_config(cluster, "ada")
     (listed,) = list_tokens(cluster, "--user", "ada")
     assert (listed["role"], listed["datasets"], listed["state"]) == ("publish", ["study"], "active")
     other_run, run = Run(create_config(cluster, "ada"), "study"), Run(config, "study")
-    renewal_path = f"/v1/runs/{run.dataset_id}/{run.run_id}/renew"
-    renewal = call_metadata(config, "POST", renewal_path, token=run.capability)[1]
-    publish_path = f"/v1/datasets/study/publishes/{run.run_id}"
-    capabilities = [
-        msgspec.msgpack.decode(renewal, type=Renewal).capability,
-        msgspec.msgpack.decode(call_metadata(config, "PUT", publish_path)[1])["capability"],
-    ]
+    renewal_path, publish_path = get_renewal_path(run), get_publish_path(run)
+    capabilities = obtain_capabilities(run)
     assert get_read_statuses(run) == {200}
 
     assert cluster.run_pinch("token", "revoke", listed["id"]).stdout == f"{listed['id']}\n"
@@ -74,6 +88,25 @@ def test_revocation_stops_one_token_and_all_of_its_capabilities(cluster):
         "active",
         "revoked",
     ]
+
+
+def test_capabilities_and_their_renewals_expire_with_their_token(cluster):
+    signer = TokenSigner(cluster.credentials.signing_key)
+    verifier = TokenVerifier(signer.public_key)
+    expires_at = int(time.time()) + 3600
+    token = signer.sign_claims(Claims("publish", subject="fay", expires_at=expires_at))
+    config = msgspec.structs.replace(cluster.config, token=token)
+    run = Run(config, "study")
+    for capability in (run.capability, *obtain_capabilities(run)):
+        assert verifier.decode_token(capability).expires_at == expires_at
+
+    # The renewal extends a capability whose token lasts longer, or does not expire.
+    for token_expires_at in (None, expires_at + 2 * CAPABILITY_LIFETIME_SECONDS):
+        holder = Claims("read", dataset_id="0", expires_at=expires_at, token_expires_at=token_expires_at)
+        assert (
+            verifier.decode_token(signer.create_capability("read", "0", holder=holder)).expires_at
+            > expires_at
+        )
 
 
 def test_tokens_without_an_id_work_until_revoked_by_file_or_user(cluster, tmp_path):

@@ -43,9 +43,10 @@ class Claims(msgspec.Struct, frozen=True, omit_defaults=True):
     run_id: str | None = msgspec.field(name="u", default=None)
     subject: str = msgspec.field(name="sub", default="")
     expires_at: int | None = msgspec.field(name="exp", default=None)  # Unix time.
-    # A capability has the subject, token_id and issued_at of the token that obtained it.
+    # A capability has the subject, ID, time of issue and expiry of the token that obtained it.
     token_id: str = msgspec.field(name="i", default="")
     issued_at: int = msgspec.field(name="t", default=0)
+    token_expires_at: int | None = msgspec.field(name="e", default=None)
 
     def is_revoked(self, revocations: Revocations) -> bool:
         return self.token_id in revocations or (
@@ -101,14 +102,18 @@ class TokenSigner:
     def create_capability(
         self, role: Role, dataset_id: str, run_id: str | None = None, holder: Claims | None = None
     ) -> str:
-        """`holder` is the requester. Revoking its token revokes the capability."""
+        """`holder` is the requester. The capability ends when that token expires or is revoked."""
+        holder = holder or Claims(role)
+        token_expires_at = holder.token_expires_at if holder.dataset_id else holder.expires_at
+        expires_at = int(time.time()) + CAPABILITY_LIFETIME_SECONDS
         capability = msgspec.structs.replace(
-            holder or Claims(role),
+            holder,
             role=role,
             dataset_names=None,
             dataset_id=dataset_id,
             run_id=run_id,
-            expires_at=int(time.time()) + CAPABILITY_LIFETIME_SECONDS,
+            expires_at=min(expires_at, token_expires_at or expires_at),
+            token_expires_at=token_expires_at,
         )
         return self.sign_claims(capability)
 
