@@ -24,6 +24,7 @@ from pinch.metadata.store.interface import ABSENT, Record, StoreState
 from pinch.metadata.store.settings import MemberSettings
 from pinch.transport.certificates import create_certificate_authority, issue_node_certificate
 from tests.store_replica import get_host
+from tests.support.certificates import write_credentials
 
 NAMES = ("a", "b", "c")
 RESULT_TYPES = {"get": Record | None, "get_range": list[Record], "get_state": StoreState}
@@ -39,11 +40,11 @@ def create_settings(directory, use_proxies=False):
     peer_port = find_free_port(f"{subnet}.1", first_port=20000)
     hosts = {name: f"{subnet}.{index + 1}" for index, name in enumerate(NAMES)}
     authority = create_certificate_authority()
-    authority.write_files(directory / "ca.pem", directory / "ca.key")
+    write_credentials(authority, directory / "ca.pem", directory / "ca.key")
     settings = {}
     for index, (name, host) in enumerate(hosts.items()):
         certificate_file, key_file = directory / f"{name}.pem", directory / f"{name}.key"
-        issue_node_certificate(authority, host, "metadata").write_files(certificate_file, key_file)
+        write_credentials(issue_node_certificate(authority, host, "metadata"), certificate_file, key_file)
         settings[name] = MemberSettings(
             name=name,
             data_directory=directory / name,

@@ -26,6 +26,7 @@ from pinch.transport.certificates import Credentials, issue_node_certificate
 from pinch.transport.tls import create_client_context
 from tests.store_cluster import create_settings, wait_until
 from tests.store_replica import create_application, get_host
+from tests.support.certificates import write_credentials
 
 
 @pytest.fixture
@@ -159,7 +160,7 @@ async def test_etcd_is_open_only_to_its_owner_and_to_metadata_certificates(setti
         context.minimum_version = ssl.TLSVersion.TLSv1_2
         if role:
             files = tmp_path / "client.pem", tmp_path / "client.key"
-            issue_node_certificate(authority, get_host(settings, "a"), role).write_files(*files)
+            write_credentials(issue_node_certificate(authority, get_host(settings, "a"), role), *files)
             context.load_cert_chain(*files)
         url = f"{settings.get_peer_url('a')}/members"
         async with aiohttp.ClientSession() as session, session.get(url, ssl=context) as response:

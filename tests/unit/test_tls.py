@@ -10,6 +10,7 @@ from cryptography import x509
 from pinch.errors import UsageError
 from pinch.transport.certificates import create_certificate_authority, issue_node_certificate
 from pinch.transport.tls import create_client_context, create_server_context, requires_tls
+from tests.support.certificates import write_credentials
 
 
 @pytest.fixture(scope="module")
@@ -19,7 +20,7 @@ def authority():
 
 def create_node_context(directory, authority, host):
     files = directory / "node.pem", directory / "node.key"
-    issue_node_certificate(authority, host, "storage").write_files(*files)
+    write_credentials(issue_node_certificate(authority, host, "storage"), *files)
     return create_server_context(*files)
 
 
@@ -82,10 +83,7 @@ def test_certificates_are_valid_under_clock_skew(authority):
         assert certificate.not_valid_before_utc < now - skew < now + skew < certificate.not_valid_after_utc
 
 
-def test_private_key_is_not_exposed(tmp_path, authority):
-    (tmp_path / "ca.key").touch(mode=0o644)
-    authority.write_files(tmp_path / "ca.pem", tmp_path / "ca.key")
-    assert (tmp_path / "ca.key").stat().st_mode & 0o777 == 0o600
+def test_private_key_is_not_exposed(authority):
     assert "PRIVATE KEY" not in repr(authority)
 
 

@@ -1,10 +1,8 @@
 """The cluster's certificate authority (CA) and node certificates, all ECDSA P-256."""
 
 import ipaddress
-import os
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
-from pathlib import Path
 
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
@@ -25,13 +23,6 @@ class Credentials:
 
     certificate_pem: str
     key_pem: str = field(repr=False)
-
-    def write_files(self, certificate_file: Path, key_file: Path) -> None:
-        """Write both files. Only its owner can read key_file."""
-        certificate_file.write_text(self.certificate_pem)
-        with open(key_file, "w", opener=lambda path, flags: os.open(path, flags, 0o600)) as file:
-            os.fchmod(file.fileno(), 0o600)
-            file.write(self.key_pem)
 
 
 def get_common_name(role: str) -> str:
