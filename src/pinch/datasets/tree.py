@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from pinch.cluster.process_pool import chain_items, map_in_order
+from pinch.cluster.iteration import chain_items, map_in_order
 from pinch.datasets.fetcher import ChunkFetcher
 from pinch.errors import FormatError, NotFoundError
 from pinch.model.digest import CHUNK_BYTES, DIGEST_BYTES, ChunkReference, count_chunks

@@ -28,7 +28,8 @@ def sync_path(path: str | Path) -> None:
 def write_private_file(path: Path, data: bytes) -> None:
     """Replace `path` atomically and durably with a file that only its owner can read."""
     temporary_path = path.with_name(f".{path.name}.tmp")
-    with open(temporary_path, "wb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+    temporary_path.unlink(missing_ok=True)  # It may be another user's file or symlink.
+    with open(temporary_path, "xb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
         file.write(data)
         file.flush()
         os.fsync(file.fileno())
