@@ -60,9 +60,20 @@ def test_mount_ends_cleanly(cluster, version, tmp_path, signal_number):
         (tmp_path / "data/result").write_text("saved")
         process.send_signal(signal_number) if signal_number else detach_mount(str(tmp_path / "data"))
         assert process.wait(TIMEOUT_SECONDS) == 0
-        assert f"output is in {tmp_path}/output" in process.stderr.read()
+        log = process.stderr.read()
+        assert f"output is in {tmp_path}/output" in log
+        assert (f"Discard their results: {os.getpid()} (" in log) == (signal_number is None)
     assert os.listdir(tmp_path) == ["output"]
     assert (tmp_path / "output/result").read_text() == "saved"
+
+
+def test_mount_continues_after_its_command_was_suspended(cluster, version, tmp_path):
+    with start_mount(cluster, version, tmp_path) as process:
+        for signal_number in (signal.SIGSTOP, signal.SIGCONT):
+            process.send_signal(signal_number)
+            with pytest.raises(subprocess.TimeoutExpired):
+                process.wait(0.5)
+        assert (tmp_path / "data/data.bin").read_bytes() == CONTENT
 
 
 def test_unmount_is_noticed_while_another_namespace_has_a_copy(cluster, version, tmp_path):
@@ -120,7 +131,7 @@ def test_read_of_a_lost_chunk_waits_unless_a_signal_is_fatal(cluster, tmp_path, 
         path.unlink()
     with start_mount(cluster, version, tmp_path) as process:
         command = [sys.executable, "-c", STALLED_READER, tmp_path / "data/lost.bin"]
-        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as reader:
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as reader:
             try:
                 assert "waiting for chunk 0 of lost.bin" in process.stderr.readline()
                 assert (tmp_path / "data/data.bin").read_bytes() == CONTENT

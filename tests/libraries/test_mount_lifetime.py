@@ -275,6 +275,11 @@ def test_descendant_blocks_after_the_background_server_dies(cluster, version, tm
         wait_until(server.children)  # The guard process.
         kill_process(server)
         check_reader_blocks(run)
+        assert "in use" in cluster.run_pinch("mount", version.label, tmp_path / "data", check=False).stderr
+        with start_process(["cat", tmp_path / "data/absent"], os.environ) as blocked_process:
+            check_reader_blocks(blocked_process)
+            blocked_process.terminate()
+            assert blocked_process.wait(TIMEOUT_SECONDS) == -signal.SIGTERM
 
 
 def test_mount_of_a_run_outlives_a_reader_that_is_no_descendant(cluster, version, tmp_path):

@@ -82,7 +82,7 @@ def command(
 
 def wait_for_stop(mount: Mount, ready_line: str) -> None:
     """Return once the mount is removed, or on SIGINT or SIGTERM after an earlier signal or its death."""
-    awaited_signals = {signal.SIGCHLD, signal.SIGINT, signal.SIGTERM}
+    awaited_signals = {signal.SIGCHLD, signal.SIGALRM, signal.SIGINT, signal.SIGTERM}
     if signal.getsignal(signal.SIGHUP) != signal.SIG_IGN:  # As under nohup.
         awaited_signals.add(signal.SIGHUP)
     signal.pthread_sigmask(signal.SIG_BLOCK, awaited_signals)
@@ -95,12 +95,14 @@ def wait_for_stop(mount: Mount, ready_line: str) -> None:
             if result.si_status == 0:
                 return
             is_stopping, has_server = True, False
+            # Python's sigtimedwait returns garbage if the process is stopped until after the timeout.
+            signal.setitimer(signal.ITIMER_REAL, POLL_SECONDS, POLL_SECONDS)
             print_notice(
                 f"the mount server has died, so requests to {mount.directory} block. "
                 "It is unmounted once its readers have exited or been killed"
             )
-        received = signal.sigtimedwait(awaited_signals, POLL_SECONDS)
-        if received is None or received.si_signo == signal.SIGCHLD:
+        received = signal.sigwaitinfo(awaited_signals)
+        if received.si_signo in (signal.SIGCHLD, signal.SIGALRM):
             continue
         if is_stopping and received.si_signo != signal.SIGHUP:  # One hangup can send it twice.
             return

@@ -5,6 +5,7 @@ of the /dev/fuse descriptor, so that after the server's death requests block ins
 """
 
 import contextlib
+import errno
 import json
 import os
 import stat
@@ -19,10 +20,12 @@ from pinch.mount.processes import (
     ProcessTable,
     describe_processes,
     find_descendants,
-    has_pending_kill,
+    has_fatal_signal,
 )
 
 POLL_SECONDS = 0.1
+ROOT_NODE_ID = 1
+MAX_REQUEST_BYTES = 2 << 20  # The kernel refuses a buffer that could not hold the largest write.
 
 
 class MountGuard:
@@ -78,26 +81,62 @@ def run_guard(mount_point: MountPoint, descriptor: int, agent_address: str | Non
     for line in sys.stdin.buffer:
         if line.endswith(b"\n"):
             last_line = line
-    readers = ProcessSet({int(pid): tuple(entry) for pid, entry in json.loads(last_line).items()})
     mount_point.open_root()
-    # A reader cannot be killed during a request that the server has read. Linux 6.9 can queue those again.
-    with contextlib.suppress(OSError):
-        os.write(descriptor, kernel.OUT_HEADER.pack(kernel.OUT_HEADER.size, kernel.NOTIFY_RESEND, 0))
-    from pinch.agent.record import print_notice  # Not earlier, to keep an idle guard small.
-
+    readers = ProcessSet({int(pid): tuple(entry) for pid, entry in json.loads(last_line).items()})
+    requests = BlockedRequests(descriptor)
     is_announced = False
     while mount_point.is_mounted():
         pids = {*readers.list_running(), *(find_descendants(agent_address) if agent_address else ())}
-        if all(map(has_pending_kill, pids)):
+        # Before Linux 6.9, a killed reader cannot exit during a request that the server has read.
+        if all(map(has_fatal_signal, pids)):
             break
         if not is_announced:
+            from pinch.agent.record import print_notice  # Not earlier, to keep an idle guard small.
+
             is_announced = True
             print_notice(
                 f"{mount_point.directory} has no server, and blocks until these processes exit: "
                 f"{describe_processes(pids)}"
             )
         time.sleep(POLL_SECONDS)
+        requests.answer_requests()
     mount_point.remove()
+
+
+class BlockedRequests:
+    """Answers only killed processes, and what `df`, `ls -l ..` and later runs ask about the mount point."""
+
+    def __init__(self, descriptor: int) -> None:
+        self._descriptor = descriptor
+        self._thread_ids: dict[int, int] = {}  # By request ID.
+        os.set_blocking(descriptor, False)
+        self._send_message(kernel.NOTIFY_RESEND, 0)  # What the server has read but not answered.
+
+    def answer_requests(self) -> None:
+        with contextlib.suppress(OSError):  # No request is left, or the connection is aborted.
+            while request := os.read(self._descriptor, MAX_REQUEST_BYTES):
+                opcode, unique, node_id, thread_id = kernel.IN_HEADER.unpack_from(request)
+                if opcode == kernel.Opcode.STATFS:
+                    self._send_message(0, unique, bytes(kernel.STATFS_OUT.size))
+                elif opcode == kernel.Opcode.GETATTR and node_id == ROOT_NODE_ID:
+                    self._send_message(0, unique, pack_root_attributes())
+                elif opcode not in kernel.UNANSWERED_OPCODES:
+                    self._thread_ids[unique] = thread_id
+        for unique, thread_id in list(self._thread_ids.items()):
+            if has_fatal_signal(thread_id):
+                self._send_message(-errno.EINTR, unique)
+                del self._thread_ids[unique]
+
+    def _send_message(self, code: int, unique: int, payload: bytes = b"") -> None:
+        header = kernel.OUT_HEADER.pack(kernel.OUT_HEADER.size + len(payload), code, unique)
+        with contextlib.suppress(OSError):
+            os.write(self._descriptor, header + payload)
+
+
+def pack_root_attributes() -> bytes:
+    mode, link_count = stat.S_IFDIR | 0o700, 1
+    attributes = ROOT_NODE_ID, *[0] * 8, mode, link_count, os.getuid(), os.getgid(), 0, 0, 0
+    return kernel.ATTRIBUTES_OUT.pack(0) + kernel.ATTRIBUTES.pack(*attributes)
 
 
 if __name__ == "__main__":

@@ -19,6 +19,7 @@ from pinch.mount.server import FuseServer
 
 SAVE_INTERVAL_SECONDS = 1.0
 AGENT_IDLE_SECONDS = 30
+MAX_UNPRUNED_THREAD_COUNT = 256
 MIN_POLL_SECONDS, READER_POLL_SECONDS = 0.002, 0.1
 
 
@@ -67,6 +68,11 @@ class MountLifetime:
             if time.monotonic() >= next_save_time:
                 server.save_changes()
                 next_save_time = time.monotonic() + SAVE_INTERVAL_SECONDS
+        if not self._is_mounted() and (pids := self._list_readers()):
+            print_notice(
+                f"{self._mount_point.directory} was unmounted by force, so these processes may find its "
+                f"files absent. Discard their results: {describe_processes(pids)}"
+            )
         server.close()
         self._serve_remaining_processes([])
 
@@ -76,6 +82,8 @@ class MountLifetime:
         while message is None and self._has_owner and not server.is_unmounted:
             message = self._receive_message(SAVE_INTERVAL_SECONDS)
             server.save_changes()
+            if message is None and len(server.readers.thread_ids) > MAX_UNPRUNED_THREAD_COUNT:
+                server.readers.list_running()
         was_mounted = self._is_mounted()
         pids, is_needed = [], False
         if isinstance(message, Detach):

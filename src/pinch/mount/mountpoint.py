@@ -53,16 +53,15 @@ def create_mount(path: str | None = None) -> tuple[str, int]:
             directory = path
             if is_mounted(directory) and is_replaceable(directory):
                 detach_mount(directory)
+            check_unmounted(directory)  # Opening a mount whose server has died would block.
             os.makedirs(directory, 0o700, exist_ok=True)
         lock = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
     except OSError as error:
         remedy = "Set TMPDIR to a writable directory" if path is None else "Choose another path"
         raise AdmissionError(f"cannot create the mount point: {error}. {remedy}") from None
     try:
-        # A second mount on top would show the first analysis another version.
         fcntl.flock(lock, fcntl.LOCK_EX)
-        if is_mounted(directory):
-            raise UsageError(f"{directory} is in use by another run or `pinch mount`, or by their readers")
+        check_unmounted(directory)
         if os.listdir(lock):
             raise UsageError(f"the mount point {directory} is not empty")
         return directory, mount_as_root(directory) if os.geteuid() == 0 else mount_as_user(directory)
@@ -75,6 +74,12 @@ def create_mount(path: str | None = None) -> tuple[str, int]:
         ) from None
     finally:
         os.close(lock)
+
+
+def check_unmounted(directory: str) -> None:
+    """A second mount on top would show the first one's readers another version."""
+    if is_mounted(directory):
+        raise UsageError(f"{directory} is in use by another run or `pinch mount`, or by their readers")
 
 
 def mount_as_root(directory: str) -> int:

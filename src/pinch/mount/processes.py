@@ -131,8 +131,9 @@ def get_pending_signals(thread_id: int) -> tuple[int, int]:
     return pending, pending & ~caught
 
 
-def has_pending_kill(pid: int) -> bool:
-    return bool(get_pending_signals(pid)[0] & 1 << signal.SIGKILL - 1)
+def has_fatal_signal(thread_id: int) -> bool:
+    """The kernel turns a fatal signal into SIGKILL, unless it dumps core, like SIGQUIT."""
+    return bool(get_pending_signals(thread_id)[1] & (1 << signal.SIGKILL - 1 | 1 << signal.SIGQUIT - 1))
 
 
 def find_descendants(agent_address: str) -> list[int]:
