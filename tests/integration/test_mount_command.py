@@ -32,9 +32,9 @@ def version(cluster):
 
 
 @contextlib.contextmanager
-def start_mount(cluster, version, directory):
+def start_mount(cluster, version, directory, *options):
     with subprocess.Popen(
-        [*PINCH_COMMAND, "mount", version.label, "data", "--output-directory", "output"],
+        [*PINCH_COMMAND, "mount", version.label, "data", "--output-directory", "output", *options],
         cwd=directory,
         env=cluster.environment,
         stdout=subprocess.PIPE,
@@ -49,6 +49,12 @@ def start_mount(cluster, version, directory):
             with contextlib.suppress(subprocess.TimeoutExpired):
                 process.wait(TIMEOUT_SECONDS)
             process.kill()
+
+
+def get_helpers(command):
+    """Return the children in the order of their creation: the agent, the mount server and any analysis."""
+    with open(f"/proc/{command.pid}/task/{command.pid}/children") as file:
+        return [psutil.Process(int(pid)) for pid in file.read().split()]
 
 
 @pytest.mark.parametrize(
@@ -149,6 +155,31 @@ def test_read_of_a_lost_chunk_waits_unless_a_signal_is_fatal(cluster, tmp_path, 
                 assert reader.stdout.read() == "100000\n"
             finally:
                 reader.kill()
+
+
+def test_replacement_agent_continues_the_max_fetch_count(cluster, tmp_path):
+    version = cluster.publish_files(
+        {f"{index}.bin": create_random_bytes(1 << 20, index) for index in range(3)}
+    )
+
+    def check_read_stalls(name, limit, new_limit):
+        command = ["dd", f"if={tmp_path}/data/{name}", "of=/dev/null", "bs=1M", "status=none"]
+        with subprocess.Popen(command) as reader:
+            try:
+                line = next(line for line in mount.stderr if "--max-fetch" in line)
+                assert f"limit of {limit} and are stalled" in line
+                cluster.run_pinch("limit", line.split("pinch limit ")[1].split()[0], new_limit)
+                assert reader.wait(TIMEOUT_SECONDS) == 0
+            finally:
+                reader.kill()
+
+    with start_mount(cluster, version, tmp_path, "--max-fetch", "1.5MiB") as mount:
+        (tmp_path / "data/0.bin").read_bytes()
+        check_read_stalls("1.bin", "1.5 MiB", "2.5MiB")
+        agent, _ = get_helpers(mount)
+        agent.kill()
+        wait_until(lambda: read_start_time(agent.pid) is None)
+        check_read_stalls("2.bin", "2.5 MiB", "100%")
 
 
 def test_truncation_to_the_same_size_updates_mtime(cluster, version, tmp_path):

@@ -15,7 +15,7 @@ import zarr
 
 from pinch.mount.mountpoint import is_mounted
 from pinch.mount.processes import read_start_time
-from tests.integration.test_mount_command import start_mount
+from tests.integration.test_mount_command import get_helpers, start_mount
 from tests.libraries.launching import create_variables
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
@@ -66,12 +66,6 @@ def finish_reader(reader):
 def kill_process(process):
     process.kill()
     wait_until(lambda: read_start_time(process.pid) is None)
-
-
-def get_helpers(mount):
-    """Return the agent and the mount server."""
-    with open(f"/proc/{mount.pid}/task/{mount.pid}/children") as file:
-        return [psutil.Process(int(pid)) for pid in file.read().split()]
 
 
 def list_agents(server):

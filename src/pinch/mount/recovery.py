@@ -78,6 +78,9 @@ class AgentRecovery:
         if self._is_disconnected():
             reason = "a process has used the mount after its command exited"
             self._next_start_time = 0.0
+            self._settings = msgspec.structs.replace(self._settings, earlier_read_bytes=0)
+        else:
+            self._keep_fetch_count()
         while True:
             print_notice(f"reads wait for a new agent for {self._reader.version.label}, because: {reason}")
             self._stop_agent()
@@ -92,6 +95,14 @@ class AgentRecovery:
             except (PinchError, OSError) as error:
                 reason = str(error)
         self._is_replacing = False
+
+    def _keep_fetch_count(self) -> None:
+        """Make the next agent continue the current one's --max-fetch count, with its limit."""
+        read_bytes, max_fetch_bytes = self._reader.client.arena.fetch_counters
+        if read_bytes:  # Otherwise the agent has not written them yet.
+            self._settings = msgspec.structs.replace(
+                self._settings, max_fetch=str(max_fetch_bytes), earlier_read_bytes=read_bytes
+            )
 
     def _start_agent(self) -> None:
         from pinch.client.attachment import spawn_private_agent
