@@ -170,7 +170,7 @@ class VersionReader:
             self.read_into(file, offset, view, stream)
         return output.getvalue()
 
-    def read_if_cached(self, file: File, offset: int, length: int) -> bytes | None:
+    def read_if_cached(self, file: File, offset: int, length: int, stream: int = 0) -> bytes | None:
         """Like `read`, but return None instead of waiting."""
         length = min(length, file.entry.size - offset)
         if length <= 0 or file.is_inline:
@@ -179,7 +179,7 @@ class VersionReader:
             return None
         self.client.check_run()
         return self.client.read_cached_piece(
-            self._file_id_base + file.ordinal, offset, length, join_pieces, 0
+            self._file_id_base + file.ordinal, offset, length, join_pieces, stream
         )
 
     def read_into_if_cached(

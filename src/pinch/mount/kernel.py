@@ -20,7 +20,7 @@ ATTRIBUTES = struct.Struct("<QQQqqqIIIIIIIIII")
 ENTRY_OUT = struct.Struct("<QQQQ8x")  # node ID, generation, entry and attribute lifetimes; ATTRIBUTES follow
 ATTRIBUTES_OUT = struct.Struct("<Q8x")  # lifetime; ATTRIBUTES follow
 OPEN_OUT = struct.Struct("<QI4x")  # handle, flags
-READ_IN = struct.Struct("<QQI")  # handle, offset, size
+READ_IN = struct.Struct("<QQII")  # handle, offset, size, flags
 OPEN_IN = struct.Struct("<I")  # flags
 HANDLE = NODE_ID = struct.Struct("<Q")
 CREATE_IN = struct.Struct("<4xI8x")  # mode; the name follows
@@ -53,6 +53,8 @@ FOPEN_DIRECT_IO = 1 << 0
 FOPEN_KEEP_CACHE = 1 << 1
 FOPEN_CACHE_DIR = 1 << 3
 FOPEN_NOFLUSH = 1 << 5
+
+FUSE_READ_LOCKOWNER = 1 << 1  # Set for direct I/O, and never for the page cache.
 
 FATTR_MODE = 1 << 0
 FATTR_UID = 1 << 1

@@ -1,7 +1,5 @@
 """The FUSE operations that read a version and the overlay above it."""
 
-import contextlib
-import ctypes
 import functools
 import mmap
 import os
@@ -14,13 +12,14 @@ from pinch.mount import kernel
 from pinch.mount.attributes import get_mode, get_node_id, pack_attributes_reply, pack_entry
 from pinch.mount.kernel import Opcode, Operation
 from pinch.mount.nodes import FIRST_CREATED_NODE_ID, Node
+from pinch.mount.readahead import Readahead
+from pinch.mount.reads import ReadOperation
+from pinch.mount.threads import LeaderPool
 from pinch.mount.writes import COUNTED_HANDLE, CREATED_FILE_FLAGS, WriteOperations
 
 MAX_READ_BYTES = 1 << 20
-MIN_LARGE_READ_BYTES = 128 << 10
-HUGE_PAGE_BYTES = 2 << 20
 MAX_WRITE_BYTES = 256 << 10
-# What a page fault reads around itself. The predictors, not the kernel, hide the network's latency.
+# The kernel's readahead on a buffered mount. The predictors, not the kernel, hide the network's latency.
 READAHEAD_BYTES = 32 << 10
 FILE_CACHE_SIZE = 1024
 DIRECTORY_CACHE_SIZE = 16
@@ -30,7 +29,13 @@ class Operations:
     """The kernel handles flock and POSIX locks. Only node IDs in `_nodes` involve the overlay."""
 
     def __init__(
-        self, reader: VersionReader, writes: WriteOperations, allows_direct_io: bool, tracks_listings: bool
+        self,
+        reader: VersionReader,
+        writes: WriteOperations,
+        threads: LeaderPool,
+        readahead: Readahead,
+        allows_direct_io: bool,
+        tracks_listings: bool,
     ) -> None:
         self._tracks_listings = tracks_listings
         self._reader = reader
@@ -38,7 +43,7 @@ class Operations:
         self._nodes = writes.overlay.nodes
         self._allows_direct_io = allows_direct_io
         self._open_flags = kernel.FOPEN_KEEP_CACHE | kernel.FOPEN_NOFLUSH
-        self._reply_buffer = allocate_huge_page()
+        self._reads = ReadOperation(reader, writes, self._get_file, threads, readahead)
         self._files: dict[int, File] = {}
         self._get_child_ordinals = functools.lru_cache(DIRECTORY_CACHE_SIZE)(
             reader.manifest.get_child_ordinals
@@ -49,7 +54,7 @@ class Operations:
             Opcode.LOOKUP: self._look_up,
             Opcode.GETATTR: self._get_attributes,
             Opcode.OPEN: self._open_file,
-            Opcode.READ: self._read_file,
+            Opcode.READ: self._reads.read_file,
             Opcode.OPENDIR: self._open_directory,
             Opcode.READDIR: functools.partial(self._read_directory, False),
             Opcode.READDIRPLUS: functools.partial(self._read_directory, True),
@@ -61,14 +66,10 @@ class Operations:
             Opcode.BATCH_FORGET: self._forget_nodes,
         }
 
-    def get_retry_operation(self, opcode: int) -> Operation:
-        """Return the operation for a thread that is no longer the leader."""
-        if opcode == Opcode.READ:
-            return functools.partial(self._read_file, is_leader=False)
-        return self.table[opcode]
-
     def _get_file(self, node_id: int) -> File:
-        file = self._files.get(node_id) or self._reader.manifest.get_file(node_id - 1)
+        if file := self._files.get(node_id):
+            return file
+        file = self._reader.manifest.get_file(node_id - 1)
         assert file is not None
         return self._remember_file(file)
 
@@ -97,11 +98,12 @@ class Operations:
         if self._allows_direct_io and offered & kernel.FUSE_DIRECT_IO_ALLOW_MMAP:
             flags |= kernel.FUSE_DIRECT_IO_ALLOW_MMAP
             self._open_flags |= kernel.FOPEN_DIRECT_IO
+            self._reads.handles_page_faults = True
         flags &= offered
         return kernel.INIT_OUT.pack(
             kernel.MAJOR_VERSION,
             min(minor, kernel.MINOR_VERSION),
-            min(max_readahead, READAHEAD_BYTES),
+            0 if self._reads.handles_page_faults else min(max_readahead, READAHEAD_BYTES),
             flags & 0xFFFFFFFF,
             64,
             48,
@@ -133,24 +135,6 @@ class Operations:
         flags = CREATED_FILE_FLAGS if node_id >= FIRST_CREATED_NODE_ID else self._open_flags
         return kernel.OPEN_OUT.pack(COUNTED_HANDLE, flags)
 
-    def _read_file(
-        self, node_id: int, arguments: memoryview, thread_id: int, is_leader: bool = True
-    ) -> bytes | memoryview:
-        _, offset, size = kernel.READ_IN.unpack_from(arguments)
-        if node_id not in self._nodes:
-            file = self._files.get(node_id)
-            # Nothing here waits, so this thread is the leader, and the buffer's only user, until its reply.
-            if file and size >= MIN_LARGE_READ_BYTES and is_leader:
-                length = self._reader.read_into_if_cached(file, offset, self._reply_buffer[:size], thread_id)
-                if length is not None:
-                    return self._reply_buffer[:length]
-            return self._reader.read(file or self._get_file(node_id), offset, size, thread_id)
-        with self._writes.lock_overlay() as overlay:
-            pieces = overlay.read_pieces(self._nodes[node_id], offset, size)
-        return b"".join(
-            [piece if isinstance(piece, bytes) else self._reader.read(*piece, thread_id) for piece in pieces]
-        )
-
     def _open_directory(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         return kernel.OPEN_OUT.pack(0, kernel.FOPEN_CACHE_DIR | kernel.FOPEN_KEEP_CACHE)
 
@@ -178,7 +162,7 @@ class Operations:
         self, has_attributes: bool, node_id: int, arguments: memoryview, thread_id: int
     ) -> bytes:
         self._reader.client.check_run()
-        _, offset, size = kernel.READ_IN.unpack_from(arguments)
+        _, offset, size, _ = kernel.READ_IN.unpack_from(arguments)
         reply = bytearray()
         for next_offset, (name, file) in enumerate(self._iterate_directory(node_id, offset), offset + 1):
             if file is None:
@@ -224,11 +208,3 @@ class Operations:
         for (forgotten_id,) in kernel.FORGET_ONE.iter_unpack(arguments[kernel.BATCH_FORGET_IN_BYTES :]):
             self._forget_node(forgotten_id, arguments, thread_id)
         return b""
-
-
-def allocate_huge_page() -> memoryview:
-    """The kernel pins a reply 4 KiB at a time, which is faster within one huge page (journal/mount.md)."""
-    memory = mmap.mmap(-1, 2 * HUGE_PAGE_BYTES, mmap.MAP_PRIVATE)
-    with contextlib.suppress(OSError):  # The kernel has no transparent huge pages.
-        memory.madvise(mmap.MADV_HUGEPAGE)
-    return memoryview(memory)[-ctypes.addressof(ctypes.c_char.from_buffer(memory)) % HUGE_PAGE_BYTES :]

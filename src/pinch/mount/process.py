@@ -120,6 +120,7 @@ class Mount:
             try:
                 server = FuseServer(
                     self._descriptor,
+                    self.directory,
                     self._agent_address,
                     label,
                     self._output,
@@ -134,7 +135,7 @@ class Mount:
                     os._exit(os.EX_UNAVAILABLE)
                 owner.recv(1)
             else:
-                server.start_thread()
+                server.threads.start_thread()
                 run_address = None if self._agent_connection else self._agent_address
                 guard = MountGuard(self.point, self._descriptor, run_address)
                 lifetime = MountLifetime(server, owner, self.point, guard, self._agent_address)

@@ -1,19 +1,14 @@
-"""The /dev/fuse request loop.
-
-One thread at a time leads: it reads and answers requests, so hits involve no thread switch. When the
-leader has to wait for the agent, it passes the lead to another thread first.
-"""
+"""The /dev/fuse request loop."""
 
 import contextlib
 import errno
 import gc
+import itertools
 import mmap
 import os
 import resource
 import signal
-import threading
 import time
-import traceback
 from collections.abc import Callable
 
 from pinch.agent.record import print_notice
@@ -30,11 +25,12 @@ from pinch.mount.overlay import Overlay
 from pinch.mount.persistence import close_overlay, restore_overlay, save_changes
 from pinch.mount.polling import RequestReader
 from pinch.mount.processes import ProcessSet, get_pending_signals
+from pinch.mount.readahead import Readahead
 from pinch.mount.recovery import WAIT_INTERVAL_SECONDS, AgentRecovery
+from pinch.mount.threads import LeaderPool
 from pinch.mount.writes import WriteOperations
 
 M_ARENA_MAX = -8
-MAX_THREAD_COUNT = 128
 REQUEST_BUFFER_BYTES = MAX_WRITE_BYTES + mmap.PAGESIZE
 IN_HEADER_BYTES, unpack_in_header = kernel.IN_HEADER.size, kernel.IN_HEADER.unpack_from
 OUT_HEADER_BYTES, pack_out_header = kernel.OUT_HEADER.size, kernel.OUT_HEADER.pack
@@ -48,16 +44,11 @@ class OverlayBusyError(Exception):
     """A waiting request must release the overlay's lock for `close`, and then start again."""
 
 
-class ThreadState(threading.local):
-    is_leader = False
-    request: memoryview | None = None  # The buffer that holds the thread's current request.
-    interrupted_unique = 0  # The last request during which SIGINT was logged.
-
-
 class FuseServer:
     def __init__(
         self,
         descriptor: int,
+        directory: str,
         agent_address: str,
         reference: str,
         output: OutputDirectory,
@@ -78,18 +69,19 @@ class FuseServer:
         self.retries_failures = self._is_standalone
         self.readers = ProcessSet()
         self._requests = RequestReader(descriptor)
-        self._state = ThreadState()
-        self._lead = threading.Lock()
-        self._idle_threads = threading.Semaphore(0)
-        self._thread_count = 0
+        threads = self.threads = LeaderPool(self._serve_requests)
+        self._state = threads.state
         self._is_closing = False
         self.is_unmounted = False
         reader = self.reader = VersionReader(AgentClient(agent_address, self._handle_wait), reference)
         self.recovery = AgentRecovery(reader, settings, standalone_agent)
         self._overlay = Overlay(reader.manifest, reader.version, output)
-        self._writes = WriteOperations(self._overlay, self._pass_lead, on_write_failure)
-        operations = Operations(reader, self._writes, allows_direct_io, tracks_listings=self._is_standalone)
-        self._operations, self._get_retry_operation = operations.table, operations.get_retry_operation
+        self._writes = WriteOperations(self._overlay, threads.pass_lead, on_write_failure)
+        readahead = Readahead(descriptor, directory, threads)
+        operations = Operations(
+            reader, self._writes, threads, readahead, allows_direct_io, tracks_listings=self._is_standalone
+        )
+        self._operations = operations.table
         self._get_active_statistics = self._operations[Opcode.STATFS]
         self._operations[Opcode.STATFS] = self._get_statistics
         with self._writes.lock_overlay():
@@ -122,25 +114,12 @@ class FuseServer:
         self._overlay.output.release()
         self._is_closing = not self.retries_failures
 
-    def start_thread(self) -> None:
-        self._thread_count += 1
-        threading.Thread(target=self._run_thread, daemon=True).start()
-
-    def _run_thread(self) -> None:
-        try:
-            self._serve_requests()
-        except BaseException:
-            # The reader would otherwise wait forever. The launcher fails the run on this exit status.
-            traceback.print_exc()
-            os._exit(os.EX_SOFTWARE)
-
     def _serve_requests(self) -> None:
         state, read_request = self._state, self._requests.read_request
         buffer = state.request = memoryview(mmap.mmap(-1, REQUEST_BUFFER_BYTES, mmap.MAP_PRIVATE))
         buffers = [buffer]
-        while True:
-            self._lead.acquire()
-            state.is_leader = True
+        for term in itertools.count():
+            self.threads.wait_for_lead(is_new_thread=not term)
             while state.is_leader:
                 try:
                     length = read_request(buffers)
@@ -152,7 +131,6 @@ class FuseServer:
                         raise
                 else:
                     self._answer_request(buffer, length)
-            self._idle_threads.release()
 
     def _answer_request(self, buffer: memoryview, length: int) -> None:
         opcode, unique, node_id, thread_id = unpack_in_header(buffer)
@@ -161,7 +139,11 @@ class FuseServer:
         if operation := self._operations.get(opcode):
             client = self.reader.client
             try:
-                if thread_id not in self.readers.thread_ids and opcode in READER_OPCODES:
+                if (
+                    thread_id not in self.readers.thread_ids
+                    and opcode in READER_OPCODES
+                    and thread_id not in self.threads.thread_ids
+                ):
                     self.readers.add_thread(thread_id)
                 reply, error_number = operation(node_id, buffer[IN_HEADER_BYTES:length], thread_id), 0
             except OperationError as error:
@@ -182,14 +164,14 @@ class FuseServer:
         """Return the reply and the errno for a request that has failed with `error` on `client`."""
         opcode, _, node_id, thread_id = unpack_in_header(request)
         while self.retries_failures:
-            self._pass_lead()
+            self.threads.pass_lead()
             try:
                 if isinstance(error, PinchError):
                     self.recovery.wait_for_agent(client, error)
                 else:
                     time.sleep(WAIT_INTERVAL_SECONDS)
                 client = self.reader.client
-                return self._get_retry_operation(opcode)(node_id, request[IN_HEADER_BYTES:], thread_id), 0
+                return self._operations[opcode](node_id, request[IN_HEADER_BYTES:], thread_id), 0
             except OperationError as final_error:
                 return b"", final_error.error_number
             except (PinchError, OverlayBusyError) as next_error:
@@ -201,13 +183,6 @@ class FuseServer:
             return kernel.STATFS_OUT.pack(0, 0, 0, 0, 0, IDLE_BLOCK_BYTES, kernel.MAX_NAME_BYTES, 0)
         return self._get_active_statistics(node_id, arguments, thread_id)
 
-    def _pass_lead(self) -> None:
-        if self._state.is_leader:
-            self._state.is_leader = False
-            if not self._idle_threads.acquire(blocking=False) and self._thread_count < MAX_THREAD_COUNT:
-                self.start_thread()
-            self._lead.release()
-
     def _handle_wait(self) -> None:
         """End the request on a fatal signal, which the kernel cannot deliver until the reply.
 
@@ -217,7 +192,7 @@ class FuseServer:
         if state.request is None:
             return
         if state.is_leader:
-            self._pass_lead()
+            self.threads.pass_lead()
             return
         _, unique, _, thread_id = unpack_in_header(state.request)
         pending_signals, unhandled_signals = get_pending_signals(thread_id)

@@ -1,0 +1,96 @@
+"""Fills the kernel's page cache around a page fault (journal/mount.md).
+
+The server opens the file through its own mount and calls posix_fadvise, upon which the kernel requests the
+pages that it lacks. Unlike FUSE_NOTIFY_STORE, that never replaces a page and never waits for a page's lock.
+"""
+
+import contextlib
+import os
+import socket
+import threading
+import time
+from dataclasses import dataclass
+
+from pinch.mount.mountpoint import libc
+from pinch.mount.threads import LeaderPool
+
+CLONE_FILES = 0x400
+MAX_ADVICE_BYTES = 128 << 10  # The kernel ignores the rest of a longer range.
+IDLE_SECONDS = 0.02  # An open file makes `fusermount3 -u` fail, so it is closed soon after its last use.
+
+
+@dataclass(slots=True)
+class OpenFile:
+    descriptor: int | None  # None if the file has no usable path.
+    is_used: bool = True  # Since the last search for idle files.
+
+
+class Readahead:
+    def __init__(self, device_descriptor: int, directory: str, threads: LeaderPool) -> None:
+        self._device_descriptor = device_descriptor
+        self._directory = os.fsencode(directory)
+        self._threads = threads
+        self._files: dict[int, OpenFile] = {}
+        self._lock = threading.Lock()
+
+    def request_pages(self, node_id: int, path: bytes, start: int, end: int) -> None:
+        """Make the kernel request the absent pages of a range, if the file can be opened."""
+        file = self._files.get(node_id) or self._add_file(node_id, path)
+        file.is_used = True
+
+        def advise_kernel() -> None:
+            for offset in range(start, end, MAX_ADVICE_BYTES):
+                if (descriptor := file.descriptor) is not None:
+                    length = min(end - offset, MAX_ADVICE_BYTES)
+                    with contextlib.suppress(OSError):  # The descriptor has just been closed.
+                        os.posix_fadvise(descriptor, offset, length, os.POSIX_FADV_WILLNEED)
+
+        # The call blocks while the kernel's queue of background requests is full, which only a leader drains.
+        self._threads.run_watched(advise_kernel)
+
+    def _add_file(self, node_id: int, path: bytes) -> OpenFile:
+        self._threads.pass_lead()
+        with self._lock:
+            if not self._files:
+                threading.Thread(target=self._close_idle_files, daemon=True).start()
+            if node_id not in self._files:
+                self._files[node_id] = OpenFile(self._open_path(b"%b/%b" % (self._directory, path)))
+            return self._files[node_id]
+
+    def _open_path(self, path: bytes) -> int | None:
+        """Open `path` in a thread that does not hold /dev/fuse.
+
+        Otherwise a server killed meanwhile would wait forever for its own reply, and keep the device open.
+        """
+
+        def send_descriptor() -> None:
+            self._threads.thread_ids.add(threading.get_native_id())
+            if not libc.unshare(CLONE_FILES):
+                os.close(self._device_descriptor)
+            with contextlib.suppress(OSError):
+                descriptor = os.open(path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
+                socket.send_fds(sender, [b"\0"], [descriptor])
+                os.close(descriptor)
+            self._threads.thread_ids.remove(threading.get_native_id())
+            sender.shutdown(socket.SHUT_WR)
+
+        receiver, sender = socket.socketpair()
+        with receiver, sender:
+            thread = threading.Thread(target=send_descriptor, daemon=True)
+            thread.start()
+            descriptors = socket.recv_fds(receiver, 1, 1)[1]
+            thread.join()
+        return descriptors[0] if descriptors else None
+
+    def _close_idle_files(self) -> None:
+        while True:
+            time.sleep(IDLE_SECONDS)
+            with self._lock:
+                for node_id, file in list(self._files.items()):
+                    if not file.is_used:
+                        descriptor, file.descriptor = self._files.pop(node_id).descriptor, None
+                        if descriptor is not None:
+                            os.close(descriptor)
+                    file.is_used = False
+                if not self._files:
+                    return

@@ -1,0 +1,91 @@
+"""The mount server's threads.
+
+One thread at a time leads: it reads and answers requests, so hits involve no thread switch. Before the leader
+waits, it passes the lead to another thread.
+"""
+
+import contextlib
+import os
+import threading
+import time
+import traceback
+from collections.abc import Callable
+
+MAX_THREAD_COUNT = 128
+WATCHDOG_INTERVAL_SECONDS = 0.005
+
+
+class ThreadState(threading.local):
+    is_leader = False
+    request: memoryview | None = None  # The buffer that holds the thread's current request.
+    interrupted_unique = 0  # The last request during which SIGINT was logged.
+
+
+class LeaderPool:
+    def __init__(self, serve_requests: Callable[[], None]) -> None:
+        self.state = ThreadState()
+        self.thread_ids: set[int] = set()  # Of the threads that may themselves use the mount.
+        self._serve_requests = serve_requests
+        self._lead = threading.Lock()
+        self._idle_threads = threading.Semaphore(0)
+        self._thread_count = 0
+        self._watched_calls: list[object] = []  # Whichever thread removes an item has the lead.
+        self._has_new_call = threading.Event()
+        self._watchdog = threading.Thread(target=self._watch_calls, daemon=True)
+
+    def start_thread(self) -> None:
+        self._thread_count += 1
+        threading.Thread(target=self._run_thread, daemon=True).start()
+
+    def wait_for_lead(self, is_new_thread: bool) -> None:
+        if not is_new_thread:
+            self._idle_threads.release()
+        self._lead.acquire()
+        self.state.is_leader = True
+
+    def pass_lead(self) -> None:
+        if self.state.is_leader:
+            self.state.is_leader = False
+            self._release_lead()
+
+    def run_watched(self, function: Callable[[], None]) -> None:
+        """Call `function`, which seldom blocks, and pass the lead only if it does."""
+        if not self.state.is_leader:
+            return function()
+        if self._watchdog.ident is None:
+            self._watchdog.start()
+        self._watched_calls.append(call := object())
+        if not self._has_new_call.is_set():
+            self._has_new_call.set()
+        try:
+            function()
+        finally:
+            try:
+                self._watched_calls.remove(call)
+            except ValueError:
+                self.state.is_leader = False
+
+    def _release_lead(self) -> None:
+        if not self._idle_threads.acquire(blocking=False) and self._thread_count < MAX_THREAD_COUNT:
+            self.start_thread()
+        self._lead.release()
+
+    def _run_thread(self) -> None:
+        self.thread_ids.add(threading.get_native_id())
+        try:
+            self._serve_requests()
+        except BaseException:
+            # The reader would otherwise wait forever. The launcher fails the run on this exit status.
+            traceback.print_exc()
+            os._exit(os.EX_SOFTWARE)
+
+    def _watch_calls(self) -> None:
+        while self._has_new_call.wait():
+            time.sleep(WATCHDOG_INTERVAL_SECONDS)  # Calls meanwhile do not wake this thread.
+            self._has_new_call.clear()
+            calls = self._watched_calls.copy()
+            time.sleep(WATCHDOG_INTERVAL_SECONDS)
+            for call in calls:
+                with contextlib.suppress(ValueError):
+                    self._watched_calls.remove(call)
+                    self._release_lead()
