@@ -26,27 +26,31 @@ class OpenFile:
 
 
 class Readahead:
-    def __init__(self, device_descriptor: int, directory: str, threads: LeaderPool) -> None:
-        self._device_descriptor = device_descriptor
+    def __init__(self, directory: str, threads: LeaderPool) -> None:
         self._directory = os.fsencode(directory)
         self._threads = threads
         self._files: dict[int, OpenFile] = {}
         self._lock = threading.Lock()
+        self._advice_lock = threading.Lock()
 
     def request_pages(self, node_id: int, path: bytes, start: int, end: int) -> None:
         """Make the kernel request the absent pages of a range, if the file can be opened."""
         file = self._files.get(node_id) or self._add_file(node_id, path)
         file.is_used = True
+        self._threads.run_watched(lambda: self._advise_kernel(file, start, end))
 
-        def advise_kernel() -> None:
+    def _advise_kernel(self, file: OpenFile, start: int, end: int) -> None:
+        """This blocks while the kernel's queue of background requests is full.
+
+        The caller's own request may be in that queue, so only one thread at a time may wait for it.
+        """
+        if self._advice_lock.acquire(blocking=False):
             for offset in range(start, end, MAX_ADVICE_BYTES):
                 if (descriptor := file.descriptor) is not None:
                     length = min(end - offset, MAX_ADVICE_BYTES)
                     with contextlib.suppress(OSError):  # The descriptor has just been closed.
                         os.posix_fadvise(descriptor, offset, length, os.POSIX_FADV_WILLNEED)
-
-        # The call blocks while the kernel's queue of background requests is full, which only a leader drains.
-        self._threads.run_watched(advise_kernel)
+            self._advice_lock.release()
 
     def _add_file(self, node_id: int, path: bytes) -> OpenFile:
         self._threads.pass_lead()
@@ -58,15 +62,16 @@ class Readahead:
             return self._files[node_id]
 
     def _open_path(self, path: bytes) -> int | None:
-        """Open `path` in a thread that does not hold /dev/fuse.
+        """Open `path` in a thread with its own, nearly empty descriptor table.
 
-        Otherwise a server killed meanwhile would wait forever for its own reply, and keep the device open.
+        Otherwise a server killed meanwhile would keep /dev/fuse open, and wait forever for its own reply.
         """
 
         def send_descriptor() -> None:
             self._threads.thread_ids.add(threading.get_native_id())
             if not libc.unshare(CLONE_FILES):
-                os.close(self._device_descriptor)
+                os.closerange(3, sender.fileno())
+                os.closerange(sender.fileno() + 1, os.sysconf("SC_OPEN_MAX"))
             with contextlib.suppress(OSError):
                 descriptor = os.open(path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
                 socket.send_fds(sender, [b"\0"], [descriptor])

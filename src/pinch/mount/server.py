@@ -77,7 +77,7 @@ class FuseServer:
         self.recovery = AgentRecovery(reader, settings, standalone_agent)
         self._overlay = Overlay(reader.manifest, reader.version, output)
         self._writes = WriteOperations(self._overlay, threads.pass_lead, on_write_failure)
-        readahead = Readahead(descriptor, directory, threads)
+        readahead = Readahead(directory, threads)
         operations = Operations(
             reader, self._writes, threads, readahead, allows_direct_io, tracks_listings=self._is_standalone
         )

@@ -1,0 +1,55 @@
+import random
+from mmap import PAGESIZE
+
+import pytest
+
+from pinch.mount.fault_windows import FaultWindows
+
+
+def create_ranges(length, count=300, seed=1):
+    generator = random.Random(seed)
+    offsets = [generator.randrange(1 << 38) for _ in range(count)]
+    return [range(offset // PAGESIZE, (offset + length - 1) // PAGESIZE + 1) for offset in offsets]
+
+
+def touch_pages(windows, ranges):
+    """Return the faults for each range, and the pages read for each page touched."""
+    resident, fault_count = set(), 0
+    for page in (page for pages in ranges for page in pages):
+        if page not in resident:
+            run, start, end = windows.choose_window(page * PAGESIZE)
+            assert start >= 0 and page * PAGESIZE in (start, end - PAGESIZE)
+            run.add_window(start, end)
+            resident.update(range(start // PAGESIZE, end // PAGESIZE))
+            fault_count += 1
+    return fault_count / len(ranges), len(resident) / len({page for pages in ranges for page in pages})
+
+
+@pytest.mark.parametrize("length", [20_000, 69_300, 200_000])
+def test_windows_converge_on_the_length_that_the_reader_touches(length):
+    fault_ratio, page_ratio = touch_pages(FaultWindows(), create_ranges(length))
+    assert fault_ratio < 1.4
+    assert page_ratio < 1.2
+
+
+def test_occasional_longer_runs_do_not_lengthen_the_windows():
+    ranges = create_ranges(69_300, 900) + create_ranges(300_000, 100, seed=2)
+    random.Random(3).shuffle(ranges)
+    assert touch_pages(FaultWindows(), ranges)[1] < 1.15
+
+
+def test_windows_shrink_when_the_reader_turns_to_single_values():
+    windows = FaultWindows()
+    touch_pages(windows, create_ranges(1 << 20, 20))
+    touch_pages(windows, create_ranges(8, 60, seed=2))
+    assert touch_pages(windows, create_ranges(8, seed=3))[1] < 4.1
+
+
+@pytest.mark.parametrize("pages", [range(50_000), range(50_000, -1, -1), range(0, 50_000, 7)])
+def test_scans_get_large_windows(pages):
+    assert touch_pages(FaultWindows(), [pages])[0] < 500
+
+
+def test_interleaved_scans_get_large_windows():
+    pages = [start + page for page in range(10_000) for start in range(0, 400_000, 100_000)]
+    assert touch_pages(FaultWindows(), [pages])[0] < 500
