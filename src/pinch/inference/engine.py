@@ -11,7 +11,14 @@ from pinch.inference.columns import PageCache
 from pinch.inference.model import Model
 from pinch.inference.projection import Projection, project_model
 from pinch.inference.protocol import MAX_FORECAST_EXTENTS, Forecast
-from pinch.inference.search import CONCLUSIVE_BITS, MIN_EVIDENCE_BITS, Search, is_acceptable, is_conclusive
+from pinch.inference.search import (
+    CONCLUSIVE_BITS,
+    MIN_EVIDENCE_BITS,
+    Search,
+    is_acceptable,
+    is_conclusive,
+    is_group_start,
+)
 from pinch.inference.selections import choose_best
 from pinch.inference.source import Extent, Read, Source
 from pinch.inference.targets import Target
@@ -30,6 +37,7 @@ LOAD_COUNTS = (6, 12)  # A large index is scanned in steps, with a forecast afte
 BITS_PER_CONFIDENT_ROW = 2
 MAX_CONFIDENT_ROWS = 48
 MAX_REORDER_COUNT = 128
+MAX_SUCCESSOR_INDEX_BYTES = 1 << 20
 SUCCESSOR_VISIT_FRACTION = 1 / 24  # How much of the next subject to fetch on speculation.
 
 
@@ -113,8 +121,8 @@ class Engine:
             (model for model in reversed(track.models.values()) if model.stream == history.stream), previous
         )
         best = search.follow_model(previous) if previous else None
-        best = best if is_acceptable(best) else None
         is_established = track.best_bits >= ESTABLISHED_BITS
+        best = best if is_acceptable(best) or (is_established and is_group_start(best)) else None
         if (
             may_search
             and not is_conclusive(best)
@@ -191,7 +199,12 @@ class Engine:
                     * SUCCESSOR_VISIT_FRACTION
                 )
                 row_count = min(max(row_count, 1), MAX_CONFIDENT_ROWS)
-                return project_model(*transferred, row_count, LOAD_COUNTS[0]).extents
+                paths = dict.fromkeys(column.path for column in transferred[0].get_columns() if column.path)
+                sizes = {path: self._source.get_size(path) or 0 for path in paths}
+                extents = [
+                    (path, 0, size) for path, size in sizes.items() if size <= MAX_SUCCESSOR_INDEX_BYTES
+                ]
+                return extents + project_model(*transferred, row_count, LOAD_COUNTS[0]).extents
         return []
 
     def _create_forecast(self, track: Track, model: Model, projection: Projection) -> Forecast:

@@ -54,6 +54,16 @@ def is_acceptable(candidate: Candidate | None) -> bool:
     )
 
 
+def is_group_start(candidate: Candidate | None) -> bool:
+    """Whether the last visit is at a group's first row. Others may fit too, but a wrong guess is cheap."""
+    return bool(
+        candidate
+        and candidate.selection.group_column
+        and len(candidate.alignment.rows) == 1
+        and candidate.alignment.bits >= MIN_EVIDENCE_BITS
+    )
+
+
 def is_conclusive(candidate: Candidate | None) -> bool:
     return bool(
         candidate

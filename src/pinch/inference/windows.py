@@ -113,5 +113,6 @@ def estimate_box(relation: Relation, page: Page, rows: Array, view: View, target
             )
             bounds = (margins[:, None] + (steps - 1) * chunk)[is_unread]
             upper = float(bounds.min()) if len(bounds) else 0
-            side.append(max(upper - chunk / (2 * is_unread[:, 0].sum() + 2), upper / 2))
+            # The estimate errs upwards, since a missing cell costs more than an unused one.
+            side.append(max(upper - chunk / (16 * int(is_unread[:, 0].sum()) + 2), upper / 2))
     return Window(tuple(sides[0]), tuple(sides[1]))

@@ -81,7 +81,11 @@ class Ensemble:
         if is_covered(matched_plans, Priority.STRIDE) and not is_covered(matched_plans, Priority.INDEX):
             return [self.index] if self.index in self._predictors else self._predictors
         if self.index.is_following(access.file):
-            kinds = (IndexPredictor, StridePredictor, SequentialPredictor)
+            is_explained = any(
+                plan.has_explained_read and plan.credit and plan.prediction.priority == Priority.INDEX
+                for plan in matched_plans
+            )
+            kinds = (IndexPredictor,) + (StridePredictor, SequentialPredictor) * (not is_explained)
             return [predictor for predictor in self._predictors if isinstance(predictor, kinds)]
         if self._retention.is_active:
             return [predictor for predictor in self._predictors if not isinstance(predictor, RegionPredictor)]

@@ -11,6 +11,7 @@ from pinch.model.digest import CHUNK_BYTES, count_blocks
 from pinch.model.manifest import MAX_PATH_BYTES, Entry, File
 from pinch.predictors.base import Context, Priority, is_covered, wait_for_pages
 from pinch.predictors.lru import touch_entry
+from pinch.predictors.transfer import OFFSETS_SUFFIX
 from pinch.scheduler.plan import Plan, Prediction
 
 MAX_QUEUED_READ_COUNT = 1024
@@ -21,6 +22,7 @@ DIVERGENCE_JUMP_COUNT = 1.5  # Above this many recent unexplained jumps, a repla
 JUMP_DECAY = 0.99  # For each read that a replay plan explains.
 CARRIED_CREDIT_ACCURACY = 0.9
 EXTRA_WINDOW_FRACTION = 0.08  # Of the blocks predicted so far, beyond what the reader's pace needs.
+MAX_METADATA_READ_BYTES = 8 << 10
 TRUSTED_BLOCKS = 128
 MIN_FOLLOWING_ACCURACY = 0.5
 SWITCH_ACCESS_COUNT = 24
@@ -158,10 +160,11 @@ class IndexPredictor:
         return name.endswith(INDEX_SUFFIXES) or self._zarr_target_key not in (None, get_target_key(file))
 
     def _cancel_spurious_plans(self, matched_plans: list[Plan]) -> None:
-        """Popular chunks keep confirming replay plans, and dense reads keep confirming scans."""
+        """Popular chunks keep confirming replay plans, and dense reads keep confirming patterns."""
         for plan in matched_plans:
-            is_scan = plan.prediction.source in ("readahead", "stream")
-            if is_scan or (plan.prediction.priority == Priority.REPLAY and not plan.is_trusted):
+            source = plan.prediction.source
+            is_pattern = source in ("readahead", "stream", "stride") or source.endswith(OFFSETS_SUFFIX)
+            if is_pattern or (plan.prediction.priority == Priority.REPLAY and not plan.is_trusted):
                 self._context.scheduler.cancel_plan(plan)
 
     def _limit_credit(self, plan: Plan) -> None:
@@ -182,7 +185,9 @@ class IndexPredictor:
         for read_index, read in enumerate(reads):
             if read.is_predicted is None:
                 continue
-            for index in range(max(reached_index - 8, 0), min(reached_index + 32, len(head))):
+            # A library reads a node of its chunk index earlier than the forecast names it.
+            stop = reached_index + (32 if read.length > MAX_METADATA_READ_BYTES else 4)
+            for index in range(max(reached_index - 8, 0), min(stop, len(head))):
                 path, offset, length = head[index]
                 if path == read.path and offset < read.offset + read.length and read.offset < offset + length:
                     reads[read_index] = read._replace(is_predicted=True)

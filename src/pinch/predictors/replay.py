@@ -28,6 +28,7 @@ MIN_CONFIDENT_SCORE = 3
 UNCERTAIN_ACCURACY = 0.5  # A plan that few reads agree with has to earn its trust.
 CONTEXT_LENGTH = 24  # Longer than the history, since threads reorder reads.
 MAX_OCCURRENCE_COUNT = 8
+REORDER_COUNT = 16  # An event loop reorders the reads of many tasks within one thread.
 BLOCKS_PER_AGREEING_READ = 16
 MIN_INITIAL_BLOCKS = 64
 MAX_INITIAL_BLOCKS = 1024
@@ -137,6 +138,7 @@ class ReplayPredictor:
             is_exhaustive=True,
             knows_reuse=True,
             may_omit_hits=True,
+            min_reorder_count=REORDER_COUNT,
         )
         self._context.traces.set_anchor(position, is_certain)
         if not is_certain:

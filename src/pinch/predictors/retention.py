@@ -48,7 +48,9 @@ class RetentionPredictor:
         self._context = context
         self._read_count = 0
         self._last_chunks: deque[Chunk] = deque(maxlen=NEIGHBOR_READ_COUNT)
-        self._locality = MAX_LOCALITY  # The share of recent reads that were in or beside one of the last chunks.
+        self._locality = (
+            MAX_LOCALITY  # The share of recent reads that were in or beside one of the last chunks.
+        )
         self._revisit_count = 0.0
         self._trial_count = 0.0  # For each read, the chunks that it could have revisited.
         self._files: OrderedDict[int, FileActivity] = OrderedDict()

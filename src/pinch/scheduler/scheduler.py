@@ -92,6 +92,7 @@ class Scheduler:
 
     def retain_chunk(self, keys: range, source: str) -> None:
         """Fetch a chunk's blocks after those of all plans, and evict them only for predicted blocks."""
+        self._pause_idle_plans(self.access_index)
         self._retained_chunks.add(keys.start // BLOCKS_PER_CHUNK)
         self._outdated_keys.extend(keys)
         statistics = self.statistics.setdefault(source, SourceStatistics())
@@ -364,7 +365,7 @@ class Scheduler:
             room, plan.credit - plan.pinned_count, self.link.max_in_flight_blocks - len(cache.in_flight)
         )
         if room > cache.available_count - self._demand_reserve and lead_count < required_count:
-            self._pause_idle_plans(plan)
+            self._pause_idle_plans(plan.last_access_index)
         room = min(room, cache.available_count - self._demand_reserve)
         # Waiting for a batch lets adjacent blocks share a request.
         if room < max(1, min(BATCH_BLOCKS, lead_count // 4)):
@@ -409,12 +410,11 @@ class Scheduler:
             self._unread_sizes.pop(key, None)
         self.cache.start_transfer(key, is_demand=False)
 
-    def _pause_idle_plans(self, starved_plan: Plan) -> None:
+    def _pause_idle_plans(self, access_index: int) -> None:
         for plan in self.plans:
             if (
                 plan.pinned_count
-                and starved_plan.last_access_index - plan.last_access_index
-                > PAUSE_IDLE_ACCESS_COUNT * self.stream_count
+                and access_index - plan.last_access_index > PAUSE_IDLE_ACCESS_COUNT * self.stream_count
             ):
                 plan.is_paused = True
                 self._unpin_window(plan)
