@@ -143,6 +143,7 @@ def test_read_of_a_lost_chunk_waits_unless_a_signal_is_fatal(cluster, tmp_path, 
                 assert (tmp_path / "data/data.bin").read_bytes() == CONTENT
                 reader.send_signal(signal.SIGINT)
                 assert "receives SIGINT once its stalled read completes" in process.stderr.readline()
+                assert f"kill -KILL {reader.pid}`" in reader.stderr.readline()
                 reader.send_signal(signal.SIGUSR1)
                 with pytest.raises(subprocess.TimeoutExpired):
                     reader.wait(1)

@@ -17,6 +17,7 @@ from pinch.errors import PinchError, UsageError
 from pinch.ipc.launch import AgentHandle
 from pinch.ipc.settings import AgentSettings
 from pinch.mount import kernel
+from pinch.mount.interrupts import explain_interrupt
 from pinch.mount.kernel import Opcode, OperationError
 from pinch.mount.mountpoint import IDLE_BLOCK_BYTES, libc
 from pinch.mount.operations import MAX_WRITE_BYTES, Operations
@@ -24,7 +25,7 @@ from pinch.mount.output import OutputDirectory
 from pinch.mount.overlay import Overlay
 from pinch.mount.persistence import close_overlay, restore_overlay, save_changes
 from pinch.mount.polling import RequestReader
-from pinch.mount.processes import ProcessSet, get_pending_signals
+from pinch.mount.processes import ProcessSet, get_pending_signals, has_fatal_signal
 from pinch.mount.readahead import Readahead
 from pinch.mount.recovery import WAIT_INTERVAL_SECONDS, AgentRecovery
 from pinch.mount.threads import LeaderPool
@@ -36,8 +37,6 @@ IN_HEADER_BYTES, unpack_in_header = kernel.IN_HEADER.size, kernel.IN_HEADER.unpa
 OUT_HEADER_BYTES, pack_out_header = kernel.OUT_HEADER.size, kernel.OUT_HEADER.pack
 # A process that sends one of these is a reader. File managers and shells send the others all the time.
 READER_OPCODES = frozenset({Opcode.OPEN, Opcode.CREATE, Opcode.OPENDIR, Opcode.READ})
-# The kernel turns other fatal signals into SIGKILL.
-FATAL_SIGNAL_MASK = 1 << signal.SIGKILL - 1 | 1 << signal.SIGQUIT - 1
 
 
 class OverlayBusyError(Exception):
@@ -195,18 +194,14 @@ class FuseServer:
             self.threads.pass_lead()
             return
         _, unique, _, thread_id = unpack_in_header(state.request)
-        pending_signals, unhandled_signals = get_pending_signals(thread_id)
-        if unhandled_signals & FATAL_SIGNAL_MASK:
+        if has_fatal_signal(thread_id):
             raise OperationError(errno.EINTR)
         if self._is_closing:
             raise OverlayBusyError if self.retries_failures else OperationError(errno.ENOTCONN)
         if (
             self.retries_failures
-            and pending_signals & 1 << signal.SIGINT - 1
+            and get_pending_signals(thread_id)[0] & 1 << signal.SIGINT - 1
             and state.interrupted_unique != unique
         ):
             state.interrupted_unique = unique
-            print_notice(
-                f"thread {thread_id} receives SIGINT once its stalled read completes. "
-                f"To end its process now, press Ctrl-\\ or run `kill -KILL {thread_id}`"
-            )
+            explain_interrupt(thread_id)
