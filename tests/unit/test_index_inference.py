@@ -71,7 +71,11 @@ def test_next_subject_is_predicted_before_it_is_opened(directory):
     expected = next(read for read in reads if read.path == b"sub-02/sub-02_eeg.dat")
     simulation = IndexSimulation(data_directory)
     simulation.run(first_reads)
-    _, offset, length = next(extent for extent in simulation.forecasts[-1].extents if "sub-02" in extent[0])
+    index, (_, offset, length), *_ = (
+        item for item in simulation.forecasts[-1].extents if "sub-02" in item[0]
+    )
+    assert index == (index[0], 0, (data_directory / index[0]).stat().st_size)
+    assert index[0].endswith(".tsv")
     assert (offset, length) == pytest.approx((expected.offset, expected.length), abs=2048)
 
 
