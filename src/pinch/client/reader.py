@@ -234,6 +234,7 @@ class VersionReader:
 
     def _report_error(self, error: FormatError) -> None:
         self.client.get_thread_state().channel.call(ReportFailure(Failure.from_error(error)), Done)
+        self.client.handle_error(error)
 
 
 def copy_pieces(destination: memoryview, start: int, pieces: list[memoryview]) -> int:
