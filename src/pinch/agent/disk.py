@@ -12,6 +12,10 @@ class DiskTier:
         self._seals: dict[int, tuple[bytes, int]] = {}
         self._file = ScratchFile(get_cache_directory(), slot_count * BLOCK_BYTES, is_reserved)
 
+    def discard_blocks(self) -> None:
+        """Free the scratch space at the end of a run. Runs in a thread."""
+        self._file.discard_content()
+
     def write_blocks(self, spills: list[Spill]) -> bool:
         """Write blocks to adjacent disk slots, and return whether that succeeded. Runs in a thread."""
         views = [self._arena.get_slot_view(spill.slot) for spill in spills]

@@ -100,6 +100,11 @@ class ScratchFile:
     def close(self) -> None:
         self._file.close()
 
+    def discard_content(self) -> None:
+        """Free the space. Unlike `close`, this is safe while other threads use the descriptor."""
+        with contextlib.suppress(OSError):
+            os.ftruncate(self.descriptor, 0)
+
     def write_views(self, views: list[memoryview], offset: int) -> bool:
         """Return whether everything was written."""
         end = offset + sum(map(len, views))

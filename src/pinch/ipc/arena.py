@@ -35,7 +35,8 @@ class Arena:
     """Table rows are numbered from 1, so that 0 ends a hash chain and new memory is an empty table."""
 
     def __init__(self, descriptor: int, slot_count: int, access: int) -> None:
-        memory = memoryview(mmap.mmap(descriptor, 0, access=access))
+        self._mapping = mmap.mmap(descriptor, 0, access=access)
+        memory = memoryview(self._mapping)
         self._data = memory[get_data_offset(slot_count) :]
         self._bucket_count = 2 * slot_count + 1
         row_count = slot_count + 1
@@ -55,6 +56,15 @@ class ArenaWriter(Arena):
         os.ftruncate(self.descriptor, get_data_offset(slot_count) + slot_count * BLOCK_BYTES)
         super().__init__(self.descriptor, slot_count, mmap.ACCESS_WRITE)
         self._keys.cast("B")[:] = b"\xff" * self._keys.nbytes
+        self._is_closed = False
+
+    def discard_slots(self, slots: range) -> None:
+        """Free the memory of adjacent slots at the end of a run. No slot is published afterwards."""
+        self._is_closed = True
+        for slot in slots:
+            self.invalidate_slot(slot)
+        start = len(self._mapping) - len(self._data) + (slots.start << BLOCK_SHIFT)
+        self._mapping.madvise(mmap.MADV_REMOVE, start, len(slots) << BLOCK_SHIFT)
 
     def get_slot_view(self, slot: int) -> memoryview:
         return self._data[slot << BLOCK_SHIFT : (slot + 1) << BLOCK_SHIFT]
@@ -83,6 +93,8 @@ class ArenaWriter(Arena):
         self.publish_slot(slot, key, create_seal(key, digest), len(block))
 
     def publish_slot(self, slot: int, key: int, seal: bytes, length: int) -> None:
+        if self._is_closed:  # A part of the block may have been discarded.
+            return
         row, bucket = slot + 1, key % self._bucket_count
         self._seals[row * DIGEST_BYTES : (row + 1) * DIGEST_BYTES] = seal
         self._lengths[row] = length

@@ -8,19 +8,22 @@ over 256 KiB for every connection.
 import asyncio
 import contextlib
 import errno
-import hashlib
 import os
 import socket
 import ssl
+import struct
+import threading
 import time
 from collections import deque
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from typing import Protocol
 
 import httptools
 
 from pinch.errors import UsageError
 from pinch.transport.addresses import parse_address
-from pinch.transport.sockets import call_when_ready, wait_for_socket
+from pinch.transport.sockets import wait_for_socket
 from pinch.transport.tls import requires_tls
 
 MAX_HEAD_BYTES = 16 << 10
@@ -29,7 +32,11 @@ MAX_PART_BYTES = 64 << 10
 TLS_RECORD_BYTES = 16 << 10
 BUFFER_BYTES = MAX_PART_BYTES + 2 * TLS_RECORD_BYTES
 BYTES_PER_EVENT = 512 << 10
+TCP_INFO_RTT = struct.Struct("68xI")  # tcpi_rtt, in microseconds.
 WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
+
+# A TLS handshake takes 3 ms of CPU time, without the interpreter lock.
+_handshake_threads = ThreadPoolExecutor(3)
 
 
 class ResponseHandler(Protocol):
@@ -72,8 +79,17 @@ class Head:
 
 
 class Connection:
-    def __init__(self, address: str, tls_context: ssl.SSLContext, fingerprint: bytes = b"") -> None:
-        """With `fingerprint`, TLS is always on, and the server's certificate must have that SHA-256."""
+    def __init__(
+        self,
+        address: str,
+        tls_context: ssl.SSLContext,
+        fingerprint: bytes = b"",
+        get_socket: Callable[[], socket.socket] | None = None,
+    ) -> None:
+        """With `fingerprint`, TLS is always on, and the server's certificate must have that SHA-256.
+
+        `get_socket` is called in a thread, and returns a socket whose handshakes are complete.
+        """
         self.address = address
         self.local_host = ""
         self.handlers: deque[ResponseHandler] = deque()
@@ -84,12 +100,13 @@ class Connection:
         self.last_activity = time.monotonic()
         self._loop = asyncio.get_running_loop()
         self._socket: socket.socket | None = None
+        self._handshake_lock = threading.Lock()  # Keeps the descriptor open while a thread uses it.
         self._unsent = bytearray()
         self._buffer = bytearray()
         self._start = self._end = 0  # The received bytes in the buffer that no handler has seen.
         self._body_bytes = 0  # What remains of the current body. 0 while a head is expected.
         self._part_bytes = 0
-        self._connecting = self._loop.create_task(self._connect(tls_context, fingerprint))
+        self._connecting = self._loop.create_task(self._connect(tls_context, fingerprint, get_socket))
 
     def send(
         self,
@@ -128,16 +145,21 @@ class Connection:
         if self._socket is not None:
             self._loop.remove_reader(self._socket.fileno())
             self._loop.remove_writer(self._socket.fileno())
-            self._socket.close()
+            with self._handshake_lock:
+                self._socket.close()
         while self.handlers:
             self.handlers.popleft().fail(reason)
 
-    async def _connect(self, tls_context: ssl.SSLContext, fingerprint: bytes) -> None:
+    async def _connect(
+        self, tls_context: ssl.SSLContext, fingerprint: bytes, get_socket: Callable[[], socket.socket] | None
+    ) -> None:
         try:
             host, port = parse_address(self.address)
-            self._socket = await self._open_socket(host, port)
+            self._socket = await (
+                asyncio.to_thread(get_socket) if get_socket else self._open_socket(host, port)
+            )
             self.local_host = self._socket.getsockname()[0]
-            if fingerprint or requires_tls(host):
+            if not get_socket and (fingerprint or requires_tls(host)):
                 self._socket = tls_context.wrap_socket(
                     self._socket, server_hostname=host, do_handshake_on_connect=False
                 )
@@ -159,9 +181,8 @@ class Connection:
             connection.setblocking(False)
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             if (error_number := connection.connect_ex(address)) == errno.EINPROGRESS:
-                start_time = time.monotonic()
                 await wait_for_socket(connection, is_writing=True)
-                self.connect_seconds = time.monotonic() - start_time
+                self.connect_seconds = get_round_trip_seconds(connection)
                 error_number = connection.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
             if not error_number:
                 return connection
@@ -172,9 +193,21 @@ class Connection:
 
     async def _complete_handshake(self, connection: ssl.SSLSocket, fingerprint: bytes) -> None:
         self.last_activity = time.monotonic()
-        await call_when_ready(connection, connection.do_handshake)
-        if fingerprint and hashlib.sha256(connection.getpeercert(True) or b"").digest() != fingerprint:
-            raise ValueError("the certificate does not match its fingerprint")
+        while True:
+            try:
+                await self._loop.run_in_executor(_handshake_threads, self._advance_handshake, connection)
+                break
+            except WOULD_BLOCK as error:
+                await wait_for_socket(connection, isinstance(error, ssl.SSLWantWriteError))
+        if fingerprint:
+            import hashlib  # Most runs connect to no peer.
+
+            if hashlib.sha256(connection.getpeercert(True) or b"").digest() != fingerprint:
+                raise ValueError("the certificate does not match its fingerprint")
+
+    def _advance_handshake(self, connection: ssl.SSLSocket) -> None:
+        with self._handshake_lock:
+            connection.do_handshake()
 
     def _write(self, is_waiting: bool) -> None:
         if not self.is_connected:
@@ -278,6 +311,12 @@ class BufferedResponse:
 class DiscardedResponse(BufferedResponse):
     def receive(self, part: memoryview) -> int:
         return MAX_PART_BYTES
+
+
+def get_round_trip_seconds(connection: socket.socket) -> float:
+    """Return the kernel's measurement, which excludes the time during which the event loop was busy."""
+    information = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO_RTT.size)
+    return float(TCP_INFO_RTT.unpack(information)[0]) / 1e6
 
 
 def describe_error(error: Exception) -> str:
