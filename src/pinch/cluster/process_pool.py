@@ -23,8 +23,7 @@ from typing import Any, NamedTuple, TypeVar
 import uvloop
 
 from pinch.agent.resources import get_memory_limit
-from pinch.cluster.iteration import chain_items as chain_items
-from pinch.cluster.iteration import map_in_order as map_in_order
+from pinch.cluster.iteration import chain_items, map_in_order
 from pinch.config import ClientConfig
 from pinch.errors import PinchError
 from pinch.system.allocator import retain_large_buffers
