@@ -175,6 +175,22 @@ def test_export_survives_one_bad_replica_and_names_a_lost_chunk(create_cluster, 
     assert not (tmp_path / "third/file-00000").exists()
 
 
+def test_export_passes_a_silent_node_and_times_out_on_two(create_cluster, tmp_path):
+    cluster = create_cluster(2)
+    source = write_tree(tmp_path / "source", create_random_files(30, 5000, 0))
+    label = cluster.publish_directory(source).label
+    cluster.pause_node("storage-0")
+    cluster.run_pinch("export", label, tmp_path / "first")
+    assert describe_tree(tmp_path / "first") == describe_tree(source)
+    cluster.pause_node("storage-1")
+    result = cluster.run_pinch("export", label, tmp_path / "second", "--timeout", "1", check=False)
+    assert (result.returncode, "storage-0: " in result.stderr, "storage-1: " in result.stderr) == (
+        69,
+        True,
+        True,
+    )
+
+
 def test_empty_path_is_not_the_working_directory(cluster, published, tmp_path):
     for arguments in (["export", published[1], ""], ["publish", "", "study"]):
         result = cluster.run_pinch(*arguments, cwd=tmp_path, check=False)

@@ -37,12 +37,13 @@ def decode_message(data: bytes | bytearray, message_type: type[T]) -> T:
 class HttpClient:
     """Sends single requests with one token. Every failure is a PinchError."""
 
-    def __init__(self, session: aiohttp.ClientSession, token: str) -> None:
+    def __init__(self, session: aiohttp.ClientSession, tls_context: ssl.SSLContext, token: str) -> None:
+        self.tls_context = tls_context
         self._session = session
         self._headers = {"Authorization": f"Bearer {token}"}
 
     def with_token(self, token: str) -> "HttpClient":
-        return HttpClient(self._session, token)
+        return HttpClient(self._session, self.tls_context, token)
 
     async def send_request(
         self,
@@ -138,4 +139,4 @@ async def connect_cluster(
         skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
         read_bufsize=1 << 20,
     ) as session:
-        yield MetadataClient(HttpClient(session, config.token), config.metadata_addresses)
+        yield MetadataClient(HttpClient(session, context, config.token), config.metadata_addresses)
