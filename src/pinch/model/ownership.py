@@ -1,7 +1,7 @@
 """The placement: the cluster's record of which storage nodes own, and may still hold, each group."""
 
 from functools import cached_property
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -46,7 +46,7 @@ class Placement(msgspec.Struct, frozen=True, dict=True):
     epoch: int = 0
     members: list[Member] = []
     groups: list[Group] = []  # Empty until members span two failure domains.
-    format_version: int = 1
+    format_version: Literal[1] = 1
 
     @cached_property
     def member_indexes(self) -> dict[str, int]:
