@@ -28,17 +28,17 @@ import uvloop
 
 from benchmarks.cluster.fixtures import create_source
 from benchmarks.cluster.nodes import find_node_processes
+from pinch.agent.admission import ADMISSION_TIMEOUT_SECONDS, request_admission
 from pinch.agent.metadata_client import MetadataClient
 from pinch.agent.trace_exchange import LIVE_HEDGE_DELAY_SECONDS
 from pinch.cluster.administration import call_cluster, fetch_status
 from pinch.config import ClientConfig, load_client_config
 from pinch.errors import NotFoundError, PinchError
 from pinch.model.live_trace import LiveReply, LiveRequest, LiveSegment, LiveUpload
-from pinch.model.protocol import Admission, AdmissionRequest, TraceQuery, TraceSummary, TraceUpload
+from pinch.model.protocol import AdmissionRequest, TraceQuery, TraceSummary, TraceUpload
 from pinch.publisher.publish import publish_directory
 from pinch.transport.tls import create_client_context
 
-ADMISSION_TIMEOUT_SECONDS = 20
 SEGMENT = os.urandom(8 << 10)  # Replicas do not decode segments. This is the size of about 1,000 accesses.
 ACCESSES_PER_SECOND = 100
 MAP_INTERVAL_SECONDS = 2
@@ -78,7 +78,9 @@ class SyntheticRun:
         query = TraceQuery(command_key, b"program", [b"argument", command_key])
         request = AdmissionRequest(self._load.dataset_name, "", run_id, query)
         with contextlib.closing(self._client):
-            admission = await self.call_timed("admission", "POST", "/v1/runs", request, Admission)
+            started_at = time.monotonic()
+            admission = await request_admission(self._client, self._token, request)
+            self._latencies["admission"].append(time.monotonic() - started_at)
             self._token = admission.capability
             dataset_id, epoch = admission.version.dataset_id, admission.cluster_map.epoch
             target = f"/v1/traces/{dataset_id}"

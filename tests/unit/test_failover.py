@@ -2,10 +2,15 @@
 
 import asyncio
 import math
+import socket
+import ssl
 
 import pytest
 
+from pinch.agent import admission
+from pinch.agent.metadata_client import MetadataClient
 from pinch.errors import AdmissionError, NotFoundError, UnavailableError
+from pinch.model.protocol import AdmissionRequest
 from pinch.transport import failover
 from pinch.transport.failover import BusyError, ConnectionFailedError, NoResponseError, send_with_failover
 
@@ -81,3 +86,13 @@ async def test_a_replica_that_stays_busy_refuses_the_run(monkeypatch):
     monkeypatch.setattr(failover, "MAX_BUSY_SECONDS", 0.05)
     with pytest.raises(AdmissionError, match=r"overloaded.*full"):
         await Replicas(a=[BusyError("full", 0.01)]).call()
+
+
+async def test_a_replica_that_leaves_the_connection_in_its_backlog_refuses_the_run(monkeypatch):
+    monkeypatch.setattr(admission, "ADMISSION_TIMEOUT_SECONDS", 0.1)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+        metadata = MetadataClient([address], ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT))
+        with pytest.raises(AdmissionError, match=f"overloaded.*{address} timed out"):
+            await admission.request_admission(metadata, "token", AdmissionRequest("a", "", "0" * 32, None))
+        metadata.close()

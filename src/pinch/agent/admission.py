@@ -6,10 +6,11 @@ import os
 import ssl
 
 from pinch.agent.metadata_client import FINAL_TIMEOUT_SECONDS, MetadataClient
-from pinch.errors import PinchError, UsageError
+from pinch.errors import AdmissionError, PinchError, UsageError
 from pinch.ipc.settings import AgentSettings
 from pinch.model.names import parse_reference
 from pinch.model.protocol import Admission, AdmissionRequest
+from pinch.transport.failover import NoResponseError
 from pinch.transport.tls import create_client_context
 
 ADMISSION_TIMEOUT_SECONDS = 20
@@ -44,7 +45,14 @@ class AdmissionClient:
     async def _request_admission(self, name: str, version: str) -> tuple[Admission, str]:
         run_id = os.urandom(16).hex()
         request = AdmissionRequest(name, version, run_id, self._settings.trace_query)
-        admission = await self.metadata.call(
-            "POST", "/v1/runs", self._settings.config.token, request, Admission, ADMISSION_TIMEOUT_SECONDS
-        )
-        return admission, run_id
+        return await request_admission(self.metadata, self._settings.config.token, request), run_id
+
+
+async def request_admission(metadata: MetadataClient, token: str, request: AdmissionRequest) -> Admission:
+    try:
+        return await metadata.call("POST", "/v1/runs", token, request, Admission, ADMISSION_TIMEOUT_SECONDS)
+    except NoResponseError as error:  # In a large burst, replicas are too late even to answer "busy".
+        raise AdmissionError(
+            f"the cluster is overloaded or cut off, and has not answered in {ADMISSION_TIMEOUT_SECONDS} s "
+            f"({error}): submit the run again later"
+        ) from None
