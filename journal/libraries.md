@@ -15,8 +15,7 @@ load average was 35 to 60 on 32 cores. They are single runs unless stated, so on
 | Workers that started before the first `pinch.open` each had an agent, a budget and a version, and exited without a check | See below |
 | The exit handler could end the run before `multiprocessing` had joined its workers | It defers to a finalizer that runs after the join |
 
-h5py reads a virtual dataset as fill values when given a file object. A local file object does the same, and the
-handle sees no sign of it, so it is a documented limit.
+[unreported-failures.md](unreported-failures.md) covers h5py's virtual datasets and other linked files.
 
 Two suspected faults were the tests': SpikeInterface's parallel mean templates differ in the last bit between any
 two runs, and a segmentation fault came from using the traces of a freed shared-memory recording.
@@ -31,7 +30,8 @@ The environment variable reaches only workers that start after the first open. O
 4. **Chosen:** derive the address from the parent's process ID and `multiprocessing`'s authentication key. The first
    process to bind it starts the agent, which lives as long as the parent. `import pinch` registers the exit check.
 
-A main process that never imports `pinch` has no handler, and only an import hook could give it one.
+A main process that never imports `pinch` has no handler. [unreported-failures.md](unreported-failures.md) replaces
+the key by the main process's auxiliary vector, and says what its workers do.
 
 ## Speed
 

@@ -6,6 +6,7 @@ the agent. `tests/libraries/test_unreported_failures.py` and `test_linked_files.
 - a worker whose main process never imports `pinch`, a worker's worker, a child of `os.fork`, and a Jupyter kernel;
 - an agent that a worker had started and that then died, and any refused or failed open, where there is no agent to ask;
 - `EMFILE` when a new thread connects to the agent, which zarr 2 turned into fill values like any `OSError`;
+- threads that share a file object, which got the same bytes twice (`backend_behavior.py`);
 - h5py's virtual datasets and external links, and tifffile's multi-file OME series ("Missing data are zeroed").
 
 ## When the main process has no exit handler
@@ -27,6 +28,8 @@ a hang with a message, accepted because the alternative is a wrong result. One l
 
 A kernel waits for data in the same way. Its other errors derive from `BaseException`, which IPython shows and `nbconvert` counts,
 since ending the kernel would lose the user's variables. A refusal stays an `AdmissionError` there, and is printed.
+`dask worker` is treated like a kernel, since its exit status is not its client's. That client hung on the
+`BaseException`, so it is pickled as a `PinchError`. Other task systems are not recognized.
 
 ## The script's record
 

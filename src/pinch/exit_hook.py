@@ -9,11 +9,14 @@ import os
 import sys
 
 RECORD_NAME = "pinch-record"
-# A Jupyter kernel's exit status is not that of the program that executes the notebook.
-KERNEL_RECORD_NAME = "pinch-kernel-record"
+# A service executes code for another program, whose exit status it cannot set.
+SERVICE_RECORD_NAME = "pinch-service-record"
+DASK_WORKER_MODULES = {"distributed.cli.dask_worker", "distributed.cli.dask_spec"}
 
 is_kernel = "ipykernel" in sys.modules and hasattr(sys, "ps1")
-record_descriptor = os.memfd_create(KERNEL_RECORD_NAME if is_kernel else RECORD_NAME)
+main_module_name = getattr(getattr(sys.modules.get("__main__"), "__spec__", None), "name", None)
+is_service = is_kernel or any(name in sys.modules or name == main_module_name for name in DASK_WORKER_MODULES)
+record_descriptor = os.memfd_create(SERVICE_RECORD_NAME if is_service else RECORD_NAME)
 
 
 def check_record() -> None:

@@ -19,6 +19,8 @@ PREAMBLE = """
     import concurrent.futures, contextlib, multiprocessing, os, signal, sys
     import psutil
 
+    ARGUMENTS = sys.argv[1:]
+
     def kill_agent():
         (agent,) = psutil.Process().children()
         agent.kill()
@@ -27,7 +29,7 @@ PREAMBLE = """
     def count_bytes(options, kills_agent=False):
         import pinch
         with contextlib.suppress(Exception):
-            dataset = pinch.open(sys.argv[1], **options)
+            dataset = pinch.open(ARGUMENTS[0], **options)
             if kills_agent:
                 kill_agent()
                 dataset.prefetch("data.bin")  # The read may be a hit, which needs no agent.
@@ -43,6 +45,16 @@ PREAMBLE = """
             return int(os.read(reader, 20))
         if kind == "nested":
             return call_in_worker("spawn", call_in_worker, "forkserver", function, *arguments)
+        if kind == "dask worker":
+            import subprocess
+            from distributed import Client
+            with Client(n_workers=0, dashboard_address=None, host="127.0.0.1") as client:
+                command = ["dask", "worker", client.scheduler.address, "--no-nanny", "--no-dashboard"]
+                worker = subprocess.Popen([sys.executable, "-m", *command, "--host", "127.0.0.1"])
+                try:
+                    return client.submit(function, *arguments).result()
+                finally:
+                    worker.kill()
         if kind == "dask":
             from distributed import Client
             with Client(n_workers=1, dashboard_address=None, host="127.0.0.1") as client:
@@ -96,7 +108,7 @@ def raise_limit(notice, environment):
     subprocess.run([*PINCH_COMMAND, *notice.split()[-3:]], env=environment, check=True)
 
 
-@pytest.mark.parametrize("kind", ["fork", "spawn", "os.fork", "dask"])
+@pytest.mark.parametrize("kind", ["fork", "spawn", "os.fork", "dask", "dask worker"])
 def test_read_waits_if_only_a_worker_imports_pinch(cluster, start_script, kind):
     process = start_script(f"print(call_in_worker({kind!r}, count_bytes, LIMITED))")
     raise_limit(read_line_with(process.stderr, "pinch limit"), cluster.environment)
@@ -114,6 +126,13 @@ def test_worker_does_not_return_from_an_unreported_failure(start_script, argumen
     process.kill()
     assert process.communicate(timeout=TIMEOUT_SECONDS)[0] == ""
     wait_until(lambda: not Path(f"/proc/{worker.pid}/exe").exists())
+
+
+def test_task_of_a_dask_worker_cannot_swallow_a_dead_agent(cluster, name, tmp_path):
+    body = "print(call_in_worker('dask worker', count_bytes, {}, True))"
+    result = run_script(cluster, create_script(body), tmp_path, name)
+    assert (result.returncode, result.stdout) == (1, ""), result.stderr
+    assert "PinchError: the agent has exited" in result.stderr
 
 
 @pytest.mark.parametrize(

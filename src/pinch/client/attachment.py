@@ -4,6 +4,7 @@ import os
 import threading
 from typing import TYPE_CHECKING
 
+from pinch import exit_hook
 from pinch.agent.record import print_notice
 from pinch.client import failures
 from pinch.client.process_tree import find_main_pid
@@ -63,7 +64,8 @@ def open_reader_with_retries(reference: str, options: AgentOptions) -> VersionRe
                 _attachment.refused_options = _attachment.refused_options or options
             if failures.record_failure(error, "refusal" if is_refusal else ""):
                 raise
-            if is_refusal and failures.is_notebook():  # Its user can repeat the call with other options.
+            # A notebook's user can repeat the call with other options.
+            if is_refusal and exit_hook.is_kernel and failures.is_service_process():
                 print_notice(str(error))
                 raise
             if main_pid is None:

@@ -25,8 +25,12 @@ _recorded_keys: set[str] = set()
 _is_script_finished = False
 
 
-class NotebookReadError(BaseException):
-    """Ends a notebook's cell. No exit status follows a cell, so `except Exception` must not catch this."""
+class FatalReadError(BaseException):
+    """Ends a notebook's cell or a dask task. No exit status follows, so `except Exception` must miss it."""
+
+    def __reduce__(self) -> tuple[type[PinchError], tuple[object, ...]]:
+        # The client of dask.distributed hangs on a task's error unless that is an Exception.
+        return PinchError, self.args
 
 
 class HandleClient(AgentClient):
@@ -102,8 +106,8 @@ def fail_run(error: PinchError) -> None:
     """Call this before raising an error that no retry can cure. It returns only if the error is recorded."""
     if record_failure(error):
         return
-    if is_notebook():
-        raise NotebookReadError(str(error)) from None
+    if is_service_process():
+        raise FatalReadError(str(error)) from None
     main_pid = find_main_pid()
     print_waiting_notice(error, main_pid)
     # The main process may still import pinch.
@@ -111,8 +115,8 @@ def fail_run(error: PinchError) -> None:
         pause_or_exit(error, main_pid, POLL_SECONDS)
 
 
-def is_notebook() -> bool:
-    return exit_hook.is_kernel and find_main_pid() == os.getpid()
+def is_service_process() -> bool:
+    return exit_hook.is_service and find_main_pid() == os.getpid()
 
 
 def print_waiting_notice(error: PinchError, main_pid: int) -> None:
@@ -125,7 +129,7 @@ def print_waiting_notice(error: PinchError, main_pid: int) -> None:
 
 def pause_or_exit(error: PinchError, main_pid: int, seconds: float) -> None:
     """End a worker whose main process has exited: nothing is waiting for its result."""
-    if not is_notebook() and (main_pid == os.getpid() or not is_running(main_pid)):
+    if not is_service_process() and (main_pid == os.getpid() or not is_running(main_pid)):
         os._exit(error.exit_status)
     time.sleep(seconds)
 

@@ -64,7 +64,7 @@ class ScriptRecord(NamedTuple):
 def find_record(pid: int) -> ScriptRecord | None:
     """Return None if the process has not imported pinch, or has run its exit handler."""
     links = {
-        f"/memfd:{name} (deleted)": name for name in (exit_hook.RECORD_NAME, exit_hook.KERNEL_RECORD_NAME)
+        f"/memfd:{name} (deleted)": name for name in (exit_hook.RECORD_NAME, exit_hook.SERVICE_RECORD_NAME)
     }
     is_own = pid == os.getpid()
     directory = f"/proc/{'self' if is_own else pid}/fd"
