@@ -29,6 +29,9 @@ class PipelinedClient:
         self._silence_timeout_seconds = silence_timeout_seconds
         self._connections: dict[str, Connection] = {}
 
+    def add_connection(self, connection: Connection) -> None:
+        self._connections[connection.address] = connection
+
     def close_connections(self, kept_addresses: Container[str] = ()) -> None:
         for address in [address for address in self._connections if address not in kept_addresses]:
             self._connections.pop(address).close("closed")
