@@ -37,6 +37,7 @@ CONCLUSIVE_PRECISION = 0.9
 MIN_EXPLAINED_FRACTION = 0.3
 MAX_UNSELECTED_ROWS_PER_VISIT = 16
 MIN_VALUE_COUNT = 16  # A column with fewer distinct values holds labels, not positions.
+PREVIOUS_ROW_COST_BITS = 8
 FENCE_ROWS = PAGE_ROWS // 2
 
 
@@ -125,6 +126,9 @@ class Search:
                     continue
                 table = self.get_table(columns[0].row_count)
                 for relation, page in propose(table, view):
+                    # In a dense index, the previous row fits the first few visits nearly as well.
+                    if relation.columns[0] not in table:
+                        relation = relation._replace(cost_bits=relation.cost_bits + PREVIOUS_ROW_COST_BITS)
                     evidence = self._create_evidence(relation, page)
                     if count_explained_visits(evidence.ages, view) >= max(
                         2, MIN_EXPLAINED_FRACTION * min(view.is_major.sum(), 12)
