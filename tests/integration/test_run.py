@@ -153,6 +153,7 @@ def test_limit_can_be_raised_for_a_stalled_run(cluster, version, tmp_path):
         ("@9", [], 2, "9"),
         ("", ["--cache-budget", "lots"], 2, "invalid size 'lots'"),
         ("", ["--max-fetch", "x%"], 2, "invalid percentage"),
+        ("", ["--stall-timeout", "nan"], 2, "--stall-timeout must be a positive number"),
         ("", ["--cache-budget", "1MiB"], 75, "at least 4 MiB"),
         ("", ["--cache-budget", "900TiB"], 75, "of scratch space"),
     ],
@@ -176,6 +177,12 @@ def test_bad_configuration_is_named(cluster, version, tmp_path, field, exit_stat
     outcome = Analysis(cluster, version.label, "", tmp_path, variables=variables).finish(exit_status)
     assert message in outcome.stderr
     assert outcome.stderr.count("\n") == 1
+
+
+def test_configuration_may_be_a_pipe(cluster, version, tmp_path):
+    variables = {"PINCH_CONFIG": "/dev/stdin"}
+    analysis = Analysis(cluster, version.label, "print('ran')", tmp_path, variables=variables)
+    assert analysis.finish(text=cluster.config_file.read_text()).stdout == "ran\n"
 
 
 def test_missing_command_is_named(cluster, version):

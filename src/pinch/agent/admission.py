@@ -5,6 +5,7 @@ import contextlib
 import os
 import ssl
 
+from pinch.agent.early_connection import EarlyConnection
 from pinch.agent.metadata_client import FINAL_TIMEOUT_SECONDS, MetadataClient
 from pinch.errors import AdmissionError, PinchError, UsageError
 from pinch.ipc.settings import AgentSettings
@@ -17,12 +18,16 @@ ADMISSION_TIMEOUT_SECONDS = 20
 
 
 class AdmissionClient:
-    def __init__(self, settings: AgentSettings, first_reference: str | None) -> None:
+    def __init__(
+        self, settings: AgentSettings, first_reference: str | None, early_connection: EarlyConnection | None
+    ) -> None:
         try:
             self.tls_context = create_client_context(settings.config.ca_certificate)
         except (ssl.SSLError, ValueError, TypeError) as error:
             raise UsageError(f"the client configuration has an invalid ca_certificate: {error}") from None
         self.metadata = MetadataClient(settings.config.metadata_addresses, self.tls_context)
+        if early_connection is not None:
+            self.metadata.adopt_connection(early_connection)
         self._settings = settings
         self._unclaimed: dict[tuple[str, str], asyncio.Task[tuple[Admission, str]]] = {}
         if first_reference is not None:

@@ -12,7 +12,6 @@ from pinch.agent.disk import DiskTier
 from pinch.agent.driver import Driver
 from pinch.agent.fetcher import Fetcher
 from pinch.agent.guarded_arena import GuardedArena
-from pinch.agent.inference import InferenceHost
 from pinch.agent.reads import MIN_POLL_SECONDS, ReadTracker
 from pinch.agent.record import RunRecord
 from pinch.agent.report import create_report
@@ -26,14 +25,17 @@ from pinch.ipc.settings import AgentSettings
 from pinch.model.access import MAX_OPEN_VERSION_COUNT, ORDINAL_BITS, ORDINAL_MASK
 from pinch.model.manifest import PageMissingError
 from pinch.model.names import parse_reference
+from pinch.model.protocol import Admission
 from pinch.scheduler.limit import check_earlier_runs, resolve_max_fetch
 from pinch.scheduler.scheduler import Scheduler
+from pinch.transport.connection import Connection
 
 if TYPE_CHECKING:
     from pinch.shared_agent.cache import Lease
 
 MAX_POLL_SECONDS = 0.05
 INTERRUPT_GRACE_SECONDS = 1
+DISCARD_BATCH_SLOTS = 8
 
 
 class Agent:
@@ -58,6 +60,7 @@ class Agent:
         self._arena = GuardedArena(budget.memory_slot_count)
         is_reserved = settings.budget_bytes is not None
         disk = DiskTier(budget.disk_slot_count, is_reserved, self._arena) if budget.disk_slot_count else None
+        self._disk = disk
         scheduler = Scheduler(budget)
         self._services = Services(
             settings,
@@ -84,14 +87,26 @@ class Agent:
         self._poll_logs()
 
     async def close(self, exit_status: int) -> None:
-        """Store the traces and end the registrations, once."""
+        """Store the traces, end the registrations and free the cache, once."""
         if not self._is_finished:
             self._is_finished = True
             is_complete = exit_status == 0 and self._services.record.failure is None
             self._services.record.fail(UnavailableError("the run has ended, so no more data can be read"))
-            await asyncio.gather(*(session.close(is_complete) for session in self._sessions))
-            if self._shared_cache is not None:
-                await self._shared_cache.flush_writes()
+            # The process's exit would free the cache too, but only after the cluster has answered.
+            await asyncio.gather(
+                *(session.close(is_complete) for session in self._sessions),
+                self._free_memory_tier(),
+                *([asyncio.to_thread(self._disk.discard_blocks)] if self._disk else []),
+            )
+
+    async def _free_memory_tier(self) -> None:
+        if self._shared_cache is not None:
+            await self._shared_cache.flush_writes()
+        services = self._services
+        slots = range(min(services.budget.memory_slot_count, services.scheduler.cache.peak_slot_count))
+        for start in slots[::DISCARD_BATCH_SLOTS]:
+            await asyncio.sleep(0)
+            self._arena.discard_slots(slots[start : start + DISCARD_BATCH_SLOTS])
 
     def _start_task(self, coroutine: Coroutine[None, None, None]) -> asyncio.Task[None]:
         task = self._loop.create_task(coroutine)
@@ -250,10 +265,17 @@ class Agent:
         self._sessions.append(session)
         for alias in (version, "", str(session.version.number)):
             self._pinned_references[name, alias] = session
-        InferenceHost(session, services, self._arena).attach()
-        session.start(admission)
-        self._schedule_step()
+        # The reply and the TCP handshakes precede the predictors' imports.
+        connections = services.fetcher.open_connections(session.cluster_map)
+        self._loop.call_soon(self._start_session, session, admission, connections)
         return session
+
+    def _start_session(self, session: Session, admission: Admission, connections: list[Connection]) -> None:
+        from pinch.agent.inference import InferenceHost
+
+        InferenceHost(session, self._services, self._arena).attach()
+        session.start(admission, connections)
+        self._schedule_step()
 
 
 def create_version_error(pinned: Session, name: str, version: str) -> UsageError:

@@ -7,8 +7,10 @@ from typing import TypeVar
 
 import msgspec
 
+from pinch.agent.early_connection import EarlyConnection
 from pinch.agent.record import print_notice
 from pinch.errors import FormatError, PinchError
+from pinch.transport.connection import Connection
 from pinch.transport.failover import MAX_BUSY_SECONDS, BusyError, send_with_failover
 from pinch.transport.pipelined_client import PipelinedClient
 
@@ -30,6 +32,12 @@ class MetadataClient:
 
     def with_addresses(self, addresses: list[str]) -> "MetadataClient":
         return MetadataClient(addresses, self._tls_context)
+
+    def adopt_connection(self, early: EarlyConnection) -> None:
+        self.addresses.sort(key=early.address.__ne__)
+        self._client.add_connection(
+            Connection(early.address, self._tls_context, get_socket=early.wait_for_socket)
+        )
 
     def close(self) -> None:
         self._client.close_connections()

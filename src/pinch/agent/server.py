@@ -9,7 +9,7 @@ from collections import deque
 from collections.abc import Callable
 
 from pinch.ipc.access_log import LOG_BYTES, AccessLog, Record
-from pinch.ipc.launch import is_same_user
+from pinch.ipc.credentials import is_same_user
 from pinch.ipc.messages import MAX_MESSAGE_BYTES, Greeting, Reply, Request, decode_request, encode_packet
 from pinch.scheduler.budget import Budget
 

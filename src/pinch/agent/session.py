@@ -7,7 +7,7 @@ import random
 import time
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
-from typing import cast
+from typing import TYPE_CHECKING, cast
 
 from pinch.agent.fetcher import Fetcher
 from pinch.agent.metadata_client import MetadataClient
@@ -20,11 +20,13 @@ from pinch.ipc.settings import AgentSettings
 from pinch.model.manifest import File, Manifest, PageMissingError
 from pinch.model.placement import ClusterMap
 from pinch.model.protocol import RENEWAL_INTERVAL_SECONDS, Admission, Renewal
-from pinch.predictors.base import Context
-from pinch.predictors.ensemble import PREDICTOR_NAMES, Ensemble
 from pinch.scheduler.budget import Budget
 from pinch.scheduler.limit import BlockSet, resolve_max_fetch
 from pinch.scheduler.scheduler import Scheduler
+from pinch.transport.connection import Connection
+
+if TYPE_CHECKING:
+    from pinch.predictors.ensemble import Ensemble
 
 FILE_CACHE_SIZE = 256
 DIRECTORY_CACHE_SIZE = 64
@@ -80,26 +82,33 @@ class Session:
         self.get_file = functools.lru_cache(FILE_CACHE_SIZE)(self._get_file)
         self._load_directory = functools.lru_cache(DIRECTORY_CACHE_SIZE)(self._load_directory_pages)
         self.traces = TraceExchange(self, services, run_id)
+
+    @functools.cached_property
+    def predictors(self) -> "Ensemble":
+        """The analysis starts without waiting for these imports."""
+        from pinch.predictors.base import Context
+        from pinch.predictors.ensemble import PREDICTOR_NAMES, Ensemble
+
+        services = self._services
         context = Context(
             self.manifest,
             self.traces.library,
             services.scheduler,
-            file_id_base,
+            self.file_id_base,
             services.record.report_predictor_error,
         )
-        self.predictors = Ensemble(context, PREDICTOR_NAMES if settings.is_prefetch_enabled else ())
+        return Ensemble(context, PREDICTOR_NAMES if services.settings.is_prefetch_enabled else ())
 
     @property
     def distinct_bytes(self) -> int:
         return max(self.read_blocks.size, self.blocked_bytes)
 
-    def start(self, admission: Admission) -> None:
+    def start(self, admission: Admission, connections: list[Connection]) -> None:
         services = self._services
         services.start_task(self._renew_registration())
         services.start_task(self._follow_map())
         if admission.is_crowded:
             services.fetcher.sharing.start_relaying(time.monotonic())
-        connections = services.fetcher.open_connections(self.cluster_map)
         if not services.settings.is_prefetch_enabled:
             return
         self.traces.library.add_summaries(admission.traces)

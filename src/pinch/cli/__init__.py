@@ -1,7 +1,6 @@
 """The `pinch` command. Each subcommand is the `command` attribute of one public module, imported on use."""
 
 import gc
-import os
 import sys
 
 from pinch.errors import PinchError
@@ -10,10 +9,9 @@ from pinch.errors import PinchError
 def main() -> None:
     if sys.argv[1:2] == ["run"]:
         gc.disable()  # Until the imports are done.
-        from pinch.launcher.agents import fork_spare_agent
+        from pinch.launcher.spare_agent import fork_spare_agent
 
-        if len(os.sched_getaffinity(0)) > 1:  # On one core, importing modules twice only costs time.
-            fork_spare_agent()
+        fork_spare_agent()
     from pinch.cli._group import group
 
     try:

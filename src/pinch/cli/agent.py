@@ -9,14 +9,8 @@ import msgspec
 from pinch.errors import UnavailableError
 from pinch.ipc.messages import Done
 from pinch.model.names import format_size, parse_size
-from pinch.shared_agent.protocol import (
-    GetStatus,
-    Status,
-    StatusReply,
-    Stop,
-    call_shared_agent,
-    connect_to_shared_agent,
-)
+from pinch.shared_agent.address import connect_to_shared_agent
+from pinch.shared_agent.protocol import GetStatus, Status, StatusReply, Stop, call_shared_agent
 
 
 @click.group()

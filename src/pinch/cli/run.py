@@ -9,11 +9,11 @@ import click
 import msgspec
 
 from pinch.agent.identity import create_trace_query
-from pinch.config import load_client_config
 from pinch.errors import PinchError, UsageError
 from pinch.ipc.messages import Failure, Report
 from pinch.ipc.settings import DEFAULT_STALL_TIMEOUT_SECONDS, AgentSettings
 from pinch.launcher.run import DATA_PLACEHOLDER, launch_run
+from pinch.launcher.spare_agent import load_config_once
 from pinch.model.names import parse_reference, parse_size
 from pinch.reports.history import record_run
 from pinch.scheduler.limit import resolve_max_fetch
@@ -84,7 +84,7 @@ def command(
         budget_bytes = None if cache_budget is None else parse_size(cache_budget)
         query = create_trace_query(list(analysis))
         settings = AgentSettings(
-            load_client_config(), query, budget_bytes, max_fetch, stall_timeout, not no_prefetch
+            load_config_once(), query, budget_bytes, max_fetch, stall_timeout, not no_prefetch
         )
         report = launch_run(settings, reference, list(analysis), not no_mount, mount_path, output_directory)
     except PinchError as error:

@@ -8,18 +8,17 @@ instead of the owner's.
 import contextlib
 import os
 import socket
-import struct
 from collections.abc import Callable, Sequence
 
 import msgspec
 
+from pinch.ipc.credentials import is_same_user as is_same_user
 from pinch.ipc.messages import MAX_MESSAGE_BYTES, encode_packet
 from pinch.ipc.settings import AgentSettings
 
 # Of these messages, the readers' messages and the shared memory. A shared agent may be another installation.
 PROTOCOL_VERSION = 2
 MAX_DESCRIPTOR_COUNT = 3
-CREDENTIALS = struct.Struct("iII")
 
 
 class Launch(msgspec.Struct, tag=True):
@@ -61,16 +60,6 @@ def create_listener(address: str) -> socket.socket:
         raise
     listener.listen(socket.SOMAXCONN)
     return listener
-
-
-def get_peer_credentials(connection: socket.socket) -> tuple[int, int, int]:
-    """Return the process, user and group IDs."""
-    return CREDENTIALS.unpack(connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, CREDENTIALS.size))
-
-
-def is_same_user(connection: socket.socket) -> bool:
-    """An abstract socket has no file permissions, so both ends must ask."""
-    return get_peer_credentials(connection)[1] == os.geteuid()
 
 
 def receive_launch(owner: socket.socket) -> tuple[Launch | None, list[int]]:

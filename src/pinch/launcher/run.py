@@ -59,7 +59,7 @@ def launch_run(
             command, environment, earlier_pids, lambda: interrupt_reads(channel)
         )
         if mount is not None:
-            mount.close(orphan_pids)  # Saving what was written may read the version.
+            mount.detach(orphan_pids)  # Saving what was written may read the version.
         report = finish_agent(address, exit_status)
     report.version, report.manifest_digest = version.label, version.manifest_digest
     if mount is not None:

@@ -25,7 +25,7 @@ MAX_DESCENDANT_COUNT = 10_000  # So that a Detach fits into one packet.
 
 
 class Mount:
-    """Create it, call `serve` once the version is known, and `close` before the agent finishes.
+    """Create it, call `serve` once the version is known, and `detach` before the agent finishes.
 
     `standalone_agent` is the agent of `pinch mount`, which the server keeps running if its owner is killed.
     Raises AdmissionError if this machine cannot mount, and UsageError if a directory is unusable.
@@ -43,7 +43,8 @@ class Mount:
         self._agent_address = agent_address
         self._settings = settings
         self._agent_connection = standalone_agent and standalone_agent.connection
-        self._is_serving = self._is_detached = False
+        self._is_serving = False
+        self._is_detached: bool | None = None  # Whether the server outlives `detach`. None before that.
         self._output = OutputDirectory(output_directory, mount_path)
         keeps_directory = mount_path is not None and os.path.lexists(mount_path)
         self._write_failure = mmap.mmap(-1, MAX_FAILURE_BYTES)  # Shared with the server.
@@ -65,19 +66,22 @@ class Mount:
         """Make a standalone server exit once all readers other than `sender_pid` have exited."""
         self.server.send(encode_packet(Stop(sender_pid)))
 
-    def close(self, descendant_pids: list[int] | None = None) -> None:
+    def detach(self, descendant_pids: list[int]) -> None:
         """Save what was written and unmount. Further calls do nothing.
 
         While `descendant_pids` or a standalone mount's readers run, the mount stays, read-only.
         """
-        if self._exit_status is not None:
-            return
-        if self._is_serving:
-            self.server.send(
-                encode_packet(Detach((descendant_pids or [])[:MAX_DESCENDANT_COUNT], os.getppid()))
-            )
+        if self._is_serving and self._is_detached is None:
+            self._is_detached = False
+            self.server.send(encode_packet(Detach(descendant_pids[:MAX_DESCENDANT_COUNT], os.getppid())))
             with contextlib.suppress(ConnectionError):
                 self._is_detached = bool(self.server.connection.recv(1))
+
+    def close(self) -> None:
+        """Detach, and wait for the exit of a server that has no readers. Further calls do nothing."""
+        if self._exit_status is not None:
+            return
+        self.detach([])
         self._exit_status = 0 if self._is_detached else self.server.stop()
         # The guard process removes a standalone mount, once its readers have exited.
         if self._exit_status and not (self._agent_connection and self._is_serving):
@@ -143,6 +147,7 @@ class Mount:
                     lifetime.serve_standalone()
                 elif not lifetime.serve_run():  # The analysis may have found no files.
                     os._exit(os.EX_UNAVAILABLE)
+                owner.close()  # The exit would close it only after freeing the memory.
                 os._exit(0)
         self.point.remove()
 

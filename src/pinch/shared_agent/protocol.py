@@ -9,14 +9,12 @@ from collections.abc import Sequence
 from typing import TypeVar
 
 import msgspec
-from blake3 import blake3
 
 from pinch.errors import UnavailableError
-from pinch.ipc.launch import AgentHandle, Launch, is_same_user
+from pinch.ipc.launch import AgentHandle, Launch
 from pinch.ipc.messages import MAX_MESSAGE_BYTES, Done, Failure, Message, encode_packet
+from pinch.shared_agent.address import connect_to_shared_agent as connect_to_shared_agent
 
-# A job's cgroup and lifetime are its own, so it uses no agent from outside, and lends its agent to nobody.
-SCOPE_VARIABLES = ("PINCH_CACHE_DIR", "SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID", "JOB_ID")
 REPLY_TIMEOUT_SECONDS = 30
 
 
@@ -55,23 +53,8 @@ Reply = Done | Failure | StatusReply
 ExpectedReply = TypeVar("ExpectedReply", bound=Reply)
 
 
-def get_address() -> str:
-    values = [os.path.normpath(os.environ.get(name, "")) for name in SCOPE_VARIABLES]
-    return f"pinch-agent-{os.geteuid()}-{blake3(ascii(values).encode()).hexdigest(8)}"
-
-
 def get_pinch_variables() -> dict[bytes, bytes]:
     return {name: value for name, value in os.environb.items() if name.startswith(b"PINCH_")}
-
-
-def connect_to_shared_agent() -> socket.socket | None:
-    connection = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
-    connection.settimeout(None)
-    # Any user can bind an abstract address, and a Launch holds a token.
-    if connection.connect_ex("\0" + get_address()) == 0 and is_same_user(connection):
-        return connection
-    connection.close()
-    return None
 
 
 def launch_shared_run(

@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from pinch.agent.process import run_agent
+from pinch.agent.lifetime import run_agent
 from pinch.agent.resources import get_memory_limit
 from pinch.agent.scratch import (
     ScratchFile,
@@ -23,16 +23,11 @@ from pinch.agent.scratch import (
     get_default_memory_bytes,
 )
 from pinch.errors import AdmissionError, PinchError, UsageError
-from pinch.ipc.launch import (
-    MAX_DESCRIPTOR_COUNT,
-    PROTOCOL_VERSION,
-    Launch,
-    create_listener,
-    get_peer_credentials,
-    is_same_user,
-)
+from pinch.ipc.credentials import get_peer_credentials, is_same_user
+from pinch.ipc.launch import MAX_DESCRIPTOR_COUNT, PROTOCOL_VERSION, Launch, create_listener
 from pinch.ipc.messages import MAX_MESSAGE_BYTES, Done, Failure, encode_packet
 from pinch.model.digest import BLOCK_BYTES
+from pinch.shared_agent.address import get_address
 from pinch.shared_agent.cache import Lease
 from pinch.shared_agent.layout import create_layout
 from pinch.shared_agent.protocol import (
@@ -43,7 +38,6 @@ from pinch.shared_agent.protocol import (
     Status,
     StatusReply,
     Stop,
-    get_address,
 )
 from pinch.shared_agent.store import BlockStore, Lane
 from pinch.system.child import Child
@@ -77,7 +71,8 @@ class Supervisor:
         self._selector.register(self._listener, selectors.EVENT_READ, self._accept_client)
         self._stop_requester: socket.socket | None = None
         self._is_terminating = False
-        importlib.import_module("pinch.agent.agent")  # Once for all runs.
+        for name in ("agent.agent", "agent.inference", "predictors.ensemble"):
+            importlib.import_module(f"pinch.{name}")  # Once for all runs.
 
     def serve_clients(self) -> None:
         """Return after a Stop, or after SIGTERM or SIGHUP once there is no run."""

@@ -1,0 +1,25 @@
+"""At the end of a run the agent frees the arena, which processes that outlive the analysis still map."""
+
+import os
+
+from pinch.ipc.arena import ArenaReader, ArenaWriter
+from pinch.model.digest import BLOCK_BYTES, hash_block
+
+
+def test_discarded_slots_are_freed_and_never_read():
+    writer = ArenaWriter(4)
+    reader = ArenaReader(writer.descriptor, 4)
+    block = os.urandom(BLOCK_BYTES)
+    for slot in range(3):
+        writer.write_block(slot, slot, block, hash_block(block))
+    allocated_bytes = os.fstat(writer.descriptor).st_blocks * 512
+
+    def copy_during_discard(pieces):
+        writer.discard_slots(range(1, 3))
+        assert os.fstat(writer.descriptor).st_blocks * 512 == allocated_bytes - 2 * BLOCK_BYTES
+        return b"".join(pieces)
+
+    assert reader.copy_range(0, BLOCK_BYTES, 1, copy_during_discard) is None
+    writer.write_block(3, 3, block, hash_block(block))  # A transfer that was in flight.
+    blocks = [reader.copy_range(0, key * BLOCK_BYTES, BLOCK_BYTES, b"".join) for key in range(4)]
+    assert blocks == [block, None, None, None]
