@@ -17,6 +17,7 @@ import msgspec
 from pinch.errors import UsageError
 from pinch.model.digest import CHUNK_BYTES
 from pinch.model.manifest import MAX_FILE_BYTES, MAX_PATH_BYTES
+from pinch.system.linux import F_GET_SEALS
 
 TIMESTAMP_TICK_SECONDS = 0.02
 # The start of every token, which is {"alg":"EdDSA"} and {"r":" in Base64, and a part of credentials.json.
@@ -158,7 +159,7 @@ def _are_writes_tracked(descriptor: int) -> bool:
     The first write through a new mapping does, except on tmpfs. journal/publishing.md has the measurements.
     """
     with contextlib.suppress(OSError):
-        fcntl.fcntl(descriptor, fcntl.F_GET_SEALS)  # Only tmpfs and hugetlbfs support it.
+        fcntl.fcntl(descriptor, F_GET_SEALS)  # Only tmpfs and hugetlbfs support it.
         return False
     try:
         # A lease break sends SIGIO, which is fatal by default. SIGURG is ignored.

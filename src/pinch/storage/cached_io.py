@@ -5,6 +5,7 @@ import errno
 import os
 from pathlib import Path
 
+from pinch.system.linux import RWF_NOWAIT
 from pinch.system.synchronizer import get_filesystem_type
 
 _SYS_OPENAT2 = 437  # The same on every architecture that Python supports, except MIPS.
@@ -19,7 +20,7 @@ _syscall.argtypes = (ctypes.c_long, ctypes.c_long, ctypes.c_char_p, ctypes.c_voi
 class CachedIO:
     def __init__(self, directory: Path) -> None:
         # tmpfs has no disk to wait for, and rejects RWF_NOWAIT.
-        self._read_flags = 0 if get_filesystem_type(directory) == "tmpfs" else os.RWF_NOWAIT
+        self._read_flags = 0 if get_filesystem_type(directory) == "tmpfs" else RWF_NOWAIT
 
     def open_file(self, path: str) -> int:
         """Any failure, such as a kernel before Linux 5.12, is left for a blocking `open` to classify."""
@@ -32,6 +33,8 @@ class CachedIO:
         try:
             if os.preadv(descriptor, (buffer,), offset, self._read_flags) == len(buffer):
                 return
+        except NotImplementedError:  # conda's builds of Python take no flags.
+            pass
         except OSError as error:
             if error.errno != errno.EOPNOTSUPP:
                 raise

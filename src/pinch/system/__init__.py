@@ -1,1 +1,1 @@
-"""Operating-system services: durable files, locks and the allocator."""
+"""Operating-system services: durable files, locks, processes, system calls and the allocator."""

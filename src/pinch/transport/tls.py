@@ -1,9 +1,10 @@
-"""TLS 1.3 contexts. Workers have little memory, so this module imports only the standard library."""
+"""TLS 1.3 contexts. Workers have little memory, so this module imports no other library."""
 
 import ipaddress
-import os
 import ssl
 from pathlib import Path
+
+from pinch.system.linux import create_memory_file
 
 
 def requires_tls(host: str) -> bool:
@@ -34,7 +35,7 @@ def create_server_context(certificate_file: Path, key_file: Path) -> ssl.SSLCont
 
 def create_server_context_from_pem(certificate_and_key_pem: str) -> ssl.SSLContext:
     """OpenSSL loads keys only from files, so this one passes through a file that exists only in memory."""
-    with open(os.memfd_create("pinch-key"), "w") as file:
+    with open(create_memory_file("pinch-key"), "w") as file:
         print(certificate_and_key_pem, file=file, flush=True)
         path = Path(f"/proc/self/fd/{file.fileno()}")
         return create_server_context(path, path)

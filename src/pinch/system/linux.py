@@ -1,0 +1,34 @@
+"""Linux calls and constants that conda's builds of Python lack, since they are compiled for glibc 2.17.
+
+Every process imports this module, so it imports ctypes only on those builds.
+"""
+
+import os
+
+F_GET_SEALS = 1034
+RWF_NOWAIT = 8
+TCP_NOTSENT_LOWAT = 25
+
+_MFD_CLOEXEC = 1
+_SYS_PIDFD_OPEN = 434  # The same on every architecture that Python supports, except MIPS.
+
+
+def create_memory_file(name: str) -> int:
+    if hasattr(os, "memfd_create"):
+        return os.memfd_create(name)
+    return _call_libc("memfd_create", name.encode(), _MFD_CLOEXEC)
+
+
+def open_pidfd(pid: int) -> int:
+    if hasattr(os, "pidfd_open"):
+        return os.pidfd_open(pid)
+    return _call_libc("syscall", _SYS_PIDFD_OPEN, pid, 0)
+
+
+def _call_libc(name: str, *arguments: int | bytes) -> int:
+    import ctypes
+
+    result: int = ctypes.CDLL(None, use_errno=True)[name](*arguments)
+    if result < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return result
