@@ -61,7 +61,6 @@ class Fetcher:
         self._retry_times: dict[Transfer, float] = {}
         self._retry_budget = TokenBucket(MAX_RETRY_BLOCKS, RETRY_BLOCKS_PER_SECOND)
         self._latency_seconds = 0.05
-        self.n=0
         self._check_time: float | None = None
 
     def open_connections(self, cluster_map: ClusterMap) -> list[Connection]:
@@ -71,7 +70,6 @@ class Fetcher:
 
     def start_transfer(self, transfer: Transfer) -> None:
         self._transfers[transfer] = None
-        self.n += len(transfer.missing_indexes)
         self.sharing.record_fetch(len(transfer.missing_indexes), transfer.start_time)
         transfer.holders = self.sharing.choose_relays(transfer)
         self._start_attempt(transfer)
@@ -269,11 +267,6 @@ class Fetcher:
                 source.record_failure(now)
         for transfer in sorted(self._transfers, key=lambda transfer: not transfer.is_awaited):
             self._check_transfer(transfer, now, silence_limit, silent_sources)
-        import os
-        if os.environ.get("PX") and not hasattr(self,"px") and self._retry_budget and self.n > 300:
-            from pinch.transport.tls_proxy import start_proxy
-            cs=[c for c in self._sources._connections.values() if c.tls_socket]; k=int(os.environ["PX"])
-            self.px=[start_proxy(cs[i::k]) for i in range(k)]
         self._check_time = None
         if self._transfers:
             self._schedule_check()

@@ -133,17 +133,6 @@ class Connection:
             with contextlib.suppress(OSError):
                 del self._unsent[: self._socket.send(self._unsent)]
 
-    @property
-    def tls_socket(self):
-        return self._socket if self.is_connected and not self._unsent and isinstance(self._socket, ssl.SSLSocket) else None
-
-    def replace_socket(self, connection: socket.socket) -> None:
-        self._loop.remove_reader(self._socket.fileno())
-        self._socket.close()
-        self._socket = connection
-        connection.setblocking(False)
-        self._loop.add_reader(connection.fileno(), self._read, connection)
-
     async def wait_until_settled(self) -> None:
         """Wait until the connection is established or closed."""
         await asyncio.wait([self._connecting])
