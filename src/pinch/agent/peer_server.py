@@ -22,6 +22,7 @@ from pinch.model.chunk_request import (
     format_response_head,
     parse_request_line,
 )
+from pinch.system.linux import TCP_NOTSENT_LOWAT
 from pinch.transport.connection import MAX_HEAD_BYTES, TLS_RECORD_BYTES
 from pinch.transport.sockets import call_when_ready
 from pinch.transport.tls import create_server_context_from_pem
@@ -63,7 +64,7 @@ class PeerServer:
             connection = self._listener.accept()[0]
             connection.setblocking(False)
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
+            connection.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
             connection = self._tls_context.wrap_socket(
                 connection, server_side=True, do_handshake_on_connect=False
             )

@@ -12,6 +12,7 @@ from typing import TypeVar
 
 from pinch.model.access import BLOCK_INDEX_BITS
 from pinch.model.digest import BLOCK_BYTES, BLOCK_SHIFT, DIGEST_BYTES, Buffer, hash_block
+from pinch.system.linux import create_memory_file
 
 HAS_TOTAL_STORE_ORDER = os.uname().machine == "x86_64"
 NO_KEY = -1
@@ -52,7 +53,7 @@ class Arena:
 
 class ArenaWriter(Arena):
     def __init__(self, slot_count: int) -> None:
-        self.descriptor = os.memfd_create("pinch-cache")
+        self.descriptor = create_memory_file("pinch-cache")
         os.ftruncate(self.descriptor, get_data_offset(slot_count) + slot_count * BLOCK_BYTES)
         super().__init__(self.descriptor, slot_count, mmap.ACCESS_WRITE)
         self._keys.cast("B")[:] = b"\xff" * self._keys.nbytes

@@ -27,6 +27,7 @@ from pinch.model.chunk_request import (
     parse_request_line,
 )
 from pinch.storage.reader import BlockRange, ChunkReader, FileIO, MemoryRange
+from pinch.system.linux import TCP_NOTSENT_LOWAT
 from pinch.transport.server import ProtocolFactory
 from pinch.transport.status import get_error_status
 
@@ -89,7 +90,7 @@ class ReadProtocol(asyncio.Protocol):
         connection.setsockopt(
             socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, STALLED_CLIENT_TIMEOUT_MILLISECONDS
         )
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
+        connection.setsockopt(socket.IPPROTO_TCP, TCP_NOTSENT_LOWAT, MAX_UNSENT_BYTES)
         # Under CUBIC, a connection that idles for 0.2 s starts slowly again, and a worker's often do.
         with contextlib.suppress(OSError):
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
