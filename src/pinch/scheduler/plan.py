@@ -11,7 +11,7 @@ from pinch.model.access import Extent, get_block_keys
 PENDING, PINNED, RETIRED = range(3)
 NO_POSITION = -1
 PACE_WINDOW_SECONDS = 0.25
-CREDIT_PER_USED_BLOCK = 2
+CREDIT_PER_USED_BLOCK = 3
 
 
 @dataclass(slots=True)
