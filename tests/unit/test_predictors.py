@@ -17,6 +17,7 @@ SIZES = {
     b"large.bin": 8 << 30,
     **{path: 50 * MIB + index * 123_457 for index, path in enumerate(SUBJECTS)},
     **{b"array/c/%d/%d" % (row, column): 300 * KIB + row for row in range(200) for column in range(8)},
+    **{b"flat/%d.%d" % (row, column): 300 * KIB for row in range(60) for column in range(5)},
     **{b"animals/%b/%b.npy" % (name, name): MIB for name in (b"ada", b"bo", b"cy")},
 }
 MANIFEST = create_manifest(SIZES)
@@ -79,6 +80,10 @@ FIRST_RUNS = {
         "transfer",
         [Read(b"array/c/%d/%d" % (row, column), 0, MIB, 0.003) for row in range(200) for column in (2, 5)],
     ),
+    "rows of a grid in one directory": (
+        "transfer",
+        [Read(b"flat/%d.%d" % (row, column), 0, MIB, 0.003) for row in range(60) for column in range(5)],
+    ),
     "chunk files in reverse listing order": (
         "listing",
         [
@@ -128,6 +133,10 @@ def test_random_reads_cost_no_more_than_without_prefetch(length):
     chunk_cache = LruSimulation(MANIFEST, 2048, PROFILES["wan"], 64).run(reads)
     assert result.stall_seconds <= 1.05 * demand_seconds
     assert result.fetched_blocks <= min(1.1 * chunk_cache.fetched_blocks, 1.5 * result.distinct_blocks)
+
+
+def test_a_loop_over_chunk_files_continues_in_the_next_row():
+    assert simulate(FIRST_RUNS["rows of a grid in one directory"][1], ["transfer"])[0].miss_count < 15
 
 
 def test_paths_are_related_by_numbers_and_by_names():

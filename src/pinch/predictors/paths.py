@@ -2,11 +2,13 @@
 
 import functools
 import re
+from collections.abc import Iterator
 from typing import NamedTuple
 
 from pinch.model.manifest import File, Manifest, join_path
 
 DIGITS = re.compile(rb"(\d+)")
+GRID_NAME = re.compile(rb"((?:c\.)?(?:\d+\.)*)(\d{1,18})\.[1-9]\d*")
 MAX_SEARCHED_CHILD_COUNT = 256
 MAX_NUMBER_DIGITS = 18
 
@@ -97,8 +99,14 @@ def find_next_name(manifest: Manifest, step: Substitution) -> bytes | None:
         return None
     directory, _, name = following.path.rpartition(b"/")
     # Among unpadded numbers, listing order is not the order of the loop.
-    is_numbered = step.new.isdigit() and not step.new.startswith(b"0")
+    is_numbered = (step.new.isdigit() and not step.new.startswith(b"0")) or GRID_NAME.fullmatch(step.new)
     return name if directory == step.directory and not is_numbered else None
+
+
+def iterate_row_starts(name: bytes) -> Iterator[bytes]:
+    """Yield the first two names of the next row of a grid, such as 4.0 and 4.1 after 3.15."""
+    if match := GRID_NAME.fullmatch(name):
+        yield from (b"%b%d.%d" % (match[1], int(match[2]) + 1, column) for column in (0, 1))
 
 
 def shift_path(manifest: Manifest, step: Substitution, path: bytes) -> bytes:

@@ -23,6 +23,7 @@ CLOSE_MISS_COUNT = 4
 MAX_BLOCKS_PER_RUN = BLOCKS_PER_CHUNK // 2
 STREAM_INITIAL_BLOCKS = 3 * BLOCKS_PER_CHUNK
 STREAM_REORDER_COUNT = 8
+DESCENT_BYTES = 4 * CHUNK_BYTES
 
 
 @dataclass(slots=True)
@@ -36,6 +37,7 @@ class RegionPredictor:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._miss_count = 0
+        self._last_stream: tuple[Plan, File, int] | None = None  # With its file and offset.
         self._chunks: OrderedDict[tuple[int, int], ChunkHistory] = OrderedDict()  # By ordinal and index.
         self._files: OrderedDict[bytes, list[File]] = OrderedDict()  # The last files of each kind.
 
@@ -74,11 +76,16 @@ class RegionPredictor:
                 offset = 0
         elif index < 2 or not self._is_dense(file, range(index - 2, index), value):
             return False
+        if self._last_stream is not None:
+            plan, stream_file, stream_offset = self._last_stream
+            # A reader that descends would start the same stream at every miss.
+            if plan.is_active and stream_file == file and 0 <= stream_offset - offset < DESCENT_BYTES:
+                return False
         step = find_substitution(previous.path, file.path) if previous else None
         extents = self._iterate_stream(file, offset, step)
-        return (
-            self._start_plan("stream", extents, STREAM_INITIAL_BLOCKS, STREAM_REORDER_COUNT, value).credit > 0
-        )
+        plan = self._start_plan("stream", extents, STREAM_INITIAL_BLOCKS, STREAM_REORDER_COUNT, value)
+        self._last_stream = plan, file, offset
+        return plan.credit > 0
 
     def _start_fill(self, file: File, index: int, miss_count: int, value: float) -> None:
         blocks = min(count_blocks(file.entry.size - index * CHUNK_BYTES), BLOCKS_PER_CHUNK)

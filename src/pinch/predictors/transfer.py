@@ -23,6 +23,7 @@ from pinch.predictors.paths import (
     find_substitution,
     get_kind,
     is_analogous,
+    iterate_row_starts,
     shift_path,
 )
 from pinch.scheduler.plan import Plan, Prediction
@@ -190,11 +191,18 @@ class TransferPredictor:
         self._plans[prediction.source, depth] = self._context.start_plan(prediction)
 
     def _iterate_loop(self, step: Substitution, template: list[TemplateRead]) -> Iterator[Extent | None]:
-        find_name = functools.partial(find_next_name, self._context.manifest)
+        manifest = self._context.manifest
         current = step
-        while name := (yield from wait_for_pages(find_name, current)):
-            current = Substitution(step.directory, current.new, name)
-            yield from self._iterate_template(step._replace(new=name).apply, template)
+        while True:
+            name = yield from wait_for_pages(functools.partial(find_next_name, manifest), current)
+            names = [name] if name else list(iterate_row_starts(current.new))
+            if not (
+                names and (yield from wait_for_pages(manifest.find_file, join_path(step.directory, names[0])))
+            ):
+                return
+            for name in names:
+                current = Substitution(step.directory, current.new, name)
+                yield from self._iterate_template(step._replace(new=name).apply, template)
 
     def _iterate_template(
         self, substitute: Callable[[bytes], bytes], template: list[TemplateRead]
