@@ -52,4 +52,40 @@ Seconds for the first pass / the second pass.
   and so two round trips, and a fork can copy its lock while it is held. Our buffer ends at the block boundary and
   fills only for consecutive reads, so that index inference still sees the exact offset of every seek.
 - An asynchronous fsspec file system was not built: zarr 3 through a URL was already no slower than on a local path.
-- Loops over many small files are bound by the agent's predictors: 5,000 files cost the reader 0.12 s of CPU.
+
+## The cost of a call
+
+CPU time of the calling thread, with all blocks cached, on a busy machine. Imports are medians of 11, three times
+alternately, after `import numpy`. The other rows are the best of 4 passes in one run each.
+
+| Change | Case | Local | Before | After |
+| --- | --- | --- | --- | --- |
+| The code that starts an agent is imported only without a launcher | `import pinch; pinch.open`, ms | | 35 to 38 | 27 to 29 |
+| `LazyFile` has slots, and one tuple for its buffer | `read(16)`, µs | 0.05 to 0.10 | 0.72 | 0.28 |
+| The same, and `readline` no longer calls `read` | A line, µs | 0.03 to 0.05 | 1.28 | 0.40 |
+| None | Open and read 3 kB, µs | 16 | 22 | 17 |
+| None | `seek` and a read of 4 KiB, µs | 3 | 6 | 6 |
+| None | `seek` and a read of 256 KiB, µs | 14 | 27 | 26 |
+| None | The Zarr store's `get`, µs | 52 to 174 | 11 | 17 |
+| None | fsspec's `cat_file`, µs | 17 | 18 | 21 |
+
+- `msgspec` is 12 ms of the import and `socket` 3. Manifest pages are MessagePack, so the reader needs the former. The
+  first `pinch.open` and `dataset.open` under `pinch run` add 2 to 3 ms on loopback.
+- The code that records failures stays an eager import: with no free descriptor, a late import would itself raise `OSError`.
+- Calls are not the mix's gap. Its analyses make 350 to 24,000 calls on file objects.
+
+## Many small files
+
+5,000 files of 3 kB cost the reader 0.13 s of CPU and the agent 0.9 to 1.6 s, which is the wall time. The agent's profile is
+flat: observing reads 43%, planning and starting fetches 17%, receiving 13%. Each file is one request. Three experiments on
+loopback, three alternating runs each, in seconds:
+
+| Experiment | First pass | Second pass |
+| --- | --- | --- |
+| None | 0.92 to 1.66 | 0.28 to 0.37 |
+| A request for a page does not wait for the access logs to be consumed | 0.93 to 1.33 | 0.16 to 0.37 |
+| No loop plan for a one-block file that the listing predicted | 1.06 to 1.22 | 0.33 to 0.36 |
+| Repeated reads are dropped from batches over 16 records, not 96 | 0.96 to 1.23 | 0.10 to 0.16 |
+
+None was kept. The first two are within the noise. The third removes more repeats from traces, and was not tried on the
+mix. The first pass would need requests for several chunks, and predictors that take a run of files as one access.

@@ -170,6 +170,12 @@ def test_refusal_is_no_failure_once_other_options_are_admitted(cluster, name, tm
     assert (result.returncode, result.stdout) == (0, f"0 {FILE_BYTES}\n"), result.stderr
 
 
+def test_admission_of_another_dataset_withdraws_no_refusal(cluster, name, study, tmp_path):
+    body = "count_bytes({'cache_budget': '1kB'}); import pinch; pinch.open(sys.argv[2])"
+    result = run_script(cluster, create_script(body), tmp_path, name, study)
+    assert result.returncode == 75, result.stderr
+
+
 def test_spawned_workers_that_open_on_import_do_not_end_the_run(cluster, name, tmp_path):
     code = """
         import multiprocessing, sys, pinch

@@ -29,7 +29,7 @@ class Attachment:
 
     def forget_parent(self) -> None:
         self.lock = threading.RLock()
-        self.refused_options: AgentOptions | None = None
+        self.refused_options: dict[str, AgentOptions] = {}  # By reference.
 
 
 _attachment = Attachment()
@@ -61,8 +61,8 @@ def open_reader_with_retries(reference: str, options: AgentOptions) -> VersionRe
         except (UnavailableError, FormatError, AdmissionError) as error:
             is_refusal = isinstance(error, AdmissionError)
             if is_refusal:
-                _attachment.refused_options = _attachment.refused_options or options
-            if failures.record_failure(error, "refusal" if is_refusal else ""):
+                _attachment.refused_options.setdefault(reference, options)
+            if failures.record_failure(error, reference if is_refusal else ""):
                 raise
             # A notebook's user can repeat the call with other options.
             if is_refusal and exit_hook.is_kernel and failures.is_service_process():
@@ -72,9 +72,9 @@ def open_reader_with_retries(reference: str, options: AgentOptions) -> VersionRe
                 failures.print_waiting_notice(error, main_pid := find_main_pid())
             failures.pause_or_exit(error, main_pid, OPEN_RETRY_SECONDS)
         else:
-            if _attachment.refused_options not in (None, options):  # The script has handled the refusal.
-                _attachment.refused_options = None
-                failures.withdraw_failure("refusal")
+            # Other options mean that the script has handled the refusal.
+            if _attachment.refused_options.pop(reference, options) != options:
+                failures.withdraw_failure(reference)
             return reader
 
 
@@ -106,7 +106,7 @@ def connect_to_agent(reference: str, options: AgentOptions) -> AgentClient:
             # Outside a launcher, this process may have outlived the one that owned the agent.
             if failures.is_under_launcher():
                 raise
-    # Under `pinch run`, this import would add half to the time of the first `pinch.open`.
+    # Under `pinch run`, this import would add a third to the time of the first `pinch.open`.
     from pinch.client.script_run import attach_to_script_run
 
     return attach_to_script_run(reference, options)

@@ -20,7 +20,8 @@ from pinch.client.reader import AgentClient
 from pinch.client.script_record import AgentStarted, Failed, find_record
 from pinch.config import load_client_config
 from pinch.ipc.channel import finish_agent
-from pinch.ipc.launch import AgentHandle, Launch, is_same_user
+from pinch.ipc.credentials import is_same_user
+from pinch.ipc.launch import AgentHandle, Launch
 from pinch.ipc.messages import AGENT_ADDRESS_VARIABLE
 from pinch.ipc.settings import AgentSettings
 from pinch.reports.history import record_run
