@@ -4,6 +4,7 @@ The record is a memory file of the main process (exit_hook.py), so it outlasts t
 """
 
 import contextlib
+import fcntl
 import os
 from typing import NamedTuple
 
@@ -40,7 +41,8 @@ class ScriptRecord(NamedTuple):
         line = b"\n%b\n" % msgspec.json.encode(entry)
         try:
             if self.pid == os.getpid():  # This needs no free descriptor.
-                os.pwritev(self.descriptor, [line], 0, os.RWF_APPEND)
+                fcntl.fcntl(self.descriptor, fcntl.F_SETFL, os.O_APPEND)
+                os.write(self.descriptor, line)
             else:
                 with open(f"/proc/{self.pid}/fd/{self.descriptor}", "ab", buffering=0) as file:
                     file.write(line)

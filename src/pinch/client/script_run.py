@@ -26,6 +26,7 @@ from pinch.ipc.messages import AGENT_ADDRESS_VARIABLE
 from pinch.ipc.settings import AgentSettings
 from pinch.reports.history import record_run
 from pinch.shared_agent.protocol import launch_shared_run
+from pinch.system.linux import open_pidfd
 
 # By process ID, since a fork inherits the table and owns no agent.
 _owned_agents: dict[int, tuple[AgentStarted, AgentHandle]] = {}
@@ -60,7 +61,7 @@ def start_agent(main_pid: int, reference: str, options: dict[str, Any]) -> Agent
         **{name: value for name, value in options.items() if value is not None},
     )
     launch, start = Launch(settings, reference), AgentStarted(get_tree_address(main_pid), time.time())
-    pidfds = [] if is_main else [os.pidfd_open(main_pid)]
+    pidfds = [] if is_main else [open_pidfd(main_pid)]
     try:
         if shared := launch_shared_run(launch, start.address, pidfds):
             agent = shared[0]
