@@ -11,6 +11,7 @@ from pinch.agent.resources import get_memory_limit
 from pinch.errors import AdmissionError
 from pinch.model.names import format_size
 from pinch.scheduler.budget import MIN_BUDGET_BYTES, Budget, divide_budget
+from pinch.system.linux import F_GET_SEALS
 
 MAX_DEFAULT_MEMORY_BYTES = 2 << 30
 # The tables of a disk tier this many times the memory take an eighth of that memory.
@@ -63,7 +64,7 @@ def get_free_bytes(descriptor: int) -> int:
 
 def is_in_memory(descriptor: int) -> bool:
     try:
-        fcntl.fcntl(descriptor, fcntl.F_GET_SEALS)  # Only tmpfs and hugetlbfs have seals.
+        fcntl.fcntl(descriptor, F_GET_SEALS)  # Only tmpfs and hugetlbfs have seals.
     except OSError:
         return False
     return True

@@ -12,6 +12,7 @@ from pinch.ipc.access_log import LOG_BYTES, AccessLog, Record
 from pinch.ipc.credentials import is_same_user
 from pinch.ipc.messages import MAX_MESSAGE_BYTES, Greeting, Reply, Request, decode_request, encode_packet
 from pinch.scheduler.budget import Budget
+from pinch.system.linux import create_memory_file
 
 MAX_MESSAGES_PER_EVENT = 64
 
@@ -59,7 +60,7 @@ class ReaderServer:
         self._on_request = on_request
         self._on_disconnect = on_disconnect
         self._loop = asyncio.get_running_loop()
-        log_descriptor = os.memfd_create("pinch-access-logs")
+        log_descriptor = create_memory_file("pinch-access-logs")
         log_count = budget.log_bytes // LOG_BYTES
         os.ftruncate(log_descriptor, log_count * LOG_BYTES)
         self._log_memory = memoryview(mmap.mmap(log_descriptor, 0))
