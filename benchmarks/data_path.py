@@ -1,4 +1,4 @@
-"""Measure fetch rate, hits, writes, launch, memory and publish rate: python -m benchmarks.data_path."""
+"""Measure fetch rate, hits, mappings, writes, launch and memory: python -m benchmarks.data_path."""
 
 import argparse
 import json
@@ -15,7 +15,7 @@ from benchmarks.emulated_link import CLUSTER_ADDRESS, create_link
 from benchmarks.mix import MIB, build_environment
 
 PROBES = Path(__file__).with_name("data_path_probes.py")
-FIGURES = ("fetch", "hits", "writes", "launch", "memory")
+FIGURES = ("fetch", "hits", "mappings", "writes", "launch", "memory")
 
 
 def measure_figures(options: argparse.Namespace, directory: Path) -> None:

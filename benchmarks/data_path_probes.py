@@ -65,6 +65,37 @@ def measure_hits(source: str) -> dict[str, float]:
     return figures
 
 
+def measure_mappings(source: str) -> dict[str, float]:
+    """Time page faults whose blocks are in Pinch's cache, and not in the mount's page cache."""
+    path = os.environ["PINCH_DATA"] + "/data.bin"
+    generator = random.Random(1)
+    scattered = [start + generator.randrange(4096) for start in range(0, HOT_BYTES - MIB, 256 << 10)]
+    generator.shuffle(scattered)
+    patterns = {
+        "8 B value": (scattered, 8),
+        "69 kB window": (scattered, 69_300),
+        "1 MiB window": (generator.sample(range(0, HOT_BYTES, 2 * MIB), HOT_BYTES // (2 * MIB)), MIB),
+        "1 MiB of a scan": (range(0, HOT_BYTES, MIB), MIB),
+    }
+    figures = {}
+    with open(path, "rb") as mounted, open(source, "rb") as local:
+        assert mounted.read(HOT_BYTES) == local.read(HOT_BYTES)
+        for pattern, (offsets, length) in patterns.items():
+            checksums = set()
+            for name, file in (("local", local), ("mount", mounted)):
+                seconds = []
+                for _ in range(9):
+                    os.posix_fadvise(mounted.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                    with mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as mapping:
+                        start_time = time.perf_counter()
+                        samples = [mapping[offset : offset + length : 1024] for offset in offsets]
+                        seconds.append((time.perf_counter() - start_time) / len(offsets))
+                    checksums.add(zlib.crc32(b"".join(samples)))
+                figures[f"{name} {pattern}, us"] = statistics.median(seconds) * 1e6
+            assert len(checksums) == 1
+    return figures
+
+
 def measure_writes(source: str) -> dict[str, float]:
     """Write through the mount, and into a directory on the output directory's file system."""
     block = os.urandom(MIB)

@@ -17,6 +17,7 @@ from pinch.mount.threads import LeaderPool
 CLONE_FILES = 0x400
 MAX_ADVICE_BYTES = 128 << 10  # The kernel ignores the rest of a longer range.
 IDLE_SECONDS = 0.02  # An open file makes `fusermount3 -u` fail, so it is closed soon after its last use.
+MAX_PATH_BYTES = 4096
 
 
 @dataclass(slots=True)
@@ -32,6 +33,7 @@ class Readahead:
         self._files: dict[int, OpenFile] = {}
         self._lock = threading.Lock()
         self._advice_lock = threading.Lock()
+        self._opener: socket.socket | None = None
 
     def request_pages(self, node_id: int, path: bytes, start: int, end: int) -> None:
         """Make the kernel request the absent pages of a range, if the file can be opened."""
@@ -62,30 +64,30 @@ class Readahead:
             return self._files[node_id]
 
     def _open_path(self, path: bytes) -> int | None:
-        """Open `path` in a thread with its own, nearly empty descriptor table.
+        if self._opener is None:
+            self._opener, connection = socket.socketpair(type=socket.SOCK_SEQPACKET)
+            threading.Thread(target=self._serve_opens, args=[connection], daemon=True).start()
+        self._opener.send(path[:MAX_PATH_BYTES])
+        descriptors = socket.recv_fds(self._opener, 1, 1)[1]
+        return descriptors[0] if descriptors else None
+
+    def _serve_opens(self, connection: socket.socket) -> None:
+        """Open paths in a thread with its own, nearly empty descriptor table.
 
         Otherwise a server killed meanwhile would keep /dev/fuse open, and wait forever for its own reply.
         """
-
-        def send_descriptor() -> None:
-            self._threads.thread_ids.add(threading.get_native_id())
-            if not libc.unshare(CLONE_FILES):
-                os.closerange(3, sender.fileno())
-                os.closerange(sender.fileno() + 1, os.sysconf("SC_OPEN_MAX"))
-            with contextlib.suppress(OSError):
+        self._threads.thread_ids.add(threading.get_native_id())
+        if not libc.unshare(CLONE_FILES):
+            os.closerange(0, connection.fileno())
+            os.closerange(connection.fileno() + 1, os.sysconf("SC_OPEN_MAX"))
+        while path := connection.recv(MAX_PATH_BYTES):
+            try:
                 descriptor = os.open(path, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK)
-                socket.send_fds(sender, [b"\0"], [descriptor])
+            except OSError:
+                connection.send(b"\0")
+            else:
+                socket.send_fds(connection, [b"\0"], [descriptor])
                 os.close(descriptor)
-            self._threads.thread_ids.remove(threading.get_native_id())
-            sender.shutdown(socket.SHUT_WR)
-
-        receiver, sender = socket.socketpair()
-        with receiver, sender:
-            thread = threading.Thread(target=send_descriptor, daemon=True)
-            thread.start()
-            descriptors = socket.recv_fds(receiver, 1, 1)[1]
-            thread.join()
-        return descriptors[0] if descriptors else None
 
     def _close_idle_files(self) -> None:
         while True:
