@@ -65,7 +65,8 @@ between 44 and 97. The target of 1 s is met when a replica gets a core, and not 
 The first queue never refused anything. Of 6,000 runs in 4 s, 4,122 timed out, and admissions took 18 s even afterwards.
 The real queue was the kernel's: uvloop accepts one connection for each iteration of its loop, so a busy replica accepted
 slowly, and then completed handshakes for clients that had left. With 16 accepts an iteration, and closed connections
-skipped, 466 timed out and recovery was immediate. That burst is 5 to 10 times the capacity, and was not run again.
+skipped, 466 timed out and recovery was immediate. That burst is 5 to 10 times the capacity, and was not run again
+until [release-review.md](release-review.md).
 
 - A refused worker stays on its connection and hedges later, because a handshake costs more than a refusal.
 - Retry-After spaces retries at 200 a second. Its first cap, 30 s, left replicas idle; it is 10 s.

@@ -3,9 +3,9 @@
 ## Reading outside the agent
 
 `ls` and `cat` read through the agent. It loads manifest pages a few at a time, fetches in one process (422 MB/s on
-`wan` when this was decided) and records a trace of the copy. `diff`, `export` and `verify` instead fetch whole chunks
-with the administrators' HTTP client, 64 pages at a time, and share the publisher's process pool. The cost is a second,
-smaller failover loop (`datasets/fetcher.py`). It has timeouts instead of hedging: a paused node cost one export 5 s.
+`wan` when this was decided) and records a trace of the copy. `diff`, `export` and `verify` instead fetch whole chunks,
+64 pages at a time, and share the publisher's process pool. They first had a failover loop of their own, with timeouts
+instead of hedging: a paused node cost one export 5 s. They now use the agent's fetcher ([release-review.md](release-review.md)).
 
 ## Diff
 

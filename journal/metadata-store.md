@@ -87,7 +87,8 @@ latest one. Recovery after a round's last fault took at most 8.3 s. The test sui
 deliberate defects, among them recovering from the oldest log, serving as the only voter, and reading
 without a barrier.
 
-Not tested: loss of unsynced data (SIGKILL keeps the page cache), a full disk, and any other etcd version.
+Not tested: loss of unsynced data (SIGKILL keeps the page cache), and a full disk. [release-review.md](release-review.md) has
+other etcd versions.
 
 ## Failures and wrong guesses
 

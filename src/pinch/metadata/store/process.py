@@ -36,7 +36,7 @@ _PR_SET_PDEATHSIG = 1
 _MIN_PATCH_VERSIONS = {"3.4": 16, "3.5": 6}
 _INSTALL_ADVICE = (
     "Install it with `sudo apt-get install etcd-server` on Debian 12 or 13, "
-    "or with `conda install -c conda-forge etcd=3.4.16`."
+    "or with `conda install -c conda-forge 'etcd>=3.4.16,<3.6'`."
 )
 # Inherited ETCD_* and proxy variables would reconfigure etcd.
 _ENVIRONMENT = {"ETCD_UNSUPPORTED_ARCH": "arm64"} if platform.machine() == "aarch64" else {}
