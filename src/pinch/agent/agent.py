@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import socket
+import time
 from collections.abc import Coroutine
 from typing import TYPE_CHECKING
 
@@ -177,7 +178,7 @@ class Agent:
                     )
             case messages.GetPage():
                 self._page_requests.add((reader, request_id))
-                self._services.record.start_stall()
+                self._services.record.start_stall(time.monotonic())
                 self._send_page(reader, request_id, request)
             case messages.Hint():
                 self._add_hints(request)

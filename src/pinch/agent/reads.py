@@ -82,7 +82,7 @@ class ReadTracker:
             record.read_count += 1
             record.miss_count += 1
             record.bytes_read += demand.length
-        record.start_stall()
+        record.start_stall(demand.time)
         self.poll_seconds = MIN_POLL_SECONDS
         miss = self._misses[reader, request_id] = Miss(reader, request_id, demand)
         self._admit_miss(miss)

@@ -38,14 +38,15 @@ class RunRecord:
         self._on_failure = on_failure
         self._start_time = time.monotonic()
         self._stall_count = 0
-        self._stall_start_time = 0.0
+        self._stall_start_time = self._start_time
         self._stall_seconds = 0.0
         self._next_notice_time = 0.0
         self._has_predictor_error = False
 
-    def start_stall(self) -> None:
+    def start_stall(self, start_time: float) -> None:
+        """A busy agent learns of a stall late, so `start_time` is the reader's."""
         if not self._stall_count:
-            self._stall_start_time = time.monotonic()
+            self._stall_start_time = min(max(start_time, self._stall_start_time), time.monotonic())
         self._stall_count += 1
 
     def end_stall(self) -> None:

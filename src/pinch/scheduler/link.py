@@ -9,6 +9,7 @@ MIN_IN_FLIGHT_BLOCKS = 128
 MAX_IN_FLIGHT_BLOCKS = 480
 # Consecutive chunks often share a node, so filling the link takes several round trips' worth of requests.
 IN_FLIGHT_ROUND_TRIPS = 3.5
+MIN_IN_FLIGHT_SECONDS = 0.04  # On a short link, a scan must still reach enough nodes at once.
 SAMPLE_SECONDS = 0.1
 # With less in flight, the delivery rate shows the reader's pace and not the link's.
 SATURATING_BLOCKS = 96
@@ -32,12 +33,8 @@ class LinkEstimate:
     @property
     def max_in_flight_blocks(self) -> int:
         """Enough to fill the link, and little enough that a demand does not queue for long."""
-        return int(
-            min(
-                max(IN_FLIGHT_ROUND_TRIPS * self.round_trip_blocks, MIN_IN_FLIGHT_BLOCKS),
-                MAX_IN_FLIGHT_BLOCKS,
-            )
-        )
+        seconds = max(IN_FLIGHT_ROUND_TRIPS * self.round_trip_seconds, MIN_IN_FLIGHT_SECONDS)
+        return int(min(max(seconds * self.blocks_per_second, MIN_IN_FLIGHT_BLOCKS), MAX_IN_FLIGHT_BLOCKS))
 
     def record_transfer(self, block_count: int, start_time: float, now: float, in_flight_count: int) -> None:
         latency = min(now - start_time, 1)
