@@ -15,13 +15,7 @@ import time
 
 from pinch.mount import kernel
 from pinch.mount.mountpoint import MountPoint
-from pinch.mount.processes import (
-    ProcessSet,
-    ProcessTable,
-    describe_processes,
-    find_descendants,
-    has_fatal_signal,
-)
+from pinch.mount.processes import ProcessSet, ProcessTable, describe_processes, has_fatal_signal
 
 POLL_SECONDS = 0.1
 ROOT_NODE_ID = 1
@@ -82,6 +76,10 @@ def run_guard(mount_point: MountPoint, descriptor: int, agent_address: str | Non
         if line.endswith(b"\n"):
             last_line = line
     mount_point.open_root()
+    # An idle guard process needs none of what these modules import.
+    from pinch.agent.record import print_notice
+    from pinch.mount.descendants import find_descendants
+
     readers = ProcessSet({int(pid): tuple(entry) for pid, entry in json.loads(last_line).items()})
     requests = BlockedRequests(descriptor)
     is_announced = False
@@ -91,8 +89,6 @@ def run_guard(mount_point: MountPoint, descriptor: int, agent_address: str | Non
         if all(map(has_fatal_signal, pids)):
             break
         if not is_announced:
-            from pinch.agent.record import print_notice  # Not earlier, to keep an idle guard small.
-
             is_announced = True
             print_notice(
                 f"{mount_point.directory} has no server, and blocks until these processes exit: "

@@ -6,15 +6,17 @@ import os
 import select
 import socket
 import time
+from collections.abc import Callable
 
 import msgspec
 
 from pinch.agent.record import print_notice
 from pinch.ipc.messages import MAX_MESSAGE_BYTES
+from pinch.mount.descendants import Descendants, kill_descendants
 from pinch.mount.guard import MountGuard, is_standard_error_a_pipe
 from pinch.mount.messages import Detach, Stop
 from pinch.mount.mountpoint import MountPoint, is_mounted
-from pinch.mount.processes import ProcessSet, describe_processes, find_descendants, kill_descendants
+from pinch.mount.processes import describe_processes
 from pinch.mount.server import FuseServer
 
 SAVE_INTERVAL_SECONDS = 1.0
@@ -100,44 +102,30 @@ class MountLifetime:
             self._mount_point.remove()
         return was_mounted
 
-    def _serve_remaining_processes(self, descendant_pids: list[int]) -> None:
+    def _serve_remaining_processes(self, orphan_pids: list[int]) -> None:
         """Serve read-only, beyond the owner's exit, while a reader or a descendant of the analysis runs."""
-        server, descendants = self._server, ProcessSet()
-        for pid in descendant_pids:
-            descendants.add_thread(pid)
-        is_detached, poll_seconds = False, MIN_POLL_SECONDS
-        last_use_time = time.monotonic()
-        while self._is_mounted():
-            if descendant_pids and not descendants.list_running():  # They may have forked before exiting.
-                descendant_pids = find_descendants(self._agent_address)
-                for pid in descendant_pids:
-                    descendants.add_thread(pid)
-            if not descendant_pids and server.readers.seal_if_empty(self._ignored_pids):
-                self._mount_point.remove()
-                break
-            if not is_detached:
-                is_detached = True
-                self._detach_from_owner()
-                server.readers.watch_changes(self._guard.update_readers)
-            had_owner = self._has_owner
-            self._receive_message(poll_seconds)
-            poll_seconds = min(1.2 * poll_seconds, SAVE_INTERVAL_SECONDS)
-            if server.readers.thread_ids or self._list_readers():
-                last_use_time = time.monotonic()
-            if not self._has_owner and (had_owner or time.monotonic() > last_use_time + AGENT_IDLE_SECONDS):
-                last_use_time = time.monotonic()
-                server.recovery.release_agent()
-                server.recovery.is_allowed.set()
-                gc.collect()  # The cache's memory is freed with its last mapping.
-        else:
-            # A new mount may have the directory, and even the device number.
-            if not is_detached and not is_mounted(self._mount_point.directory):
-                self._mount_point.remove()
+        descendants = Descendants(orphan_pids, self._agent_address)
+
+        def is_unused() -> bool:
+            return not descendants.has_running_member() and self._server.readers.seal_if_empty(
+                self._ignored_pids
+            )
+
+        if self._is_mounted() and (orphan_pids or not is_unused()):
+            self._detach_from_owner()
+            self._serve_in_background(is_unused)
+        # After a foreign unmount, a new mount may have the directory and even the device number.
+        elif self._is_mounted() or not is_mounted(self._mount_point.directory):
+            self._mount_point.remove()
         self._guard.stop()
-        if not self._has_owner or server.recovery.has_started_agent:
-            server.recovery.release_agent()
+        if not self._has_owner or self._server.recovery.has_started_agent:
+            self._server.recovery.release_agent()
 
     def _detach_from_owner(self) -> None:
+        with contextlib.suppress(ConnectionError):  # The owner finishes meanwhile.
+            self._owner.send(b"\0", socket.MSG_NOSIGNAL)
+        os.chdir("/")
+        self._server.readers.watch_changes(self._guard.update_readers)
         if pids := self._list_readers():
             print_notice(
                 f"{self._mount_point.directory} stays mounted, read-only, until these processes exit: "
@@ -145,9 +133,25 @@ class MountLifetime:
             )
         if is_standard_error_a_pipe():
             os.dup2(1, 2)  # Standard output is /dev/null.
-        os.chdir("/")
-        with contextlib.suppress(ConnectionError):
-            self._owner.send(b"\0", socket.MSG_NOSIGNAL)
+
+    def _serve_in_background(self, is_unused: Callable[[], bool]) -> None:
+        """Free the cache when the owner has finished, and whenever the mount has been without a reader."""
+        server, poll_seconds = self._server, MIN_POLL_SECONDS
+        release_time = time.monotonic() + AGENT_IDLE_SECONDS
+        while self._is_mounted():
+            if is_unused():
+                self._mount_point.remove()
+                return
+            had_owner = self._has_owner
+            self._receive_message(poll_seconds)
+            poll_seconds = min(1.2 * poll_seconds, SAVE_INTERVAL_SECONDS)
+            if server.readers.thread_ids or self._list_readers():
+                release_time = time.monotonic() + AGENT_IDLE_SECONDS
+            if not self._has_owner and (had_owner or time.monotonic() > release_time):
+                release_time = time.monotonic() + AGENT_IDLE_SECONDS
+                server.recovery.release_agent()
+                server.recovery.is_allowed.set()
+                gc.collect()  # The cache's memory is freed with its last mapping.
 
     def _list_readers(self) -> list[int]:
         return [pid for pid in self._server.readers.list_running() if pid not in self._ignored_pids]

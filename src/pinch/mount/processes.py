@@ -136,22 +136,5 @@ def has_fatal_signal(thread_id: int) -> bool:
     return bool(get_pending_signals(thread_id)[1] & (1 << signal.SIGKILL - 1 | 1 << signal.SIGQUIT - 1))
 
 
-def find_descendants(agent_address: str) -> list[int]:
-    """Return the processes that have inherited the environment of the run with this agent."""
-    from pinch.ipc.messages import AGENT_ADDRESS_VARIABLE  # An idle guard process needs no msgspec.
-
-    entry = os.fsencode(f"{AGENT_ADDRESS_VARIABLE}={agent_address}")
-    return [pid for pid in iterate_pids() if entry in read_process_file(pid, "environ").split(b"\0")]
-
-
-def kill_descendants(agent_address: str) -> None:
-    killed_pids: set[int] = set()
-    while pids := set(find_descendants(agent_address)) - killed_pids:
-        for pid in pids:
-            with contextlib.suppress(ProcessLookupError, PermissionError):
-                os.kill(pid, signal.SIGKILL)
-        killed_pids |= pids
-
-
 def describe_processes(pids: Iterable[int]) -> str:
     return ", ".join(f"{pid} ({read_status(pid).get('Name', 'exited')})" for pid in pids)
