@@ -99,6 +99,7 @@ class MountLifetime:
         if server.retries_failures:
             self._serve_remaining_processes(pids)
         elif was_mounted:
+            self._owner.close()  # It can finish the run while the unmount frees the mapped pages.
             self._mount_point.remove()
         return was_mounted
 

@@ -105,7 +105,7 @@ class AgentRecovery:
             )
 
     def _start_agent(self) -> None:
-        from pinch.client.attachment import spawn_private_agent
+        from pinch.client.script_run import spawn_private_agent
 
         self.has_started_agent = True
         version = self._reader.version
