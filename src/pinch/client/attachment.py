@@ -2,7 +2,6 @@
 
 import os
 import threading
-from typing import TYPE_CHECKING
 
 from pinch import exit_hook
 from pinch.agent.record import print_notice
@@ -12,9 +11,6 @@ from pinch.client.reader import AgentClient, VersionReader
 from pinch.errors import AdmissionError, FormatError, UnavailableError, UsageError
 from pinch.ipc.channel import AgentLostError
 from pinch.ipc.messages import AGENT_ADDRESS_VARIABLE
-
-if TYPE_CHECKING:
-    from pinch.ipc.launch import AgentHandle
 
 OPEN_RETRY_SECONDS = 3
 
@@ -110,9 +106,3 @@ def connect_to_agent(reference: str, options: AgentOptions) -> AgentClient:
     from pinch.client.script_run import attach_to_script_run
 
     return attach_to_script_run(reference, options)
-
-
-def spawn_private_agent() -> "AgentHandle":
-    from pinch.client import script_run
-
-    return script_run.spawn_private_agent()
