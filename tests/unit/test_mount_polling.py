@@ -40,7 +40,7 @@ def test_polling_uses_only_a_cpu_that_nothing_else_needs(
     monkeypatch.setattr(polling.select, "poll", SimulatedPoll)
     monkeypatch.setattr(os, "sched_yield", yield_cpu)
     monkeypatch.setattr(os, "readv", read_request)
-    reader = polling.RequestReader(0)
+    reader = polling.RequestReader(0, lambda: None)
     for _ in range(5000):
         arrival_time = now + 0.002
         assert reader.read_request([]) == 40

@@ -183,14 +183,27 @@ class VersionReader:
         )
 
     def read_into_if_cached(
-        self, file: File, offset: int, destination: memoryview, stream: int
+        self, file: File, offset: int, destination: memoryview, stream: int, peeked_bytes: int = 0
     ) -> int | None:
-        """Like `read_into`, but return None instead of waiting. `destination` is then undefined."""
+        """Like `read_into`, but return None instead of waiting. `destination` is then undefined.
+
+        The first `peeked_bytes` of `destination` are from `peek_into`, and are not copied again.
+        """
         client, length = self.client, min(len(destination), file.entry.size - offset)
         if not 0 < length <= client.max_piece_bytes or file.is_inline or client.arena.failure_flag[0]:
             return None
-        copy = functools.partial(copy_pieces, destination, 0)
+        copy = functools.partial(copy_pieces, destination, 0, skipped_bytes=peeked_bytes)
         return client.read_cached_piece(self._file_id_base + file.ordinal, offset, length, copy, stream)
+
+    def peek_into(self, file: File, offset: int, destination: memoryview) -> int | None:
+        """Like `read_into_if_cached`, but record no access."""
+        length = min(len(destination), file.entry.size - offset)
+        copy = functools.partial(copy_pieces, destination, 0)
+        return (
+            self.client.arena.copy_range(self._file_id_base + file.ordinal, offset, length, copy)
+            if length > 0
+            else None
+        )
 
     def read_into(self, file: File, offset: int, destination: memoryview, stream: int = 0) -> int:
         client = self.client
@@ -237,9 +250,10 @@ class VersionReader:
         self.client.handle_error(error)
 
 
-def copy_pieces(destination: memoryview, start: int, pieces: list[memoryview]) -> int:
+def copy_pieces(destination: memoryview, start: int, pieces: list[memoryview], skipped_bytes: int = 0) -> int:
     for piece in pieces:
         end = start + len(piece)
-        destination[start:end] = piece
+        if end > skipped_bytes:
+            destination[start:end] = piece
         start = end
     return start

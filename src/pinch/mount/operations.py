@@ -14,10 +14,10 @@ from pinch.mount.kernel import Opcode, Operation
 from pinch.mount.nodes import FIRST_CREATED_NODE_ID, Node
 from pinch.mount.readahead import Readahead
 from pinch.mount.reads import ReadOperation
+from pinch.mount.replies import MAX_READ_BYTES
 from pinch.mount.threads import LeaderPool
 from pinch.mount.writes import COUNTED_HANDLE, CREATED_FILE_FLAGS, WriteOperations
 
-MAX_READ_BYTES = 1 << 20
 MAX_WRITE_BYTES = 256 << 10
 # The kernel's readahead on a buffered mount. The predictors, not the kernel, hide the network's latency.
 READAHEAD_BYTES = 32 << 10
@@ -44,6 +44,7 @@ class Operations:
         self._allows_direct_io = allows_direct_io
         self._open_flags = kernel.FOPEN_KEEP_CACHE | kernel.FOPEN_NOFLUSH
         self._reads = ReadOperation(reader, writes, self._get_file, threads, readahead)
+        self.prepare_reply = self._reads.reply_buffer.prepare_reply
         self._files: dict[int, File] = {}
         self._get_child_ordinals = functools.lru_cache(DIRECTORY_CACHE_SIZE)(
             reader.manifest.get_child_ordinals

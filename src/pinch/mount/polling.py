@@ -6,6 +6,7 @@ other task needs the CPU, the server polls instead of sleeping (journal/mount.md
 
 import os
 import select
+from collections.abc import Callable
 from time import monotonic
 
 from pinch.agent.resources import count_usable_cpus
@@ -21,7 +22,9 @@ MIN_BACKOFF_SECONDS, MAX_BACKOFF_SECONDS = 0.01, 2.0
 
 
 class RequestReader:
-    def __init__(self, descriptor: int) -> None:
+    def __init__(self, descriptor: int, use_idle_time: Callable[[], None]) -> None:
+        """`use_idle_time` is called between polls, and must return within microseconds."""
+        self._use_idle_time = use_idle_time
         self._descriptor = descriptor
         self._poller = select.poll()
         self._poller.register(descriptor, select.POLLIN)
@@ -48,6 +51,7 @@ class RequestReader:
         poll, deadline = self._poller.poll, start_time + MAX_POLL_SECONDS
         previous_time = start_time
         while not poll(0) and previous_time < deadline:
+            self._use_idle_time()
             os.sched_yield()
             now = monotonic()
             if now - previous_time > MAX_PREEMPTED_SECONDS:

@@ -1,7 +1,5 @@
 """The READ operation, for `read` calls and for the kernel's page cache."""
 
-import contextlib
-import ctypes
 import mmap
 from collections.abc import Callable
 
@@ -10,11 +8,11 @@ from pinch.model.manifest import File
 from pinch.mount import kernel
 from pinch.mount.faults import PageFaults
 from pinch.mount.readahead import Readahead
+from pinch.mount.replies import ReplyBuffer
 from pinch.mount.threads import LeaderPool
 from pinch.mount.writes import WriteOperations
 
 MIN_LARGE_READ_BYTES = 128 << 10
-HUGE_PAGE_BYTES = 2 << 20
 
 ReadFile = Callable[[File, int, int, int], bytes | memoryview]  # file, offset, length, thread ID
 
@@ -35,7 +33,7 @@ class ReadOperation:
         self._get_file = get_file
         self._threads = threads
         self._faults = PageFaults(reader, writes, get_file, readahead)
-        self._reply_buffer = allocate_huge_page()
+        self.reply_buffer = ReplyBuffer(reader)
 
     def read_file(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes | memoryview:
         _, offset, size, flags = kernel.READ_IN.unpack_from(arguments)
@@ -50,9 +48,9 @@ class ReadOperation:
             file = self._get_file(node_id)
             # Nothing else here waits, so a leader is the buffer's only user until its reply.
             if self._threads.state.is_leader:
-                length = self._reader.read_into_if_cached(file, offset, self._reply_buffer[:size], thread_id)
-                if length is not None:
-                    return self._reply_buffer[:length]
+                reply = self.reply_buffer.read_if_cached(file, offset, size, thread_id)
+                if reply is not None:
+                    return reply
         return self._read_range(node_id, offset, size, thread_id, self._reader.read)
 
     def _read_range(
@@ -63,11 +61,3 @@ class ReadOperation:
         with self._writes.lock_overlay() as overlay:
             pieces = overlay.read_pieces(self._nodes[node_id], offset, size)
         return b"".join([piece if isinstance(piece, bytes) else read(*piece, thread_id) for piece in pieces])
-
-
-def allocate_huge_page() -> memoryview:
-    """The kernel pins a reply 4 KiB at a time, which is faster within one huge page (journal/mount.md)."""
-    memory = mmap.mmap(-1, 2 * HUGE_PAGE_BYTES, mmap.MAP_PRIVATE)
-    with contextlib.suppress(OSError):  # The kernel has no transparent huge pages.
-        memory.madvise(mmap.MADV_HUGEPAGE)
-    return memoryview(memory)[-ctypes.addressof(ctypes.c_char.from_buffer(memory)) % HUGE_PAGE_BYTES :]

@@ -67,7 +67,6 @@ class FuseServer:
         # True while no exit status could report a failed request, which Zarr takes for an absent file.
         self.retries_failures = self._is_standalone
         self.readers = ProcessSet()
-        self._requests = RequestReader(descriptor)
         threads = self.threads = LeaderPool(self._serve_requests)
         self._state = threads.state
         self._is_closing = False
@@ -81,6 +80,7 @@ class FuseServer:
             reader, self._writes, threads, readahead, allows_direct_io, tracks_listings=self._is_standalone
         )
         self._operations = operations.table
+        self._requests = RequestReader(descriptor, operations.prepare_reply)
         self._get_active_statistics = self._operations[Opcode.STATFS]
         self._operations[Opcode.STATFS] = self._get_statistics
         with self._writes.lock_overlay():
