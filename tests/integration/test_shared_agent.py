@@ -191,6 +191,21 @@ def test_own_budget_or_another_job_gets_a_private_agent(agent, version):
     assert "already running" in agent.run_command("serve", check=False).stderr
 
 
+def test_detached_agent_of_a_batch_job_exits_with_the_job(cluster, tmp_path):
+    environment = cluster.environment | {"PINCH_CACHE_DIR": str(tmp_path), "SLURM_JOB_ID": "8"}
+    script = '"$@" agent serve --detach --cache-budget 200MiB && "$@" agent status --json && read line'
+    with subprocess.Popen(
+        ["sh", "-c", script, "job", *PINCH_COMMAND],
+        env=environment,
+        stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
+        start_new_session=True,
+    ) as job:
+        pid = json.loads(job.stdout.readline())["pid"]
+        assert read_start_time(pid) is not None
+    wait_until(lambda: read_start_time(pid) is None)
+
+
 def test_handles_use_the_agent_and_ended_runs_leave_nothing_in_it(agent, version, tmp_path):
     code = f"import pinch, zlib; print(zlib.crc32(pinch.open('{version.label}').open('data.bin').read()))"
     descriptor_count = agent.process.num_fds()

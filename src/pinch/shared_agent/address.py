@@ -8,7 +8,8 @@ from blake3 import blake3
 from pinch.ipc.credentials import is_same_user
 
 # A job's cgroup and lifetime are its own, so it uses no agent from outside, and lends its agent to nobody.
-SCOPE_VARIABLES = ("PINCH_CACHE_DIR", "SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID", "JOB_ID")
+JOB_VARIABLES = ("SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID", "JOB_ID")
+SCOPE_VARIABLES = ("PINCH_CACHE_DIR", *JOB_VARIABLES)
 
 
 def get_address() -> str:

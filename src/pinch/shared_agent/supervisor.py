@@ -27,7 +27,7 @@ from pinch.ipc.credentials import get_peer_credentials, is_same_user
 from pinch.ipc.launch import MAX_DESCRIPTOR_COUNT, PROTOCOL_VERSION, Launch, create_listener
 from pinch.ipc.messages import MAX_MESSAGE_BYTES, Done, Failure, encode_packet
 from pinch.model.digest import BLOCK_BYTES
-from pinch.shared_agent.address import get_address
+from pinch.shared_agent.address import JOB_VARIABLES, get_address
 from pinch.shared_agent.cache import Lease
 from pinch.shared_agent.layout import create_layout
 from pinch.shared_agent.protocol import (
@@ -41,6 +41,7 @@ from pinch.shared_agent.protocol import (
 )
 from pinch.shared_agent.store import BlockStore, Lane
 from pinch.system.child import Child
+from pinch.system.linux import open_pidfd
 from pinch.system.signals import ignore_job_signals
 
 VERSION_ERROR = "the shared agent is another release of Pinch: stop it, and start it from this installation"
@@ -71,11 +72,13 @@ class Supervisor:
         self._selector.register(self._listener, selectors.EVENT_READ, self._accept_client)
         self._stop_requester: socket.socket | None = None
         self._is_terminating = False
+        if any(map(os.environ.get, JOB_VARIABLES)):
+            self._watch_session_leader()
         for name in ("agent.agent", "agent.inference", "predictors.ensemble"):
             importlib.import_module(f"pinch.{name}")  # Once for all runs.
 
     def serve_clients(self) -> None:
-        """Return after a Stop, or after SIGTERM or SIGHUP once there is no run."""
+        """Return after a Stop, or once there is no run after SIGTERM, SIGHUP or the end of a batch job."""
         self._handle_signals()
         while self._stop_requester is None and (self._runs or not self._is_terminating):
             for key, _ in self._selector.select():
@@ -100,6 +103,18 @@ class Supervisor:
             self._layout.max_run_count,
             [run.status for run in self._runs.values()],
         )
+
+    def _watch_session_leader(self) -> None:
+        """Without cgroups, a batch system does not end a detached process, whose scratch space would leak."""
+
+        def end_job(pidfd: int) -> None:
+            self._selector.unregister(pidfd)
+            self._is_terminating = True
+
+        if os.getsid(0) != os.getpid():
+            with contextlib.suppress(OSError):  # The leader has exited, or is in another PID namespace.
+                pidfd = open_pidfd(os.getsid(0))
+                self._selector.register(pidfd, selectors.EVENT_READ, functools.partial(end_job, pidfd))
 
     def _handle_signals(self) -> None:
         ignore_job_signals()
