@@ -105,9 +105,10 @@ class Agent:
             await self._shared_cache.flush_writes()
         services = self._services
         slots = range(min(services.budget.memory_slot_count, services.scheduler.cache.peak_slot_count))
-        for start in slots[::DISCARD_BATCH_SLOTS]:
-            await asyncio.sleep(0)
-            self._arena.discard_slots(slots[start : start + DISCARD_BATCH_SLOTS])
+        with contextlib.suppress(OSError):  # A sandbox may lack MADV_REMOVE, which must not fail the run.
+            for start in slots[::DISCARD_BATCH_SLOTS]:
+                await asyncio.sleep(0)
+                self._arena.discard_slots(slots[start : start + DISCARD_BATCH_SLOTS])
 
     def _start_task(self, coroutine: Coroutine[None, None, None]) -> asyncio.Task[None]:
         task = self._loop.create_task(coroutine)

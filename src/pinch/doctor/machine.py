@@ -11,7 +11,8 @@ from pinch.model.digest import BLOCK_BYTES
 from pinch.model.names import format_size
 from pinch.mount.mountpoint import create_mount, remove_mount
 from pinch.reports.history import create_history_directory, get_history_directory
-from pinch.shared_agent.protocol import GetStatus, StatusReply, call_shared_agent, connect_to_shared_agent
+from pinch.shared_agent.address import connect_to_shared_agent
+from pinch.shared_agent.protocol import GetStatus, StatusReply, call_shared_agent
 
 
 def check_mount() -> Finding:

@@ -12,7 +12,6 @@ from collections.abc import Callable, Sequence
 
 import msgspec
 
-from pinch.ipc.credentials import is_same_user as is_same_user
 from pinch.ipc.messages import MAX_MESSAGE_BYTES, encode_packet
 from pinch.ipc.settings import AgentSettings
 

@@ -147,7 +147,6 @@ class Mount:
                     lifetime.serve_standalone()
                 elif not lifetime.serve_run():  # The analysis may have found no files.
                     os._exit(os.EX_UNAVAILABLE)
-                owner.close()  # The exit would close it only after freeing the memory.
                 os._exit(0)
         self.point.remove()
 

@@ -13,7 +13,7 @@ import msgspec
 from pinch.errors import UnavailableError
 from pinch.ipc.launch import AgentHandle, Launch
 from pinch.ipc.messages import MAX_MESSAGE_BYTES, Done, Failure, Message, encode_packet
-from pinch.shared_agent.address import connect_to_shared_agent as connect_to_shared_agent
+from pinch.shared_agent.address import connect_to_shared_agent
 
 REPLY_TIMEOUT_SECONDS = 30
 
