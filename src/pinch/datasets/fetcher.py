@@ -78,7 +78,11 @@ class ChunkFetcher:
     @cached_property
     def _fetcher(self) -> Fetcher:
         """It needs a running event loop, which a pool's process does not have while it starts."""
-        return Fetcher(self._metadata.http.tls_context, self.registration.timeout_seconds, 0, lambda *_: None)
+        fetcher = Fetcher(
+            self._metadata.http.tls_context, self.registration.timeout_seconds, 0, lambda *_: None
+        )
+        fetcher.open_connections(self.cluster_map)  # Small requests would otherwise stay on the first node.
+        return fetcher
 
     async def get_http_client(self) -> HttpClient:
         """Return a client that has a current capability."""
