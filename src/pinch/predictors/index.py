@@ -79,7 +79,8 @@ class IndexPredictor:
             if not is_replaying:
                 self.on_index()
         if self._is_useful:
-            self.on_reads(not is_predicted)
+            # The start of another file may be the next subject's, whose forecast is needed at once.
+            self.on_reads(not is_predicted or (not access.offset and self._path in self._index_reads))
 
     def is_following(self, file: File) -> bool:
         """Whether an index has just explained this target's reads, so that a miss may start a new group."""
