@@ -20,11 +20,14 @@ KIB, MIB = 1 << 10, 1 << 20
 COMPUTE_BYTES_PER_SECOND = 150e6
 SHARDS = [b"shards/part-%02d.bin" % index for index in range(12)]
 SESSIONS = [b"ses-%02d/signal.bin" % index for index in range(4)]
+CHANNELS = [b"channels/CSC%d.ncs" % index for index in range(96)]
 IMAGES = [b"images/%04d.png" % index for index in range(3000)]
 FILE_SIZES = {
     b"large.bin": 16384 * MIB,
     **dict.fromkeys(SHARDS, 40 * MIB),
     **dict.fromkeys(SESSIONS, 600 * MIB),
+    **dict.fromkeys(CHANNELS, 30 * MIB),
+    **{b"volume/c/%d/%d/%d" % cell: 400 * KIB for cell in itertools.product(range(14), repeat=3)},
     **dict.fromkeys(IMAGES, 150 * KIB),
 }
 
@@ -68,6 +71,88 @@ def create_patterns() -> dict[str, list[tuple[bytes, int, int]]]:
         ],
         "first 3 MiB of 16 files": [
             (path, index * 256 * KIB, 256 * KIB) for path in SHARDS + SESSIONS for index in range(12)
+        ],
+        "backward scan": [(session, index * 256 * KIB, 256 * KIB) for index in reversed(range(1200))],
+        "16 interleaved scans of one file": [
+            (b"large.bin", part * 900 * MIB + index * 128 * KIB, 128 * KIB)
+            for index in range(150)
+            for part in range(16)
+        ],
+        "12 interleaved files": [
+            (path, index * 96 * KIB, 96 * KIB) for index in range(200) for path in SHARDS
+        ],
+        "96 interleaved files": [
+            (path, index * 64 * KIB, 64 * KIB) for index in range(80) for path in CHANNELS
+        ],
+        "windows of 96 files": [(path, index * MIB, 20 * KIB) for index in range(25) for path in CHANNELS],
+        "random windows of 96 files": [
+            (path, offset, 20 * KIB) for offset in generator.sample(range(29 * MIB), 25) for path in CHANNELS
+        ],
+        "stride with jitter": [
+            (b"large.bin", index * 10 * MIB + generator.randrange(200 * KIB), 300 * KIB)
+            for index in range(400)
+        ],
+        "overlapping windows": [(session, index * MIB, 3 * MIB) for index in range(300)],
+        "window and template in turn": [
+            read
+            for index in range(400)
+            for read in ((session, index * 1200 * KIB, 400 * KIB), (SHARDS[0], index % 20 * MIB, 200 * KIB))
+        ],
+        "uniform 2 MiB reads in 600 MiB": draw_reads([session], 400, 2 * MIB),
+        "half of the small files, in order": [
+            (path, 0, 150 * KIB) for path in sorted(generator.sample(IMAGES, 1500))
+        ],
+        "small files in shuffled batches": [
+            (path, 0, 150 * KIB)
+            for start in range(0, 1500, 100)
+            for path in generator.sample(IMAGES[start : start + 100], 100)
+        ],
+        "three shuffled epochs of small files": [
+            (path, 0, 150 * KIB) for _ in range(3) for path in generator.sample(IMAGES[:500], 500)
+        ],
+        "tiles of 40 rows": [
+            (b"large.bin", row * 20 * MIB + tile * 256 * KIB, 100 * KIB)
+            for tile in range(30)
+            for row in range(40)
+        ],
+        "random tiles of 40 rows": [
+            (b"large.bin", start + row * 2 * MIB, 8 * KIB)
+            for start in generator.sample(range(16000 * MIB), 40)
+            for row in range(40)
+        ],
+        "random runs of buffered reads": [
+            (b"large.bin", start + offset, 8 * KIB)
+            for start in generator.sample(range(16000 * MIB), 100)
+            for offset in range(0, generator.randrange(100 * KIB, 1500 * KIB), 8 * KIB)
+        ],
+        "a box of a chunk grid": [
+            (b"volume/c/%d/%d/%d" % cell, 0, 400 * KIB)
+            for cell in itertools.product(range(1, 13), range(3, 9), range(4, 12))
+        ],
+        "a chunk grid in column order": [
+            (b"volume/c/%d/%d/%d" % cell[::-1], 0, 400 * KIB)
+            for cell in itertools.product(range(5), range(14), range(14))
+        ],
+        "random rows of a chunk grid": [
+            (b"volume/c/%d/%d/%d" % (row // 14, row % 14, column), 0, 400 * KIB)
+            for row in generator.sample(range(196), 60)
+            for column in range(14)
+        ],
+        "the middle of every third file": [(path, 11 * MIB, 500 * KIB) for path in CHANNELS[::3]],
+        "forward, then backward": [
+            (session, index * MIB, MIB) for index in [*range(300), *range(300, 0, -1)]
+        ],
+        "scan with random skips": [
+            (session, index * 200 * KIB, 200 * KIB) for index in sorted(generator.sample(range(3000), 900))
+        ],
+        "bursts of a random stride": [
+            (b"large.bin", start + index * step, 30 * KIB)
+            for start, step in zip(generator.sample(range(15000 * MIB), 40), itertools.cycle((MIB, 3 * MIB)))
+            for index in range(12)
+        ],
+        "shuffle buffer": [
+            (session, index * 100 * KIB, 100 * KIB)
+            for index in sorted(range(3000), key=lambda index: index + generator.uniform(0, 300))
         ],
     }
 

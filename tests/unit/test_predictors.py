@@ -18,6 +18,7 @@ SIZES = {
     **{path: 50 * MIB + index * 123_457 for index, path in enumerate(SUBJECTS)},
     **{b"array/c/%d/%d" % (row, column): 300 * KIB + row for row in range(200) for column in range(8)},
     **{b"flat/%d.%d" % (row, column): 300 * KIB for row in range(60) for column in range(5)},
+    **{b"channels/CSC%d.ncs" % index: 30 * MIB for index in range(96)},
     **{b"animals/%b/%b.npy" % (name, name): MIB for name in (b"ada", b"bo", b"cy")},
 }
 MANIFEST = create_manifest(SIZES)
@@ -52,6 +53,14 @@ def read_headers(paths):
     ]
 
 
+def read_channels(channel_count, offsets, length):
+    return [
+        Read(b"channels/CSC%d.ncs" % index, offset, length, 0.002)
+        for offset in offsets
+        for index in range(channel_count)
+    ]
+
+
 def shuffle_locally(offsets):
     generator = random.Random(1)
     return [
@@ -75,6 +84,21 @@ FIRST_RUNS = {
         read_large_file([row * 30 * MIB + part * MIB for row in range(200) for part in (0, 2, 7)], 9000),
     ),
     "thread pool": ("stride", read_large_file(shuffle_locally(range(0, 8 << 30, 9 * MIB)), 9000, 4)),
+    "stride with jitter": (
+        "stride",
+        read_large_file(
+            [row * 9 * MIB + jitter for row, jitter in enumerate(sample_offsets(200_000, 300))], 9000
+        ),
+    ),
+    "random tiles": (
+        "stride",
+        read_large_file(
+            [start + row * MIB for start in sample_offsets(7 << 30, 30) for row in range(12)], 9000
+        ),
+    ),
+    "scans of 12 files in turn": ("sequential", read_channels(12, range(0, 8 * MIB, 96 * KIB), 96 * KIB)),
+    "scans of 96 files in turn": ("rounds", read_channels(96, range(0, MIB, 64 * KIB), 64 * KIB)),
+    "random windows of 96 files": ("rounds", read_channels(96, sample_offsets(29 * MIB, 12), 9000)),
     "headers of each subject": ("transfer", read_headers(SUBJECTS)),
     "columns of a chunk grid": (
         "transfer",

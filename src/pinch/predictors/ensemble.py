@@ -12,6 +12,7 @@ from pinch.predictors.listing import ListingPredictor
 from pinch.predictors.region import RegionPredictor
 from pinch.predictors.replay import ReplayPredictor
 from pinch.predictors.retention import RetentionPredictor
+from pinch.predictors.rounds import RoundsPredictor
 from pinch.predictors.sequential import SequentialPredictor
 from pinch.predictors.stride import StridePredictor
 from pinch.predictors.transfer import TransferPredictor
@@ -21,6 +22,7 @@ PREDICTOR_NAMES = (
     "replay",
     "index",
     "stride",
+    "rounds",
     "listing",
     "transfer",
     "sequential",
@@ -41,6 +43,7 @@ class Ensemble:
             "replay": self._replay,
             "index": self.index,
             "stride": StridePredictor(context),
+            "rounds": RoundsPredictor(context),
             "listing": ListingPredictor(context),
             "transfer": TransferPredictor(context),
             "sequential": SequentialPredictor(context),

@@ -17,7 +17,7 @@ from pinch.predictors.base import Context, Priority
 from pinch.predictors.lru import touch_entry
 from pinch.scheduler.plan import Plan
 
-MAX_READ_BYTES = CHUNK_BYTES // 5
+MAX_READ_BYTES = CHUNK_BYTES // 2
 MAX_FILE_COUNT = 256
 MIN_CANDIDATE_COUNT = 256
 NEIGHBOR_READ_COUNT = 4

@@ -27,6 +27,8 @@ class Run:
     stream: int
     start: int
     end: int
+    last_index: int  # The tracker's count of accesses at its last one, and at the one before.
+    previous_index: int
     access_count: int = 1
     plan: Plan | None = None  # Predicts the rest of the run.
 
@@ -48,6 +50,7 @@ class FileHistory:
 class RunTracker:
     def __init__(self) -> None:
         self.current: Run  # The run of the last read.
+        self._access_count = 0
         self._files: OrderedDict[int, FileHistory] = OrderedDict()
         self._kinds: OrderedDict[bytes, deque[Run]] = OrderedDict()
 
@@ -64,6 +67,7 @@ class RunTracker:
             self.current.end = max(self.current.end, offset + length)
 
     def add_access(self, access: Access, stream_count: int) -> None:
+        self._access_count += 1
         file, end = access.file, access.offset + access.length
         history = touch_entry(self._files, file.ordinal, FileHistory, MAX_FILE_COUNT)
         first_block = access.offset >> BLOCK_SHIFT
@@ -71,10 +75,11 @@ class RunTracker:
             if run.start < access.offset and 0 <= first_block - ((run.end - 1) >> BLOCK_SHIFT) <= 1:
                 run.end = max(run.end, end)
                 run.access_count += 1
+                run.previous_index, run.last_index = run.last_index, self._access_count
                 history.open_runs.remove(run)
                 break
         else:
-            run = Run(file, access.stream, access.offset, end)
+            run = Run(file, access.stream, access.offset, end, self._access_count, self._access_count)
             history.runs.append(run)
             touch_entry(
                 self._kinds, get_kind(file.path), lambda: deque(maxlen=RUNS_PER_KIND), MAX_KIND_COUNT

@@ -34,8 +34,13 @@ class SequentialPredictor:
             return
         if run.plan is not None and run.plan.is_active and run.plan.head < run.plan.end:
             return
+        # Runs that grow in turn with this one, as with one file for each channel, have no length yet.
+        earlier = [
+            other
+            for other in self._context.runs.get_kind_runs(run.file)
+            if other.last_index < run.previous_index
+        ]
         # A run over a whole file predicts the whole of the next, whatever its size.
-        earlier = [other for other in self._context.runs.get_kind_runs(run.file) if other is not run]
         remaining = run.file.entry.size - run.start
         lengths = [remaining if other.is_whole_file else other.length for other in earlier]
         comparable = [length for length in lengths if length + BLOCK_BYTES >= run.length]

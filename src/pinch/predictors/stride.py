@@ -14,8 +14,12 @@ MAX_PERIOD = 16
 MIN_AGREEING_STEP_COUNT = 2
 # Page faults show an offset only to the page, and compressed chunks vary a little in size.
 TOLERANCE_BYTES = 8192
+MAX_JITTER_BYTES = 512 << 10
+MIN_JITTERED_STEP_COUNT = 4
 INITIAL_RUN_COUNT = 4
+MAX_TILE_BLOCKS = 64
 MAX_PLAN_COUNT = 16
+SOURCES = ("stride", "tile")
 
 
 def find_period(starts: list[int]) -> tuple[int, int] | None:
@@ -40,59 +44,101 @@ class StridePredictor:
         self._plans: OrderedDict[tuple[int, int | None], Plan] = OrderedDict()
 
     def observe(self, access: Access, matched_plans: list[Plan]) -> None:
-        run = self._context.runs.current
+        scheduler, run = self._context.scheduler, self._context.runs.current
         if (
             run.access_count > 1
-            or self._context.scheduler.was_read_cached
+            or scheduler.was_read_cached
             or is_covered(matched_plans, Priority.STRIDE)
+            or any(plan.prediction.source in SOURCES and plan.has_explained_read for plan in matched_plans)
         ):
-            return
-        if any(plan.prediction.source == "stride" for plan in matched_plans):
             return
         runs = self._context.runs.get_file_runs(run.file)
         own_runs = [other for other in runs if other.stream == run.stream]
-        if self._start_plan(own_runs, run.stream) or len(runs) < 8:
-            return
-        # A thread pool reorders a regular sequence. Sorting restores it, but for the reads still to come.
-        ordered = sorted(runs, key=lambda other: other.start)
-        if ordered.index(run) >= len(ordered) - 8:
-            any(self._start_plan(ordered[:-count], None) for count in (1, 2, 4))
-
-    def _start_plan(self, runs: list[Run], stream: int | None) -> bool:
-        pattern = find_period([run.start for run in runs])
-        if pattern is None:
-            return False
-        period, agreeing_count = pattern
-        cycle_count = agreeing_count // period + 1
-        span = runs[-1].start - runs[-1 - cycle_count * period].start
-        if abs(span) < cycle_count * TOLERANCE_BYTES:
-            return False
-        # The last run may still grow, so lengths come from one cycle earlier too.
-        lengths = [max(runs[index].length, runs[index - period].length) for index in range(-period, 0)]
-        is_exact = span == cycle_count * (runs[-1].start - runs[-1 - period].start)
-        extents = iterate_cycles(
-            runs[-period:], lengths, span / cycle_count, 0 if is_exact else TOLERANCE_BYTES
+        prediction = (
+            predict_cycles(own_runs)
+            or predict_jittered_steps(own_runs, scheduler.link.round_trip_blocks)
+            or (predict_tile(own_runs) if scheduler.was_read_absent else None)
         )
-        blocks = INITIAL_RUN_COUNT * (count_blocks(sum(lengths) // period) + 1)
-        key = (runs[-1].file.ordinal, stream)
-        scheduler = self._context.scheduler
+        if prediction is not None:
+            self._start_plan((run.file.ordinal, run.stream), prediction)
+        elif len(runs) >= 8:
+            # A thread pool reorders a regular sequence. Sorting restores it, but for the reads still to come.
+            ordered = sorted(runs, key=lambda other: other.start)
+            counts = (1, 2, 4) if ordered.index(run) >= len(ordered) - 8 else ()
+            if prediction := next(filter(None, (predict_cycles(ordered[:-count]) for count in counts)), None):
+                self._start_plan((run.file.ordinal, None), prediction)
+
+    def _start_plan(self, key: tuple[int, int | None], prediction: Prediction) -> None:
         if key in self._plans:
-            scheduler.cancel_plan(self._plans.pop(key))
+            self._context.scheduler.cancel_plan(self._plans.pop(key))
         elif len(self._plans) >= MAX_PLAN_COUNT:
             self._plans.popitem(last=False)
-        prediction = Prediction(
-            "stride", Priority.STRIDE, extents, blocks, waste_penalty=3 if is_exact else 1
-        )
         self._plans[key] = self._context.start_plan(prediction)
-        return True
 
 
-def iterate_cycles(runs: list[Run], lengths: list[int], step: float, margin: int) -> Iterator[Extent]:
-    file = runs[-1].file
-    yield file, runs[-1].start, lengths[-1]
-    for cycle in itertools.count(1):
-        for run, length in zip(runs, lengths, strict=True):
-            start = run.start + round(cycle * step)
+def predict_cycles(runs: list[Run]) -> Prediction | None:
+    pattern = find_period([run.start for run in runs])
+    if pattern is None:
+        return None
+    period, agreeing_count = pattern
+    cycle_count = agreeing_count // period + 1
+    span = runs[-1].start - runs[-1 - cycle_count * period].start
+    if abs(span) < cycle_count * TOLERANCE_BYTES:
+        return None
+    # The last run may still grow, so lengths come from one cycle earlier too.
+    cycle = [
+        (runs[index].file, runs[index].start, max(runs[index].length, runs[index - period].length))
+        for index in range(-period, 0)
+    ]
+    is_exact = span == cycle_count * (runs[-1].start - runs[-1 - period].start)
+    extents = iterate_cycles(cycle, span / cycle_count, 0 if is_exact else TOLERANCE_BYTES)
+    blocks = INITIAL_RUN_COUNT * (count_blocks(sum(length for _, _, length in cycle) // period) + 1)
+    return Prediction("stride", Priority.STRIDE, extents, blocks, waste_penalty=3 if is_exact else 1)
+
+
+def predict_jittered_steps(runs: list[Run], round_trip_blocks: float) -> Prediction | None:
+    """Follow a step that varies a little, as between trials or compressed chunks, by fetching a margin."""
+    steps = [second.start - first.start for first, second in itertools.pairwise(runs)]
+    similar_steps = list(
+        itertools.takewhile(
+            lambda step: abs(step - steps[-1]) < min(abs(step) // 8, MAX_JITTER_BYTES), reversed(steps)
+        )
+    )
+    if len(similar_steps) < MIN_JITTERED_STEP_COUNT:
+        return None
+    step = sum(similar_steps) / len(similar_steps)
+    runs = runs[-1 - len(similar_steps) :]
+    # Where the last run would start, according to each run.
+    starts = [run.start + round(age * step) for age, run in enumerate(reversed(runs))]
+    jitter, length = max(starts) - min(starts), max(run.length for run in runs)
+    extents = iterate_cycles([(runs[-1].file, min(starts) + jitter // 2, length)], step, jitter)
+    blocks = count_blocks(length + 2 * jitter) + 1
+    return Prediction(
+        "stride",
+        Priority.STRIDE,
+        extents,
+        INITIAL_RUN_COUNT * blocks,
+        credit_per_access=min(blocks, round_trip_blocks),
+        waste_penalty=1,
+    )
+
+
+def predict_tile(runs: list[Run]) -> Prediction | None:
+    """If the last run ends a stride, repeat that stride from there, as for the rows of another tile."""
+    pattern = find_period([run.start for run in runs[:-1]])
+    if pattern is None:
+        return None
+    tile = runs[-2 - sum(pattern) : -1]
+    extents = [(run.file, run.start - tile[0].start + runs[-1].start, run.length) for run in tile]
+    blocks = min(sum(count_blocks(run.length) for run in tile), MAX_TILE_BLOCKS)
+    return Prediction("tile", Priority.STRIDE, iter(extents), blocks)
+
+
+def iterate_cycles(cycle: list[Extent], step: float, margin: int) -> Iterator[Extent]:
+    yield cycle[-1]
+    for index in itertools.count(1):
+        for file, first_start, length in cycle:
+            start = first_start + round(index * step)
             if not -length < start < file.entry.size:
                 return
             yield file, start - margin, length + 2 * margin

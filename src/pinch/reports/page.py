@@ -24,6 +24,8 @@ SOURCE_DESCRIPTIONS = {
     "extent": "The rest of a read that the kernel split",
     "readahead": "A sequential scan",
     "directory": "The small files and headers beside a file that was opened",
+    "rounds": "The same range of many files in turn",
+    "tile": "An earlier stride, repeated from another offset",
     "retention": "Chunks that random reads may return to",
     "fill": "The rest of a chunk with dense misses",
     "stream": "The next chunks of a region with dense misses",
