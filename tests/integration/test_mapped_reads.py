@@ -63,11 +63,13 @@ def test_threads_that_fault_on_the_same_pages_read_the_right_bytes(cluster, vers
 def test_readahead_keeps_dirty_pages_and_sees_writes(cluster, version, tmp_path):
     code = """
     for index in range(3000):
-        offset, action = generator.randrange(8 << 20), generator.randrange(4)
+        offset, action = generator.randrange(8 << 20), generator.randrange(5)
         if action == 0:
             view[offset : offset + 100] = generator.randbytes(100)
         elif action == 1:
             os.pwrite(descriptor, generator.randbytes(9000), offset)
+        elif action == 2:
+            os.pwrite(descriptor, view[offset + (9 << 20) :][:50_000], offset)
         else:
             print(zlib.crc32(view[offset : offset + 70_000]))
         if index == 1000:

@@ -88,6 +88,8 @@ class PageFaults:
         else:
             file = self._get_file(node_id)
             limit, path = min(limit, run.window_end, file.entry.size), file.path
+        if not path:  # A deleted file cannot be opened, so it is read a page at a time.
+            return
         end, content = min(limit, start + MAX_ADVICE_BYTES), None
         if file and start < end:
             first, data = self._read_cached_blocks(
@@ -103,7 +105,7 @@ class PageFaults:
             start, end, content = first, first + len(data), memoryview(data)
         if start < end:
             self._pieces.appendleft(Piece(node_id, start, end, content, run, thread_id))
-            if path and (offset is None or end - start > mmap.PAGESIZE):
+            if offset is None or end - start > mmap.PAGESIZE:
                 self._readahead.request_pages(node_id, path, start, end)
 
     def _read_cached_blocks(
