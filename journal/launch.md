@@ -111,7 +111,7 @@ at 155: the agent's imports, and the imports before the request plus its round t
 | | An empty analysis on two cores | 305 | 273 | 14 |
 | | An empty analysis on one core | 342 | 362 | 14 |
 
-- The agent is now forked after msgspec is imported, on any number of cores. That saved 2 MiB.
+- The agent is now forked after msgspec is imported, on any number of cores. The changes together saved 2 MiB.
 - A client's TLS handshake takes 3 to 4 ms of CPU time with OpenSSL 3.0, so 16 nodes blocked the event loop for 60 ms.
 - On one core the start fell from 277 to 264, but the empty analysis lost more at its end. The likely cause is that the
   storage handshakes now begin before it exits. The later import of the predictors also only moves its cost there.
