@@ -60,6 +60,20 @@ def test_threads_that_fault_on_the_same_pages_read_the_right_bytes(cluster, vers
     compare_with_local_copy(cluster, version, tmp_path, code)
 
 
+def test_more_concurrent_faults_than_server_threads_complete(cluster, version, tmp_path):
+    code = """
+    os.pread(descriptor, 4 << 20, 0)
+    reader, writer = os.pipe()
+    for index in range(200):
+        if not os.fork():
+            os.read(reader, 1)
+            os._exit(zlib.crc32(view[index * 20_000 :][:5000]) % 256)
+    os.write(writer, bytes(200))
+    print(sorted(os.wait()[1] for _ in range(200)))
+    """
+    compare_with_local_copy(cluster, version, tmp_path, code)
+
+
 def test_readahead_keeps_dirty_pages_and_sees_writes(cluster, version, tmp_path):
     code = """
     for index in range(3000):

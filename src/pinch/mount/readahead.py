@@ -37,9 +37,9 @@ class Readahead:
 
     def request_pages(self, node_id: int, path: bytes, start: int, end: int) -> None:
         """Make the kernel request the absent pages of a range, if the file can be opened."""
-        file = self._files.get(node_id) or self._add_file(node_id, path)
-        file.is_used = True
-        self._threads.run_watched(lambda: self._advise_kernel(file, start, end))
+        if file := self._files.get(node_id) or self._add_file(node_id, path):
+            file.is_used = True
+            self._threads.run_watched(lambda: self._advise_kernel(file, start, end))
 
     def _advise_kernel(self, file: OpenFile, start: int, end: int) -> None:
         """This blocks while the kernel's queue of background requests is full.
@@ -54,14 +54,19 @@ class Readahead:
                         os.posix_fadvise(descriptor, offset, length, os.POSIX_FADV_WILLNEED)
             self._advice_lock.release()
 
-    def _add_file(self, node_id: int, path: bytes) -> OpenFile:
-        self._threads.pass_lead()
-        with self._lock:
+    def _add_file(self, node_id: int, path: bytes) -> OpenFile | None:
+        """Return None during another thread's call: if all threads waited, none would answer its OPEN."""
+        if not self._lock.acquire(blocking=False):
+            return None
+        try:
+            self._threads.pass_lead()
             if not self._files:
                 threading.Thread(target=self._close_idle_files, daemon=True).start()
             if node_id not in self._files:
                 self._files[node_id] = OpenFile(self._open_path(b"%b/%b" % (self._directory, path)))
             return self._files[node_id]
+        finally:
+            self._lock.release()
 
     def _open_path(self, path: bytes) -> int | None:
         if self._opener is None:
