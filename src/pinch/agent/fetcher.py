@@ -74,7 +74,7 @@ class Fetcher:
         transfer.holders = self.sharing.choose_relays(transfer)
         self._start_attempt(transfer)
         if self._check_time is None:
-            self._schedule_check()
+            self._schedule_check(time.monotonic())
 
     def expire_awaited_transfers(self, delay_seconds: float) -> None:
         """Fail the transfers that are awaited now unless they complete within `delay_seconds`."""
@@ -244,8 +244,8 @@ class Fetcher:
             transfer.receiver.abandon_block(transfer.missing_indexes.pop())
         self.sharing.record_transfer_end()
 
-    def _schedule_check(self) -> None:
-        self._check_time = time.monotonic() + CHECK_INTERVAL_SECONDS
+    def _schedule_check(self, now: float) -> None:
+        self._check_time = now + CHECK_INTERVAL_SECONDS
         self._loop.call_later(CHECK_INTERVAL_SECONDS, self._check_transfers)
 
     def _check_transfers(self) -> None:
@@ -269,7 +269,7 @@ class Fetcher:
             self._check_transfer(transfer, now, silence_limit, silent_sources)
         self._check_time = None
         if self._transfers:
-            self._schedule_check()
+            self._schedule_check(now)  # A suspension during this check counts as the next one's lag.
 
     def _extend_stall_timeouts(self, suspended_seconds: float) -> None:
         """A job that was suspended could not ask any node meanwhile."""
