@@ -29,6 +29,7 @@ FILE_SIZES = {
     **dict.fromkeys(CHANNELS, 30 * MIB),
     **{b"volume/c/%d/%d/%d" % cell: 400 * KIB for cell in itertools.product(range(14), repeat=3)},
     **dict.fromkeys(IMAGES, 150 * KIB),
+    **{path.replace(b"images", b"masks"): 150 * KIB for path in IMAGES},
 }
 
 
@@ -149,6 +150,16 @@ def create_patterns() -> dict[str, list[tuple[bytes, int, int]]]:
             (b"large.bin", start + index * step, 30 * KIB)
             for start, step in zip(generator.sample(range(15000 * MIB), 40), itertools.cycle((MIB, 3 * MIB)))
             for index in range(12)
+        ],
+        "random epochs of 40 chosen rows": [
+            (b"large.bin", row * 40 * MIB + offset, 100 * KIB)
+            for offset in generator.sample(range(39 * MIB), 80)
+            for row in sorted(random.Random(1).sample(range(384), 40))
+        ],
+        "pairs of files": [
+            (path, 0, 150 * KIB)
+            for image in IMAGES[:1000]
+            for path in (image, image.replace(b"images", b"masks"))
         ],
         "shuffle buffer": [
             (session, index * 100 * KIB, 100 * KIB)

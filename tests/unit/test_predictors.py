@@ -19,6 +19,7 @@ SIZES = {
     **{b"array/c/%d/%d" % (row, column): 300 * KIB + row for row in range(200) for column in range(8)},
     **{b"flat/%d.%d" % (row, column): 300 * KIB for row in range(60) for column in range(5)},
     **{b"channels/CSC%d.ncs" % index: 30 * MIB for index in range(96)},
+    **{b"%b/%d.png" % (name, index): 100 * KIB for name in (b"image", b"mask") for index in range(300)},
     **{b"animals/%b/%b.npy" % (name, name): MIB for name in (b"ada", b"bo", b"cy")},
 }
 MANIFEST = create_manifest(SIZES)
@@ -91,14 +92,45 @@ FIRST_RUNS = {
         ),
     ),
     "random tiles": (
-        "stride",
+        "interleave",
         read_large_file(
             [start + row * MIB for start in sample_offsets(7 << 30, 30) for row in range(12)], 9000
         ),
     ),
     "scans of 12 files in turn": ("sequential", read_channels(12, range(0, 8 * MIB, 96 * KIB), 96 * KIB)),
-    "scans of 96 files in turn": ("rounds", read_channels(96, range(0, MIB, 64 * KIB), 64 * KIB)),
-    "random windows of 96 files": ("rounds", read_channels(96, sample_offsets(29 * MIB, 12), 9000)),
+    "scans of 96 files in turn": ("interleave", read_channels(96, range(0, MIB, 64 * KIB), 64 * KIB)),
+    "random windows of 96 files": ("interleave", read_channels(96, sample_offsets(29 * MIB, 12), 9000)),
+    "files in turn": (
+        "interleave",
+        [Read(path, index * 100_000, 100_000, 0.001) for index in range(50) for path in SUBJECTS],
+    ),
+    "random epochs of chosen rows": (
+        "interleave",
+        read_large_file(
+            [
+                row * 20 * MIB + epoch
+                for epoch in sample_offsets(19 * MIB, 40)
+                for row in sample_offsets(400, 30)
+            ],
+            50_000,
+        ),
+    ),
+    "two files in random alternation": (
+        "sequential",
+        [
+            Read(path, offset, 128 * KIB, 0.001)
+            for offset in range(0, 48 * MIB, 128 * KIB)
+            for path in random.Random(offset).sample(SUBJECTS[:2], 2)
+        ],
+    ),
+    "pairs of files from two directories": (
+        "transfer",
+        [
+            Read(b"%b/%d.png" % (name, index), 0, 100 * KIB, 0.002)
+            for index in range(300)
+            for name in (b"image", b"mask")
+        ],
+    ),
     "headers of each subject": ("transfer", read_headers(SUBJECTS)),
     "columns of a chunk grid": (
         "transfer",

@@ -8,11 +8,11 @@ from pinch.predictors.base import Context, Predictor, Priority, is_covered
 from pinch.predictors.directory import DirectoryPredictor
 from pinch.predictors.hint import HintPredictor
 from pinch.predictors.index import IndexPredictor
+from pinch.predictors.interleave import InterleavePredictor
 from pinch.predictors.listing import ListingPredictor
 from pinch.predictors.region import RegionPredictor
 from pinch.predictors.replay import ReplayPredictor
 from pinch.predictors.retention import RetentionPredictor
-from pinch.predictors.rounds import RoundsPredictor
 from pinch.predictors.sequential import SequentialPredictor
 from pinch.predictors.stride import StridePredictor
 from pinch.predictors.transfer import TransferPredictor
@@ -21,8 +21,8 @@ from pinch.scheduler.plan import Plan
 PREDICTOR_NAMES = (
     "replay",
     "index",
+    "interleave",
     "stride",
-    "rounds",
     "listing",
     "transfer",
     "sequential",
@@ -37,13 +37,14 @@ class Ensemble:
         self._context = context
         self.hints = HintPredictor(context)
         self.index = IndexPredictor(context)
+        self._interleave = InterleavePredictor(context)
         self._replay = ReplayPredictor(context)
         self._retention = RetentionPredictor(context)
         predictors: dict[str, Predictor] = {
             "replay": self._replay,
             "index": self.index,
+            "interleave": self._interleave,
             "stride": StridePredictor(context),
-            "rounds": RoundsPredictor(context),
             "listing": ListingPredictor(context),
             "transfer": TransferPredictor(context),
             "sequential": SequentialPredictor(context),
@@ -65,6 +66,7 @@ class Ensemble:
         matched_plans = context.scheduler.observe_read(access.stream, keys, access.time)
         if send_demand is not None:
             send_demand()
+        self._interleave.record_access(access)
         if matched_plans is None:
             self.index.observe_repeat(access)
             context.runs.extend_run(access.file, access.offset, access.length)

@@ -20,6 +20,8 @@ class SequentialPredictor:
 
     def observe(self, access: Access, matched_plans: list[Plan]) -> None:
         run = self._context.runs.current
+        if run.plan is not None and any(plan.prediction.source == "interleave" for plan in matched_plans):
+            self._context.scheduler.cancel_plan(run.plan)  # Readahead in every file would not fit the cache.
         if (
             run.end >= run.file.entry.size
             or self._context.scheduler.was_read_cached
@@ -35,11 +37,8 @@ class SequentialPredictor:
         if run.plan is not None and run.plan.is_active and run.plan.head < run.plan.end:
             return
         # Runs that grow in turn with this one, as with one file for each channel, have no length yet.
-        earlier = [
-            other
-            for other in self._context.runs.get_kind_runs(run.file)
-            if other.last_index < run.previous_index
-        ]
+        runs = self._context.runs.get_kind_runs(run.file)
+        earlier = [other for other in runs if other.last_index < run.previous_index]
         # A run over a whole file predicts the whole of the next, whatever its size.
         remaining = run.file.entry.size - run.start
         lengths = [remaining if other.is_whole_file else other.length for other in earlier]
@@ -59,7 +58,8 @@ class SequentialPredictor:
             length = 2 * max(lengths) - run.length  # Probably two adjacent runs.
             self._start_plan("extent", run, length, min(count_blocks(length) + 1, MAX_INITIAL_BLOCKS))
         else:
-            blocks = min(max(count_blocks(run.length), MIN_READAHEAD_BLOCKS), MAX_INITIAL_BLOCKS)
+            max_blocks = MAX_INITIAL_BLOCKS // max(len(runs) - len(earlier), 1)
+            blocks = min(max(count_blocks(run.length), MIN_READAHEAD_BLOCKS), max_blocks)
             is_small_file = run.start == 0 and remaining <= 2 * CHUNK_BYTES
             self._start_plan(
                 "readahead", run, remaining, count_blocks(remaining) if is_small_file else blocks

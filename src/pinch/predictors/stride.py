@@ -17,9 +17,7 @@ TOLERANCE_BYTES = 8192
 MAX_JITTER_BYTES = 512 << 10
 MIN_JITTERED_STEP_COUNT = 4
 INITIAL_RUN_COUNT = 4
-MAX_TILE_BLOCKS = 64
 MAX_PLAN_COUNT = 16
-SOURCES = ("stride", "tile")
 
 
 def find_period(starts: list[int]) -> tuple[int, int] | None:
@@ -49,15 +47,16 @@ class StridePredictor:
             run.access_count > 1
             or scheduler.was_read_cached
             or is_covered(matched_plans, Priority.STRIDE)
-            or any(plan.prediction.source in SOURCES and plan.has_explained_read for plan in matched_plans)
+            or any(
+                plan.prediction.priority == Priority.STRIDE and plan.has_explained_read
+                for plan in matched_plans
+            )
         ):
             return
         runs = self._context.runs.get_file_runs(run.file)
         own_runs = [other for other in runs if other.stream == run.stream]
-        prediction = (
-            predict_cycles(own_runs)
-            or predict_jittered_steps(own_runs, scheduler.link.round_trip_blocks)
-            or (predict_tile(own_runs) if scheduler.was_read_absent else None)
+        prediction = predict_cycles(own_runs) or predict_jittered_steps(
+            own_runs, scheduler.link.round_trip_blocks
         )
         if prediction is not None:
             self._start_plan((run.file.ordinal, run.stream), prediction)
@@ -121,17 +120,6 @@ def predict_jittered_steps(runs: list[Run], round_trip_blocks: float) -> Predict
         credit_per_access=min(blocks, round_trip_blocks),
         waste_penalty=1,
     )
-
-
-def predict_tile(runs: list[Run]) -> Prediction | None:
-    """If the last run ends a stride, repeat that stride from there, as for the rows of another tile."""
-    pattern = find_period([run.start for run in runs[:-1]])
-    if pattern is None:
-        return None
-    tile = runs[-2 - sum(pattern) : -1]
-    extents = [(run.file, run.start - tile[0].start + runs[-1].start, run.length) for run in tile]
-    blocks = min(sum(count_blocks(run.length) for run in tile), MAX_TILE_BLOCKS)
-    return Prediction("tile", Priority.STRIDE, iter(extents), blocks)
 
 
 def iterate_cycles(cycle: list[Extent], step: float, margin: int) -> Iterator[Extent]:

@@ -109,7 +109,9 @@ class TransferPredictor:
         self._arrival_count = 0
         self._seen_ordinals: OrderedDict[int, None] = OrderedDict()
         self._tokens: OrderedDict[bytes, float] = OrderedDict()  # By kind of file.
-        self._plans: dict[tuple[str, int], Plan] = {}  # By source and the depth of the loop.
+        self._plans: dict[
+            tuple[str, int, bytes], Plan
+        ] = {}  # By source, the loop's depth and its directory's kind.
 
     def observe(self, access: Access, matched_plans: list[Plan]) -> None:
         is_seen = access.file.ordinal in self._seen_ordinals
@@ -138,8 +140,12 @@ class TransferPredictor:
     def _follow_loop(self, file: File) -> None:
         """Find the last analogous file of this run, and repeat the reads of its subtree."""
         segment = self._context.traces.open_segment
-        recent_paths = (path for path in reversed(segment.paths[-SEARCHED_PATH_COUNT:]) if path != file.path)
-        previous_path = next((path for path in recent_paths if is_analogous(path, file.path)), None)
+        paths = [path for path in reversed(segment.paths[-SEARCHED_PATH_COUNT:]) if path != file.path]
+        # A loop may alternate between analogous directories, such as images and their masks.
+        kind = get_kind(file.path)
+        previous_path = next((path for path in paths if get_kind(path) == kind), None) or next(
+            (path for path in paths if is_analogous(path, file.path)), None
+        )
         step = find_substitution(previous_path, file.path) if previous_path else None
         if step is None:
             return
@@ -147,8 +153,9 @@ class TransferPredictor:
         template = [read for read in reads if step.covers(read.path)]
         depth = join_path(step.directory, step.old).count(b"/")
         # That this iteration resembles the last is far more certain than which one comes next.
-        self._start_plans("iteration", depth, template, functools.partial(self._iterate_template, step.apply))
-        self._start_plans("loop", depth, template, functools.partial(self._iterate_loop, step))
+        loop = depth, get_kind(step.directory)
+        self._start_plans("iteration", loop, template, functools.partial(self._iterate_template, step.apply))
+        self._start_plans("loop", loop, template, functools.partial(self._iterate_loop, step))
 
     def _follow_other_run(self, file: File) -> None:
         traces = self._context.traces
@@ -161,14 +168,14 @@ class TransferPredictor:
                     template = read_template(segment, segment.path_indexes.index(path_index))
                     substitute = functools.partial(shift_path, self._context.manifest, step)
                     self._start_plans(
-                        "transfer", 0, template, functools.partial(self._iterate_template, substitute)
+                        "transfer", (0, b""), template, functools.partial(self._iterate_template, substitute)
                     )
                     return
 
     def _start_plans(
         self,
         source: str,
-        depth: int,
+        loop: tuple[int, bytes],
         template: list[TemplateRead],
         iterate: Callable[[list[TemplateRead]], Iterator[Extent | None]],
     ) -> None:
@@ -176,19 +183,19 @@ class TransferPredictor:
             prediction = Prediction(
                 source, Priority.TRANSFER, iterate(structure), STRUCTURE_BLOCKS, waste_penalty=1
             )
-            prediction.is_persistent = source != "iteration" and depth < MAX_PERSISTENT_DEPTH
+            prediction.is_persistent = source != "iteration" and loop[0] < MAX_PERSISTENT_DEPTH
             prediction.min_reorder_count = STRUCTURE_REORDER_COUNT
             prediction.min_window_blocks = STRUCTURE_BLOCKS
-            self._replace_plan(prediction, depth)
+            self._replace_plan(prediction, loop)
         if body := [read for read in template if not read.is_structural]:
             self._replace_plan(
-                Prediction(source + OFFSETS_SUFFIX, Priority.TRANSFER, iterate(body), BODY_BLOCKS), depth
+                Prediction(source + OFFSETS_SUFFIX, Priority.TRANSFER, iterate(body), BODY_BLOCKS), loop
             )
 
-    def _replace_plan(self, prediction: Prediction, depth: int) -> None:
-        if previous := self._plans.get((prediction.source, depth)):
+    def _replace_plan(self, prediction: Prediction, loop: tuple[int, bytes]) -> None:
+        if previous := self._plans.get((prediction.source, *loop)):
             self._context.scheduler.cancel_plan(previous)
-        self._plans[prediction.source, depth] = self._context.start_plan(prediction)
+        self._plans[prediction.source, *loop] = self._context.start_plan(prediction)
 
     def _iterate_loop(self, step: Substitution, template: list[TemplateRead]) -> Iterator[Extent | None]:
         manifest = self._context.manifest

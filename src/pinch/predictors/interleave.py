@@ -1,0 +1,165 @@
+"""Predicts a reader that visits several files, or several rows of one, in rounds.
+
+Recordings with a file or a row for each channel are read like this. Each round repeats the last one, shifted
+by one distance: a constant in a scan, or an arbitrary one that the round's first visit reveals.
+"""
+
+import itertools
+import math
+from collections import OrderedDict, deque
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from pinch.model.access import Access, Extent
+from pinch.model.digest import BLOCK_BYTES, count_blocks
+from pinch.model.manifest import File
+from pinch.predictors.base import Context, Priority, is_covered
+from pinch.predictors.lru import touch_entry
+from pinch.predictors.stride import TOLERANCE_BYTES
+from pinch.scheduler.plan import Plan, Prediction
+
+HISTORY_LENGTH = 1024
+MAX_STREAM_COUNT = 8
+MAX_COMPARED_VISIT_COUNT = 8
+UNCONFIRMED_VISIT_COUNT = 6
+MAX_INITIAL_BLOCKS = 384
+
+
+@dataclass(slots=True)
+class Visit:
+    """Consecutive reads of adjacent bytes."""
+
+    file: File
+    start: int
+    end: int
+
+
+@dataclass(slots=True)
+class History:
+    visits: deque[Visit] = field(default_factory=lambda: deque(maxlen=HISTORY_LENGTH))  # Newest first.
+    plan: Plan | None = None
+    round_length: int = 0  # In visits.
+
+
+def count_shifted_visits(visits: list[Visit], lag: int, first_index: int = 0) -> int:
+    """Count up to `lag` visits from `first_index` on that are equally far from those `lag` earlier."""
+    indexes = range(first_index, min(first_index + lag, len(visits) - lag))
+    for count, index in enumerate(indexes):
+        visit, earlier = visits[index], visits[index + lag]
+        shift = visits[first_index].start - visits[first_index + lag].start
+        if (
+            visit.file.ordinal != earlier.file.ordinal
+            or abs(visit.start - earlier.start - shift) > TOLERANCE_BYTES
+        ):
+            return count
+    return len(indexes)
+
+
+def find_round_length(visits: list[Visit]) -> int:
+    """Return the lag at which the most visits repeat earlier ones, or 0.
+
+    Equally spaced rows repeat at several adjacent lags, of which the largest is the round.
+    """
+    step = visits[0].start - visits[1].start
+    lags = [
+        lag
+        for lag, (visit, previous) in enumerate(itertools.pairwise(visits))
+        if lag > 1 and abs(visit.start - previous.start - step) <= TOLERANCE_BYTES
+    ]
+    best_lag, best_count = 0, 1
+    for lag in lags:
+        count = count_shifted_visits(visits[: lag + MAX_COMPARED_VISIT_COUNT], lag)
+        if count > best_count or (count == best_count > 1 and lag == best_lag + 1):
+            best_lag, best_count = lag, count
+    return best_lag
+
+
+def find_scan_distance(visits: list[Visit], round_length: int) -> float | None:
+    """Return the mean shift of the last rounds, if they are adjacent or equally spaced."""
+    current, *earlier = visits[::round_length]
+    distance, last, count = current.start - earlier[0].start, current, 0
+    for visit in earlier:
+        if visit.file.ordinal != current.file.ordinal:
+            break
+        if abs(last.start - visit.start - distance) > 2 * TOLERANCE_BYTES:
+            break
+        last, count = visit, count + 1
+    is_adjacent = count and abs(current.start - earlier[0].end) <= TOLERANCE_BYTES
+    return (current.start - last.start) / count if count > 1 or is_adjacent else None
+
+
+def iterate_rounds(template: list[Visit], distance: float) -> Iterator[Extent]:
+    """Repeat the visits of `template`, each time `distance` further."""
+    for index in itertools.count(1):
+        for visit in template:
+            start, length = visit.start + round(index * distance), visit.end - visit.start
+            if not -length < start < visit.file.entry.size:
+                return
+            # A gap of less than a block may be the error of `distance`.
+            is_dense = length < abs(distance) < length + BLOCK_BYTES
+            yield visit.file, start, math.ceil(abs(distance)) if is_dense else length
+
+
+class InterleavePredictor:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._histories: OrderedDict[int, History] = OrderedDict()  # By stream.
+
+    def record_access(self, access: Access) -> None:
+        """See every read, also one that touches no new block."""
+        history = touch_entry(self._histories, access.stream, History, MAX_STREAM_COUNT)
+        end = access.offset + access.length
+        if history.visits:
+            last = history.visits[0]
+            is_near = access.offset <= last.end + TOLERANCE_BYTES and end >= last.start - TOLERANCE_BYTES
+            if is_near and last.file.ordinal == access.file.ordinal:
+                last.start, last.end = min(last.start, access.offset), max(last.end, end)
+                return
+        history.visits.appendleft(Visit(access.file, access.offset, end))
+
+    def observe(self, access: Access, matched_plans: list[Plan]) -> None:
+        history = self._histories[access.stream]
+        if (
+            not self._context.scheduler.was_read_absent
+            or len(history.visits) < 4
+            # A plan that misses after its first rounds has drifted from the reader.
+            or (history.plan in matched_plans and history.plan.head < 2 * history.round_length)
+            or is_covered(matched_plans, Priority.STRIDE)
+        ):
+            return
+        visits, length = list(history.visits), history.round_length
+        visited_count = count_shifted_visits(visits, length)  # Of the current round.
+        is_confirmed = visited_count > 0 and count_shifted_visits(visits, length, visited_count) == length
+        if not is_confirmed:
+            length = find_round_length(visits)
+            visited_count = count_shifted_visits(visits, length)
+        if length and visits[0].start != visits[length].start:
+            history.round_length = length
+            self._start_plan(history, visits, visited_count, is_confirmed)
+
+    def _start_plan(
+        self, history: History, visits: list[Visit], visited_count: int, is_confirmed: bool
+    ) -> None:
+        length = history.round_length
+        template = visits[length:0:-1]  # Its first corresponds to the current visit, which may still grow.
+        if (distance := find_scan_distance(visits, length)) is not None:
+            extents = iterate_rounds(template, distance)
+        else:
+            extents = iterate_rounds(template, visits[0].start - visits[length].start)
+            extents = itertools.islice(extents, length - visited_count + 1)
+        initial_visits = template if is_confirmed else template[:UNCONFIRMED_VISIT_COUNT]
+        blocks = sum(count_blocks(visit.end - visit.start) + 1 for visit in initial_visits)
+        blocks = min(blocks, MAX_INITIAL_BLOCKS)
+        if history.plan is not None:
+            self._context.scheduler.cancel_plan(history.plan)
+        history.plan = self._context.start_plan(
+            Prediction(
+                "interleave",
+                Priority.STRIDE,
+                extents,
+                blocks,
+                ignores_source_accuracy=is_confirmed,
+                min_reorder_count=2 * length,  # In a scan, an inexact distance moves blocks between rounds.
+                min_window_blocks=blocks,
+            )
+        )
