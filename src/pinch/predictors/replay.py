@@ -136,7 +136,7 @@ class ReplayPredictor:
             extents,
             initial_blocks,
             is_exhaustive=True,
-            knows_reuse=True,
+            knows_reuse=position.run_id != self._context.traces.run_id,  # This run's trace grows.
             may_omit_hits=True,
             min_reorder_count=REORDER_COUNT,
         )

@@ -20,7 +20,8 @@ from pinch.scheduler.plan import Plan
 MAX_READ_BYTES = CHUNK_BYTES // 2
 MAX_FILE_COUNT = 256
 MIN_CANDIDATE_COUNT = 256
-NEIGHBOR_READ_COUNT = 4
+NEIGHBOR_READ_COUNT = 2
+MIN_REUSE_DISTANCE = 8  # In reads of each stream.
 MAX_LOCALITY = 0.45  # Above it, the reader moves through the file, and the region predictor follows it.
 REVISIT_DECAY = 7 / 8
 MIN_HIT_RATIO = 0.04
@@ -123,7 +124,7 @@ class RetentionPredictor:
         table = self._retained if chunk in self._retained else self._candidates
         distance = self._read_count - table.pop(chunk, -math.inf)
         # Other threads' reads can separate those of one visit.
-        if not is_local and distance > 2 * NEIGHBOR_READ_COUNT * self._context.scheduler.stream_count:
+        if not is_local and distance > MIN_REUSE_DISTANCE * self._context.scheduler.stream_count:
             self._trial_count += len(self._candidates) + len(self._retained)
             if distance < math.inf:
                 self._revisit_count = self._revisit_count * REVISIT_DECAY + 1

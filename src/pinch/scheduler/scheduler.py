@@ -376,10 +376,8 @@ class Scheduler:
             if key is None:
                 return
             if key not in cache.slots:
-                is_disk_behind = (
-                    cache.spilling and not cache.free_slots and not cache.evictable.unpredicted_count
-                )
-                if is_disk_behind and lead_count > required_count / 2:
+                # Without a free slot, a victim would be dropped instead of written to disk.
+                if cache.spilling and not cache.free_slots and lead_count > required_count / 2:
                     return
                 self._prefetch_block(key, statistics)
             cache.pin(key)
