@@ -66,6 +66,16 @@ rows and the hypothesis. Exact reads lock in after 2 to 4 visits. A gzip dataset
 | Replay of the run's own past was confirmed by popular chunks and, having priority, pinned the whole cache | `cell_cutouts` through the mount: stall 1.9 to 8.0 s, 27 to 32% unused | While an index explains a target, replay, transfer and region do not see its reads | 0.32 to 0.35 s, 15 to 17% |
 | Each fit of a 2-million-row index projected 6 pages anew | 352 misses, stall 3.5 s | Cache each page's selected values, scan in steps, read ahead | 77 to 81, 1.1 s |
 | Windows were not rounded to rows, and a TIFF's tags outnumbered its frames | Times into a TIFF movie: stall 3.3 s | Round to rows; set small reads aside | 0.34 to 0.39 s |
+| One visit never paid for naming its group | Each change of unit under `mmap` cost 3 to 5 round trips: 1.23 s (simulated) | Under an established relation, a visit at a group's first row starts a forecast | 0.94 s |
+| A box's estimate was unbiased, although a missing cell costs ten times an unused one | `cell_cutouts`, six runs: 1.29 s (simulated) | It stays near its upper bound | 0.76 s, for 3% more bytes |
+| The previous row's value, meant for cumulative ends, won on three visits and was never questioned | Spikes are 13 KB apart, so windows were off by that much: 2.26 s through the mount, 1.64 simulated | It pays 8 bits | 0.68 s (simulated) |
+| An early read of a chunk index node counted as reaching the row that names it | 18 rows of the next subject were skipped: `widefield_response` 0.19 s (simulated) | Small reads look only 4 extents ahead | 0.12 s |
+| Strides, transferred offsets and extents kept running beside a forecast | `lfp_spectra.subject` 33% unused, `widefield_response.edited` 23% (simulated) | They are cancelled, and see no read that the forecast explains | 20% and 15% |
+| A Zarr array counted as a possible index of itself | 18 MiB more in `ecog_band_power`, of which one instrumented run was killed at 256 MiB | It takes a second target; the process also ends at 16 MiB of headroom instead of 10 | No process in those runs |
+
+Starting the process with the run was not built: logs of three first runs show it ready about when the second visit arrives, and the
+first fit (50 to 160 ms) takes longer than the rest of its start. A window quantile of 0.75 or 0.5 for page faults saves 2 to 5 points of waste,
+and raises the stall of three runs from 1.2 s to 1.9 and 6.0 s (simulated).
 
 The starvation by replay was first blamed on stale entries in the index plan. Fitting again whenever a matched read was
 absent helped in some runs and stayed, but only printing every plan's pinned count showed the cause.

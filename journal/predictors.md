@@ -37,6 +37,15 @@ run, and up to 40% too high for parallel misses. It says nothing of the mount's 
 | Retry transfer when a trace arrives after the first read | 1.97 s | under 0.49 s |
 | The loop template is the last visit of a subtree, not all visits (Zipf chunks) | 77 MiB unused | 34 MiB |
 | A source whose plans die young grows its windows more slowly (dask, changed parameter) | 391 MiB unused | 280 MiB |
+| Replay tolerates 16 reordered reads in one thread, since Zarr's event loop has one thread ID | `ecog_band_power` rerun 20% unused; `si_waveforms` reruns 6.8 s | 0%; 4.6 s |
+| A confirmed block widens a window by 3 blocks instead of 2 | 64 traces 67.4 s | 65.3 s, for 0.4% more bytes |
+| A loop over `3.0`, `3.1`, ... continues at `4.0` (`nwbzarr_lfp`) | 0.90 s | 0.37 s |
+| A miss just before the last stream's start fills its chunk instead of starting the same stream (`xarray_reduction`, two traces) | 2.94 s | 1.95 s |
+| A run that grows in turn with another is no example of a length (12 files in turn) | 45.0 s | 0.29 s |
+| A stride may vary by an eighth, up to 512 KiB, and is fetched with a margin | 8.6 s | 0.16 s |
+
+Giving a stream no credit for reads that another plan had fetched cut `nwb_metadata` from 1.58 to 0.29 times the bytes of a
+whole-chunk LRU, but added 2.4 s of stall over the 64 traces, and was not kept.
 
 The first attempt at replay for each thread gained nothing: the leading reader still *matched* the shared plan, beyond its
 window, so nothing triggered a realignment. A matched read whose block is absent now does.
@@ -60,12 +69,11 @@ What remains is FUSE's cost for each request.
   chunk, to stay near the bytes of a whole-chunk cache. Sparse ascending passes that no index explains therefore still
   miss (`memmap_waveforms` without its index: 7.1 s against 8.1 on demand). Where it does stream, up to 95% of the bytes are
   unused, and it can take an index-driven run over 25% unused before the fit arrives.
-- **Bytes against a whole-chunk LRU** exceed 1.1 on small traces, where one wasted window is a large share: 7 of the 64
+- **Bytes against a whole-chunk LRU** exceed 1.1 on small traces, where one wasted window is a large share: 5 of the 64
   traces, up to 1.8 for `pynapple_psth`, which reads 14 MB.
 - **A new version** whose curation moved 8% of the spikes still misses 140 times. Replay explains the other 92%, and the
   index predictor sees too few unexplained reads to take over.
 - **Fixed costs** now exceed the stalls of most runs: 0.35 s to launch and exit, and through the mount 50 µs for a small
   request and 300 µs for each MiB. Forking the agent before the launcher's imports would save an estimated 50 ms, and
   overlapping the TLS handshake with the agent's imports 40 ms. Neither was built.
-- **The unpredictable analysis** stalls 25 ms for each of 420 reads against a floor of 22.6. Its two runs alone add 0.28 to the
-  mix's total slowdown, so a total of 1.4 needs the other 22 runs at 1.12.
+- **Random reads** have [their own entry](random-reads.md).

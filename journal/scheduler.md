@@ -48,3 +48,8 @@ no metadata or reserves.
 | Zipf reads stalled 8.7 s with replay and 6.5 s without | Popular blocks confirm any alignment, so wrong plans became trusted and stopped spills | Cached blocks earn nothing for an untrusted plan, and weak alignments start untrusted: 6.5 s. Skipping the rest of the aligned read gained only 0.2 s |
 | A hint plan buffered a million entries (seen in a profile) | Its lookahead followed its unlimited credit | Bounded by the slot count |
 | Hits through a handle took 73 µs (measured, under load) | The agent could not consume the log, and the reader waited on the socket | Repeated reads are dropped from large batches: 8 to 13 µs on a quieter machine |
+| Ending a plan paused the agent for 0.82 s at 800,000 slots, and a garbage collection for 0.13 s | Every block that the plan named was moved in the eviction order at once, and the heap held tuples | 4,096 blocks a step, and integers in the heap: the longest step is 0.10 s, for a window of 50,000 blocks |
+| Dense reads fetched blocks twice | Prefetched blocks that were not read yet never went to disk | They take free disk slots: `si_waveforms_fork4` 6.8 to 6.1 s, `cell_cutouts` 14 to 9% unused |
+| A second pass over 100 MiB under a 200 MiB budget fetched 25 MiB again (measured, loopback) | A replay of the run's own past claimed to know all reuse before it had looked far enough | It no longer stops spills: 165 MiB fetched to between 143 and 156, with half of the disk tier corrupted on purpose |
+
+At 4 MiB, 1.2 times Belady is out of reach for 8 passes: with 47 of 64 blocks left for data, even Belady's own policy fetches 1.21.

@@ -99,7 +99,7 @@ class Scheduler:
         self._retention_queue.extend((key, statistics) for key in keys)
 
     def release_chunk(self, keys: range) -> None:
-        self._retained_chunks.remove(keys.start // BLOCKS_PER_CHUNK)
+        self._retained_chunks.discard(keys.start // BLOCKS_PER_CHUNK)
         self._outdated_keys.extend(keys)
 
     def start_plan(self, prediction: Prediction, file_id_base: int) -> Plan:
