@@ -200,13 +200,18 @@ class TransferPredictor:
     def _iterate_loop(self, step: Substitution, template: list[TemplateRead]) -> Iterator[Extent | None]:
         manifest = self._context.manifest
         current = step
+        # Numeric order and listing order can form a cycle: CSC9 -> CSC10 ... CSC32 -> CSC4 ... CSC9.
+        visited_names = {step.old, step.new}
         while True:
             name = yield from wait_for_pages(functools.partial(find_next_name, manifest), current)
+            if name in visited_names:
+                return
             names = [name] if name else list(iterate_row_starts(current.new))
             if not (
                 names and (yield from wait_for_pages(manifest.find_file, join_path(step.directory, names[0])))
             ):
                 return
+            visited_names.update(names)
             for name in names:
                 current = Substitution(step.directory, current.new, name)
                 yield from self._iterate_template(step._replace(new=name).apply, template)
