@@ -6,6 +6,7 @@ by one distance: a constant in a scan, or an arbitrary one that the round's firs
 
 import itertools
 import math
+import mmap
 from collections import OrderedDict, deque
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -15,10 +16,10 @@ from pinch.model.digest import BLOCK_BYTES, count_blocks
 from pinch.model.manifest import File
 from pinch.predictors.base import Context, Priority, is_covered
 from pinch.predictors.lru import touch_entry
-from pinch.predictors.stride import TOLERANCE_BYTES
 from pinch.scheduler.plan import Plan, Prediction
 
 HISTORY_LENGTH = 1024
+TOLERANCE_BYTES = 16 << 10
 MAX_STREAM_COUNT = 8
 MAX_COMPARED_VISIT_COUNT = 8
 UNCONFIRMED_VISIT_COUNT = 6
@@ -56,22 +57,22 @@ def count_shifted_visits(visits: list[Visit], lag: int, first_index: int = 0) ->
 
 
 def find_round_length(visits: list[Visit]) -> int:
-    """Return the lag at which the most visits repeat earlier ones, or 0.
-
-    Equally spaced rows repeat at several adjacent lags, of which the largest is the round.
-    """
+    """Return the lag at which the most visits repeat earlier ones, or 0."""
     step = visits[0].start - visits[1].start
+    is_same_step = [
+        abs(visit.start - previous.start - step) <= TOLERANCE_BYTES
+        for visit, previous in itertools.pairwise(visits)
+    ] + [False]
+    # Between equally spaced rows, any lag repeats a few steps. Those steps must also begin together.
+    streak = is_same_step.index(False)
     lags = [
         lag
-        for lag, (visit, previous) in enumerate(itertools.pairwise(visits))
-        if lag > 1 and abs(visit.start - previous.start - step) <= TOLERANCE_BYTES
+        for lag in range(streak + 1, len(is_same_step) - streak)
+        if is_same_step[lag] and not is_same_step[lag + streak]
     ]
-    best_lag, best_count = 0, 1
-    for lag in lags:
-        count = count_shifted_visits(visits[: lag + MAX_COMPARED_VISIT_COUNT], lag)
-        if count > best_count or (count == best_count > 1 and lag == best_lag + 1):
-            best_lag, best_count = lag, count
-    return best_lag
+    max_count = max(streak + 1, MAX_COMPARED_VISIT_COUNT)
+    counts = {lag: count_shifted_visits(visits[: lag + max_count], lag) for lag in lags}
+    return max((lag for lag in lags if counts[lag] > 1), key=counts.__getitem__, default=0)
 
 
 def find_scan_distance(visits: list[Visit], round_length: int) -> float | None:
@@ -81,14 +82,18 @@ def find_scan_distance(visits: list[Visit], round_length: int) -> float | None:
     for visit in earlier:
         if visit.file.ordinal != current.file.ordinal:
             break
-        if abs(last.start - visit.start - distance) > 2 * TOLERANCE_BYTES:
+        if abs(last.start - visit.start - distance) > TOLERANCE_BYTES:
             break
         last, count = visit, count + 1
     is_adjacent = count and abs(current.start - earlier[0].end) <= TOLERANCE_BYTES
-    return (current.start - last.start) / count if count > 1 or is_adjacent else None
+    # The intervals between trials are often similar by chance.
+    is_regular = count > 3 or (
+        count > 1 and abs(current.start - last.start - count * distance) <= mmap.PAGESIZE
+    )
+    return (current.start - last.start) / count if is_adjacent or is_regular else None
 
 
-def iterate_rounds(template: list[Visit], distance: float) -> Iterator[Extent]:
+def iterate_rounds(template: list[Visit], distance: float, margin: int) -> Iterator[Extent]:
     """Repeat the visits of `template`, each time `distance` further."""
     for index in itertools.count(1):
         for visit in template:
@@ -97,7 +102,7 @@ def iterate_rounds(template: list[Visit], distance: float) -> Iterator[Extent]:
                 return
             # A gap of less than a block may be the error of `distance`.
             is_dense = length < abs(distance) < length + BLOCK_BYTES
-            yield visit.file, start, math.ceil(abs(distance)) if is_dense else length
+            yield visit.file, start - margin, (math.ceil(abs(distance)) if is_dense else length) + 2 * margin
 
 
 class InterleavePredictor:
@@ -119,11 +124,12 @@ class InterleavePredictor:
 
     def observe(self, access: Access, matched_plans: list[Plan]) -> None:
         history = self._histories[access.stream]
+        plan = history.plan
         if (
             not self._context.scheduler.was_read_absent
             or len(history.visits) < 4
             # A plan that misses after its first rounds has drifted from the reader.
-            or (history.plan in matched_plans and history.plan.head < 2 * history.round_length)
+            or (plan in matched_plans and plan.has_explained_read and plan.head < 2 * history.round_length)
             or is_covered(matched_plans, Priority.STRIDE)
         ):
             return
@@ -143,9 +149,11 @@ class InterleavePredictor:
         length = history.round_length
         template = visits[length:0:-1]  # Its first corresponds to the current visit, which may still grow.
         if (distance := find_scan_distance(visits, length)) is not None:
-            extents = iterate_rounds(template, distance)
+            extents = iterate_rounds(template, distance, 0)
         else:
-            extents = iterate_rounds(template, visits[0].start - visits[length].start)
+            # A page fault shows an offset only to the page.
+            margin = 0 if any(visit.start % mmap.PAGESIZE for visit in template) else 2 * mmap.PAGESIZE
+            extents = iterate_rounds(template, visits[0].start - visits[length].start, margin)
             extents = itertools.islice(extents, length - visited_count + 1)
         initial_visits = template if is_confirmed else template[:UNCONFIRMED_VISIT_COUNT]
         blocks = sum(count_blocks(visit.end - visit.start) + 1 for visit in initial_visits)
@@ -161,5 +169,6 @@ class InterleavePredictor:
                 ignores_source_accuracy=is_confirmed,
                 min_reorder_count=2 * length,  # In a scan, an inexact distance moves blocks between rounds.
                 min_window_blocks=blocks,
+                waste_penalty=1,
             )
         )
