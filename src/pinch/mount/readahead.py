@@ -16,7 +16,7 @@ from pinch.mount.threads import LeaderPool
 
 CLONE_FILES = 0x400
 MAX_ADVICE_BYTES = 128 << 10  # The kernel ignores the rest of a longer range.
-IDLE_SECONDS = 0.02  # An open file makes `fusermount3 -u` fail, so it is closed soon after its last use.
+IDLE_SECONDS = 0.1  # An open file makes `fusermount3 -u` fail, so it is closed soon after its last use.
 MAX_PATH_BYTES = 4096
 
 

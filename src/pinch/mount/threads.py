@@ -12,7 +12,7 @@ import traceback
 from collections.abc import Callable
 
 MAX_THREAD_COUNT = 128
-WATCHDOG_INTERVAL_SECONDS = 0.005
+WATCHDOG_INTERVAL_SECONDS = 0.02
 
 
 class ThreadState(threading.local):
