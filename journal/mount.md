@@ -25,7 +25,64 @@ A rerun of `spike_waveforms` (69 KB windows of a memory map; Belady needs 250 MB
 | 128 KiB (the baseline) | 4,811 | 560 | 6.7 |
 
 Each window crosses the kernel's readahead marker twice, so it reads up to three times the readahead size. A sequential
-scan of a map still runs at 1.0 to 1.4 GB/s with 32 KiB.
+scan of a map still runs at 1.0 to 1.4 GB/s with 32 KiB. Buffered mounts still use that.
+
+## The server's own readahead
+
+Even at 32 KiB, a first run of `spike_waveforms` read 359 MB for 217 MB of windows, in pieces that began before each window.
+The kernel's readahead is now off, so a fault requests exactly its page, and the server chooses the rest.
+
+| Way to fill the other pages | Why not, or why |
+| --- | --- |
+| Failing the kernel's asynchronous requests (not built) | The pages then come one at a time |
+| `FUSE_NOTIFY_STORE` (not built) | It overwrites pages, dirty ones too, and `np.memmap` maps read-write by default. It also waits uninterruptibly for a page that another fault has locked |
+| **`posix_fadvise` on the server's own descriptor of the file** | The kernel skips present pages and requests the rest, so coherence is its usual one. Costs a second request, which is answered while the reader wakes |
+
+`spike_waveforms`, six alternating passes each, on 6 CPUs of a busy machine that the cluster and the link shared:
+
+| Run | Stall s, kernel | Server | Fetched MB, kernel | Server | Analysis's system s, kernel | Server |
+| --- | --- | --- | --- | --- | --- | --- |
+| `first` | 0.72 to 1.14 | 0.47 to 0.67 | 580 to 599 | 432 to 441 | 0.68 to 1.86 | 0.29 to 0.69 |
+| `parameter` | 0.77 to 3.09 | 0.38 to 0.47 | 347 to 942 | 260 to 268 | 0.36 to 1.07 | 0.11 to 0.34 |
+| `version` | 0.90 to 1.80 | 0.52 to 0.71 | 525 to 559 | 403 to 408 | 0.70 to 1.88 | 0.24 to 0.58 |
+
+Handles stalled 0.45 to 0.84 s
+and fetched 384 to 423, 237, and 409 to 436 MB. Wall times followed the host's load, from 7 to 16 s for the same run. The new
+code was faster in 12 of 18 pairs, and the sum fell from 146 to 125 s. The analysis's system time has not vanished: allocating
+and reclaiming pages is now the server's work, before its reply.
+
+With cached blocks there is little or no gain. Microseconds, with all variants mounted at once:
+
+| Access | Kernel, 32 KiB | Whole window at the fault | In pieces of 128 KiB (kept) |
+| --- | --- | --- | --- |
+| A scattered value | 97 | 120 | 123 |
+| A 69 kB window | 186 | 222 | 210 |
+| A 1 MiB window | 1,250 | 1,726 | 1,266 |
+| 1 MiB of a scan | 812 | 1,125 | 1,041 |
+| 64 KiB of a scan, with 120 µs of computing | 68 | 76 | 27 |
+| A page of a backward scan | 12 | 5.7 | 5.6 |
+| One of 10,000 random values in 16 MiB | 4.9 | 12 | 5.9, with aligned windows |
+| Mapping and reading a new file of 300 KiB | 603 | 3,540 | 1,976, with one opening thread and an inherited estimate |
+
+While the host took a third of the CPU time, a 69 kB window took 1,470 against 2,830, since it needs fewer wake-ups. On `wan`,
+one run each: a column of 385 MB 2.6 to 2.1 s; a new mapping for each 4 MB 4.0 to 3.5 s; slabs of 4-D volumes 3.1 to 3.0 s
+and 560 to 284 MB; no change for copied 800 kB windows or random 100 kB ones.
+
+What went wrong on the way:
+
+- An estimate that grew at each continuation and decayed only between them rose to three times the window, because spikes come
+  in bursts: 890 MB fetched. It now tracks a quantile.
+- Demanding the whole estimated window stalled 3 to 4 s: its last page was often in a block that no predictor had fetched. A
+  guess is now cut to the cached blocks, unless the fault itself misses.
+- `posix_fadvise` blocks while 64 background requests are outstanding. An analysis that prefetches single pages made all 64
+  wait for it, which deadlocked. Now one thread at a time calls it, and a watchdog passes the lead if it blocks.
+- A server that is killed while it opens a file of its own mount would wait forever for its reply, and keep `/dev/fuse` open.
+  The thread that opens files has its own descriptor table. 40 kills during a loop of new mappings all ended with status 69.
+- Making the idle server trigger the cgroup's reclaim, which is 0.13 s of a run: faults took 0.55 to 0.82 s against 0.63 to 0.68.
+
+The 4,100 faults of a run now cost about 0.8 s: `posix_fadvise` with reclaim 0.2, waking the reader 0.24, replies 0.15, the copy
+from the cache 0.08, and other Python 0.13. Filling the *next* window while the analysis computes, all but its first page,
+would remove about half. That needs the agent to publish its predictions to the server, and was not built.
 
 ## Busy polling
 
@@ -53,6 +110,9 @@ shared CPUs, with the machine-wide test forced to "idle"; two runs each, alterna
 | --- | --- | --- |
 | 2 (no polling) | 6.0 to 6.7, 0.16 to 0.20 | 6.0 to 6.9, 0.15 to 0.18 |
 | 4 | 5.1 to 5.3, 1.52 | 2.4 to 2.7, 0.11 |
+
+Counting only involuntary context switches as preemption, instead of any gap on the clock, was worse on an overloaded host:
+2,140 against 1,470 µs for a mapped window. The hypervisor deschedules a polling CPU, so that gap is a reason to stop too.
 
 `FUSE_NOTIFY_STORE` could push prefetched pages into the page cache and remove the round trip altogether. It was not
 built: those pages would be a cache outside the budget, and the reads that they serve would vanish from the trace.
@@ -94,6 +154,23 @@ would save an estimated 2% of the mix's local time. Most of the remaining gap to
 
 Together with the overlay, against the read-only server, in three comparisons: 4 KiB is 8 to 10% faster and 4 MiB 13 to 16%.
 Reopening a small file is 9 to 21% slower (overlay.md says why). The other cases are within 8%.
+
+A second round, with computing between the reads so that caches are cold:
+
+| Change | Gain by itself | Kept |
+| --- | --- | --- |
+| Copy the expected large reply from the cache while polling | 4 MiB: 2,050 to 1,701. A 512 KiB frame and two small reads: 386 to 327. 128 KiB of a scan: 105 to 98. By the counts, an estimated 0.13 s for `motion_correction` and 0.04 s for `widefield_response` | Yes |
+| The same for the start of a file that has just been opened | None: 475 and 500 against 499 and 496 for 300 KiB | No |
+| Reader and server pinned to one CPU, as an upper bound for placement | 64 KiB: 127 to 137. The frame: 444 to 332. 4 MiB: 2,100 to 1,934. It needs the analysis's affinity changed | No |
+
+No request of the mix can be avoided. A Zarr chunk file takes `OPEN`, `GETATTR` (overlay.md), an `IOCTL` for `isatty`, whose
+`ENOSYS` the kernel does not remember, its reads, a read at the end of the file, and `RELEASE`. Requests and the server's seconds
+for hits in a first run, on a busy machine: `cell_tuning` 2,100 and 0.17; `widefield_response` 700 and 0.2; `motion_correction`
+6,500 and 0.54; `cell_cutouts` 4,900 and 0.65; `ecog_band_power` 6,400 and 0.33. Waking the reader adds about 50 µs to each. The
+analysis's own code also runs 9 to 14% slower between reads through the mount, with or without polling.
+
+A larger `st_blksize` was not tried. It would merge the small reads of Python's buffered files, but not `pread` calls such as
+SQLite's, and at 64 KiB each scattered small read would need two blocks.
 
 A wrong guess: that reclaim makes page faults slow once mapped pages fill the cgroup. A window took 160 to 620 µs at the
 limit and 190 to 530 µs far below it, following the machine's load in both cases.
