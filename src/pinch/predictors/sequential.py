@@ -14,6 +14,11 @@ MIN_READAHEAD_BLOCKS = 4
 SPLIT_READ_BYTES = (1 << 20) - 4096
 
 
+def is_start_of_whole_read(offset: int, length: int, file_size: int) -> bool:
+    """Whether a request is probably the first piece of a read of a whole file, such as a Zarr chunk."""
+    return offset == 0 and SPLIT_READ_BYTES <= length < file_size <= 2 * CHUNK_BYTES
+
+
 class SequentialPredictor:
     def __init__(self, context: Context) -> None:
         self._context = context
@@ -22,6 +27,13 @@ class SequentialPredictor:
         run = self._context.runs.current
         if run.plan is not None and any(plan.prediction.source == "interleave" for plan in matched_plans):
             self._context.scheduler.cancel_plan(run.plan)  # Readahead in every file would not fit the cache.
+        if (
+            is_start_of_whole_read(access.offset, access.length, run.file.entry.size)
+            and not self._context.scheduler.was_read_cached
+        ):
+            length = run.file.entry.size - run.end
+            self._start_plan("whole-file", run, length, count_blocks(length) + 1)
+            return
         if (
             run.end >= run.file.entry.size
             or self._context.scheduler.was_read_cached

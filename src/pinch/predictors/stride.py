@@ -100,7 +100,7 @@ def predict_jittered_steps(runs: list[Run], round_trip_blocks: float) -> Predict
     steps = [second.start - first.start for first, second in itertools.pairwise(runs)]
     similar_steps = list(
         itertools.takewhile(
-            lambda step: abs(step - steps[-1]) < min(abs(step) // 8, MAX_JITTER_BYTES), reversed(steps)
+            lambda step: abs(step - steps[-1]) < min(abs(step) // 6, MAX_JITTER_BYTES), reversed(steps)
         )
     )
     if len(similar_steps) < MIN_JITTERED_STEP_COUNT:

@@ -26,6 +26,7 @@ from pinch.predictors.paths import (
     iterate_row_starts,
     shift_path,
 )
+from pinch.predictors.sequential import is_start_of_whole_read
 from pinch.scheduler.plan import Plan, Prediction
 
 MAX_FILE_COUNT = 512
@@ -85,7 +86,9 @@ def read_template(segment: Segment, start: int) -> list[TemplateRead]:
             prefixes[read.path] = indexes, max(end, read.offset + read.length)
     for path, (indexes, end) in prefixes.items():
         size = reads[indexes[0]].file_size
-        if end + BLOCK_BYTES > size and (end >= size or len(indexes) > 1):
+        is_whole = end + BLOCK_BYTES > size and (end >= size or len(indexes) > 1)
+        # In a thread pool, the next file is opened before the rest of this one is read.
+        if is_whole or is_start_of_whole_read(0, end, size):
             for index in indexes:
                 reads[index] = TemplateRead(path, size, 0, size if index == indexes[0] else 0)
     return [read for read in reads if read.length]

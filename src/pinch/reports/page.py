@@ -23,6 +23,7 @@ SOURCE_DESCRIPTIONS = {
     "loop": "The previous file's reads, applied to the next ones",
     "extent": "The rest of a read that the kernel split",
     "interleave": "Several files or rows read in turn",
+    "whole-file": "The rest of a small file whose start was read",
     "readahead": "A sequential scan",
     "directory": "The small files and headers beside a file that was opened",
     "retention": "Chunks that random reads may return to",
