@@ -72,6 +72,7 @@ rows and the hypothesis. Exact reads lock in after 2 to 4 visits. A gzip dataset
 | An early read of a chunk index node counted as reaching the row that names it | 18 rows of the next subject were skipped: `widefield_response` 0.19 s (simulated) | Small reads look only 4 extents ahead | 0.12 s |
 | Strides, transferred offsets and extents kept running beside a forecast | `lfp_spectra.subject` 33% unused, `widefield_response.edited` 23% (simulated) | They are cancelled, and see no read that the forecast explains | 20% and 15% |
 | A Zarr array counted as a possible index of itself | 18 MiB more in `ecog_band_power`, of which one instrumented run was killed at 256 MiB | It takes a second target; the process also ends at 16 MiB of headroom instead of 10 | No process in those runs |
+| Forecasts were trusted whatever they had wasted | One channel after another from chunks of one channel each: every row's whole cross-section was forecast, and hid the reads from the other predictors: 8.7 s, 3.8 times the distinct bytes (simulated) | Forecasts are ignored while their unused blocks exceed the used ones | 4.2 s, 1.7 times; the order itself is still not modelled |
 
 Starting the process with the run was not built: logs of three first runs show it ready about when the second visit arrives, and the
 first fit (50 to 160 ms) takes longer than the rest of its start. A window quantile of 0.75 or 0.5 for page faults saves 2 to 5 points of waste,

@@ -9,6 +9,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from pinch.inference.protocol import Forecast
 from pinch.simulator.workload import Read
 from tests.support.index_simulation import IndexSimulation
 from tests.support.index_workloads import WORKLOADS, Recorder, create_workload, read_unrelated_positions
@@ -93,3 +94,20 @@ def test_a_zarr_array_is_not_its_own_index(directory):
     result = simulation.run([read for read in reads if read.path.startswith(target + b"/")])
     assert result.miss_count > 20
     assert not simulation.is_started
+
+
+def test_forecasts_are_ignored_while_most_of_their_blocks_go_unused(directory):
+    data_directory, reads = create_workload("spikes.units", directory)
+    simulation = IndexSimulation(data_directory)
+    size, generator = (data_directory / "probe.bin").stat().st_size, np.random.default_rng(0)
+    forecast_ids = itertools.count()
+
+    def forecast_wrongly(reads):
+        extents = [("probe.bin", int(offset), 1) for offset in generator.integers(0, size, 100)]
+        forecast_id = next(forecast_ids)
+        yield Forecast(forecast_id, [forecast_id - 1], extents, len(extents), 3, False)
+
+    simulation.engine.process_reads = forecast_wrongly
+    result = simulation.run(reads[:200])
+    assert len(simulation.forecasts) > 50
+    assert result.statistics["index"].prefetched_blocks < 1500

@@ -13,6 +13,7 @@ from pinch.predictors.base import Context, Priority, is_covered, wait_for_pages
 from pinch.predictors.lru import touch_entry
 from pinch.predictors.transfer import OFFSETS_SUFFIX
 from pinch.scheduler.plan import Plan, Prediction
+from pinch.scheduler.scheduler import SourceStatistics
 
 MAX_QUEUED_READ_COUNT = 1024
 MAX_INDEX_FILE_COUNT = 32
@@ -23,6 +24,8 @@ JUMP_DECAY = 0.99  # For each read that a replay plan explains.
 CARRIED_CREDIT_ACCURACY = 0.9
 EXTRA_WINDOW_FRACTION = 0.08  # Of the blocks predicted so far, beyond what the reader's pace needs.
 MAX_METADATA_READ_BYTES = 8 << 10
+MIN_WASTED_BLOCKS = 512
+RETRY_BLOCKS_PER_ACCESS = 1 / 8  # So that forecasts resume in a later phase of the analysis.
 TRUSTED_BLOCKS = 128
 MIN_FOLLOWING_ACCURACY = 0.5
 SWITCH_ACCESS_COUNT = 24
@@ -112,6 +115,10 @@ class IndexPredictor:
         return reads
 
     def apply_forecast(self, forecast: Forecast) -> None:
+        if self._is_wasteful():
+            for plan in self._plans.values():
+                self._context.scheduler.cancel_plan(plan)
+            return
         extents, confident_count = self._skip_read_extents(forecast.extents), forecast.confident_count
         blocks = sum(count_blocks(min(length, CHUNK_BYTES)) + 1 for _, _, length in extents[:confident_count])
         # A new group starts with little evidence, but a wrong guess costs less than the misses that test it.
@@ -139,6 +146,17 @@ class IndexPredictor:
                 plan.credit = max(plan.credit, other.credit)
                 plan.confirmed_count = other.confirmed_count
             self._context.scheduler.cancel_plan(other)
+
+    def _is_wasteful(self) -> bool:
+        """Whether most forecast blocks went unused, as when the right rows are read in another order."""
+        scheduler = self._context.scheduler
+        statistics = scheduler.statistics.get("index", SourceStatistics())
+        pinned_count = sum(plan.pinned_count for plan in self._plans.values())
+        unused_count = statistics.prefetched_blocks - statistics.used_blocks - pinned_count
+        return (
+            unused_count
+            > statistics.used_blocks + MIN_WASTED_BLOCKS + RETRY_BLOCKS_PER_ACCESS * scheduler.access_index
+        )
 
     def _queue_read(self, access: Access, is_predicted: bool | None) -> None:
         if access.file is not self._file:

@@ -12,6 +12,7 @@ PENDING, PINNED, RETIRED = range(3)
 NO_POSITION = -1
 PACE_WINDOW_SECONDS = 0.25
 CREDIT_PER_USED_BLOCK = 3
+MAX_EMPTY_EXTENT_COUNT = 256
 
 
 @dataclass(slots=True)
@@ -119,7 +120,7 @@ class Plan:
             if not self._unbuffered_keys:
                 extent_count += 1
                 # Extents may add no entry, so their number is bounded too.
-                if extent_count > 4096 or not self._read_extent():
+                if extent_count > MAX_EMPTY_EXTENT_COUNT or not self._read_extent():
                     break
             keys = self._unbuffered_keys[: end - self.end]
             self._unbuffered_keys = self._unbuffered_keys[len(keys) :]
@@ -137,6 +138,7 @@ class Plan:
                 self._next_positions.append(NO_POSITION)
                 self._states.append(PENDING)
                 self.end += 1
+                extent_count = 0
         return new_keys
 
     def peek_key(self) -> int | None:
