@@ -1,3 +1,4 @@
+import itertools
 import random
 
 import pytest
@@ -13,6 +14,11 @@ from pinch.simulator.workload import Read, create_manifest, split_reads
 KIB, MIB = 1 << 10, 1 << 20
 BUDGET = divide_budget(128 * MIB, 64 * MIB)
 SUBJECTS = [b"sub-%02d/sub-%02d_ses-2026%04d.nwb" % (index, index, index * 37) for index in range(40)]
+HASHED_PATHS = sorted(
+    b"stimuli/%b/%010x.jpg" % (label, random.Random(label + b"%d" % index).getrandbits(40))
+    for label in (b"body", b"face", b"house")
+    for index in range(250)
+)
 SIZES = {
     b"large.bin": 8 << 30,
     **{path: 50 * MIB + index * 123_457 for index, path in enumerate(SUBJECTS)},
@@ -20,6 +26,8 @@ SIZES = {
     **{b"flat/%d.%d" % (row, column): 300 * KIB for row in range(60) for column in range(5)},
     **{b"channels/CSC%d.ncs" % index: 30 * MIB for index in range(96)},
     **{b"%b/%d.png" % (name, index): 100 * KIB for name in (b"image", b"mask") for index in range(300)},
+    **{b"volume/%d.%d.%d" % point: 100 * KIB for point in itertools.product(range(40), range(6), range(6))},
+    **dict.fromkeys(HASHED_PATHS, 80 * KIB),
     **{b"animals/%b/%b.npy" % (name, name): MIB for name in (b"ada", b"bo", b"cy")},
 }
 MANIFEST = create_manifest(SIZES)
@@ -60,6 +68,10 @@ def read_channels(channel_count, offsets, length):
         for offset in offsets
         for index in range(channel_count)
     ]
+
+
+def read_files(paths):
+    return [Read(path, 0, SIZES[path], 0.003) for path in paths]
 
 
 def shuffle_locally(offsets):
@@ -147,6 +159,20 @@ FIRST_RUNS = {
             for index in shuffle_locally(range(0, 1600, 2))
         ],
     ),
+    "hashed names in listing order": ("listing", read_files(HASHED_PATHS)),
+    "a third of the files in listing order": (
+        "listing",
+        read_files(sorted(random.Random(3).sample(HASHED_PATHS, 250))),
+    ),
+    "a box of a grid in one directory": (
+        "grid",
+        read_files(b"volume/%d.%d.%d" % point for point in itertools.product(range(40), (1, 2, 3), (2, 3))),
+    ),
+    "descending columns of a grid in one directory": (
+        "grid",
+        read_files(b"volume/%d.%d.3" % (row, column) for column in (4, 0, 2) for row in range(39, -1, -1)),
+    ),
+    "shuffled files": ("collection", read_files(random.Random(3).sample(HASHED_PATHS, 750))),
     "dense and ascending": ("region", read_large_file(sorted(sample_offsets(400 * MIB, 1200)), 9000)),
     "dense and unordered": ("region", read_large_file(sample_offsets(40 * MIB, 1200), 100)),
     "second pass": ("replay", read_large_file(sample_offsets(8 << 30, 150) * 8, 2 * MIB)),
@@ -159,6 +185,26 @@ def test_first_run_stalls_a_quarter_as_long(pattern, is_alone):
     name, reads = FIRST_RUNS[pattern]
     result, demand_seconds = simulate(reads, [name] if is_alone else None)
     assert result.stall_seconds < demand_seconds / 4
+
+
+def test_small_random_sample_of_files_prefetches_no_collection():
+    simulation = Simulation(MANIFEST, BUDGET, PROFILES["wan"])
+    simulation.run(read_files(random.Random(3).sample(HASHED_PATHS, 30)))
+    assert "collection" not in simulation.scheduler.statistics
+
+
+def test_loop_over_unpadded_numbers_in_listing_order_ends(monkeypatch):
+    names = []
+
+    def record_next_name(manifest, step):
+        names.append(find_next_name(manifest, step))
+        return names[-1]
+
+    monkeypatch.setattr("pinch.predictors.transfer.find_next_name", record_next_name)
+    paths = sorted(b"channels/CSC%d.ncs" % index for index in range(96))
+    simulation = Simulation(MANIFEST, BUDGET, PROFILES["wan"], predictor_names=["transfer"])
+    simulation.run([Read(path, 0, 16 * KIB, 0.001) for path in paths])
+    assert 0 < len(names) < 20 * len(paths)
 
 
 def test_split_reads_cost_one_round_trip_and_waste_little():

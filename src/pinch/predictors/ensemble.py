@@ -5,7 +5,9 @@ from collections.abc import Callable, Sequence
 from pinch.model.access import Access, get_block_keys
 from pinch.model.protocol import TraceSummary
 from pinch.predictors.base import Context, Predictor, Priority, is_covered
+from pinch.predictors.collection import CollectionPredictor
 from pinch.predictors.directory import DirectoryPredictor
+from pinch.predictors.grid import GridPredictor
 from pinch.predictors.hint import HintPredictor
 from pinch.predictors.index import IndexPredictor
 from pinch.predictors.interleave import InterleavePredictor
@@ -23,7 +25,9 @@ PREDICTOR_NAMES = (
     "index",
     "interleave",
     "stride",
+    "grid",
     "listing",
+    "collection",
     "transfer",
     "sequential",
     "retention",
@@ -45,7 +49,9 @@ class Ensemble:
             "index": self.index,
             "interleave": self._interleave,
             "stride": StridePredictor(context),
+            "grid": GridPredictor(context),
             "listing": ListingPredictor(context),
+            "collection": CollectionPredictor(context),
             "transfer": TransferPredictor(context),
             "sequential": SequentialPredictor(context),
             "retention": self._retention,

@@ -12,11 +12,20 @@ GRID_NAME = re.compile(rb"((?:c\.)?(?:\d+\.)*)(\d{1,18})\.[1-9]\d*")
 MAX_SEARCHED_CHILD_COUNT = 256
 MAX_NUMBER_DIGITS = 18
 
+Family = tuple[bytes, int, bytes]  # The kind of the top directory, the depth, and the kind of the suffix.
+
 
 @functools.lru_cache(256)
 def get_kind(path: bytes) -> bytes:
     """Return the path with its numbers masked. Files of one kind tend to be read in one way."""
     return DIGITS.sub(b"#", path)
+
+
+def get_family(path: bytes) -> Family:
+    """Return what the files of one collection share, even if they are named by hashes or words."""
+    directory, _, name = path.rpartition(b"/")
+    suffix = name.rpartition(b".")[2] if b"." in name else b""
+    return get_kind(directory.partition(b"/")[0]), path.count(b"/"), get_kind(suffix)
 
 
 def is_analogous(first: bytes, second: bytes) -> bool:

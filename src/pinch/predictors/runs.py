@@ -61,6 +61,9 @@ class RunTracker:
         """Return the last runs in files of this kind."""
         return self._kinds.get(get_kind(file.path), deque())
 
+    def was_read_whole(self, ordinal: int) -> bool:
+        return ordinal in self._files and any(run.is_whole_file for run in self._files[ordinal].runs)
+
     def extend_run(self, file: File, offset: int, length: int) -> None:
         """See a read that touches no new block. The next run may be as long, and aligned differently."""
         if self._files and self.current.file == file and self.current.start < offset <= self.current.end:

@@ -90,6 +90,11 @@ class Scheduler:
         reserve += REUSE_RESERVE_MULTIPLE * self.cache.frequent_count
         return max(slot_count - reserve, 0) // BLOCKS_PER_CHUNK
 
+    @property
+    def max_plan_blocks(self) -> int:
+        """The slots that a speculative plan may pin and still leave room for the other plans."""
+        return (self._budget.memory_slot_count - self._demand_reserve) * 7 // 8
+
     def retain_chunk(self, keys: range, source: str) -> None:
         """Fetch a chunk's blocks after those of all plans, and evict them only for predicted blocks."""
         self._pause_idle_plans(self.access_index)
