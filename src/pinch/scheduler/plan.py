@@ -10,6 +10,7 @@ from pinch.model.access import Extent, get_block_keys
 
 PENDING, PINNED, RETIRED = range(3)
 NO_POSITION = -1
+PROVEN_BLOCKS = 32
 PACE_WINDOW_SECONDS = 0.25
 CREDIT_PER_USED_BLOCK = 3
 MAX_EMPTY_EXTENT_COUNT = 256
@@ -99,6 +100,10 @@ class Plan:
     def is_trusted(self) -> bool:
         """Whether the plan is good enough to stand in for all predictors of lower priority."""
         return self.prediction.is_exhaustive and self.accuracy > 0.8 and self.credit >= 64
+
+    @property
+    def is_proven(self) -> bool:
+        return self.confirmed_count >= PROVEN_BLOCKS and self.accuracy > 0.9
 
     @property
     def lead_count(self) -> int:

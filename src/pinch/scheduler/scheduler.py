@@ -250,7 +250,7 @@ class Scheduler:
 
     def _match_plans(self, keys: list[int], uncached_keys: set[int], time: float) -> list[Plan]:
         matched_plans = []
-        is_explained = False
+        is_explained = is_prefetched = False
         is_uncached = self.cache.is_uncached
         for plan in self.plans:
             # While trusted plans explain nearly every read, partial plans see none and expire.
@@ -272,6 +272,10 @@ class Scheduler:
                 REORDER_COUNT_PER_STREAM * self.stream_count * (self.stream_count > 1)
             )
             used_count = sum(key in uncached_keys for key, _ in confirmed)
+            if not plan.prediction.credit_per_access:
+                is_prefetched |= plan.has_explained_read and plan.is_proven
+            elif is_prefetched:
+                used_count = 0  # A wider fetch avoids no miss that an exact plan avoids.
             wasted_count = sum(is_uncached(key) for key, _ in expired)
             cached_balance = len(confirmed) - used_count - (len(expired) - wasted_count)
             if may_omit_hits and used_count and not wasted_count:
