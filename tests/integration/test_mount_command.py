@@ -183,6 +183,20 @@ def test_replacement_agent_continues_the_max_fetch_count(cluster, tmp_path):
         check_read_stalls("2.bin", "2.5 MiB", "100%")
 
 
+def test_replacement_agent_has_the_whole_budget_and_reads_the_whole_version(cluster, version, tmp_path):
+    def read_file():
+        return subprocess.check_output(["cat", tmp_path / "data/data.bin"], timeout=TIMEOUT_SECONDS)
+
+    with start_mount(cluster, version, tmp_path, "--max-fetch", "100%") as mount:
+        assert read_file() == CONTENT
+        agent, server = get_helpers(mount)
+        agent.kill()
+        wait_until(lambda: read_start_time(agent.pid) is None)
+        assert read_file() == read_file() == CONTENT
+        mappings = server.memory_maps(grouped=False)
+        assert sum("memfd:pinch-cache" in mapping.path for mapping in mappings) == 1
+
+
 def test_truncation_to_the_same_size_updates_mtime(cluster, version, tmp_path):
     with start_mount(cluster, version, tmp_path):
         path = tmp_path / "data/stamp"

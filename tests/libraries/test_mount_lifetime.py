@@ -213,6 +213,28 @@ def test_descendant_reads_after_the_run(cluster, version, tmp_path, zarr_version
     wait_until(lambda: not (tmp_path / "data").exists())
 
 
+def test_descendant_that_reads_as_the_run_ends_has_its_own_max_fetch_count(cluster, tmp_path):
+    version = cluster.publish_files({"read.bin": b"r" * (1 << 20), "unread.bin": b"u" * (1 << 20)})
+    code = """
+import os, time
+descriptor = os.open(os.environ["PINCH_DATA"] + "/read.bin", os.O_RDONLY)
+os.pread(descriptor, 1 << 20, 0)
+if os.fork():
+    time.sleep(0.2)
+    os._exit(0)
+while not os.path.exists("stop"):
+    os.pread(descriptor, 1, 0)
+print(len(os.pread(descriptor, 1 << 20, 0)))
+"""
+    options = ["--max-fetch", "1.5MiB", "--mount-path", "data"]
+    command = [*PINCH_COMMAND, "run", version.label, *options, "--", sys.executable, "-c", code]
+    with start_process(command, cluster.environment, cwd=tmp_path) as run:
+        assert run.wait(TIMEOUT_SECONDS) == 0
+        (tmp_path / "stop").touch()
+        assert run.communicate(timeout=TIMEOUT_SECONDS)[0] == f"{1 << 20}\n"
+    wait_until(lambda: "data" not in os.listdir(tmp_path))
+
+
 @contextlib.contextmanager
 def start_forking_run(cluster, version, directory):
     """The analysis opens the array and forks. It exits with the status that the first input line gives."""

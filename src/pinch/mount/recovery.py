@@ -4,13 +4,14 @@ import math
 import threading
 import time
 from collections.abc import Callable
-from typing import NoReturn
+from typing import NoReturn, cast
 
 import msgspec
 
 from pinch.agent.record import print_notice
 from pinch.client.reader import AgentClient, VersionReader
 from pinch.errors import PinchError, UnavailableError
+from pinch.ipc.arena import ArenaReader
 from pinch.ipc.channel import AgentLostError, finish_agent
 from pinch.ipc.launch import AgentHandle, Launch
 from pinch.ipc.settings import AgentSettings
@@ -66,7 +67,9 @@ class AgentRecovery:
         return isinstance(self._reader.client, DisconnectedClient)
 
     def _stop_agent(self) -> None:
-        self._reader.client = DisconnectedClient(self._reader.client.on_wait)
+        client, self._reader.client = self._reader.client, DisconnectedClient(self._reader.client.on_wait)
+        # The cache's memory is freed with its last mapping, and waiting requests still refer to `client`.
+        client.arena = cast(ArenaReader, self._reader.client)
         if self._address is not None and (report := finish_agent(self._address, 0)).bytes_read:
             print_notice(report.format_summary().removeprefix("pinch: "))
         if self._agent is not None:
@@ -78,6 +81,7 @@ class AgentRecovery:
         if self._is_disconnected():
             reason = "a process has used the mount after its command exited"
             self._next_start_time = 0.0
+        if self._agent is None:  # The count of a command that has ended does not continue.
             self._settings = msgspec.structs.replace(self._settings, earlier_read_bytes=0)
         else:
             self._keep_fetch_count()
@@ -100,6 +104,8 @@ class AgentRecovery:
         """Make the next agent continue the current one's --max-fetch count, with its limit."""
         read_bytes, max_fetch_bytes = self._reader.client.arena.fetch_counters
         if read_bytes:  # Otherwise the agent has not written them yet.
+            # Blocks that are read again count twice, which must not stall a reader that may read everything.
+            read_bytes *= max_fetch_bytes < self._reader.version.size
             self._settings = msgspec.structs.replace(
                 self._settings, max_fetch=str(max_fetch_bytes), earlier_read_bytes=read_bytes
             )
