@@ -1,10 +1,12 @@
 """The user code of a run. It logs the result of every operation, one JSON array a line.
 
 Usage: python analysis.py INTERFACE PATTERN SEED swallow|raise, with the log's path in $CHECKER_LOG.
-The log's path is not an argument, so that a rerun has the same command line.
+The log's path is not an argument, so that a rerun has the same command line. Outside `pinch run`, the version
+is in $CHECKER_VERSION.
 """
 
 import array
+import contextlib
 import json
 import mmap
 import os
@@ -23,6 +25,10 @@ ROW_BYTES = 770
 NPY_HEADER_BYTES = 128
 INTERFACES = ("mount", "mmap", "handles")
 PATTERNS = ("sequential", "strided", "scattered", "indexed", "threaded", "passes", "walk")
+# These need a tree with channels and frames, and one much larger than the budget.
+LARGE_PATTERNS = ("channels", "frames", "random", "jittered", "backward", "windows")
+CHANNEL_COUNT = 12
+FRAME_COUNT = 150
 
 
 class MountSource:
@@ -40,15 +46,16 @@ class MountSource:
 
 
 class Analysis:
-    def __init__(self, interface, seed, swallows_errors):
+    def __init__(self, interface, seed, swallows_errors, **open_options):
         self.log_descriptor = os.open(os.environ["CHECKER_LOG"], os.O_WRONLY | os.O_CREAT | os.O_APPEND)
-        self.log("start", os.getpid(), os.environ["PINCH_VERSION"], os.environ.get("PINCH_DATA"), time.time())
+        version = os.environ.get("PINCH_VERSION") or os.environ["CHECKER_VERSION"]
+        self.log("start", os.getpid(), version, os.environ.get("PINCH_DATA"), time.time())
         self.interface, self.swallows_errors = interface, swallows_errors
         self.seed, self.random = int(seed), random.Random(seed)
         if interface == "handles":
             import pinch
 
-            self.source = pinch.open()
+            self.source = pinch.open(version, **open_options)
         else:
             self.source = MountSource()
 
@@ -63,17 +70,23 @@ class Analysis:
             if not self.swallows_errors:
                 raise
 
-    def read_ranges(self, path, ranges, compute_seconds=0.003):
-        """Read each (offset, length) of `ranges`, and return the last range's bytes."""
-        with self.source.open(path) as file:
-            is_mapped = self.interface == "mmap" and self.get_size(path) > 0
-            reader = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) if is_mapped else file
-            for offset, length in ranges:
-                reader.seek(offset)
-                data = reader.read(length)
+    def read_extents(self, extents, compute_seconds=0.003):
+        """Read each (path, offset, length) of `extents`, and return the last one's bytes."""
+        readers = {}
+        with contextlib.ExitStack() as stack:
+            for path, offset, length in extents:
+                if path not in readers:
+                    file = readers[path] = stack.enter_context(self.source.open(path))
+                    if self.interface == "mmap" and self.get_size(path) > 0:
+                        readers[path] = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)
+                readers[path].seek(offset)
+                data = readers[path].read(length)
                 self.log("read", path, offset, length, len(data), zlib.crc32(data))
                 time.sleep(compute_seconds)
         return data
+
+    def read_ranges(self, path, ranges, compute_seconds=0.003):
+        return self.read_extents([(path, *item) for item in ranges], compute_seconds)
 
     def get_size(self, path):
         return self.source.stat(path).st_size
@@ -117,6 +130,35 @@ class Analysis:
             self.source.prefetch([(path, *item) for item in ranges])
         self.read_ranges(path, ranges)
 
+    def list_large_extents(self, pattern):
+        generator, recordings = self.random, [f"{subject}/recording.bin" for subject in SUBJECTS]
+        path, size = generator.choice(recordings), self.get_size(recordings[0])
+        if pattern == "channels":
+            paths = [f"channels/{index:02}.dat" for index in range(CHANNEL_COUNT)]
+            length, step = generator.choice([(100_000, 100_000), (30_000, 250_000)])
+            return [(path, o, length) for o in range(0, self.get_size(paths[0]), step) for path in paths]
+        if pattern == "frames":
+            indexes = range(FRAME_COUNT)[:: generator.choice([1, 2, -1, -3])]
+            return [(f"frames/{index:03}.dat", 0, 1 << 20) for index in indexes]
+        if pattern == "random":
+            return [(generator.choice(recordings), generator.randrange(size), 20_000) for _ in range(400)]
+        if pattern == "jittered":
+            return [(path, o + generator.randrange(30_000), 40_000) for o in range(0, size - 30_000, 400_000)]
+        if pattern == "backward":
+            return [(path, offset, 50_000) for offset in range(size - 1000, 0, -50_000)[:300]]
+        # Large reads at a regular step, each repeated from the cache, with steps and lengths that change.
+        extents = []
+        for _ in range(12):
+            start, step = generator.randrange(size), generator.choice([-300_001, 0, 4096, 131_072, 500_000])
+            offsets = [offset for index in range(6) if 0 <= (offset := start + index * step) < size]
+            length = generator.choice([131_072, 200_001, 1 << 20])
+            for path in generator.choices(recordings, k=2):
+                extents += [(path, offset, length) for offset in offsets]
+                extents += [
+                    (path, o, generator.choice([length, length, 140_000, 2_500_000])) for o in offsets
+                ]
+        return extents
+
     def write_files(self):
         apply_writes = runpy.run_path(Path(__file__).with_name("writes.py"))["apply_writes"]
         for result in apply_writes(Path(self.source.root), self.seed):
@@ -130,6 +172,8 @@ class Analysis:
             self.call_guarded(self.walk_directory, "")
         elif pattern == "writes":
             self.call_guarded(self.write_files)
+        elif pattern in LARGE_PATTERNS:
+            self.call_guarded(lambda: self.read_extents(self.list_large_extents(pattern)))
         else:
             for subject in SUBJECTS * (3 if pattern == "passes" else 1):
                 self.call_guarded(self.read_recording, subject, pattern)

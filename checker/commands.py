@@ -38,9 +38,14 @@ class Pinch:
     def python(self) -> Path:
         return self.executable.with_name("python")
 
-    def start(self, *arguments: object, environment: dict | None = None, **options: Any) -> subprocess.Popen:
+    def start(self, *arguments: object, **options: Any) -> subprocess.Popen:
+        return self.start_program(self.executable, *arguments, **options)
+
+    def start_program(
+        self, *words: object, environment: dict | None = None, **options: Any
+    ) -> subprocess.Popen:
         return subprocess.Popen(
-            [self.executable, *map(str, arguments)],
+            list(map(str, words)),
             env=os.environ | {"PINCH_CONFIG": str(self.config)} | self.environment | (environment or {}),
             stdin=subprocess.DEVNULL,
             start_new_session=True,

@@ -33,5 +33,5 @@ def load_events(paths: Iterable[Path]) -> list[Event]:
     return events
 
 
-def select_events(events: list[Event], kind: str) -> list[Event]:
-    return [event for event in events if event["kind"] == kind]
+def select_events(events: list[Event], *kinds: str) -> list[Event]:
+    return [event for event in events if event["kind"] in kinds]

@@ -17,10 +17,11 @@ from checker.commands import Pinch
 from checker.history import History
 from checker.memory_limit import DISK_TIER_BUDGET_BYTES
 from checker.runs import RunPlan, execute_run
-from checker.trees import TreeKey, write_tree
+from checker.trees import LARGE_DATASET_PREFIX, TreeKey, write_tree
 
 PUBLISH_ATTEMPT_COUNT = 5
 RETAINED_VERSION_COUNT = 2
+LARGE_RECORDING_FACTOR = 4
 
 
 @dataclass(frozen=True)
@@ -43,9 +44,10 @@ class Load:
             f"study-{options.seed}-{index}" for index in range((options.publisher_count + 1) // 2)
         ]
         self.herd_dataset = f"herd-{options.recording_bytes}"
+        self.large_dataset = f"{LARGE_DATASET_PREFIX}{options.recording_bytes}"
         self.versions: list[str] = []  # Acknowledged and not deleted, oldest first.
         self.trees: dict[str, TreeKey] = {}
-        self.herd_version = ""  # The same on every worker host, and never deleted.
+        self.herd_version = self.large_version = ""  # The same on every worker host, and never deleted.
         self.has_published = threading.Event()
         self._is_stopping = threading.Event()
 
@@ -56,7 +58,8 @@ class Load:
         self, dataset: str, publisher: str, generation: int, kill_after: float | None = None
     ) -> str | None:
         """Publish one tree. The first attempt is killed after `kill_after` seconds; failures are retried."""
-        key = TreeKey(dataset, publisher, generation, self.options.recording_bytes)
+        factor = LARGE_RECORDING_FACTOR if dataset == self.large_dataset else 1
+        key = TreeKey(dataset, publisher, generation, factor * self.options.recording_bytes)
         source_directory = self.work_directory / f"source-{publisher}"
         write_tree(key, source_directory)
         for attempt_index in range(PUBLISH_ATTEMPT_COUNT):
@@ -166,7 +169,9 @@ class Load:
         for dataset in self.datasets:
             self.publish_tree(dataset, "initial", 0)
         self.herd_version = self.publish_tree(self.herd_dataset, "initial", 0)
-        if not self.herd_version or len(self.versions) < len(self.datasets):
+        if "patterns" in self.options.clients:
+            self.large_version = self.publish_tree(self.large_dataset, "initial", 0)
+        if None in (self.herd_version, self.large_version) or len(self.versions) < len(self.datasets):
             raise RuntimeError(f"the first publish failed; see {self.history.path}")
         thread_count = self.options.reader_count + self.options.publisher_count + len(self.options.clients)
         with ThreadPoolExecutor(thread_count + 1) as pool:
@@ -184,6 +189,7 @@ class Load:
     def audit_versions(self) -> None:
         """Read every byte, listing and attribute of every listed version."""
         datasets = [*self.datasets, self.herd_dataset]
+        datasets += [self.large_dataset] if "patterns" in self.options.clients else []
         versions = [version for dataset in datasets for version in self.list_versions(dataset)]
         self.execute_plans([RunPlan(version, phase="audit", stall_timeout=30) for version in versions])
 

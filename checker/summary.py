@@ -18,6 +18,11 @@ def summarize_events(events: list[Event]) -> dict[str, dict[str, int]]:
             faults[f"client {event['kind']}"] += 1
         elif "status" in event:
             commands[f"{event.get('phase', '')} {event['kind']} status {event['status']}".strip()] += 1
+        if event["kind"] == "session":
+            coverage[f"{event['client']} sessions"] += 1
+            coverage["operations"] += len(event["operations"])
+            if event["was_injected"]:
+                faults[f"client {event['client']} {event['fault']}"] += 1
         if event["kind"] == "run":
             report = event["report"] or {}
             coverage[f"{event['client']} runs"] += 1

@@ -10,12 +10,13 @@ from pathlib import Path
 
 import numpy as np
 
-from checker.analysis import IDENTITY_PATH, ROW_BYTES, SUBJECTS
+from checker.analysis import CHANNEL_COUNT, FRAME_COUNT, IDENTITY_PATH, ROW_BYTES, SUBJECTS
 
 CHUNK_BYTES = 4 << 20
 SMALL_FILE_COUNT = 200
 EMPTY_DIRECTORY = "empty"
 DIRECTORY_MODE = 0o755
+LARGE_DATASET_PREFIX = "large-"
 
 
 @dataclass(frozen=True)
@@ -68,6 +69,9 @@ def generate_tree(key: TreeKey) -> dict[str, File]:
     sizes = {f"small/{index % 5}/é {index}.txt": index * 37 % 2300 for index in range(SMALL_FILE_COUNT)}
     for index, subject in enumerate(SUBJECTS):
         sizes[f"{subject}/recording.bin"] = key.recording_bytes + index * 70001
+    if key.dataset.startswith(LARGE_DATASET_PREFIX):
+        sizes |= {f"channels/{index:02}.dat": key.recording_bytes // 12 for index in range(CHANNEL_COUNT)}
+        sizes |= {f"frames/{index:03}.dat": key.recording_bytes // 300 for index in range(FRAME_COUNT)}
     contents = {path: generate_content(key, path, size) for path, size in sizes.items()}
     contents |= {f"{subject}/spike_times.npy": generate_spike_times(key, subject) for subject in SUBJECTS}
     contents["unique.bin"] = create_generator(key.format()).bytes(300_000)

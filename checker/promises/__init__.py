@@ -1,13 +1,14 @@
 """Checks a history against each promise. A check yields (event, message) for every violation."""
 
 from checker.history import Event
-from checker.promises import access, availability, budget, content, copies, tags, versions
+from checker.promises import access, availability, budget, content, copies, sessions, tags, versions
 
 CHECKS = {
     "durability": versions.check_durability,
     "version numbers": versions.check_version_numbers,
     "content": content.check_content,
     "failure reporting": availability.check_failure_reporting,
+    "sessions": sessions.check_sessions,
     "availability": availability.check_availability,
     "cleanup": availability.check_cleanup,
     "budget": budget.check_budget,

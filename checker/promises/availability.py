@@ -67,7 +67,7 @@ def check_availability(events: list[Event]) -> Violations:
                 yield event, f"the {kind} failed with status {event['status']}: {event['stderr'][-600:]}"
         elif kind == "tag" and event["status"] not in (0, 1, 2) and not overlaps_outage(event, outages):
             yield event, f"the tag failed with status {event['status']}: {event['stderr'][-600:]}"
-        elif kind != "run" and "Traceback" in event.get("stderr", ""):
+        elif kind not in ("run", "session") and "Traceback" in event.get("stderr", ""):
             yield event, f"the {kind} crashed: {event['stderr'][-600:]}"
 
 

@@ -6,10 +6,11 @@ from checker.history import Event, select_events
 from checker.promises.queries import Violations, get_pinned_version, select_operations, was_killed
 
 BLOCK_BYTES = 64 << 10
+MAX_PREFETCH_OVERSHOOT_BYTES = 30 << 20
 
 
 def check_budget(events: list[Event]) -> Violations:
-    for run in select_events(events, "run") + select_events(events, "shared_agent"):
+    for run in select_events(events, "run", "shared_agent", "session"):
         report = run.get("report") or {}
         if run.get("has_lost_agent") and report.get("cache_budget_bytes") != run["budget_bytes"]:
             continue  # It started after the shared agent's death, with a private cache of the default size.
@@ -20,10 +21,10 @@ def check_budget(events: list[Event]) -> Violations:
 
 
 def count_distinct_bytes(run: Event) -> int:
-    """Return a lower bound on the bytes of the distinct blocks of recordings that the analysis received."""
+    """Return a lower bound on the bytes of the distinct blocks of large files that the analysis received."""
     block_bytes = {}
     for path, offset, _, length, _ in select_operations(run, "read"):
-        if path.endswith("recording.bin"):
+        if path.endswith(("recording.bin", ".dat")):
             for start in range(offset - offset % BLOCK_BYTES, offset + length, BLOCK_BYTES):
                 block_bytes[path, start] = min(BLOCK_BYTES, offset + length - start)
     return sum(block_bytes.values())
@@ -38,6 +39,11 @@ def check_fetch_limit(events: list[Event]) -> Violations:
             yield run, f"{distinct_bytes} distinct bytes were read with --max-fetch {run['max_fetch_bytes']}"
         if (report := run["report"]) and report["bytes_fetched"] + report["bytes_reused"] < distinct_bytes:
             yield run, f"bytes_fetched is {report['bytes_fetched']}, but {distinct_bytes} were read"
+        if report and run["max_fetch_bytes"]:
+            # Whatever was fetched and not read was prefetched, which stops at the limit.
+            unread_bytes = report["distinct_bytes_fetched"] - report["distinct_bytes_read"]
+            if unread_bytes > run["max_fetch_bytes"] + MAX_PREFETCH_OVERSHOOT_BYTES:
+                yield run, f"{unread_bytes} bytes were prefetched with --max-fetch {run['max_fetch_bytes']}"
         if not re.search(r"fetched.*%|%.*fetched", run["stderr"]):
             yield run, f"standard error does not state the share fetched: {run['stderr'][-600:]}"
 

@@ -11,6 +11,7 @@ from checker.promises.queries import (
     select_acknowledged,
     was_launcher_killed,
 )
+from checker.promises.sessions import FATAL_FAULTS
 from checker.trees import File, TreeKey, generate_tree, list_directory
 
 
@@ -39,6 +40,8 @@ def is_permitted_short_read(run: Event, index: int, files: dict[str, File]) -> b
     """The documented limit: once the run has failed, a mount read may return a correct prefix."""
     operation, *later_operations = run["operations"][index:]
     has_failed = run["status"] == 69 or (run["status"] == -signal.SIGKILL and was_launcher_killed(run))
+    if run["kind"] == "session" and (run["client"], run["fault"]) not in FATAL_FAULTS:
+        return False
     if operation[0] != "read" or run["interface"] != "mount" or not has_failed:
         return False
     # After the failure, only other threads and the page cache can still complete a read.
@@ -54,7 +57,8 @@ def check_content(events: list[Event]) -> Violations:
     trees = {publish["version"]: publish["tree"] for publish in select_acknowledged(events)}
     attempted_trees = {publish["tree"] for publish in select_events(events, "publish")}
     runs = [
-        (trees.get(get_pinned_version(run)) or get_identity(run), run) for run in select_events(events, "run")
+        (trees.get(get_pinned_version(run)) or get_identity(run), run)
+        for run in select_events(events, "run", "session")
     ]
     for tree, run in sorted((item for item in runs if item[0] in attempted_trees), key=lambda item: item[0]):
         files = generate_tree(TreeKey.parse(tree))

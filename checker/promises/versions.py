@@ -26,8 +26,8 @@ def check_durability(events: list[Event]) -> Violations:
         return {d["version"] for d in deletions if d["status"] == 0 and d["end"] < event["start"]}
 
     for listing in select_events(events, "listing"):
-        if listing["entries"] is not None:
-            listed = {entry["version"] for entry in listing["entries"]}
+        if listing["status"] in (0, 2):  # With 2, the dataset does not exist.
+            listed = {entry["version"] for entry in listing["entries"] or []}
             if lost := list_required_versions(listing["dataset"], listing) - listed:
                 yield listing, f"acknowledged versions are not listed: {sorted(lost)}"
             if resurrected := listed & list_deleted_versions(listing):

@@ -1,0 +1,48 @@
+"""A script's workers read through handles without a launcher, and lose their agent or reach `max_fetch`."""
+
+import contextlib
+import json
+import random
+
+import psutil
+
+from checker import script
+from checker.commands import signal_group
+from checker.load import Load
+from checker.sessions import BLOCKED_SECONDS, BUDGET_BYTES, Session
+
+WORKER_COUNT = 2
+# Under a fault with this suffix, only the workers import pinch, so no exit status can report their errors.
+UNREPORTED_SUFFIX = "_unreported"
+FAULTS = (None, "agent", "max_fetch", f"agent{UNREPORTED_SUFFIX}", f"max_fetch{UNREPORTED_SUFFIX}")
+
+
+def kill_agent(session: Session) -> bool:
+    for process in session.list_helpers():
+        with contextlib.suppress(psutil.Error):
+            if "pinch.agent.process" in process.cmdline():
+                process.kill()
+                return True
+    return False
+
+
+def run_script(load: Load, generator: random.Random) -> None:
+    session = Session(load, "scripts", generator.choice(FAULTS), "handles")
+    fault = (session.fault or "").removesuffix(UNREPORTED_SUFFIX)
+    is_unreported = fault != (session.fault or "")
+    options = {"cache_budget": BUDGET_BYTES, "max_fetch": "100%"}
+    if fault == "max_fetch":
+        options |= {"max_fetch": load.options.recording_bytes, "stall_timeout": 1.5}
+    session.start_owner(
+        *(load.pinch.python, "-P", script.__file__, generator.choice(["fork", "spawn", "forkserver"])),
+        *(WORKER_COUNT, generator.randrange(1 << 30), "omits" if is_unreported else "imports"),
+        json.dumps(options),
+    )
+    if fault and session.observe_while_owner_runs(
+        lambda: session.count_operations("identity") == WORKER_COUNT
+    ):
+        session.was_injected = fault == "max_fetch" or kill_agent(session)
+        if is_unreported and session.was_injected:
+            session.observe_until(lambda: session.owner.poll() is not None, BLOCKED_SECONDS)
+            signal_group(session.owner.pid)
+    session.record_result(WORKER_COUNT)

@@ -1,0 +1,56 @@
+"""Promise 3 without a launcher: a reader sees an error only if an exit status reports it."""
+
+import signal
+
+from checker.history import Event, select_events
+from checker.promises.queries import Violations, overlaps_outage, select_operations, select_outages
+
+KILLED = -signal.SIGKILL
+# The owner's status, by client and fault. Readers finish without an error, unless they are listed below.
+STATUSES = {
+    ("mounts", "command"): KILLED,
+    ("mounts", "server"): 69,
+    ("mounts", "server_and_command"): KILLED,
+    ("background", "failed_analysis"): 3,
+    ("background", "max_fetch"): 69,
+    ("background", "launcher"): KILLED,
+    ("scripts", "agent"): 69,
+    ("scripts", "max_fetch"): 69,
+    ("scripts", "agent_unreported"): KILLED,
+    ("scripts", "max_fetch_unreported"): KILLED,
+}
+# Readers may get errors.
+FATAL_FAULTS = {
+    ("background", "max_fetch"),
+    ("background", "launcher"),
+    ("scripts", "agent"),
+    ("scripts", "max_fetch"),
+}
+# Readers may wait until the checker kills them.
+BLOCKING_FAULTS = {
+    ("mounts", "server"),
+    ("mounts", "server_and_command"),
+    ("scripts", "agent_unreported"),
+    ("scripts", "max_fetch_unreported"),
+}
+
+
+def check_sessions(events: list[Event]) -> Violations:
+    outages = select_outages(events)
+    for session in select_events(events, "session"):
+        case = session["client"], session["fault"] if session["was_injected"] else None
+        status, errors = session["status"], select_operations(session, "error")
+        is_complete = len(select_operations(session, "end")) == session["reader_count"] and not errors
+        has_reads = bool(select_operations(session, "read"))
+        if session["has_hung"] or (status == 69 and not has_reads and overlaps_outage(session, outages)):
+            continue
+        description = f"{case}, status {status}"
+        if errors and case not in FATAL_FAULTS:
+            yield session, f"{description}: a reader got {errors[0]}"
+        elif not is_complete and case not in FATAL_FAULTS | BLOCKING_FAULTS:
+            yield session, f"{description}: a reader did not finish: {session['stderr'][-600:]}"
+        # A script may have finished before its agent was killed.
+        elif status != STATUSES.get(case, 0) and not (status == 0 and is_complete and case[0] == "scripts"):
+            yield session, f"{description}, expected {STATUSES.get(case, 0)}: {session['stderr'][-600:]}"
+        elif is_complete and "max_fetch" in (case[1] or ""):
+            yield session, f"{description}: the readers passed the limit"
