@@ -10,7 +10,7 @@ from pinch.model.chunk_request import IS_REDIRECTED, RangeRequest
 from pinch.model.digest import BLOCK_BYTES, create_chunk_reference, hash_blocks
 from tests.support import runs
 from tests.support.cluster import Cluster
-from tests.support.faults import repeat_in_background
+from tests.support.faults import count_replicas, repeat_in_background
 from tests.support.trees import create_random_bytes, create_random_files
 from tests.support.waiting import wait_until
 from tests.support.wire import Run, send_request
@@ -70,6 +70,10 @@ def test_cache_refuses_damaged_copies_and_reports_them(cluster, block_count, dam
         paths[0].write_bytes(intact)
         expected = (200, hash_blocks(content) + content[: block_count * BLOCK_BYTES])
         wait_until(lambda: request_cached_blocks(run, chunk, 0, block_count) == expected, "the intact copy")
+        # The file was restored from outside, so the other replica learns of it only at its next miss.
+        for node in run.cluster_map.get_read_nodes(chunk.digest):
+            run.request_chunk(node.address, chunk)
+    wait_until(lambda: count_replicas(cluster, version, [chunk]) == {2}, "the repair")
 
 
 def test_small_reads_of_a_crowd_are_relayed(cluster, tmp_path, monkeypatch):

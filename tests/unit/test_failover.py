@@ -66,6 +66,8 @@ async def test_refused_connections_fail_early_and_name_each_replica():
 
 
 async def test_silence_fails_at_the_timeout():
+    with pytest.raises(NoResponseError, match="the request to a timed out"):
+        await Replicas(a=[SILENT]).call(timeout_seconds=0.01)
     with pytest.raises(NoResponseError, match="the request to b timed out"):
         await Replicas(a=[ConnectionFailedError("a refused")], b=[SILENT]).call(timeout_seconds=1)
 

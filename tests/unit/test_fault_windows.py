@@ -44,9 +44,12 @@ def test_windows_shrink_when_the_reader_turns_to_single_values():
     assert touch_pages(windows, create_ranges(8, seed=3))[1] < 8.1
 
 
-@pytest.mark.parametrize("pages", [range(50_000), range(50_000, -1, -1), range(0, 350_000, 7)])
-def test_scans_get_large_windows(pages):
-    assert touch_pages(FaultWindows(), [pages])[0] < len(pages) / 25
+@pytest.mark.parametrize(
+    "pages, max_fault_count",
+    [(range(50_000), 500), (range(0, 50_000, 7), 500), (range(50_000, -1, -1), 2000)],
+)
+def test_scans_get_large_windows(pages, max_fault_count):
+    assert touch_pages(FaultWindows(), [pages])[0] < max_fault_count
 
 
 def test_interleaved_scans_get_large_windows():

@@ -30,7 +30,7 @@ def iterate_imports():
     for path in SOURCE_DIRECTORY.rglob("*.py"):
         package = path.relative_to(SOURCE_DIRECTORY).parts[0].removesuffix(".py")
         for module in iterate_imported_modules(ast.parse(path.read_bytes())):
-            if module.startswith("pinch.") and package not in ("__init__", "__main__", "exit_hook"):
+            if module.startswith("pinch.") and package not in ("__init__", "__main__"):
                 yield package, module.split(".")[1], module
 
 
@@ -40,7 +40,8 @@ def test_packages_import_only_lower_layers():
         for package, imported_package, module in iterate_imports()
         if LAYERS.index(imported_package) > LAYERS.index(package)
     }
-    assert not violations
+    # At exit, the hook calls the handles' code if they were used.
+    assert violations == {("exit_hook", "pinch.client.script_run")}
 
 
 def test_servers_do_not_import_worker_packages():
