@@ -7,6 +7,7 @@ fail a read, and obeys the budget and --max-fetch.
 
 import asyncio
 import contextlib
+import itertools
 import os
 import signal
 import socket
@@ -88,6 +89,16 @@ class InferenceHost:
     def attach(self) -> None:
         self._predictor.on_index = self._start_early
         self._predictor.on_reads = self._announce_reads
+        self._session.predictors.table.read_cached = self._read_cached
+
+    def _read_cached(self, file: File, max_length: int) -> bytes:
+        """Return the start of `file`, up to the first block that is not in memory."""
+        cache, length = self._services.scheduler.cache, min(file.entry.size, max_length)
+        keys = itertools.takewhile(
+            lambda key: key in cache.slots and key not in cache.in_flight,
+            get_block_keys(self._session.file_id_base + file.ordinal, 0, length),
+        )
+        return b"".join(self._arena.get_slot_view(cache.slots[key]) for key in keys)[:length]
 
     def _start_early(self) -> None:
         """Overlap the process's start with the reads of the index. It ends unless a seek follows soon."""

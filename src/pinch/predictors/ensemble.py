@@ -17,6 +17,7 @@ from pinch.predictors.replay import ReplayPredictor
 from pinch.predictors.retention import RetentionPredictor
 from pinch.predictors.sequential import SequentialPredictor
 from pinch.predictors.stride import StridePredictor
+from pinch.predictors.table import TablePredictor
 from pinch.predictors.transfer import TransferPredictor
 from pinch.scheduler.plan import Plan
 
@@ -25,6 +26,7 @@ PREDICTOR_NAMES = (
     "index",
     "interleave",
     "stride",
+    "table",
     "grid",
     "listing",
     "collection",
@@ -41,6 +43,7 @@ class Ensemble:
         self._context = context
         self.hints = HintPredictor(context)
         self.index = IndexPredictor(context)
+        self.table = TablePredictor(context)
         self._interleave = InterleavePredictor(context)
         self._replay = ReplayPredictor(context)
         self._retention = RetentionPredictor(context)
@@ -49,6 +52,7 @@ class Ensemble:
             "index": self.index,
             "interleave": self._interleave,
             "stride": StridePredictor(context),
+            "table": self.table,
             "grid": GridPredictor(context),
             "listing": ListingPredictor(context),
             "collection": CollectionPredictor(context),

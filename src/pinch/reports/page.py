@@ -19,6 +19,7 @@ SOURCE_DESCRIPTIONS = {
     "stride": "A repeating step between offsets",
     "listing": "The next files of a directory",
     "subset": "The next files of a directory, of which some are skipped",
+    "table": "Files that a text table names",
     "grid": "The next chunk files along an axis",
     "collection": "Small files that are read in random order",
     "transfer": "Another run's subject, applied to this one",
