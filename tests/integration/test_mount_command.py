@@ -183,18 +183,24 @@ def test_replacement_agent_continues_the_max_fetch_count(cluster, tmp_path):
         check_read_stalls("2.bin", "2.5 MiB", "100%")
 
 
-def test_replacement_agent_has_the_whole_budget_and_reads_the_whole_version(cluster, version, tmp_path):
-    def read_file():
-        return subprocess.check_output(["cat", tmp_path / "data/data.bin"], timeout=TIMEOUT_SECONDS)
+def test_replacement_agent_has_the_whole_budget_and_reads_the_whole_version(cluster, tmp_path):
+    files = {f"{index}/data.bin": create_random_bytes(1 << 20, index) for index in range(2)}
 
-    with start_mount(cluster, version, tmp_path, "--max-fetch", "100%") as mount:
-        assert read_file() == CONTENT
+    def check_files(paths):
+        for path in paths:
+            command = ["cat", tmp_path / "data" / path]
+            assert subprocess.check_output(command, timeout=TIMEOUT_SECONDS) == files[path]
+
+    with start_mount(cluster, cluster.publish_files(files), tmp_path, "--max-fetch", "100%") as mount:
+        check_files(["0/data.bin"])
         agent, server = get_helpers(mount)
         agent.kill()
         wait_until(lambda: read_start_time(agent.pid) is None)
-        assert read_file() == read_file() == CONTENT
+        check_files(["1/data.bin"])
+        assert "reads wait for a new agent" in mount.stderr.readline()
         mappings = server.memory_maps(grouped=False)
         assert sum("memfd:pinch-cache" in mapping.path for mapping in mappings) == 1
+        check_files(files)
 
 
 def test_truncation_to_the_same_size_updates_mtime(cluster, version, tmp_path):
