@@ -28,7 +28,7 @@ PATTERNS = ("sequential", "strided", "scattered", "indexed", "threaded", "passes
 # These need a tree with channels and frames, and one much larger than the budget.
 LARGE_PATTERNS = ("channels", "frames", "random", "jittered", "backward", "windows")
 CHANNEL_COUNT = 12
-FRAME_COUNT = 150
+FRAME_PATHS = [f"frames/{row:02}.{column:02}.dat" for row in range(20) for column in range(15)]
 
 
 class MountSource:
@@ -135,11 +135,16 @@ class Analysis:
         path, size = generator.choice(recordings), self.get_size(recordings[0])
         if pattern == "channels":
             paths = [f"channels/{index:02}.dat" for index in range(CHANNEL_COUNT)]
-            length, step = generator.choice([(100_000, 100_000), (30_000, 250_000)])
+            length, step = generator.choice([(100_000, 100_000), (30_000, 250_000), (5 << 20, 5 << 20)])
             return [(path, o, length) for o in range(0, self.get_size(paths[0]), step) for path in paths]
         if pattern == "frames":
-            indexes = range(FRAME_COUNT)[:: generator.choice([1, 2, -1, -3])]
-            return [(f"frames/{index:03}.dat", 0, 1 << 20) for index in indexes]
+            orders = [
+                FRAME_PATHS[:: generator.choice([1, 2, -1, -3])],
+                [path for path in FRAME_PATHS if generator.random() < 0.6],
+                [path for index, path in enumerate(FRAME_PATHS) if index % 15 in (4, 5, 6)],
+                generator.sample(FRAME_PATHS, 200),
+            ]
+            return [(path, 0, 1 << 20) for path in generator.choice(orders)]
         if pattern == "random":
             return [(generator.choice(recordings), generator.randrange(size), 20_000) for _ in range(400)]
         if pattern == "jittered":

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import numpy as np
 
-from checker.analysis import CHANNEL_COUNT, FRAME_COUNT, IDENTITY_PATH, ROW_BYTES, SUBJECTS
+from checker.analysis import CHANNEL_COUNT, FRAME_PATHS, IDENTITY_PATH, ROW_BYTES, SUBJECTS
 
 CHUNK_BYTES = 4 << 20
 SMALL_FILE_COUNT = 200
@@ -71,7 +71,7 @@ def generate_tree(key: TreeKey) -> dict[str, File]:
         sizes[f"{subject}/recording.bin"] = key.recording_bytes + index * 70001
     if key.dataset.startswith(LARGE_DATASET_PREFIX):
         sizes |= {f"channels/{index:02}.dat": key.recording_bytes // 12 for index in range(CHANNEL_COUNT)}
-        sizes |= {f"frames/{index:03}.dat": key.recording_bytes // 300 for index in range(FRAME_COUNT)}
+        sizes |= dict.fromkeys(FRAME_PATHS, key.recording_bytes // 1000)
     contents = {path: generate_content(key, path, size) for path, size in sizes.items()}
     contents |= {f"{subject}/spike_times.npy": generate_spike_times(key, subject) for subject in SUBJECTS}
     contents["unique.bin"] = create_generator(key.format()).bytes(300_000)

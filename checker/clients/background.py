@@ -31,7 +31,7 @@ def run_background_reader(load: Load, generator: random.Random) -> None:
         session.observe_while_owner_runs(lambda: False)
     elif session.observe_while_owner_runs(lambda: session.count_operations("identity")):
         session.owner.kill()
-    session.was_injected = session.owner.poll() != 69 or bool(session.count_operations("start"))
+    session.was_injected = session.owner.poll() not in (69, 75) or bool(session.count_operations("start"))
     if session.fault in ("early_exit", "failed_analysis"):
         session.observe_until(lambda: session.count_operations("end") or not session.list_helpers())
     session.record_result(1)

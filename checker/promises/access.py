@@ -1,7 +1,7 @@
 """A token works until it is revoked, and never afterwards."""
 
 from checker.history import Event, select_events
-from checker.promises.queries import Violations, overlaps_outage, select_outages
+from checker.promises.queries import Violations, overlaps_outage, select_outages, was_refused_in_outage
 
 REFUSED_STATUS = 77
 
@@ -15,6 +15,8 @@ def check_revocation(events: list[Event]) -> Violations:
             expected = {0}
         else:
             expected = {REFUSED_STATUS} if revocation["status"] == 0 else {0, REFUSED_STATUS}
+        if was_refused_in_outage(use, outages):
+            continue
         if use["status"] not in expected | ({69} if overlaps_outage(use, outages) else set()):
             yield (
                 use,

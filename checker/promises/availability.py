@@ -10,6 +10,7 @@ from checker.promises.queries import (
     select_possible_deletions,
     was_killed,
     was_launcher_killed,
+    was_refused_in_outage,
 )
 
 # A shorter --stall-timeout may expire under a single fault.
@@ -52,7 +53,7 @@ def check_availability(events: list[Event]) -> Violations:
             return has_short_timeout or was_killed(run) or any("--force" in d["arguments"] for d in earlier)
         may_be_unavailable = has_short_timeout or overlaps_outage(run, outages) or run["has_lost_agent"]
         causes = {2: bool(earlier), 69: may_be_unavailable, 75: run["max_fetch_bytes"]}
-        return bool(causes.get(run["status"]))
+        return bool(causes.get(run["status"])) or was_refused_in_outage(run, outages)
 
     for event in events:
         kind = event["kind"]

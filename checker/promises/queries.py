@@ -63,3 +63,9 @@ def select_outages(events: list[Event]) -> list[Event]:
 
 def overlaps_outage(event: Event, outages: list[Event]) -> bool:
     return any(outage["start"] < event["end"] and event["start"] < outage["end"] for outage in outages)
+
+
+def was_refused_in_outage(event: Event, outages: list[Event]) -> bool:
+    """Status 75 is documented for an admission that no replica answers."""
+    is_silent = event["status"] == 75 and "has not answered" in event["stderr"]
+    return is_silent and overlaps_outage(event, outages)

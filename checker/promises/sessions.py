@@ -3,7 +3,13 @@
 import signal
 
 from checker.history import Event, select_events
-from checker.promises.queries import Violations, overlaps_outage, select_operations, select_outages
+from checker.promises.queries import (
+    Violations,
+    overlaps_outage,
+    select_operations,
+    select_outages,
+    was_refused_in_outage,
+)
 
 KILLED = -signal.SIGKILL
 # The owner's status, by client and fault. Readers finish without an error, unless they are listed below.
@@ -42,7 +48,10 @@ def check_sessions(events: list[Event]) -> Violations:
         status, errors = session["status"], select_operations(session, "error")
         is_complete = len(select_operations(session, "end")) == session["reader_count"] and not errors
         has_reads = bool(select_operations(session, "read"))
-        if session["has_hung"] or (status == 69 and not has_reads and overlaps_outage(session, outages)):
+        is_unavailable = status == 69 and overlaps_outage(session, outages)
+        if session["has_hung"] or (
+            not has_reads and (is_unavailable or was_refused_in_outage(session, outages))
+        ):
             continue
         description = f"{case}, status {status}"
         if errors and case not in FATAL_FAULTS:
