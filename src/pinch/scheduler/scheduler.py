@@ -14,7 +14,7 @@ from pinch.model.digest import BLOCKS_PER_CHUNK
 from pinch.scheduler.budget import Budget
 from pinch.scheduler.cache import Cache
 from pinch.scheduler.instructions import Fetch, Instruction, Reply
-from pinch.scheduler.link import LinkEstimate
+from pinch.scheduler.link import IN_FLIGHT_ROUND_TRIPS, MIN_IN_FLIGHT_BLOCKS, LinkEstimate
 from pinch.scheduler.plan import Plan, Prediction, RecentBlocks
 
 MAX_PLAN_COUNT = 32
@@ -380,13 +380,15 @@ class Scheduler:
         if room < max(1, min(BATCH_BLOCKS, lead_count // 4)):
             return
         statistics = self.statistics[plan.prediction.source]
+        sufficient_count = max(IN_FLIGHT_ROUND_TRIPS * self.link.round_trip_blocks, MIN_IN_FLIGHT_BLOCKS)
         for _ in range(int(room)):
             key = plan.peek_key()
             if key is None:
                 return
             if key not in cache.slots:
                 # Without a free slot, a victim would be dropped instead of written to disk.
-                if cache.spilling and not cache.free_slots and lead_count > required_count / 2:
+                is_ahead = lead_count > required_count / 2 or len(cache.in_flight) >= sufficient_count
+                if cache.spilling and not cache.free_slots and is_ahead:
                     return
                 self._prefetch_block(key, statistics)
             cache.pin(key)
