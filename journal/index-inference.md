@@ -81,6 +81,34 @@ and raises the stall of three runs from 1.2 s to 1.9 and 6.0 s (simulated).
 The starvation by replay was first blamed on stale entries in the index plan. Fitting again whenever a matched read was
 absent helped in some runs and stayed, but only printing every plan's pinned count showed the cause.
 
+## With and without
+
+On an earlier build. First runs of the benchmark's index-driven analyses, with and without the index predictor; the other predictors are on
+in both. Measured over the emulated `wan` link (20 ms) on a 32-core AMD EPYC host, with 8 storage nodes, a 256 MiB cgroup,
+an empty cache and no traces. Ranges are of 3 alternating runs. Unused prefetch is a share of the bytes fetched by
+all predictors.
+
+| Analysis | Interface | Resident | Unused | Stall s | Time s | Without: resident | Unused | Stall s | Time s |
+|---|---|---|---|---|---|---|---|---|---|
+| widefield_response | handles | 93–95% | 5% | 0.30–0.32 | 3.6–4.6 | 29–30% | 38–39% | 4.72–5.36 | 8.4–9.5 |
+| widefield_response | mount | 98% | 2–3% | 0.27–0.32 | 4.3–4.9 | 48–51% | 36% | 4.24–4.34 | 8.6–9.2 |
+| spike_waveforms | handles | 98% | 2% | 0.57–0.61 | 3.3–3.6 | 41% | 92–93% | 24.54–26.73 | 29.6–33.5 |
+| spike_waveforms | mount | 99% | 16–17% | 0.94–1.03 | 4.2–4.4 | 84–85% | 93% | 14.25–14.43 | 21.9–22.4 |
+| lfp_spectra | handles | 96% | 23–27% | 0.38–0.39 | 4.6–4.8 | 89% | 39% | 0.86–0.90 | 5.0–5.2 |
+| lfp_spectra | mount | 96% | 21–22% | 0.38–0.39 | 4.2–5.1 | 90% | 38–39% | 0.66–1.25 | 5.1–5.5 |
+| cell_tuning | handles | 99% | 2–4% | 0.27–0.34 | 2.4–2.9 | 95–96% | 79% | 0.53–0.67 | 3.5–3.6 |
+| cell_tuning | mount | 99% | 2–4% | 0.30–0.36 | 2.4–3.0 | 95–97% | 79% | 0.60–1.37 | 3.5–4.5 |
+| cell_cutouts | handles | 98% | 18–20% | 0.26–0.34 | 3.2–3.7 | 46% | 12–14% | 6.65–6.77 | 9.9–10.6 |
+| cell_cutouts | mount | 98–99% | 15–17% | 0.32–0.35 | 4.6–5.5 | 48–51% | 22–27% | 7.11–7.81 | 11.8–12.9 |
+
+The later changes above, together, measured through the mount on a busy machine, three alternating passes, stall seconds:
+
+| Run | Before | After |
+|---|---|---|
+| `spike_waveforms.first` | 2.07, 0.95, 2.30 | 0.52, 0.56, 0.75 |
+| `cell_cutouts.subject` | 0.71, 0.78, 0.80 | 0.52, 0.35, 0.35 |
+| First runs of `widefield_response`, `lfp_spectra`, `cell_tuning` and `cell_cutouts` | 1.61, 1.38, 1.27 | 1.24, 1.36, 1.45: within the noise |
+
 ## Other data
 
 Simulated, with the process's start fixed at 0.15 s and each batch at 10 ms.
