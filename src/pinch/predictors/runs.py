@@ -11,7 +11,7 @@ from pinch.model.access import Access
 from pinch.model.digest import BLOCK_SHIFT, count_blocks
 from pinch.model.manifest import File
 from pinch.predictors.lru import touch_entry
-from pinch.predictors.paths import get_kind
+from pinch.predictors.paths import Family, get_family, get_kind
 from pinch.scheduler.plan import Plan
 
 MAX_FILE_COUNT = 128
@@ -19,6 +19,7 @@ MAX_KIND_COUNT = 64
 RUNS_PER_FILE = 48
 RUNS_PER_KIND = 16
 MIN_OPEN_RUN_COUNT = 3
+MAX_SMALL_FILE_BYTES = 1 << 20
 
 
 @dataclass(slots=True, eq=False)
@@ -47,19 +48,24 @@ class FileHistory:
     open_runs: list[Run] = field(default_factory=list)  # Most recently extended first.
 
 
+def get_run_kind(file: File) -> bytes | Family:
+    """Small files are often named by hashes or words, and a wrong guess about one costs little."""
+    return get_family(file.path) if file.entry.size <= MAX_SMALL_FILE_BYTES else get_kind(file.path)
+
+
 class RunTracker:
     def __init__(self) -> None:
         self.current: Run  # The run of the last read.
         self._access_count = 0
         self._files: OrderedDict[int, FileHistory] = OrderedDict()
-        self._kinds: OrderedDict[bytes, deque[Run]] = OrderedDict()
+        self._kinds: OrderedDict[bytes | Family, deque[Run]] = OrderedDict()
 
     def get_file_runs(self, file: File) -> deque[Run]:
         return self._files[file.ordinal].runs
 
     def get_kind_runs(self, file: File) -> deque[Run]:
         """Return the last runs in files of this kind."""
-        return self._kinds.get(get_kind(file.path), deque())
+        return self._kinds.get(get_run_kind(file), deque())
 
     def was_read_whole(self, ordinal: int) -> bool:
         return ordinal in self._files and any(run.is_whole_file for run in self._files[ordinal].runs)
@@ -85,7 +91,7 @@ class RunTracker:
             run = Run(file, access.stream, access.offset, end, self._access_count, self._access_count)
             history.runs.append(run)
             touch_entry(
-                self._kinds, get_kind(file.path), lambda: deque(maxlen=RUNS_PER_KIND), MAX_KIND_COUNT
+                self._kinds, get_run_kind(file), lambda: deque(maxlen=RUNS_PER_KIND), MAX_KIND_COUNT
             ).append(run)
             del history.open_runs[max(MIN_OPEN_RUN_COUNT, 2 * stream_count) :]
         history.open_runs.insert(0, run)
