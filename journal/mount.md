@@ -51,6 +51,9 @@ and fetched 384 to 423, 237, and 409 to 436 MB. Wall times followed the host's l
 code was faster in 12 of 18 pairs, and the sum fell from 146 to 125 s. The analysis's system time has not vanished: allocating
 and reclaiming pages is now the server's work, before its reply.
 
+Four later pairs of `first`, at a load average of 55, took 7.9 to 10.6 s against 8.0 to 11.2, so the gain in wall time needs a
+quiet machine to confirm. Two of the eight later first runs on this code fetched 531 and 608 MB, for a reason that was not found.
+
 With cached blocks there is little or no gain. Microseconds, with all variants mounted at once:
 
 | Access | Kernel, 32 KiB | Whole window at the fault | In pieces of 128 KiB (kept) |
