@@ -47,6 +47,9 @@ def study():
     signal = generator.bytes(SAMPLE_COUNT * ROW_BYTES)
     samples = np.cumsum(generator.integers(300, 1500, 2 * EVENT_COUNT))
     types = generator.permutation(["left", "right"] * EVENT_COUNT)
+    # The 13th event lies far before the first 12, where no other predictor would fetch it.
+    first_row = np.flatnonzero(types == "left")[-12]
+    samples, types = np.roll(samples, -first_row), np.roll(types, -first_row)
     table = "sample\ttype\n" + "".join(map("{}\t{}\n".format, samples, types))
     windows = b"".join(
         signal[offset : offset + READ_BYTES] for offset in ROW_BYTES * samples[types == "left"]
