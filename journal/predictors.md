@@ -42,10 +42,10 @@ run, and up to 40% too high for parallel misses. It says nothing of the mount's 
 | A loop over `3.0`, `3.1`, ... continues at `4.0` (`nwbzarr_lfp`) | 0.90 s | 0.37 s |
 | A miss just before the last stream's start fills its chunk instead of starting the same stream (`xarray_reduction`, two traces) | 2.94 s | 1.95 s |
 | A run that grows in turn with another is no example of a length (12 files in turn) | 45.0 s | 0.29 s |
-| A stride may vary by an eighth, up to 512 KiB, and is fetched with a margin | 8.6 s | 0.16 s |
+| A stride may vary by an eighth (later a sixth), up to 512 KiB, and is fetched with a margin | 8.6 s | 0.16 s |
 
 Giving a stream no credit for reads that another plan had fetched cut `nwb_metadata` from 1.58 to 0.29 times the bytes of a
-whole-chunk LRU, but added 2.4 s of stall over the 64 traces, and was not kept.
+whole-chunk LRU, but added 2.4 s of stall over the 64 traces. It was kept only for proven plans ([interleave.md](interleave.md)).
 
 The first attempt at replay for each thread gained nothing: the leading reader still *matched* the shared plan, beyond its
 window, so nothing triggered a realignment. A matched read whose block is absent now does.

@@ -19,7 +19,7 @@ The analysis's own `getrusage` at exit, minus the local run's, on a machine that
   spellings of the same directory gave 80, 106, 174 and 230 thousand faults. The path's length changes the heap's layout,
   and so how often glibc trims it. `ecog_band_power` gains from the same effect. Setting malloc's thresholds for the
   analysis would speed it up for reasons that have nothing to do with Pinch, so that was not done.
-- The additional user time is **unexplained**. The guess was contention for the host's cores and cache, but four processes
+- The additional user time is **unexplained**, and follows the host: one local run took 2.7 or 4.6 s by turns. The guess was contention for the host's cores and cache, but four processes
   that hash memory and wake every 0.5 ms slowed the local `cell_tuning` by only 1% (2.17 to 2.21 s, 6 runs each).
   Importing `pinch` accounts for under 0.1 s.
 - The two random runs stall 21 s in all, which is 0.27 of the total slowdown. With launch (0.10), that leaves 0.03 of
@@ -69,7 +69,7 @@ What failed, or was not built:
 - Crediting `extent` plans 8 blocks for each avoided miss: 5 fewer misses in two of three mmap runs, and no less stall.
   Each change of unit still costs about four round trips there.
 - Filling the idle cache with part of a randomly read file. It would hit 12% of `noise_levels`' reads, an estimated 1 s a run,
-  for more than twice the bytes.
+  for more than twice the bytes. It was built later ([random-reads.md](random-reads.md)).
 - `ecog_band_power` still streams whole shards, 44% unused. Its stride is regular in the chunk grid but not in compressed
   bytes, and inference starts only after an index is read.
 

@@ -72,3 +72,33 @@ as median MB/s (range) and the worker's median CPU seconds:
 | d9d3f5b without `TCP_NOTSENT_LOWAT` | 368 (315 to 459) | 2.63 | 492 (322 to 639) | 2.41 | 513 (313 to 623) | 2.26 |
 
 No build differs by more than the noise, and 3cc2d61 alone spans both figures. An idle machine was not compared.
+
+## A second look at the agent's CPU
+
+A loop that only receives TLS takes 0.8 to 1.15 s/GB here, through `SSLSocket`, its inner object or a memory BIO alike. A scan
+costs the agent 2.1 s/GB: Python 0.8, the kernel 0.5, decryption 0.4, hashing and copying 0.3. The machine was busy, and the
+variants ran alternately.
+
+| Tried | Result | Kept |
+| --- | --- | --- |
+| Reading the sockets every 5 or 12 ms while no reader waits, in the belief that wake-ups with cold caches were the cost | CPU of a rerun 1.38 s before, 1.40 and 1.47 after; of another 1.90, 1.82 and 1.80 (medians of 5) | No |
+| Decrypting in a forked process that inherits the TLS sessions (8f5485e) | `wan`: 495 to 535 and 466 to 495 MB/s. `lan`: 490 to 562. The agent saves only 0.4 s/GB, since it still copies from a socket, and the new process takes 1.2 | No |
+| Two such processes | No faster | No |
+| At least 40 ms of data in flight, instead of 128 blocks | A replayed scan on `lan`: 378 to 496 MB/s. Two chunks in flight had reached four nodes at most | Yes |
+| 640 blocks in flight on `wan` | 466 to 420 MB/s | No |
+| A node writes the first block of a demand before it reads the rest | About 0.13 ms of a 25 ms miss | No |
+
+The deeper queue took slots faster than the disk tier freed them, so a scan that fitted the budget lost blocks, and a test of the
+bytes fetched failed. Prefetch beyond the former depth now waits for a free slot. Spilling further ahead during bursts helped less.
+
+A miss of 462 kB on `wan`, from a packet capture, in ms: 0.9 until the request leaves, the round trip, 2.0 until the first packet
+(an estimated 0.9 of it on the links), 1.7 for the transfer and 0.7 until the read returns. No step inside the agent takes more than 0.25.
+
+## Two faults of the stall timeout, and one of the report
+
+- After high latencies, the hedge delay could exceed `--stall-timeout`, and a run failed having asked one replica. At half of the
+  timeout, every replica is now asked, whatever the retry budget.
+- A job that was suspended for longer than the timeout failed when it resumed. That time no longer counts. The first fix missed a
+  suspension that began during the check itself.
+- A stall was counted from when the agent saw the request. For a scan that saturates the agent, that was half of the true stall.
+  Earlier stall figures of fast readers, such as `motion_correction`, are therefore too low. Wall times were not affected.
