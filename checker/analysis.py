@@ -9,6 +9,7 @@ import array
 import contextlib
 import json
 import mmap
+import multiprocessing
 import os
 import random
 import runpy
@@ -26,7 +27,7 @@ NPY_HEADER_BYTES = 128
 INTERFACES = ("mount", "mmap", "handles")
 PATTERNS = ("sequential", "strided", "scattered", "indexed", "threaded", "passes", "walk")
 # These need a tree with channels and frames, and one much larger than the budget.
-LARGE_PATTERNS = ("channels", "frames", "random", "jittered", "backward", "windows")
+LARGE_PATTERNS = ("channels", "frames", "random", "jittered", "backward", "windows", "forked")
 CHANNEL_COUNT = 12
 FRAME_PATHS = [f"frames/{row:02}.{column:02}.dat" for row in range(20) for column in range(15)]
 
@@ -164,6 +165,22 @@ class Analysis:
                 ]
         return extents
 
+    def read_in_forks(self):
+        """Processes read the same ranges of different files at once. Threads' page faults hold the GIL."""
+        ranges = [(offset, 70_000) for offset in range(0, self.get_size("channels/00.dat"), 90_000)]
+        processes = [
+            multiprocessing.get_context("fork").Process(
+                target=self.call_guarded, args=(self.read_ranges, f"channels/{index // 2:02}.dat", ranges, 0)
+            )
+            for index in range(8)
+        ]
+        for process in processes:
+            process.start()
+        for process in processes:
+            process.join()
+        if exit_codes := [process.exitcode for process in processes if process.exitcode]:
+            raise ChildProcessError(f"exit codes {exit_codes}")
+
     def write_files(self):
         apply_writes = runpy.run_path(Path(__file__).with_name("writes.py"))["apply_writes"]
         for result in apply_writes(Path(self.source.root), self.seed):
@@ -177,6 +194,8 @@ class Analysis:
             self.call_guarded(self.walk_directory, "")
         elif pattern == "writes":
             self.call_guarded(self.write_files)
+        elif pattern == "forked":
+            self.call_guarded(self.read_in_forks)
         elif pattern in LARGE_PATTERNS:
             self.call_guarded(lambda: self.read_extents(self.list_large_extents(pattern)))
         else:

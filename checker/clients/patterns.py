@@ -12,7 +12,7 @@ MIB = 1 << 20
 def run_patterns(load: Load, generator: random.Random) -> None:
     plans = []
     for pattern in LARGE_PATTERNS:
-        is_limited = generator.random() < 0.3
+        is_limited = generator.random() < 0.3 and pattern != "forked"  # Concurrent hits may pass the limit.
         limit = {
             "max_fetch_bytes": generator.randrange(MIB, load.options.recording_bytes),
             "stall_timeout": 1.5,
