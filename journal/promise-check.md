@@ -28,11 +28,15 @@ fuzzer. `checker/README.md` describes the load, the faults and the checks.
 | Datasets | A tag names one version, moves only with `--force`, and keeps its version from deletion | tags |
 | Operations | A revoked token is refused once `revoke` returns, through replica faults and a restore | revocation |
 | Runbooks | A restore brings back the backup's versions whole, and reuses no number | durability, version numbers |
-| Guarantees | A full disk is an error; scrubbing; adding a node under load; handles without `pinch run`; `pinch mount`; status 74; a running job's revocation | Not by the checker |
-| Guarantees 2, 3, Libraries | A second version in one run is an error; fsspec, the Zarr store and real libraries; processes that outlive a run; `fsync` under the mount | Not by the checker |
-| Guarantees 4, Workers | Status 75 for a budget that the machine cannot give, or beyond `--max-runs`; the bound on prefetch past `--max-fetch`; signal forwarding | Not by the checker |
-| Access, Scale | Missing tokens, tokens for another dataset, peers' tickets; refusals under overload | Not by the checker |
-| Datasets, Runbooks | A source that changes during a publish is refused; moving a replica; rolling upgrades | Not by the checker |
+| Guarantees 3, Mount | Under `pinch mount` a read is right or waits, through a stop, an unmount, and the death of the command, the agent or the server | sessions, content, budget, cleanup |
+| Guarantees 3, Mount | A process that outlives a run reads the same bytes; after status 69 or the launcher's death it is killed | sessions, content, cleanup |
+| Guarantees 3, Libraries | Without a launcher, a worker's failure sets the script's status, or the worker waits | sessions, content, budget, cleanup |
+| Guarantees 4 | No predictor exceeds the budget, or prefetches beyond `--max-fetch` plus 30 MiB | budget; fetch limit, from the report's counts |
+| Guarantees | A full disk is an error; scrubbing; adding a node under load; status 74; a running job's revocation; a token's expiry | Not by the checker |
+| Guarantees 2, 3, Libraries | A second version in one run is an error; fsspec, the Zarr store, real libraries and linked files; notebooks and dask; `fsync` under the mount | Not by the checker |
+| Guarantees 4, Workers | Status 75 for a budget that the machine cannot give, or beyond `--max-runs`; signal forwarding; Slurm | Not by the checker |
+| Access, Scale | Missing tokens, tokens for another dataset, peers' tickets; refusals under overload; the relay of small reads | Not by the checker |
+| Datasets, Runbooks | A source that changes during a publish, or holds credentials, is refused; moving a replica; rolling upgrades; rotating keys | Not by the checker |
 
 ## Can it fail?
 
@@ -209,6 +213,75 @@ the cluster. Reports do not say whether a peer was on another machine. The sensi
 | Deleted output files are not cache (18c5b1c) | As strict. Only paths under the output directory and the mount point are excluded, and only in overlay runs. Their caches are still seen: the median sample was 83% of the budget, and the largest 89% |
 | A corrupted peer keeps its `end` record (f3c7045) | As strict. It also keeps `error` records, so status 0 after an error or without an end is still a violation |
 | Wait for a listening replica before `restore` (54f7ea2) | As strict. The restore has one attempt, and its failure is a violation. The runbook does not say that the command fails at once until a replica listens |
+
+## The fourth check
+
+Its author wrote none of the product and none of the earlier checker. Comparing the list of promises with the documents added four
+clients: `mounts`, `background`, `scripts` and `patterns`. The third check had used no block from `listing`, and its versions were too
+small for the new predictors or for the bound on prefetch.
+
+| | Finding | Outcome |
+| --- | --- | --- |
+| 18 | After its agent's death, `pinch mount` kept the old memory tier mapped beside the new one: 12.0 MB with a budget of 8 MiB | Fixed in 8448631 |
+| 19 | A reader that was reading when its run ended stalled forever at `--max-fetch 100%`. Its next agent continued the run's count, in which a block that is read again counts twice | Fixed in 8448631: it gets its own count, and a limit that covers the version never stalls |
+| 20 | If `pinch run` is killed, descendants are found by `PINCH_AGENT`, so one with a cleared environment survives. Found by reading, not run | Stated as a limit. The run has no status 0 |
+
+The first 60 s with the new clients found 18 and 19. The same seed passes after the fix, and each has a test that fails without it.
+
+| Build | Seed | Setup, on one busy machine | Node faults | Client faults | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 77abba8 | 101 | The earlier clients, 4 nodes, TLS, disk tiers, 150 s | 19 | 159 | None |
+| 7ad5125 | 102 | The new clients, 60 s | 10 | 23 | 18 twice, 19 once |
+| 479c78b | 103 | All clients, 6 nodes, TLS, disk tiers, 240 s | 16 | 252 | None |
+| 479c78b | 104 | The new clients, 240 s | 22 | 106 | None |
+
+### Mutants of the new paths
+
+Each ran for 60 or 100 s with only the client concerned.
+
+| Mutation | Violations |
+| --- | --- |
+| A prepared reply is used for any file and offset | 1 content |
+| A fault's pending piece is used for any file | 3 content |
+| Prefetched blocks are not withheld beyond `--max-fetch` | 1 fetch limit |
+| `pinch mount` starts no guard process | 1 sessions, 1 cleanup |
+| A failed run leaves its descendants running | 2 cleanup |
+| A worker raises an error that nothing records | 1 sessions |
+| The exit handler keeps the script's status | 7 sessions |
+
+Two escaped at first. The pending piece needs concurrent faults on several files, and a Python thread holds the GIL during a fault, so
+the pattern `forked` was added. The other run had not drawn its fault in 60 s.
+
+### Does a power loss show a missing `fsync`?
+
+Four clusters of 77abba8 ran side by side on real machines, each with 3 replicas, 3 storage nodes and one worker, and the same seed. In
+125 s of load, one storage node lost power, then one replica, then all six nodes. An audit followed. Each is one trial.
+
+| Build | Acknowledged versions | Violations | What the check saw |
+| --- | --- | --- | --- |
+| Unchanged | 45 | None | 20 of 20 versions whole |
+| Chunks and manifest pages are not synced | 47 | 18 | 11 of 22 versions not whole |
+| etcd runs with `--unsafe-no-fsync` | 37 | 34, before the load had ended | No quorum 8 minutes later: etcd panicked on its log |
+| Nothing is synced | 44 | 48 | Every dataset was gone |
+
+The loss of all nodes at once is the sensitive fault: in each mutant, the violations that were examined followed it. One node's loss is
+repaired from its peer. The last row counted as failed runs and not as lost versions, since a listing of an absent dataset was skipped;
+it is now a durability violation. These machines keep creates and renames after any `fsync`, so a missing sync of a directory cannot show.
+
+### Review of the tests that changed since 679d802
+
+| Test | Verdict |
+| --- | --- |
+| `test_cache_refuses_damaged_copies_and_reports_them` | Weaker: its last assertion, the repair, was removed after it failed. It was racy, since the test restores a file from outside and the other replica learns of that only at a miss. It is back, after one read of each replica |
+| `test_silence_fails_at_the_timeout` | Weaker: the case of a single silent replica was replaced. Both cases are there now |
+| `test_packages_import_only_lower_layers` | Weaker: `exit_hook` was exempt. Its one upward import is now named |
+| `test_scans_get_large_windows` | Weaker: 500 faults became 2,000 for all three scans. Two have 500 again; the backward scan takes 1,572 by design |
+| `test_windows_shrink_when_the_reader_turns_to_single_values` | 4.1 became 8.1 pages with the aligned window of 32 KiB. It bounds speed, and stays |
+| `test_hdf5_links.py`, and the worker that prints a failure (deleted) | Their replacements are stricter: status 2 or a wait, where status 0 was accepted |
+| `test_reads_block_after_the_server_dies` | Stricter: reads block after the command's exit too, where `ENOTCONN` was accepted |
+| `test_private_key_is_not_exposed` | The check of the mode left with a helper that only tests used. `test_runbooks.py` checks the real files |
+| The daemon's and the stale mount's tests | As strict: they now allow for the guard process |
+| The others | Added assertions or cases, or changed signatures |
 
 ## Losing a node under 200 readers
 
