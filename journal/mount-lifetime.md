@@ -67,3 +67,9 @@ A trial server answered `EINTR` whenever SIGINT was pending. A reader of 16 MiB 
 All Python handlers share one C handler, so the server cannot tell the first row from the next two. A stalled request therefore
 ends only on SIGKILL, which the kernel substitutes for most fatal signals, or on SIGQUIT without a handler. On SIGINT, the server
 writes the ways out to its log and to the reader's standard error, if that is a terminal or a pipe.
+
+## A fixed path and an idle descendant
+
+A later run with the same `--mount-path` first replaced a background mount that had no reader. A descendant that had not read yet
+then got the other run's version, or absent files, with status 0. Such a run is now refused. The cost is that a daemon which an
+analysis leaves behind blocks the path until it exits.

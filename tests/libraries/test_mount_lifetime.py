@@ -309,7 +309,7 @@ def test_mount_of_a_run_outlives_a_reader_that_is_no_descendant(cluster, version
     wait_until(lambda: "data" not in os.listdir(tmp_path))
 
 
-def test_daemon_keeps_no_run_stream_cache_or_directory_in_use(cluster, version, tmp_path):
+def test_daemon_keeps_only_the_mount_path_in_use(cluster, version, tmp_path):
     options = ["--mount-path", tmp_path / "data", "--output-directory", tmp_path / "output", "--", "sh", "-c"]
     script = "echo saved > {data}/result; sleep 999 <&- >&- 2>&- & echo $!"
     daemon = psutil.Process(int(cluster.run_pinch("run", version.label, *options, script).stdout))
@@ -329,8 +329,13 @@ def test_daemon_keeps_no_run_stream_cache_or_directory_in_use(cluster, version, 
         assert not list_agents(server)
         assert subprocess.check_output(["cat", tmp_path / "data/result"]) == b"saved\n"
         assert b"Read-only" in subprocess.run(["touch", tmp_path / "data/new"], capture_output=True).stderr
+        assert cluster.run_pinch("run", version.label, *options[2:], "cat {data}/result").stdout == "saved\n"
+        assert "in use" in cluster.run_pinch("run", version.label, *options, "true", check=False).stderr
+        daemon.kill()
+        wait_until(lambda: read_start_time(daemon.pid) is None)
         assert cluster.run_pinch("run", version.label, *options, "cat {data}/result").stdout == "saved\n"
         assert not is_mounted(str(tmp_path / "data"))
         wait_until(lambda: read_start_time(server.pid) is None)
     finally:
-        daemon.kill()
+        with contextlib.suppress(psutil.NoSuchProcess):
+            daemon.kill()

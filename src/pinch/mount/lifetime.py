@@ -106,6 +106,7 @@ class MountLifetime:
     def _serve_remaining_processes(self, orphan_pids: list[int]) -> None:
         """Serve read-only, beyond the owner's exit, while a reader or a descendant of the analysis runs."""
         descendants = Descendants(orphan_pids, self._agent_address)
+        self._server.has_descendants = descendants.has_running_member
 
         def is_unused() -> bool:
             return not descendants.has_running_member() and self._server.readers.seal_if_empty(

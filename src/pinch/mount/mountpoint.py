@@ -79,7 +79,9 @@ def create_mount(path: str | None = None) -> tuple[str, int]:
 def check_unmounted(directory: str) -> None:
     """A second mount on top would show the first one's readers another version."""
     if is_mounted(directory):
-        raise UsageError(f"{directory} is in use by another run or `pinch mount`, or by their readers")
+        raise UsageError(
+            f"{directory} is in use by another run or `pinch mount`, or by processes that they have left"
+        )
 
 
 def mount_as_root(directory: str) -> int:
@@ -151,7 +153,7 @@ def is_mounted(directory: str) -> bool:
 
 
 def is_replaceable(directory: str) -> bool:
-    """Whether the mount's server has died, or has outlived its command and has no reader."""
+    """Whether the mount's server has died, or has outlived its command and no process needs it."""
     return is_stale(directory) or os.statvfs(directory).f_bsize == IDLE_BLOCK_BYTES
 
 

@@ -67,6 +67,8 @@ class FuseServer:
         # True while no exit status could report a failed request, which Zarr takes for an absent file.
         self.retries_failures = self._is_standalone
         self.readers = ProcessSet()
+        # Whether a process that the analysis has left is running. It may not have read yet.
+        self.has_descendants: Callable[[], bool] = lambda: True
         threads = self.threads = LeaderPool(self._serve_requests)
         self._state = threads.state
         self._is_closing = False
@@ -178,7 +180,7 @@ class FuseServer:
         return b"", errno.EIO  # The agent has recorded the failure on the run, or is itself lost.
 
     def _get_statistics(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes | memoryview:
-        if self._writes.is_closed and not self.readers.list_running():
+        if self._writes.is_closed and not (self.readers.list_running() or self.has_descendants()):
             return kernel.STATFS_OUT.pack(0, 0, 0, 0, 0, IDLE_BLOCK_BYTES, kernel.MAX_NAME_BYTES, 0)
         return self._get_active_statistics(node_id, arguments, thread_id)
 
