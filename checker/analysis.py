@@ -29,6 +29,7 @@ PATTERNS = ("sequential", "strided", "scattered", "indexed", "threaded", "passes
 # These need a tree with channels and frames, and one much larger than the budget.
 LARGE_PATTERNS = ("channels", "frames", "random", "jittered", "backward", "windows", "forked")
 CHANNEL_COUNT = 12
+FRAME_TABLE_PATH = "frames.txt"
 FRAME_PATHS = [f"frames/{row:02}.{column:02}.dat" for row in range(20) for column in range(15)]
 
 
@@ -138,6 +139,9 @@ class Analysis:
             paths = [f"channels/{index:02}.dat" for index in range(CHANNEL_COUNT)]
             length, step = generator.choice([(100_000, 100_000), (30_000, 250_000), (5 << 20, 5 << 20)])
             return [(path, o, length) for o in range(0, self.get_size(paths[0]), step) for path in paths]
+        if pattern == "frames" and generator.random() < 0.25:
+            table = self.read_ranges(FRAME_TABLE_PATH, [(0, 1 << 20)]).decode()
+            return [(path, 0, 1 << 20) for path in table.split()[: generator.randrange(50, 250)]]
         if pattern == "frames":
             orders = [
                 FRAME_PATHS[:: generator.choice([1, 2, -1, -3])],

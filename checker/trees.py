@@ -10,7 +10,7 @@ from pathlib import Path
 
 import numpy as np
 
-from checker.analysis import CHANNEL_COUNT, FRAME_PATHS, IDENTITY_PATH, ROW_BYTES, SUBJECTS
+from checker.analysis import CHANNEL_COUNT, FRAME_PATHS, FRAME_TABLE_PATH, IDENTITY_PATH, ROW_BYTES, SUBJECTS
 
 CHUNK_BYTES = 4 << 20
 SMALL_FILE_COUNT = 200
@@ -74,6 +74,10 @@ def generate_tree(key: TreeKey) -> dict[str, File]:
         sizes |= dict.fromkeys(FRAME_PATHS, key.recording_bytes // 1000)
     contents = {path: generate_content(key, path, size) for path, size in sizes.items()}
     contents |= {f"{subject}/spike_times.npy": generate_spike_times(key, subject) for subject in SUBJECTS}
+    if key.dataset.startswith(LARGE_DATASET_PREFIX):
+        contents[FRAME_TABLE_PATH] = "\n".join(
+            create_generator(key.format()).permutation(FRAME_PATHS)
+        ).encode()
     contents["unique.bin"] = create_generator(key.format()).bytes(300_000)
     contents[f"notes-{key.generation % 3}/notes.txt"] = b"added or removed between versions"
     contents[IDENTITY_PATH] = key.format().encode()

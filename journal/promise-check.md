@@ -280,6 +280,7 @@ it is now a durability violation. These machines keep creates and renames after 
 | `test_hdf5_links.py`, and the worker that prints a failure (deleted) | Their replacements are stricter: status 2 or a wait, where status 0 was accepted |
 | `test_reads_block_after_the_server_dies` | Stricter: reads block after the command's exit too, where `ENOTCONN` was accepted |
 | `test_private_key_is_not_exposed` | The check of the mode left with a helper that only tests used. `test_runbooks.py` checks the real files |
+| `test_index_process.py` | Its table was rotated after a failure under overload. Stricter: only inference can fetch the awaited block, and the assertions are the same |
 | The daemon's and the stale mount's tests | As strict: they now allow for the guard process |
 | The others | Added assertions or cases, or changed signatures |
 
