@@ -72,6 +72,17 @@ def find_substitution(old_path: bytes, new_path: bytes) -> Substitution | None:
     return None
 
 
+@functools.lru_cache(64)
+def index_unique_kinds(manifest: Manifest, directory: bytes) -> dict[bytes, int | None]:
+    """Map each kind of name in a small directory to its ordinal, or to None if several children have it."""
+    ordinals = manifest.get_child_ordinals(directory)
+    index: dict[bytes, int | None] = {}
+    for file in manifest.iterate_files(ordinals) if len(ordinals) <= MAX_SEARCHED_CHILD_COUNT else ():
+        kind = get_kind(file.path.rpartition(b"/")[2])
+        index[kind] = None if kind in index else file.ordinal
+    return index
+
+
 def find_analogue(manifest: Manifest, path: bytes) -> File | None:
     """Return the file at `path`. A missing name below the first stands for its only sibling of that kind."""
     if file := manifest.find_file(path):
@@ -82,14 +93,10 @@ def find_analogue(manifest: Manifest, path: bytes) -> File | None:
         directory = file.path
         file = manifest.find_file(join_path(directory, name))
         if file is None:
-            ordinals = manifest.get_child_ordinals(directory)
-            if not depth or len(ordinals) > MAX_SEARCHED_CHILD_COUNT:
+            ordinal = index_unique_kinds(manifest, directory).get(get_kind(name)) if depth else None
+            if ordinal is None:
                 return None
-            kind = get_kind(join_path(directory, name))
-            siblings = [other for other in manifest.iterate_files(ordinals) if get_kind(other.path) == kind]
-            if len(siblings) != 1:
-                return None
-            file = siblings[0]
+            file = manifest.get_file(ordinal)
     return file
 
 
