@@ -59,3 +59,6 @@ reader of the same files. The cause is unconfirmed. A profile of a similar run s
 `find_analogue`, which listed a directory for each absent path, and now keeps an index of it.
 
 Small reads cost time without any stall: a SQLite scan makes 55,699 reads of 4 KiB, and took 6.8 s against 2.1 s.
+
+The slow run of the table's files was reproduced in the simulator: with a shuffled reader's trace in the cluster, `transfer` built a
+template for file after file, and the run took 8.4 s of CPU. It now leaves alone the files that a proven plan names: 2.6 s.

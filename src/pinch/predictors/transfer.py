@@ -123,6 +123,9 @@ class TransferPredictor:
         self._arrival_count = self._context.traces.arrival_count
         if (is_seen and not has_new_trace) or is_covered(matched_plans, Priority.INDEX):
             return
+        # Starting plans takes milliseconds, which a reader of many small files would wait for.
+        if any(plan.is_proven and plan.prediction.priority == Priority.STRIDE for plan in matched_plans):
+            return
         sources = {plan.prediction.source.removesuffix(OFFSETS_SUFFIX) for plan in matched_plans}
         if not (self._spend_token(access.file, sources) or has_new_trace):
             return
