@@ -38,8 +38,10 @@ def run_script(load: Load, generator: random.Random) -> None:
         *(WORKER_COUNT, generator.randrange(1 << 30), "omits" if is_unreported else "imports"),
         json.dumps(options),
     )
+    # One worker can reach `max_fetch` before the other has started to read.
+    reader_count = 1 if fault == "max_fetch" else WORKER_COUNT
     if fault and session.observe_while_owner_runs(
-        lambda: session.count_operations("identity") == WORKER_COUNT
+        lambda: session.count_operations("identity") >= reader_count
     ):
         session.was_injected = fault == "max_fetch" or kill_agent(session)
         if is_unreported and session.was_injected:

@@ -41,17 +41,28 @@ BLOCKING_FAULTS = {
 }
 
 
+def has_failed_admission(session: Event, outages: list[Event]) -> bool:
+    """Whether the status reports that an outage kept a reader from opening the version."""
+    is_unavailable = session["status"] == 69 and overlaps_outage(session, outages)
+    if not (is_unavailable or was_refused_in_outage(session, outages)):
+        return False
+    if not select_operations(session, "read"):
+        return True
+    # A script's workers ask in turn, so the second may be admitted once the outage has ended.
+    return (
+        session["client"] == "scripts"
+        and len(select_operations(session, "identity")) < session["reader_count"]
+        and "no metadata replica is available" in session["stderr"]
+    )
+
+
 def check_sessions(events: list[Event]) -> Violations:
     outages = select_outages(events)
     for session in select_events(events, "session"):
         case = session["client"], session["fault"] if session["was_injected"] else None
         status, errors = session["status"], select_operations(session, "error")
         is_complete = len(select_operations(session, "end")) == session["reader_count"] and not errors
-        has_reads = bool(select_operations(session, "read"))
-        is_unavailable = status == 69 and overlaps_outage(session, outages)
-        if session["has_hung"] or (
-            not has_reads and (is_unavailable or was_refused_in_outage(session, outages))
-        ):
+        if session["has_hung"] or has_failed_admission(session, outages):
             continue
         description = f"{case}, status {status}"
         if errors and case not in FATAL_FAULTS:
