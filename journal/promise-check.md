@@ -234,6 +234,50 @@ The first 60 s with the new clients found 18 and 19. The same seed passes after 
 | 7ad5125 | 102 | The new clients, 60 s | 10 | 23 | 18 twice, 19 once |
 | 479c78b | 103 | All clients, 6 nodes, TLS, disk tiers, 240 s | 16 | 252 | None |
 | 479c78b | 104 | The new clients, 240 s | 22 | 106 | None |
+| 95adf4b | 105 | All clients, 4 nodes, TLS, disk tiers, 240 s | 20 | 296 | None |
+| 54d93ed | 106 | `patterns`, 60 s | 7 | 4 | None |
+| 8a5c463 | 107 | All clients, 3 nodes, TLS, disk tiers, 130 s | 10 | 214 | None |
+
+### On real machines, after the last fixes
+
+One run of 7b561e3 for 1,200 s, with TLS, hot chunks, disk tiers and all predictors on. The 16 virtual machines were 3 replicas (4 cores each),
+6 storage nodes (2 cores), and 7 with 8 cores. Five of those ran the default `checker load` with `--memory-cgroup` and seeds 409 to 413, at 82 to
+100% of their CPU; two of the five were 20 ms from the rest. The sixth ran only herds, and the seventh polled the cluster's health.
+
+| Fault | Count | Detail |
+| --- | --- | --- |
+| Power loss of a storage node | 4 | For 3 s or 20 s |
+| Power loss of a replica | 4 | For 6 s; twice the leader |
+| Partition of a storage node | 3 | 15 to 18 s: two-way, outbound only, inbound only |
+| Partition of a replica | 4 | 12 to 14 s: two-way and one-way, each on the leader and on a follower |
+| A storage node paused; one with 10% loss, 100 ms of delay and 50 IOPS | 1; 1 | 8 s; 20 s |
+| Partition between workers | 1 | Three sides for 42 s |
+| Machine destroyed and replaced: a storage node; a replica | 1; 1 | Healthy 44 s; 9 s after the empty node started |
+| Power loss of all storage nodes; of all replicas; of all 9 nodes | 1; 1; 2 | Healthy 19; 17; 34 and 28 s after the loss. Declared outages |
+| A worker cut off from everything | 1 | 26 s. A declared outage for that worker only |
+| Power loss of the sixth worker | 1 | 2 s into a herd |
+
+The cluster was healthy before each of these 26 faults, and clients had 6,550 of their own. **No violation came from the product.** The
+histories hold 1,739 acknowledged versions, 19,027 runs, 1,595 sessions and 7.1 million operations. Runs got 76.9 GB from peers, 83.3 GB
+from caching nodes and 40.1 GB from shared caches, and 678 had a private disk tier. All 1,078 audit runs were whole: with the cluster
+healthy, and with each storage node powered off in turn, the first three together with a replica. The nodes' logs hold no traceback; those of
+the two destroyed machines were lost. Each host's history got all checks, and the merged one those of versions, tags and revocation.
+
+The first evaluation reported three violations, which were errors of the new `sessions` check. In each, one worker of a script was not
+admitted during a declared outage, the other was admitted after it, and the script exited with 69 or 75, as documented. The check had excused
+an outage only if nothing was read. It now also excuses a script with such a status, that message, and a worker that never opened the version.
+The same histories were then evaluated again, with no violation.
+
+| Runs with status 69 | Cause |
+| --- | --- |
+| 1,480 | The checker killed a process of the run |
+| 938 | `--max-fetch` |
+| 78 | Not admitted during an outage |
+| 17 | A `--stall-timeout` of 1.5 s during an outage |
+| 9 | The version was deleted with `--force` during the run |
+
+None failed without such a cause, as one had in the third check. Not covered by this run: damaged or rolled-back disks and a restore, which
+the runs on one machine had; and the `collection` predictor, which prefetched only in seed 107.
 
 ### Mutants of the new paths
 
@@ -281,7 +325,8 @@ it is now a durability violation. These machines keep creates and renames after 
 | `test_reads_block_after_the_server_dies` | Stricter: reads block after the command's exit too, where `ENOTCONN` was accepted |
 | `test_private_key_is_not_exposed` | The check of the mode left with a helper that only tests used. `test_runbooks.py` checks the real files |
 | `test_index_process.py` | Its table was rotated after a failure under overload. Stricter: only inference can fetch the awaited block, and the assertions are the same |
-| The daemon's and the stale mount's tests | As strict: they now allow for the guard process |
+| `test_daemon_keeps_only_the_mount_path_in_use` | Stricter: the mount path is refused while the daemon runs, and the earlier assertions follow its exit |
+| The tests that list or kill a mount's processes | As strict: they now allow for the guard process |
 | The others | Added assertions or cases, or changed signatures |
 
 ## Losing a node under 200 readers
@@ -319,6 +364,15 @@ kills each. The longest reads took 0.26 s with or without a fault: a lost last p
 | --- | --- | --- | --- |
 | 0.25 s | 0.109, 0.248, 0.294 | 0.053, 0.260, 0.262 | 0 |
 | 0.1 s, the default | 0.243, 0.106, 0.159 | 0.086, 0.061, 0.108 | 0 |
+
+Repeated on 7b561e3, on the fourth check's cluster: 6 storage nodes, 200 readers on 8 machines, no probe, and a window of 12 s. No reader
+failed. With 25 readers on a machine instead of 18, the measure's noise alone exceeds the target for a kill; the longest read barely changes.
+
+| Fault | Added stall, p99 (s) | Longest read, p99 (s) | The same before the fault | Target |
+| --- | --- | --- | --- | --- |
+| None | 0.30 | 0.066 | 0.073 | |
+| Storage node killed | 0.34, 0.29, 0.46 | 0.072, 0.072, 0.138 | 0.066, 0.075, 0.124 | 0.25 s: missed |
+| Storage node partitioned | 0.46, 0.45, 0.71 | 0.174, 0.172, 0.231 | 0.079, 0.072, 0.129 | 1 s: met |
 
 | Replica lost (3b36f95) | Longest new run (s) | Longest publish (s) | Readers' longest read, p99 (s) |
 | --- | --- | --- | --- |
