@@ -62,3 +62,51 @@ The whole mix through the mount on `wan`, alternately, three passes each, on a 3
 The benchmark's local pass precedes Pinch's by a minute or two, and the host's speed changes within that time: one
 analysis took 1.6 to 6.2 s locally in twenty alternating trials on four machines. Interleaving each run with its local
 counterpart would make the ratios steadier.
+
+## Each run without prefetch
+
+Seconds on `wan`, concurrent: `--systems mount-no-prefetch handles-no-prefetch`, and `--systems mount --pinch PATH` with an
+installation of commit 49bd4bd, which had only replay. `--no-prefetch` also leaves connections cold.
+
+| Run | Mount, no prefetch | Handles, no prefetch | Baseline, mount |
+| --- | --- | --- | --- |
+| widefield_response.first | 26.4 | 14.4 | 23.1 |
+| spike_waveforms.first | 121.9 | 77.3 | 90.0 |
+| lfp_spectra.first | 23.2 | 15.1 | 16.7 |
+| cell_tuning.first | 67.8 | 68.2 | 66.4 |
+| widefield_response.subject | 21.2 | 11.8 | 20.7 |
+| motion_correction.first | 75.1 | 73.0 | 30.2 |
+| ecog_band_power.first | 10.1 | 9.0 | 9.7 |
+| spike_waveforms.parameter | 101.5 | 60.7 | 74.7 |
+| cell_cutouts.first | 20.8 | 14.4 | 19.9 |
+| lfp_spectra.subject | 16.7 | 10.8 | 16.0 |
+| cell_tuning.rerun | 66.5 | 66.5 | 4.2 |
+| noise_levels.first | 19.8 | 18.9 | 19.6 |
+| widefield_response.rerun | 23.5 | 12.0 | 4.6 |
+| motion_correction.subject | 90.9 | 88.1 | 35.8 |
+| ecog_band_power.parameter | 12.6 | 11.8 | 8.3 |
+| cell_cutouts.subject | 20.1 | 14.3 | 20.5 |
+| lfp_spectra.edited | 16.9 | 10.6 | 4.9 |
+| cell_tuning.subject | 69.9 | 69.8 | 66.2 |
+| noise_levels.parameter | 19.7 | 18.7 | 18.9 |
+| ecog_band_power.rerun | 9.8 | 8.9 | 4.7 |
+| widefield_response.edited | 18.8 | 9.9 | 4.3 |
+| cell_cutouts.rerun | 19.5 | 13.1 | 7.1 |
+| spike_waveforms.version | 112.1 | 67.4 | 18.1 |
+| motion_correction.version | 77.1 | 70.1 | 7.5 |
+| Total | 1,062 | 835 | 592 |
+
+The best peer's seconds for each first run, concurrent:
+
+| Analysis | `lan` | `narrow` |
+| --- | --- | --- |
+| widefield_response | 9.1 rclone | 18.5 rclone |
+| spike_waveforms | 12.2 fsspec | 55.9 remfile |
+| lfp_spectra | 5.5 rclone | 8.2 rclone |
+| cell_tuning | 11.5 fsspec | 20.4 fsspec |
+| motion_correction | 13.5 remfile | 17.9 remfile |
+| ecog_band_power | 3.6 icechunk | 4.6 icechunk |
+| cell_cutouts | 7.1 obstore | 13.3 fsspec |
+| noise_levels | 7.3 fsspec | 18.0 remfile |
+| Total | 70 | 157 |
+| Pinch in a separate invocation: mount, handles | 52, 42 | 80, 67 |

@@ -84,3 +84,24 @@ Each removed alone, simulated over the 64 traces (stall 70.2 s, 311,400 blocks):
 | Pausing idle plans | 80.0 | 302,000 | Kept |
 | Slower growth for inaccurate sources | 70.1 | 311,900 | Kept for dask, whose trace is not among these ([predictors.md](predictors.md)) |
 | Waiting for the disk tier | 70.2 | 311,400 | Kept: the simulated disk never falls behind |
+
+## The release check
+
+Through the mount, alternately, on new data and a machine that ran nothing else:
+
+| Commit | Seconds | Local s | Slowdown | Stall s |
+| --- | --- | --- | --- | --- |
+| 679d802 | 137, 148, 139 | 77, 84, 77 | 1.78, 1.76, 1.81 | 28.9 to 29.7 |
+| 0dbaf79 | 125, 131, 126 | 76, 78, 75 | 1.65, 1.69, 1.69 | 26.6 to 27.4 |
+
+The later stalls also count the time before the agent sees a read ([transport.md](transport.md)). Of the 13 s, by the medians of each run:
+`motion_correction` 3.6, `spike_waveforms` 2.1 and `noise_levels` 1.6; the other 16 runs gained 0.3 s each on average, of which a shorter launch
+is 0.07. The changes were not timed one by one on a quiet machine: [launch.md](launch.md), [mount.md](mount.md) and
+[random-reads.md](random-reads.md) have each one's gain on a busy one.
+
+What was tried next on the mix gained about 1% or less, which is below the noise: the agent's CPU and the time of a miss (transport.md).
+Analyses outside the mix were slower by factors of up to 17, so the remaining work went there ([interleave.md](interleave.md),
+[unseen-workloads.md](unseen-workloads.md)).
+
+The lead over the peers read 2.5 and 2.8 with a local time of 90 s, and then 2.2 and 2.5 with 108 s. The peers mostly wait for the
+network, so a slower CPU costs them little. It was not measured again at the former speed.
