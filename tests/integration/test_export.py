@@ -1,5 +1,6 @@
 """`pinch export`."""
 
+import asyncio
 import json
 import os
 import subprocess
@@ -208,3 +209,30 @@ def test_sigterm_ends_the_export_and_its_registration(create_cluster, tmp_path, 
         process.terminate()
         assert (process.communicate()[1].strip(), process.returncode) == ("Aborted!", 1)
     cluster.run_pinch("delete", version.label)
+
+
+def test_cancelled_fetch_starts_no_more_tasks(create_cluster):
+    """A task that starts while the event loop shuts down is never run, and asyncio prints a warning."""
+    cluster = create_cluster(2)
+    label = cluster.publish_files({"file": bytes(5000)}).label
+    for name in cluster.storage_names:
+        cluster.pause_node(name)
+
+    async def cancel_fetch(metadata):
+        async with open_fetcher(metadata, label, 60) as fetcher:
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(
+                    fetcher.fetch_chunk(create_chunk_reference(bytes(5000)), b"file"), 0.05
+                )
+            started = []
+
+            def record_task(loop, coroutine, **options):
+                started.append(coroutine.__qualname__)
+                return asyncio.Task(coroutine, loop=loop, **options)
+
+            asyncio.get_running_loop().set_task_factory(record_task)
+            cluster.kill_nodes(*cluster.storage_names)
+            await asyncio.sleep(0.5)
+            return list(started)
+
+    assert call_cluster(cancel_fetch, cluster.config) == []

@@ -162,7 +162,7 @@ class Fetcher:
 
     def _continue_transfer(self, transfer: Transfer) -> None:
         if not transfer.missing_indexes:
-            self._end_transfer(transfer)
+            self.end_transfer(transfer)
             return
         transfer.is_demand = transfer.is_demand or transfer.is_awaited
         if not self._start_attempt(transfer) and not transfer.active_sources:
@@ -229,15 +229,16 @@ class Fetcher:
             now - transfer.start_time > FINAL_ERROR_GRACE_SECONDS and self._stall_timeout < math.inf
         )
         if not transfer.is_awaited:
-            self._end_transfer(transfer)
+            self.end_transfer(transfer)
         elif not transfer.has_transient_error and is_grace_over:
             transfer.receiver.report_stall(transfer.errors, is_final=True)
-            self._end_transfer(transfer)
+            self.end_transfer(transfer)
         else:
             self._retry_times[transfer] = now + draw_backoff_seconds(0.05, transfer.round_count)
             transfer.round_count += 1
 
-    def _end_transfer(self, transfer: Transfer) -> None:
+    def end_transfer(self, transfer: Transfer) -> None:
+        """Abandon the missing blocks. No request for them is sent afterwards."""
         self._transfers.pop(transfer, None)
         self._retry_times.pop(transfer, None)
         while transfer.missing_indexes:
@@ -288,7 +289,7 @@ class Fetcher:
             if is_final or now - transfer.awaited_since > STALL_NOTICE_SECONDS:
                 transfer.receiver.report_stall(transfer.errors, is_final)
             if is_final:
-                self._end_transfer(transfer)
+                self.end_transfer(transfer)
                 return
             # However slow or costly hedging is, a run does not fail before every replica has been asked.
             is_expiring = now - transfer.awaited_since > self._stall_timeout / 2

@@ -8,7 +8,6 @@ from pathlib import Path
 import click
 
 from pinch.cli._output import print_json, print_table
-from pinch.cli._signals import interrupt_on_sigterm
 from pinch.cli._status import print_cluster_status, print_replicas
 from pinch.cluster.administration import call_cluster, probe_cluster
 from pinch.cluster.launcher import DEFAULT_HOST, DEFAULT_STORAGE_NODE_COUNT, start_cluster, stop_cluster
@@ -27,6 +26,7 @@ from pinch.metadata.store.settings import MEMBER_COUNT
 from pinch.model.ownership import MAX_NODE_COUNT, REPLICA_COUNT
 from pinch.node.settings import Tuning
 from pinch.system.files import lock_directory, report_file_errors
+from pinch.system.interruption import interrupt_on_sigterm
 
 STATUS_POLL_SECONDS = 0.5
 DIRECTORY = click.Path(path_type=Path, file_okay=False)

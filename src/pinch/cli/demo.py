@@ -5,7 +5,7 @@ from pathlib import Path
 
 import click
 
-from pinch.cli._signals import interrupt_on_sigterm
+from pinch.system.interruption import interrupt_on_sigterm
 
 
 @click.command()

@@ -11,6 +11,7 @@ from pinch.metadata.client import probe_replica
 from pinch.model.messages import ClusterStatus, TokenRequest
 from pinch.model.names import parse_reference
 from pinch.model.protocol import Version
+from pinch.system.interruption import cancel_on_sigterm
 from pinch.transport.client import MetadataClient, connect_cluster, decode_message
 from pinch.transport.tasks import gather_all
 from pinch.transport.tokens import create_token_id
@@ -32,8 +33,9 @@ def call_cluster(function: Callable[[MetadataClient], Awaitable[T]], config: Cli
     client_config = config or load_client_config()
 
     async def call_function() -> T:
-        async with connect_cluster(client_config) as metadata:
-            return await function(metadata)
+        with cancel_on_sigterm():
+            async with connect_cluster(client_config) as metadata:
+                return await function(metadata)
 
     return uvloop.run(call_function())
 

@@ -73,6 +73,7 @@ class ChunkFetcher:
         self.cluster_map = registration.admission.cluster_map
         self._metadata = MetadataClient(metadata.http.with_token(self.capability), metadata.addresses)
         self.progress_time = self._renewed_at = time.monotonic()
+        self._fetch_count = 0
         self._map_task: asyncio.Task[None] | None = None
 
     @cached_property
@@ -103,7 +104,13 @@ class ChunkFetcher:
         receiver = _ChunkReceiver(self, chunk, self._metadata.addresses if path is None else [])
         self.progress_time = time.monotonic()
         self._fetcher.start_transfer(receiver.transfer)
-        if await receiver.is_complete:
+        self._fetch_count += 1
+        try:
+            is_complete = await receiver.is_complete
+        finally:
+            self._fetch_count -= 1
+            self._fetcher.end_transfer(receiver.transfer)
+        if is_complete:
             data, receiver.data = receiver.data, bytearray()  # The receiver is in a reference cycle.
             return data
         subject = "a manifest page" if path is None else f"chunk {chunk_index} of {os.fsdecode(path)!r}"
@@ -113,7 +120,8 @@ class ChunkFetcher:
         )
 
     def refresh_map(self) -> None:
-        if self._map_task is None or self._map_task.done():
+        # A request can fail after the last fetch, while the event loop shuts down and runs no new task.
+        if self._fetch_count and (self._map_task is None or self._map_task.done()):
             self._map_task = asyncio.create_task(self._fetch_map())
 
     async def _fetch_map(self) -> None:
