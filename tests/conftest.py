@@ -4,11 +4,15 @@ import contextlib
 import itertools
 import shutil
 
+import hypothesis
 import pytest
 
 pytest.register_assert_rewrite("tests.support")
 
 from tests.support.cluster import Cluster  # noqa: E402
+
+# Seeded examples, and no limit on the wall time of an example or of its generation.
+hypothesis.settings.load_profile("ci")
 
 
 @pytest.fixture(scope="session", autouse=True)
