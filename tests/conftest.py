@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import shutil
+import signal
 
 import hypothesis
 import pytest
@@ -21,6 +22,14 @@ def isolate_user_state(tmp_path_factory):
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
         yield
+
+
+@pytest.fixture(scope="session", autouse=True)
+def restore_child_signal_actions():
+    """nohup and a shell's `&` make children inherit ignored signals. A handler is not inherited."""
+    for signal_number in (signal.SIGHUP, signal.SIGINT, signal.SIGQUIT):
+        if signal.getsignal(signal_number) == signal.SIG_IGN:
+            signal.signal(signal_number, lambda *_: None)
 
 
 @pytest.fixture(scope="session")
