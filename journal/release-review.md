@@ -41,7 +41,7 @@ Paths are in v3.4.23 unless a version is given.
 | `--force-new-cluster` drops entries after the stored commit index | `raft.go`, `restartAsStandaloneNode` | True. Sealing the log also avoids the defect that 3.5.22 fixes, where the database is ahead of that index |
 | It removes all other members | `raft.go`, `getIDs`, omits a snapshot's learners (fixed in 3.5.25) | **False, but harmless** by argument: only voters are counted, and each member removes the ID at its own URL when it joins |
 | The recovered database is not ahead of its log | The fix in 3.5.36: a member may apply an entry before it syncs it | Holds with one damaged disk, since an applied entry is committed and the newest log has it. Not guaranteed for `--bootstrap` from a single disk after a power loss; not tested |
-| Compaction keeps the store under the 2 GiB quota | `v3compactor/revision.go`: every 5 minutes, to the last 1,000 revisions. `quota.go` | Holds by arithmetic: 1,000 placements of 2,048 nodes, and one more each second for 5 minutes, are 0.7 GB. Nothing defragments or clears the alarm |
+| Compaction keeps the store under the 2 GiB quota | `v3compactor/revision.go`: every 5 minutes, to the last 1,000 revisions. `quota.go` | Holds by arithmetic: 1,000 placements of 2,048 nodes, and one more each second for 5 minutes, are 0.7 GB. For the alarm, see control-plane.md |
 | A paged read at one revision survives compaction | The same | Only within 1,000 revisions. It then fails as unavailable, and the caller retries |
 | The peer port serves the key-value API | `embed/etcd.go`, `servePeers` | True, so it needs client certificates even on loopback |
 | Only metadata certificates are accepted there | `pkg/transport/listener.go`, `AllowedCN` | Holds, and is tested |

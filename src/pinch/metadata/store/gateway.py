@@ -27,6 +27,8 @@ class EtcdStatus(msgspec.Struct):
     leader: int = 0
     applied_index: int = msgspec.field(default=0, name="raftAppliedIndex")
     is_learner: bool = msgspec.field(default=False, name="isLearner")
+    database_bytes: int = msgspec.field(default=0, name="dbSize")
+    errors: list[str] = []  # Includes the alarms of all members.
 
 
 class Member(msgspec.Struct):

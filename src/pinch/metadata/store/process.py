@@ -17,6 +17,7 @@ from pathlib import Path
 from typing import Literal, Self
 
 from pinch.errors import UnavailableError, UsageError
+from pinch.metadata.store import quota
 from pinch.metadata.store.directory import SOCKET_NAME, MemberDirectory
 from pinch.metadata.store.interface import MAX_TRANSACTION_KEYS
 from pinch.metadata.store.settings import MemberSettings
@@ -180,6 +181,7 @@ def _get_common_arguments(settings: MemberSettings) -> list[str]:
         "--max-wals=2",
         "--auto-compaction-mode=revision",
         "--auto-compaction-retention=1000",
+        f"--quota-backend-bytes={quota.QUOTA_BYTES}",
         f"--max-txn-ops={MAX_TRANSACTION_KEYS + 8}",
         "--enable-v2=false",
         "--logger=zap",

@@ -23,10 +23,12 @@ from pinch.metadata.store.peers import (
     PromoteLearner,
 )
 from pinch.metadata.store.process import EtcdExitedError, EtcdProcess, StartMode
+from pinch.metadata.store.quota import CHECK_INTERVAL_SECONDS, reclaim_space
 from pinch.metadata.store.records import CorruptRecordError, RecordClient
 from pinch.metadata.store.settings import JoinHook, MemberSettings
 from pinch.metadata.store.wal import EMPTY_POSITION, LogTail
 from pinch.transport.retries import draw_backoff_seconds
+from pinch.transport.tasks import repeat_forever
 
 POLL_SECONDS = 0.025
 MONITOR_SECONDS = 0.2
@@ -276,6 +278,9 @@ class Supervisor:
         """Serve until etcd exits, a record is corrupt, or both peers wait for this member to stop."""
         self.state, self._may_bootstrap = StoreState("serving"), False
         scrub_task = asyncio.create_task(self._scrub_records())
+        quota_task = asyncio.create_task(
+            repeat_forever(functools.partial(reclaim_space, self.gateway), CHECK_INTERVAL_SECONDS)
+        )
         try:
             await self._directory.delete_other_copies()
             while self.corruption is None:
@@ -295,6 +300,7 @@ class Supervisor:
             raise self.corruption
         finally:
             scrub_task.cancel()
+            quota_task.cancel()
 
     async def _scrub_records(self) -> None:
         while True:
