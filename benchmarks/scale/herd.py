@@ -14,6 +14,7 @@ import json
 import os
 import random
 import shutil
+import signal
 import statistics
 import subprocess
 import sys
@@ -31,6 +32,7 @@ from benchmarks.scale import analysis
 
 DATASET = "herd"
 PINCH_COMMAND = [sys.executable, "-m", "pinch"]
+REPORT_KEYS = ("bytes_fetched", "bytes_from_peers", "bytes_from_caches", "stall_seconds", "miss_count")
 CHUNK_COUNT_OPTION = click.option("--dataset-chunks", "chunk_count", default=4800, show_default=True)
 START_TIME_OPTION = click.option("--start-time", type=float, default=time.time, help="[default: now]")
 
@@ -49,7 +51,8 @@ def monitor_machine(role):
     yield
     after = psutil.cpu_times()
     idle_share = (after.idle - before.idle) / (time.time() - start) / psutil.cpu_count()
-    print_sample(kind=f"{role} machine", cpu_share=1 - idle_share)
+    busy_seconds = (1 - idle_share) * (time.time() - start) * psutil.cpu_count()
+    print_sample(kind=f"{role} machine", cpu_share=1 - idle_share, cpu_seconds=busy_seconds)
 
 
 @click.group(help=__doc__)
@@ -88,10 +91,7 @@ def run_worker(arguments, start_time, timeout_seconds, memory_bytes):
             arguments=arguments[-4:],
             output=json.loads(stdout or "null"),
             peak_memory_bytes=cgroup.get_peak_bytes(),
-            **{
-                key: report.get(key, 0)
-                for key in ("bytes_read", "bytes_fetched", "bytes_from_peers", "stall_seconds", "miss_count")
-            },
+            **{key: report.get(key, 0) for key in REPORT_KEYS},
         )
 
 
@@ -144,11 +144,15 @@ def run_workers(
 @START_TIME_OPTION
 @click.option("--seconds", type=float, required=True)
 def monitor_nodes(log_directory, start_time, seconds):
-    """Measure, from outside, what each storage node of this machine writes to its sockets."""
+    """Measure, from outside, what each storage node of this machine writes to its sockets.
+
+    SIGTERM ends the measurement early.
+    """
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     sleep_until(start_time)
     processes = find_node_processes(log_directory, "storage")
     before = {name: process.io_counters().write_chars for name, process in processes.items()}
-    with monitor_machine("storage"):
+    with monitor_machine("storage"), contextlib.suppress(KeyboardInterrupt):
         sleep_until(start_time + seconds)
     for name, process in processes.items():
         with contextlib.suppress(psutil.Error):
@@ -194,6 +198,7 @@ def report_workers(workers):
             ("miss_count", 1),
             ("bytes_fetched", 1e6),
             ("bytes_from_peers", 1e6),
+            ("bytes_from_caches", 1e6),
             ("peak_memory_bytes", 1e6),
         )
     ):
@@ -229,9 +234,8 @@ def report_samples(files):
         print(f"{busiest} sent {max(sent_bytes) * len(nodes) / sum(sent_bytes):.1f} times the mean")
         print("  memory MB:", format_distribution((node["memory_bytes"] for node in nodes), 1e6))
     for kind in sorted(groups.keys() - {"worker", "node"}):
-        print(
-            f"CPU share of each {kind}:", format_distribution(sample["cpu_share"] for sample in groups[kind])
-        )
+        for key in ("cpu_share", "cpu_seconds"):
+            print(f"{key} of each {kind}:", format_distribution(sample[key] for sample in groups[kind]))
 
 
 if __name__ == "__main__":
