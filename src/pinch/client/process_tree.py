@@ -10,6 +10,8 @@ import sys
 
 from blake3 import blake3
 
+from pinch.system.procfs import read_process_file
+
 WORKER_COMMAND_PATTERN = rb"\0from multiprocessing\.(spawn|forkserver) import |\.popen_loky_posix\0"
 
 
@@ -54,12 +56,3 @@ def is_running(pid: int) -> bool:
 
 def read_command(pid: int) -> list[str]:
     return os.fsdecode(read_process_file(pid, "cmdline")).removesuffix("\0").split("\0")
-
-
-def read_process_file(pid: int, name: str) -> bytes:
-    """Return no bytes if the process has exited or belongs to another user."""
-    try:
-        with open(f"/proc/{pid}/{name}", "rb", buffering=0) as file:
-            return file.read()
-    except OSError:
-        return b""

@@ -5,7 +5,8 @@ import os
 import signal
 
 from pinch.ipc.messages import AGENT_ADDRESS_VARIABLE
-from pinch.mount.processes import iterate_pids, read_process_file, read_start_time
+from pinch.mount.processes import iterate_pids, read_start_time
+from pinch.system.procfs import read_process_file
 
 
 class Descendants:

@@ -1,6 +1,5 @@
 """The processes that a mount must outlive, from /proc. Zarr reads an absent chunk file as fill values."""
 
-import contextlib
 import errno
 import os
 import signal
@@ -9,6 +8,7 @@ import zlib
 from collections.abc import Callable, Iterable, Iterator
 
 from pinch.mount.kernel import OperationError
+from pinch.system.procfs import read_process_file
 
 MAX_LISTING_COUNT = 8
 SHELL_NAMES = frozenset({"ash", "bash", "csh", "dash", "fish", "ksh", "sh", "tcsh", "zsh"})
@@ -78,13 +78,6 @@ class ProcessSet:
         if self._table.get(pid) != entry and (image or entry[0] != self._table.get(pid, (-1,))[0]):
             self._table[pid] = entry
             self._on_change(self._table)
-
-
-def read_process_file(pid: int, name: str) -> bytes:
-    """Return b"" if the process has exited or belongs to another user."""
-    with contextlib.suppress(OSError), open(f"/proc/{pid}/{name}", "rb", buffering=0) as file:
-        return file.read()
-    return b""
 
 
 def iterate_pids() -> Iterator[int]:
