@@ -267,6 +267,9 @@ class Agent:
         self._sessions.append(session)
         for alias in (version, "", str(session.version.number)):
             self._pinned_references[name, alias] = session
+        if admission.is_crowded:
+            services.fetcher.sharing.start_relaying(time.monotonic())
+        services.fetcher.proxies.round_trip_seconds = services.metadata.get_round_trip_seconds()
         # The reply and the TCP handshakes precede the predictors' imports.
         connections = services.fetcher.open_connections(session.cluster_map)
         self._loop.call_soon(self._start_session, session, admission, connections)

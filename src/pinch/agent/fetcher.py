@@ -8,16 +8,22 @@ import time
 from collections.abc import Callable
 
 from pinch.agent.corruption import CorruptionReporter
+from pinch.agent.proxies import MAX_EAGER_CONNECTION_COUNT, ProxyGroup
 from pinch.agent.sharing import Sharing
-from pinch.agent.sources import Source, SourcePool
 from pinch.agent.transfer import Attempt, Route, Transfer
-from pinch.model.chunk_request import ACCEPTS_PEERS, IS_REDIRECTED, TOO_EARLY_STATUS, Redirect
+from pinch.model.chunk_request import (
+    ACCEPTS_PEERS,
+    BAD_GATEWAY_STATUS,
+    IS_REDIRECTED,
+    TOO_EARLY_STATUS,
+    Redirect,
+)
 from pinch.model.placement import ClusterMap
 from pinch.model.token_bucket import TokenBucket
 from pinch.transport.connection import Connection
 from pinch.transport.retries import FINAL_ERROR_GRACE_SECONDS, MAX_BACKOFF_SECONDS, draw_backoff_seconds
+from pinch.transport.sources import Source, SourcePool
 
-MAX_EAGER_CONNECTION_COUNT = 48
 CHECK_INTERVAL_SECONDS = 0.025
 MIN_SILENCE_SECONDS = 0.1  # Below the 0.2 s that TCP takes to retransmit a lost last packet.
 CONNECTION_TIMEOUT_SECONDS = 5
@@ -41,7 +47,8 @@ HOLDER_AVOIDANCE_SECONDS = 30
 class Fetcher:
     """A round tries each source of a chunk once. Hedges and further rounds share one token bucket.
 
-    A replica may redirect a transfer to holders, once. If they all fail, the replicas serve it.
+    A replica may redirect a transfer to holders, once. If they all fail, the replicas serve it. Only the
+    first attempt may go through a proxy, so every error that ends a transfer is a replica's own.
     """
 
     def __init__(
@@ -53,6 +60,7 @@ class Fetcher:
     ) -> None:
         self.sharing = Sharing(memory_slot_count)
         self._sources = SourcePool(tls_context)
+        self.proxies = ProxyGroup(self._sources)
         self._corruption_reporter = CorruptionReporter(tls_context)
         self._stall_timeout = stall_timeout
         self._on_transfer = on_transfer
@@ -64,8 +72,10 @@ class Fetcher:
         self._check_time: float | None = None
 
     def open_connections(self, cluster_map: ClusterMap) -> list[Connection]:
-        """Connect to every node of a small cluster while the analysis is still starting."""
-        nodes = cluster_map.nodes if len(cluster_map.nodes) <= MAX_EAGER_CONNECTION_COUNT else []
+        """Connect to every node of a small cluster, or to the proxies, while the analysis starts."""
+        nodes = cluster_map.nodes
+        if len(nodes) > MAX_EAGER_CONNECTION_COUNT:
+            nodes = [] if self.sharing.is_crowded(time.monotonic()) else self.proxies.list_nodes(cluster_map)
         return [self._sources.get_connection(self._sources.get_source(node.address)) for node in nodes]
 
     def start_transfer(self, transfer: Transfer) -> None:
@@ -94,17 +104,21 @@ class Fetcher:
         }
         # In a herd, one replica is asked for the whole chunk, so that it knows every holder.
         preferred_count = min(1 if transfer.may_redirect and self.sharing.is_active(now) else 2, len(nodes))
+        may_forward = not (transfer.tried_sources or transfer.round_count or self.sharing.is_crowded(now))
         best, best_cost = None, (True, len(names), 0.0)
         for index, (address, name) in enumerate(names.items()):
             source = self._sources.get_source(address)
             if source in transfer.tried_sources or source in transfer.active_sources:
                 continue
-            # A node that has failed gets one request at a time until it answers.
-            is_avoided = source.failure_count > 0 and (source.avoid_until > now or source.queued_blocks > 0)
+            route = Route(source, name, transfer.origin.capability)
+            if may_forward and index < len(nodes) and not source.failure_count:
+                proxy = self.proxies.choose_proxy(transfer.origin.cluster_map, nodes[index], now)
+                if proxy is not None and proxy.address not in names:
+                    route, source = Route(proxy, None, route.token, (source, index)), proxy
             load = source.queued_blocks + (0 if source.is_warm else COLD_CONNECTION_BLOCKS) + random.random()
-            cost = (is_avoided, 0 if index < preferred_count else index, load)
+            cost = (source.is_avoided(now), 0 if index < preferred_count else index, load)
             if cost < best_cost:
-                best, best_cost = Route(source, name, transfer.origin.capability), cost
+                best, best_cost = route, cost
         return best
 
     def _start_attempt(self, transfer: Transfer) -> bool:
@@ -122,7 +136,9 @@ class Fetcher:
 
     def _send_request(self, transfer: Transfer, route: Route, now: float) -> None:
         request, headers = transfer.create_request(), ""
-        if route.replica_name is None:
+        if route.forwarded is not None:
+            request = request._replace(replica_index=route.forwarded[1])
+        if route.replica_name is None and route.forwarded is None:
             request = request._replace(sharing=IS_REDIRECTED)
         elif transfer.may_redirect:
             request = self.sharing.add_offer(transfer, request, now)
@@ -137,7 +153,9 @@ class Fetcher:
     def _end_attempt(self, attempt: Attempt) -> None:
         transfer, route, now = attempt.transfer, attempt.route, time.monotonic()
         route.source.queued_blocks -= attempt.request.block_count
-        if route.replica_name is None:
+        if route.forwarded is not None:
+            self._record_proxy_outcome(attempt, route.forwarded[0], now)
+        elif route.replica_name is None:
             self._record_holder_outcome(attempt, now)
             waited_seconds = now - transfer.last_send_time
             if attempt.status == TOO_EARLY_STATUS and waited_seconds < HOLDER_TIMEOUT_SECONDS:
@@ -202,6 +220,13 @@ class Fetcher:
             source.record_failure(now)
         elif attempt.status == 200:
             self._corruption_reporter.report_chunk(source.address, transfer)
+
+    def _record_proxy_outcome(self, attempt: Attempt, replica: Source, now: float) -> None:
+        if attempt.error is None:
+            self.proxies.record_response(attempt.route.source, now - attempt.start_time, now)
+        else:
+            (replica if attempt.status == BAD_GATEWAY_STATUS else attempt.route.source).record_failure(now)
+            attempt.transfer.origin.refresh_map()
 
     def _record_holder_outcome(self, attempt: Attempt, now: float) -> None:
         source = attempt.route.source

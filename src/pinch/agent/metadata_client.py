@@ -39,6 +39,9 @@ class MetadataClient:
             Connection(early.address, self._tls_context, get_socket=early.wait_for_socket)
         )
 
+    def get_round_trip_seconds(self) -> float:
+        return self._client.get_round_trip_seconds(self.addresses[0])
+
     def close(self) -> None:
         self._client.close_connections()
 

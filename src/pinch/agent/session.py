@@ -107,8 +107,6 @@ class Session:
         services = self._services
         services.start_task(self._renew_registration())
         services.start_task(self._follow_map())
-        if admission.is_crowded:
-            services.fetcher.sharing.start_relaying(time.monotonic())
         if not services.settings.is_prefetch_enabled:
             return
         self.traces.library.add_summaries(admission.traces)

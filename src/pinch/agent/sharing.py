@@ -10,14 +10,11 @@ import re
 import time
 from typing import TYPE_CHECKING
 
-import msgspec
-
 from pinch.agent.transfer import Transfer
 from pinch.errors import UsageError
 from pinch.model.chunk_request import (
     ACCEPTS_CACHES,
     ACCEPTS_PEERS,
-    OFFER_HEADER,
     Holder,
     RangeRequest,
     Redirect,
@@ -80,6 +77,10 @@ class Sharing:
         """Whether a storage node has redirected this worker recently."""
         return now < self._active_until
 
+    def is_crowded(self, now: float) -> bool:
+        """Whether other runs probably read the same chunks."""
+        return self.is_active(now) or now < self._relay_until
+
     def start_relaying(self, now: float) -> None:
         if self._mode & ACCEPTS_CACHES:
             self._relay_until = now + RELAY_SECONDS
@@ -125,7 +126,7 @@ class Sharing:
             except (OSError, ValueError):  # A worker that cannot serve does not use peers.
                 self._mode &= ~ACCEPTS_PEERS
             else:
-                self.offer_header = f"{OFFER_HEADER}: {msgspec.json.encode(self.server.offer).decode()}\r\n"
+                self.offer_header = self.server.offer.format_header()
 
     def record_transfer_end(self) -> None:
         if self.server is not None:

@@ -12,7 +12,6 @@ from typing import NamedTuple, Protocol
 
 import msgspec
 
-from pinch.agent.sources import Source
 from pinch.model.chunk_request import (
     ACCEPTS_CACHES,
     ACCEPTS_PEERS,
@@ -32,6 +31,7 @@ from pinch.model.digest import (
 )
 from pinch.model.placement import ClusterMap
 from pinch.transport.connection import Head, ResponseError
+from pinch.transport.sources import Source
 
 MAX_ERROR_BYTES = 4096
 MAX_REDIRECT_COUNT = 2  # An invitation to serve, then the holders.
@@ -106,8 +106,10 @@ class Transfer:
 
 class Route(NamedTuple):
     source: Source
-    replica_name: str | None  # None for a holder that a replica has redirected to.
+    replica_name: str | None  # None for a proxy, or a holder that a replica has redirected to.
     token: str
+    # If `source` is a proxy: the replica that it is to ask, and its index among the chunk's read nodes.
+    forwarded: tuple[Source, int] | None = None
 
 
 class Attempt:

@@ -5,6 +5,7 @@ from collections.abc import AsyncIterator
 
 import jwt
 
+from pinch.agent.proxies import read_proxy_count
 from pinch.agent.sharing import read_mode, read_ports
 from pinch.cluster.administration import call_cluster, fetch_datasets
 from pinch.config import load_client_config
@@ -35,6 +36,7 @@ def check_cluster(dataset_name: str | None) -> list[Finding]:
     try:
         read_mode()
         read_ports()
+        read_proxy_count()
     except PinchError as error:
         return [Finding("Configuration", "failed", str(error))]
     try:

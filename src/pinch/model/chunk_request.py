@@ -12,6 +12,7 @@ from pinch.model.digest import Digest
 
 REDIRECT_STATUS = 307
 TOO_EARLY_STATUS = 425
+BAD_GATEWAY_STATUS = 502
 MAX_HOLDER_COUNT = 3
 SMALL_REQUEST_BLOCKS = 2
 MAX_PEER_REQUEST_BLOCKS = 16
@@ -25,7 +26,7 @@ IS_WHOLE_CHUNK = 8  # From a cache, which does not know the size. `first` and `c
 
 _REQUEST_LINE = re.compile(
     rb"GET /v1/chunks/([0-9a-f]{32})/([0-9a-f]{64})\?first=(\d{1,2})&count=(\d{1,2})&epoch=(\d{1,18})"
-    rb"(&prefetch=1)?(?:&share=(\d)&hold=(\d{1,6}))? HTTP/1\.1\r\n"
+    rb"(&prefetch=1)?(?:&share=(\d)&hold=(\d{1,6}))?(?:&replica=(\d{1,2}))? HTTP/1\.1\r\n"
 )
 
 
@@ -38,6 +39,7 @@ class RangeRequest(NamedTuple):
     is_prefetch: bool
     sharing: int = 0
     hold_milliseconds: int = 0  # How long the worker expects to keep the blocks in memory.
+    replica_index: int | None = None  # For a proxy: which of the chunk's read nodes it is to ask.
 
     @property
     def is_small(self) -> bool:
@@ -53,6 +55,7 @@ class RangeRequest(NamedTuple):
             f"/v1/chunks/{self.dataset_id}/{self.digest_hex}?first={self.first_block}&count={self.block_count}"
             f"&epoch={self.epoch}{'&prefetch=1' if self.is_prefetch else ''}"
             f"{f'&share={self.sharing}&hold={self.hold_milliseconds}' if self.sharing else ''}"
+            f"{'' if self.replica_index is None else f'&replica={self.replica_index}'}"
         )
 
 
@@ -60,7 +63,7 @@ def parse_request_line(data: bytearray) -> tuple[RangeRequest, int] | None:
     """Return the request at the start of `data` and the offset of its headers, if it is in canonical form."""
     if not (match := _REQUEST_LINE.match(data)):
         return None
-    dataset_id, digest_hex, first, count, epoch, prefetch, sharing, hold = match.groups(b"")
+    dataset_id, digest_hex, first, count, epoch, prefetch, sharing, hold, replica = match.groups(b"")
     request = RangeRequest(
         dataset_id.decode(),
         digest_hex.decode(),
@@ -70,6 +73,7 @@ def parse_request_line(data: bytearray) -> tuple[RangeRequest, int] | None:
         bool(prefetch),
         int(sharing or 0),
         int(hold or 0),
+        int(replica) if replica else None,
     )
     return request, match.end()
 
@@ -94,6 +98,9 @@ class Offer(msgspec.Struct, frozen=True, array_like=True):
         if "%" in self.host:
             raise ValueError(f"the host {self.host!r} has a scope ID")
         ipaddress.ip_address(self.host)
+
+    def format_header(self) -> str:
+        return f"{OFFER_HEADER}: {msgspec.json.encode(self).decode()}\r\n"
 
     def create_ticket(self, request: RangeRequest) -> str:
         """Return the token that lets its bearer read the request's chunk, and no other, from this worker."""

@@ -14,6 +14,8 @@ Storage nodes, and metadata replicas for manifest pages; the token is a capabili
         With &share=BITS&hold=MILLISECONDS, and any Offer in a Pinch-Offer header, a storage node may
         answer 307 with a Redirect (see `chunk_request`). Its holders take the same request with
         share=IS_REDIRECTED, and answer 425 until they have the blocks. A peer's token is the ticket.
+        With &replica=INDEX, a storage node forwards the request to that one of the chunk's read nodes. It
+        answers 502 if that node fails, and 503 if it is itself too busy.
     POST /v1/chunks/DATASET_ID/verify                   list[ChunkReference] -> messages.VerificationResult
         The node hashes its own copies, and repairs those that fail.
 

@@ -13,11 +13,12 @@ from typing import cast
 
 import msgspec
 
-from pinch.errors import PinchError
+from pinch.errors import PinchError, UsageError
 from pinch.model.chunk_request import (
     ACCEPTS_CACHES,
     ACCEPTS_PEERS,
     IS_REDIRECTED,
+    MAX_PEER_REQUEST_BLOCKS,
     OFFER_HEADER,
     REDIRECT_STATUS,
     TOO_EARLY_STATUS,
@@ -149,10 +150,18 @@ class ReadProtocol(asyncio.Protocol):
         self._set_reading_paused(len(self._input) > MAX_QUEUED_REQUEST_BYTES)
 
     def _start_response(self, request: RangeRequest, authorization: str, offer: Offer | None) -> bool:
-        """Return whether blocks are to be sent. If not, the response is complete."""
+        """Return whether blocks are to be sent now. If not, the response is complete or being fetched."""
         reader = self._reader
         reader.admit_request(authorization, request)
         self._first_request_timer.cancel()
+        if request.replica_index is not None and reader.forwarder is not None:
+            if request.block_count > MAX_PEER_REQUEST_BLOCKS or request.sharing >= IS_REDIRECTED:
+                raise UsageError(f"a proxy forwards only up to {MAX_PEER_REQUEST_BLOCKS} blocks to a replica")
+            reader.admit_response(request)
+            self._is_waiting = True
+            task = asyncio.create_task(reader.forwarder.forward_request(request, authorization, offer))
+            task.add_done_callback(self._finish_forwarding)
+            return False
         if request.sharing == IS_REDIRECTED and reader.remote_cache is not None:
             reader.admit_response(request)
             if (blocks := reader.remote_cache.get_blocks(request)) is None:
@@ -211,6 +220,16 @@ class ReadProtocol(asyncio.Protocol):
             self._send_error(error)
         else:
             self._send_data(*future.result())
+        self._resume_serving()
+
+    def _finish_forwarding(self, task: "asyncio.Task[tuple[int, bytes]]") -> None:
+        if task.cancelled() or self._transport.is_closing():
+            return
+        status, body = task.result()
+        if status == 200:
+            self._reader.statistics.sent_bytes += len(body)
+            self._reader.statistics.forwarded_bytes += len(body)
+        self._send_message(status, body)
         self._resume_serving()
 
     def _yield_turn(self) -> None:

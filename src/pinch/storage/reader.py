@@ -17,6 +17,7 @@ from pinch.model.protocol import PADDING_DIGEST_HEX
 from pinch.model.token_bucket import TokenBucket
 from pinch.storage.cached_io import BlockingIO, CachedIO
 from pinch.storage.chunk_store import HEADER, MAGIC, ChunkStore, get_data_size, get_file_size
+from pinch.storage.forwarder import Forwarder
 from pinch.storage.hot_chunks import HotChunks
 from pinch.storage.remote_cache import CachedChunk, RemoteCache
 from pinch.transport.tokens import TokenVerifier
@@ -24,6 +25,7 @@ from pinch.transport.tokens import TokenVerifier
 READ_THREAD_COUNT = 32
 MAX_ACTIVE_RESPONSES = 1024
 MAX_ACTIVE_RESPONSES_FOR_PREFETCH = 256
+MAX_ACTIVE_RESPONSES_FOR_FORWARDING = 16
 # Zeros, with which a worker opens a new connection's congestion window. A herd gets little of them.
 PADDING = CachedChunk(b"", memoryview(bytes(CHUNK_BYTES)))
 PADDING_BURST_BLOCKS = 256
@@ -39,6 +41,7 @@ class ReadStatistics(msgspec.Struct):
     request_count: int = 0
     sent_bytes: int = 0
     cached_bytes: int = 0  # The part of sent_bytes that came from copies of other nodes' hot chunks.
+    forwarded_bytes: int = 0  # The part of sent_bytes that this node fetched as a proxy.
     redirect_count: int = 0
     shed_request_count: int = 0
 
@@ -123,9 +126,11 @@ class ChunkReader:
         create_missing_error: Callable[[RangeRequest], PinchError],
         hot_chunks: HotChunks | None = None,
         remote_cache: RemoteCache | None = None,
+        forwarder: Forwarder | None = None,
     ) -> None:
         self.hot_chunks = hot_chunks
         self.remote_cache = remote_cache
+        self.forwarder = forwarder
         self.statistics = ReadStatistics()
         self._padding_blocks = TokenBucket(PADDING_BURST_BLOCKS, PADDING_BLOCKS_PER_SECOND)
         self.cached_io = CachedIO(store.data_directory)
@@ -142,8 +147,10 @@ class ChunkReader:
         self.statistics.request_count += 1
 
     def admit_response(self, request: RangeRequest) -> None:
-        """Shed padding first, then prefetch. A redirect costs less than a refusal, so none is shed."""
+        """Shed padding and forwarding first, then prefetch. A redirect costs less than a refusal."""
         limit = MAX_ACTIVE_RESPONSES_FOR_PREFETCH if request.is_prefetch else MAX_ACTIVE_RESPONSES
+        if request.replica_index is not None:
+            limit = MAX_ACTIVE_RESPONSES_FOR_FORWARDING
         if self.active_response_count >= limit or (
             request.digest_hex == PADDING_DIGEST_HEX
             and not self._padding_blocks.take_tokens(request.block_count, time.monotonic())

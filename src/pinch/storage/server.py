@@ -15,6 +15,7 @@ from pinch.storage.checkpoint import Checkpoint, CheckpointFile
 from pinch.storage.chunk_store import ChunkStore
 from pinch.storage.endpoints import ChunkEndpoints
 from pinch.storage.epoch import EpochFence
+from pinch.storage.forwarder import Forwarder
 from pinch.storage.hot_chunks import HotChunks
 from pinch.storage.metrics import collect_node_metrics, collect_storage_metrics
 from pinch.storage.placement_follower import PlacementFollower
@@ -49,6 +50,7 @@ async def serve_storage(settings: NodeSettings, data_directory: Path) -> None:
             reconciler.create_missing_error,
             HotChunks(lambda: fence.placement.cluster_map),
             RemoteCache(settings.create_client_config(), lambda: fence.placement.cluster_map),
+            Forwarder(metadata.http.tls_context, lambda: fence.placement.cluster_map),
         )
         endpoints = ChunkEndpoints(store, reader, fence, reconciler.describe_group)
         checkpoints = CheckpointFile(data_directory, fence, verifier)

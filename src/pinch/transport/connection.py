@@ -158,6 +158,7 @@ class Connection:
             self._socket = await (
                 asyncio.to_thread(get_socket) if get_socket else self._open_socket(host, port)
             )
+            self.connect_seconds = get_round_trip_seconds(self._socket)
             self.local_host = self._socket.getsockname()[0]
             if not get_socket and (fingerprint or requires_tls(host)):
                 self._socket = tls_context.wrap_socket(
@@ -182,7 +183,6 @@ class Connection:
             connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             if (error_number := connection.connect_ex(address)) == errno.EINPROGRESS:
                 await wait_for_socket(connection, is_writing=True)
-                self.connect_seconds = get_round_trip_seconds(connection)
                 error_number = connection.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
             if not error_number:
                 return connection

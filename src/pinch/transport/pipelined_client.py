@@ -29,6 +29,11 @@ class PipelinedClient:
         self._silence_timeout_seconds = silence_timeout_seconds
         self._connections: dict[str, Connection] = {}
 
+    def get_round_trip_seconds(self, address: str) -> float:
+        """Return 0 without an established connection."""
+        connection = self._connections.get(address)
+        return connection.connect_seconds if connection else 0
+
     def add_connection(self, connection: Connection) -> None:
         self._connections[connection.address] = connection
 

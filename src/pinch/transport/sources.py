@@ -1,4 +1,4 @@
-"""The storage nodes and peers that the agent fetches from: their connections, queues and failures."""
+"""The storage nodes and peers that a process fetches chunks from: their connections, queues and failures."""
 
 import ssl
 import time
@@ -24,6 +24,10 @@ class Source:
     @property
     def is_warm(self) -> bool:
         return self.connection is not None and not self.connection.is_closed
+
+    def is_avoided(self, now: float) -> bool:
+        """A node that has failed gets one request at a time until it answers."""
+        return self.failure_count > 0 and (self.avoid_until > now or self.queued_blocks > 0)
 
     def extend_avoidance(self, deadline: float) -> None:
         self.avoid_until = max(self.avoid_until, deadline)

@@ -1,0 +1,157 @@
+"""Storage nodes that forward a distant worker's requests to the replicas."""
+
+import hashlib
+import re
+import sys
+
+import msgspec
+import pytest
+
+from pinch.model.chunk_request import ACCEPTS_PEERS, IS_WHOLE_CHUNK, RangeRequest, Redirect
+from pinch.model.digest import BLOCK_BYTES, create_chunk_reference, hash_blocks
+from pinch.storage.hot_chunks import HOT_RUN_COUNT
+from tests.support import runs
+from tests.support.cluster import Cluster
+from tests.support.trees import create_random_bytes, create_random_files
+from tests.support.waiting import wait_until
+from tests.support.wire import Run, send_request
+
+DISTANT_WORKER_COMMAND = """
+import runpy
+from pinch.agent import proxies
+proxies.MAX_EAGER_CONNECTION_COUNT = proxies.DEFAULT_PROXY_COUNT = 2
+proxies.MIN_ROUND_TRIP_SECONDS = 0
+runpy.run_module("pinch", run_name="__main__")
+"""
+FILES = create_random_files(80, 150_000, 0)
+READER = f"""
+    import hashlib, sys, pinch
+    dataset = pinch.open()
+    print("started", flush=True)
+    sys.stdin.read()
+    print(hashlib.sha256(b"".join(dataset.open(path).read() for path in {list(FILES)})).hexdigest())
+"""
+EXPECTED_DIGEST = hashlib.sha256(b"".join(FILES.values())).hexdigest()
+CONTENT = create_random_bytes(20 * BLOCK_BYTES - 7, 0)
+CHUNK = create_chunk_reference(CONTENT)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("cluster"), 5) as private_cluster:
+        yield private_cluster
+
+
+@pytest.fixture
+def start_reader(cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr(runs, "PINCH_COMMAND", [sys.executable, "-c", DISTANT_WORKER_COMMAND])
+
+    def start_analysis(label, *options, **variables):
+        options = ["--max-fetch", "100%", *options]
+        analysis = runs.Analysis(cluster, label, READER, tmp_path, options, variables=variables)
+        assert analysis.process.stdout.readline() == "started\n"
+        return analysis
+
+    return start_analysis
+
+
+def count_forwarded_bytes(cluster):
+    bodies = (
+        send_request(cluster.config, cluster.get_node(name).address, "GET", "/metrics")[1]
+        for name in cluster.storage_names
+    )
+    return sum(float(re.search(rb"\npinch_read_forwarded_bytes_total\S* (\S+)", body)[1]) for body in bodies)
+
+
+def request_through_proxy(run, replica_index, first_block, block_count, sharing=0, token=None):
+    replicas = run.cluster_map.get_read_nodes(CHUNK.digest)
+    proxy = next(node for node in run.cluster_map.nodes if node not in replicas)
+    request = RangeRequest(
+        run.dataset_id, CHUNK.digest.hex(), first_block, block_count, 1, False, sharing, 0, replica_index
+    )
+    token = token or run.capability
+    return send_request(run.config, proxy.address, "GET", request.format_target(), token=token)
+
+
+def wait_for_forwarding(*arguments):
+    """On a loaded machine, the proxy's timeout can expire."""
+
+    def get_response():
+        response = request_through_proxy(*arguments)
+        return response[0] != 502 and response
+
+    return wait_until(get_response, "the replica's response")
+
+
+def test_proxy_returns_the_blocks_of_either_replica(cluster):
+    with Run(cluster.config, cluster.publish_files({"file": CONTENT}).label) as run:
+        for replica_index, first, count in (0, 0, 1), (1, 3, 16), (0, 18, 2):
+            body = hash_blocks(CONTENT) + CONTENT[first * BLOCK_BYTES : (first + count) * BLOCK_BYTES]
+            assert wait_for_forwarding(run, replica_index, first, count) == (200, body)
+
+
+def test_proxy_refuses_invalid_requests_and_other_datasets_tokens(cluster):
+    labels = [cluster.publish_files({"file": CONTENT}).label for _ in range(2)]
+    with Run(cluster.config, labels[0]) as run, Run(cluster.config, labels[1]) as other_run:
+        assert request_through_proxy(run, 0, 0, 1, token=other_run.capability)[0] == 403
+        assert request_through_proxy(run, 0, 0, 17)[0] == 400
+        assert request_through_proxy(run, 0, 0, 1, IS_WHOLE_CHUNK)[0] == 400
+        assert request_through_proxy(run, 9, 0, 1) == (502, b"the chunk has no replica 9")
+
+
+def test_replica_detects_a_hot_chunk_behind_one_proxy(cluster):
+    label = cluster.publish_files({"file": CONTENT}).label
+    herd = [Run(cluster.config, label) for _ in range(HOT_RUN_COUNT)]
+
+    def find_redirect():
+        responses = [request_through_proxy(run, 0, 0, 3, ACCEPTS_PEERS) for run in herd]
+        return next((body for status, body in responses if status == 307), None)
+
+    assert msgspec.msgpack.decode(wait_until(find_redirect, "a redirect"), type=Redirect).certificate_pem
+
+
+def test_distant_worker_uses_proxies_unless_they_are_disabled(cluster, start_reader):
+    label = cluster.publish_files(FILES).label
+    earlier_bytes = count_forwarded_bytes(cluster)
+    assert start_reader(label, PINCH_PROXY_COUNT="0").finish().stdout.strip() == EXPECTED_DIGEST
+    assert count_forwarded_bytes(cluster) == earlier_bytes
+    assert start_reader(label).finish().stdout.strip() == EXPECTED_DIGEST
+    assert count_forwarded_bytes(cluster) > earlier_bytes
+
+
+def test_corrupt_bytes_from_a_proxy_are_fetched_again_and_a_lost_chunk_is_named(cluster, start_reader):
+    version = cluster.publish_files(FILES)
+    chunks = [create_chunk_reference(content) for content in FILES.values()]
+    copies = [list(cluster.find_chunk_files(version.dataset_id, chunk.digest).values()) for chunk in chunks]
+    for (path,), _ in copies:
+        path.write_bytes(path.read_bytes()[:-4] + b"junk")
+    assert start_reader(version.label).finish().stdout.strip() == EXPECTED_DIGEST
+
+    content = create_random_bytes(150_000, 1)
+    version, chunk = cluster.publish_files(FILES | {min(FILES): content}), create_chunk_reference(content)
+    for (path,) in cluster.find_chunk_files(version.dataset_id, chunk.digest).values():
+        path.unlink()
+    assert chunk.digest.hex() in start_reader(version.label, "--stall-timeout", "5").finish(69).stderr
+
+
+def test_proxy_names_a_silent_replica(cluster):
+    with Run(cluster.config, cluster.publish_files({"file": CONTENT}).label) as run:
+        name = run.cluster_map.get_read_nodes(CHUNK.digest)[0].name
+        cluster.pause_node(name)
+        try:
+            assert request_through_proxy(run, 0, 0, 1) == (502, f"{name}: timed out".encode())
+        finally:
+            cluster.resume_node(name)
+        assert wait_for_forwarding(run, 0, 0, 1)[0] == 200
+
+
+def test_run_survives_a_silent_node(cluster, start_reader):
+    """Each node is a replica of some chunks, and may be a proxy."""
+    label = cluster.publish_files(FILES).label
+    for name in cluster.storage_names[:3]:
+        analysis = start_reader(label, "--no-prefetch")
+        cluster.pause_node(name)
+        try:
+            assert analysis.finish().stdout.strip() == EXPECTED_DIGEST
+        finally:
+            cluster.resume_node(name)

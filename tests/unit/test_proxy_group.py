@@ -1,0 +1,52 @@
+import ssl
+
+import pytest
+
+from pinch.agent.proxies import DEFAULT_PROXY_COUNT, ProxyGroup
+from pinch.errors import UsageError
+from pinch.model.placement import ClusterMap, StorageNode
+from pinch.transport.sources import SourcePool
+
+NODES = [StorageNode(f"node-{index}", f"10.0.0.{index}:7000") for index in range(200)]
+CLUSTER_MAP = ClusterMap(1, NODES, b"")
+
+
+def create_group(round_trip_seconds=0.02):
+    group = ProxyGroup(SourcePool(ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)))
+    group.round_trip_seconds = round_trip_seconds
+    return group
+
+
+def test_only_a_distant_worker_of_a_large_cluster_has_proxies():
+    assert len(create_group().list_nodes(CLUSTER_MAP)) == DEFAULT_PROXY_COUNT
+    assert not create_group(0.002).list_nodes(CLUSTER_MAP)
+    assert not create_group().list_nodes(ClusterMap(1, NODES[:48], b""))
+
+
+def test_new_map_replaces_only_the_dead_proxy():
+    group = create_group()
+    dead_node, *others = group.list_nodes(CLUSTER_MAP)
+    nodes = group.list_nodes(ClusterMap(2, NODES, b"", dead_indexes={NODES.index(dead_node)}))
+    assert len(nodes) == DEFAULT_PROXY_COUNT
+    assert set(others) < set(nodes)
+    assert dead_node not in nodes
+
+
+def test_slow_proxies_are_avoided_until_their_backoff_ends():
+    group = create_group()
+    replica = next(node for node in NODES if node not in group.list_nodes(CLUSTER_MAP))
+    first_proxy = group.choose_proxy(CLUSTER_MAP, replica, 100)
+    group.record_response(first_proxy, 0.1, 100)
+    assert group.choose_proxy(CLUSTER_MAP, replica, 100) is first_proxy
+    for _ in range(2):
+        if proxy := group.choose_proxy(CLUSTER_MAP, replica, 100):
+            group.record_response(proxy, 1, 100)
+    assert group.choose_proxy(CLUSTER_MAP, replica, 100) is None
+    assert group.choose_proxy(CLUSTER_MAP, replica, 101) is first_proxy
+
+
+@pytest.mark.parametrize("text", ["-1", "49", "many", "1.5"])
+def test_invalid_proxy_count_is_named(monkeypatch, text):
+    monkeypatch.setenv("PINCH_PROXY_COUNT", text)
+    with pytest.raises(UsageError, match="PINCH_PROXY_COUNT"):
+        create_group()
