@@ -2,6 +2,8 @@
 
 import asyncio
 import logging
+import random
+from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
 
@@ -24,7 +26,7 @@ from pinch.storage.reader import ChunkReader
 from pinch.storage.reconciler import Reconciler
 from pinch.storage.remote_cache import RemoteCache
 from pinch.storage.scrubber import run_scrub_pass
-from pinch.transport.client import connect_cluster
+from pinch.transport.client import MetadataClient, connect_cluster
 from pinch.transport.metrics import MetricSource
 from pinch.transport.revocations import RevocationFollower
 from pinch.transport.server import create_response, get_claims, get_integer_parameter
@@ -33,6 +35,9 @@ from pinch.transport.tokens import TokenVerifier
 
 STATISTICS_INTERVAL_SECONDS = 5
 PLACEMENT_INTERVAL_SECONDS = 600  # For a node that was removed. Probes tell the others about new epochs.
+# Retries at a rate that is fixed for each node would keep the replicas of a large cluster too
+# busy to form a quorum (journal/control-plane.md).
+BACKOFF_SECONDS_PER_NODE = 0.005
 
 logger = logging.getLogger(__name__)
 
@@ -41,7 +46,15 @@ async def serve_storage(settings: NodeSettings, data_directory: Path) -> None:
     """Serve until cancelled. Stored chunks are served at once, even if no metadata replica answers."""
     store = ChunkStore(data_directory)
     verifier = TokenVerifier(settings.public_key)
-    async with connect_cluster(settings.create_client_config()) as metadata:
+
+    def draw_backoff_seconds() -> float:
+        node_count = len(checkpoints.get_checkpoint().placement.members)
+        return random.uniform(0.5, 1.5) * node_count * BACKOFF_SECONDS_PER_NODE
+
+    async with connect_cluster(settings.create_client_config()) as cluster:
+        # All nodes ask at once after a change, so they spread over the replicas.
+        addresses = random.sample(cluster.addresses, len(cluster.addresses))
+        metadata = MetadataClient(cluster.http, addresses, draw_backoff_seconds)
         fence = EpochFence(PlacementFollower(metadata).fetch_placement)
         reconciler = Reconciler(settings, store, fence, metadata.http)
         reader = ChunkReader(
@@ -75,6 +88,10 @@ async def serve_storage(settings: NodeSettings, data_directory: Path) -> None:
                 checkpoint if is_later else Checkpoint(Placement(), checkpoint.revocations)
             )
 
+        async def poll_replicas(function: Callable[[], Awaitable[object]], interval_seconds: float) -> None:
+            await asyncio.sleep(draw_backoff_seconds())
+            await repeat_forever(function, interval_seconds)
+
         metric_sources: list[MetricSource] = [
             partial(collect_node_metrics, data_directory, fence, reader, verifier),
             lambda: collect_storage_metrics(reconciler.create_heartbeat()),
@@ -92,10 +109,8 @@ async def serve_storage(settings: NodeSettings, data_directory: Path) -> None:
                 [
                     reconciler.run(),
                     checkpoints.run(),
-                    repeat_forever(
-                        revocations.fetch_revocations, settings.tuning.revocation_interval_seconds
-                    ),
-                    repeat_forever(fence.refresh_placement, PLACEMENT_INTERVAL_SECONDS),
+                    poll_replicas(revocations.fetch_revocations, settings.tuning.revocation_interval_seconds),
+                    poll_replicas(fence.refresh_placement, PLACEMENT_INTERVAL_SECONDS),
                     repeat_forever(partial(run_scrub_pass, store, settings.tuning), 1),
                     repeat_forever(
                         partial(asyncio.to_thread, store.refresh_statistics), STATISTICS_INTERVAL_SECONDS

@@ -5,7 +5,7 @@ import io
 import math
 import resource
 import ssl
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Callable, Mapping
 from contextlib import asynccontextmanager
 from typing import Any, TypeVar
 
@@ -90,11 +90,14 @@ class HttpClient:
 class MetadataClient:
     """Sends idempotent requests to whichever metadata replica answers."""
 
-    def __init__(self, http: HttpClient, addresses: list[str]) -> None:
+    def __init__(
+        self, http: HttpClient, addresses: list[str], get_min_backoff_seconds: Callable[[], float] = lambda: 0
+    ) -> None:
         if not addresses:
             raise UsageError("metadata_addresses is empty")
         self.http = http
         self.addresses = list(addresses)
+        self.get_min_backoff_seconds = get_min_backoff_seconds
         self._has_contact = False
 
     async def send_request(
@@ -114,6 +117,7 @@ class MetadataClient:
             retry_seconds + hedge_delay_seconds,
             hedge_delay_seconds,
             unreachable_timeout_seconds=math.inf if self._has_contact else 0,
+            min_backoff_seconds=self.get_min_backoff_seconds(),
         )
         self._has_contact = True
         return body

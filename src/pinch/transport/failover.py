@@ -38,6 +38,7 @@ async def send_with_failover(
     timeout_seconds: float,
     hedge_delay_seconds: float,
     unreachable_timeout_seconds: float,
+    min_backoff_seconds: float = 0,
 ) -> bytes:
     """Return the first response, or raise the first error that another replica would repeat.
 
@@ -49,7 +50,12 @@ async def send_with_failover(
     while True:
         try:
             return await _send_hedged(
-                addresses, send_request, timeout_seconds, hedge_delay_seconds, unreachable_timeout_seconds
+                addresses,
+                send_request,
+                timeout_seconds,
+                hedge_delay_seconds,
+                unreachable_timeout_seconds,
+                min_backoff_seconds,
             )
         except BusyError as error:
             if time.monotonic() > busy_deadline:
@@ -68,6 +74,7 @@ async def _send_hedged(
     timeout_seconds: float,
     hedge_delay_seconds: float,
     unreachable_timeout_seconds: float,
+    min_backoff_seconds: float,
 ) -> bytes:
     started_at = time.monotonic()
     deadline = started_at + timeout_seconds
@@ -99,6 +106,7 @@ async def _send_hedged(
                 break
             if untried := [address for address in addresses if address not in attempts.values()]:
                 backoff_seconds = draw_backoff_seconds(MIN_BACKOFF_SECONDS, round_count, MAX_BACKOFF_SECONDS)
+                backoff_seconds = max(backoff_seconds, min_backoff_seconds)
                 await asyncio.sleep(min(backoff_seconds, deadline - time.monotonic()))
                 round_count += 1
     finally:

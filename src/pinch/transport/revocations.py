@@ -1,6 +1,5 @@
 """Messages about tokens, and a storage node's subscription to revocations."""
 
-import random
 from typing import Annotated
 
 import msgspec
@@ -37,8 +36,7 @@ class RevocationUpdate(msgspec.Struct, frozen=True):
 
 class RevocationFollower:
     def __init__(self, metadata: MetadataClient, verifier: TokenVerifier) -> None:
-        addresses = random.sample(metadata.addresses, len(metadata.addresses))
-        self._metadata = MetadataClient(metadata.http, addresses)
+        self._metadata = metadata
         self._verifier = verifier
         self._digest = ""
 
