@@ -52,6 +52,15 @@ async def test_silent_and_failed_replicas_are_passed_and_the_answering_one_comes
     assert replicas.requests.count("a") == 1
 
 
+async def test_rounds_are_at_least_the_minimum_backoff_apart():
+    replicas = Replicas(a=[UnavailableError("a")], b=[UnavailableError("b")])
+    with pytest.raises(UnavailableError):
+        await send_with_failover(
+            replicas.addresses, replicas.send_request, 0.3, 60, 0, min_backoff_seconds=60
+        )
+    assert replicas.requests.count("b") <= 1
+
+
 async def test_an_error_that_every_replica_would_give_is_not_retried():
     replicas = Replicas(a=[NotFoundError("absent")], b=[b"reply"])
     with pytest.raises(NotFoundError):
