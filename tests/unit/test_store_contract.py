@@ -14,6 +14,7 @@ from pinch.metadata.store.embedded import EmbeddedStore
 from pinch.metadata.store.interface import ABSENT, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS
 from tests.store_cluster import create_settings, wait_until
 from tests.store_replica import create_application, get_host
+from tests.support.waiting import TIMEOUT_SECONDS
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
 
@@ -56,7 +57,9 @@ class RoundRobinStore:
 
 
 @pytest_asyncio.fixture(loop_scope="module")
-async def store(replicas):
+async def store(replicas, monkeypatch):
+    # No fault is injected, so the default timeout would only assert the speed of the disk.
+    monkeypatch.setattr("pinch.metadata.store.records.OPERATION_TIMEOUT_SECONDS", TIMEOUT_SECONDS)
     store = RoundRobinStore(replicas)
     yield store
     await store.commit(deletes=[record.key for record in await store.get_range("")])
