@@ -1,6 +1,8 @@
 """Storage nodes that cache other nodes' chunks: what they accept, and the relay of a crowd's small reads."""
 
 import hashlib
+import http.client
+import socket
 import sys
 
 import pytest
@@ -8,6 +10,7 @@ import pytest
 from pinch.metadata.run_endpoints import CROWD_RUN_COUNT
 from pinch.model.chunk_request import IS_REDIRECTED, RangeRequest
 from pinch.model.digest import BLOCK_BYTES, create_chunk_reference, hash_blocks
+from pinch.transport.addresses import parse_address
 from tests.support import runs
 from tests.support.cluster import Cluster
 from tests.support.faults import count_replicas, repeat_in_background
@@ -53,6 +56,34 @@ def test_cache_serves_every_range_of_an_intact_chunk(cluster, size):
         for first, count in (0, 1), (2, 2), (3, 2), (4, 1), (1, 3), (0, 5):
             body = hash_blocks(content) + content[first * BLOCK_BYTES : (first + count) * BLOCK_BYTES]
             assert request_cached_blocks(run, create_chunk_reference(content), first, count) == (200, body)
+
+
+def test_pipelined_requests_are_authorized_and_answered_in_order_while_the_cache_fills(cluster):
+    content = create_random_bytes(8 * BLOCK_BYTES, 1)
+    chunk = create_chunk_reference(content)
+    with Run(cluster.config, cluster.publish_files({"file": content}).label) as run:
+        replicas = run.cluster_map.get_read_nodes(chunk.digest)
+        [cache] = [node for node in run.cluster_map.nodes if node not in replicas]
+        requests = [
+            RangeRequest(run.dataset_id, chunk.digest.hex(), index, 1, 1, False, IS_REDIRECTED)
+            for index in range(8)
+        ]
+        requests.insert(3, requests[0]._replace(dataset_id="0" * 32))
+        with (
+            socket.create_connection(parse_address(cache.address)) as connection,
+            connection.makefile("rb") as file,
+        ):
+            while requests:
+                head = f" HTTP/1.1\r\nAuthorization: Bearer {run.capability}\r\n\r\n"
+                connection.sendall("".join(f"GET {item.format_target()}{head}" for item in requests).encode())
+                for request in list(requests):
+                    status = int(file.readline().split()[1])
+                    body = file.read(int(http.client.parse_headers(file)["Content-Length"]))
+                    if status != 425:
+                        requests.remove(request)
+                        block = content[request.first_block * BLOCK_BYTES :][:BLOCK_BYTES]
+                        assert status == (200 if request.dataset_id == run.dataset_id else 403)
+                        assert status == 403 or body == hash_blocks(content) + block
 
 
 @pytest.mark.parametrize("block_count", [1, 5])

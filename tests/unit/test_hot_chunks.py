@@ -9,7 +9,14 @@ from hypothesis import strategies as st
 from pinch.agent.sharing import Sharing
 from pinch.agent.transfer import Transfer
 from pinch.errors import UsageError
-from pinch.model.chunk_request import ACCEPTS_CACHES, ACCEPTS_PEERS, Offer, RangeRequest, parse_request_line
+from pinch.model.chunk_request import (
+    ACCEPTS_CACHES,
+    ACCEPTS_PEERS,
+    Holder,
+    Offer,
+    RangeRequest,
+    parse_request_line,
+)
 from pinch.model.digest import create_chunk_reference
 from pinch.model.placement import OWNER_PAIR, ClusterMap, StorageNode
 from pinch.storage import hot_chunks
@@ -96,7 +103,8 @@ def test_caches_spread_a_herd_over_the_nodes():
     assert max(copies.values()) <= 48
 
 
-def test_a_crowded_run_sends_small_requests_through_one_group_of_nodes():
+def test_a_crowded_run_sends_small_requests_through_one_group_of_nodes(monkeypatch):
+    monkeypatch.setattr("random.getrandbits", lambda _: 1)  # Group 0 contains the replicas.
     sharing, origin = Sharing(100), SimpleNamespace(dataset_id="d" * 32, cluster_map=CLUSTER_MAP)
 
     def list_relays(block_indexes, now):
@@ -113,12 +121,7 @@ def test_a_crowded_run_sends_small_requests_through_one_group_of_nodes():
 
 def test_no_replica_and_no_dead_node_is_a_cache():
     cluster_map = ClusterMap(1, NODES[:4], OWNER_PAIR.pack(0, 1), {}, {2})
-    assert [cluster_map.get_cache_node(index, bytes(32)) for index in range(4)] == [
-        None,
-        None,
-        None,
-        NODES[3],
-    ]
+    assert cluster_map.list_caches([0, 1, 2, 3, 3], bytes(32)) == [Holder(NODES[3].address)]
 
 
 def test_memory_is_bounded(monkeypatch):

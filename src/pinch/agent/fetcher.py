@@ -96,7 +96,10 @@ class Fetcher:
         for holder in transfer.holders:
             source = self._sources.get_source(holder.address, holder.fingerprint)
             is_paused = holder.fingerprint and self.sharing.are_peers_paused(now)
-            if not (source in transfer.tried_sources or source.avoid_until > now or is_paused):
+            # A herd that avoided all of its slow caches would return to the replicas.
+            is_last_cache = holder is transfer.holders[-1] and not holder.fingerprint
+            is_avoided = source.avoid_until > now and not is_last_cache
+            if not (source in transfer.tried_sources or is_avoided or is_paused):
                 return Route(source, None, holder.ticket or transfer.origin.capability)
         nodes = transfer.origin.cluster_map.get_read_nodes(transfer.chunk.digest)
         names = {node.address: node.name for node in nodes} | {
@@ -281,6 +284,10 @@ class Fetcher:
         if lag_seconds > MIN_SUSPENSION_SECONDS:
             self._extend_stall_timeouts(lag_seconds)
         silence_limit = max(MIN_SILENCE_SECONDS, 3 * self._latency_seconds) + lag_seconds
+        if any(transfer.holders and not transfer.holders[0].fingerprint for transfer in self._transfers):
+            silence_limit = max(
+                silence_limit, MIN_HOLDER_SILENCE_SECONDS + lag_seconds
+            )  # Caches wait for fills.
         silent_sources = set()
         for source, connection, silence in self._sources.list_silences():
             if source.fingerprint:
@@ -344,7 +351,11 @@ class Fetcher:
         ):
             # A silent node must not keep the round open while the other one has recovered.
             transfer.tried_sources &= transfer.active_sources
-        if self._choose_route(transfer, now) is not None and self._retry_budget.take_tokens(block_count, now):
+        if (route := self._choose_route(transfer, now)) is None:
+            return
+        if transfer.holders and not (route.source.is_warm or route.source.fingerprint):
+            block_count += COLD_CONNECTION_BLOCKS  # A herd's handshakes would overload the nodes further.
+        if self._retry_budget.take_tokens(block_count, now):
             self._start_attempt(transfer)
             if not is_abandoned:  # When everything is late, nothing completes to raise the estimate.
                 self._latency_seconds = min(self._latency_seconds * HEDGE_BACKOFF, MAX_LATENCY_SECONDS)

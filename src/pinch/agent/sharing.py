@@ -38,6 +38,7 @@ HOLD_SHARE = 0.5  # Of the time that the worker's fetches take to replace its me
 # replica would cost more than the blocks do (journal/hot-chunks.md).
 RELAY_GROUP_SIZE = 16
 MIN_NODE_COUNT_FOR_RELAYS = 96
+RELAY_COUNT = 2  # For one chunk. The second is for when the first fails, and is already connected.
 RELAY_SECONDS = 60
 
 
@@ -95,9 +96,14 @@ class Sharing:
         ):
             return []
         group_index = self._relay_group % (len(nodes) // RELAY_GROUP_SIZE)
-        index = group_index * RELAY_GROUP_SIZE + transfer.chunk.digest[-1] % RELAY_GROUP_SIZE
-        node = transfer.origin.cluster_map.get_cache_node(index, transfer.chunk.digest)
-        return [Holder(node.address)] if node else []
+        digest = transfer.chunk.digest
+        return transfer.origin.cluster_map.list_caches(
+            [
+                group_index * RELAY_GROUP_SIZE + (digest[-1] + rank) % RELAY_GROUP_SIZE
+                for rank in range(RELAY_COUNT)
+            ],
+            digest,
+        )
 
     def record_fetch(self, block_count: int, now: float) -> None:
         decay = math.exp((self._rate_time - now) / RATE_WINDOW_SECONDS)

@@ -59,7 +59,7 @@ class RangeRequest(NamedTuple):
         )
 
 
-def parse_request_line(data: bytearray) -> tuple[RangeRequest, int] | None:
+def parse_request_line(data: bytes | bytearray) -> tuple[RangeRequest, int] | None:
     """Return the request at the start of `data` and the offset of its headers, if it is in canonical form."""
     if not (match := _REQUEST_LINE.match(data)):
         return None

@@ -4,6 +4,8 @@ import struct
 
 import msgspec
 
+from pinch.model.chunk_request import Holder
+
 OWNER_PAIR = struct.Struct("<HH")
 
 
@@ -27,10 +29,11 @@ class ClusterMap(msgspec.Struct):
         )
         return [self.nodes[index] for index in indexes]
 
-    def get_cache_node(self, index: int, digest: bytes) -> StorageNode | None:
-        """Return the node at `index`, unless it is dead or a replica of the chunk."""
-        node = self.nodes[index]
-        return None if index in self.dead_indexes or node in self.get_read_nodes(digest) else node
+    def list_caches(self, indexes: list[int], digest: bytes) -> list[Holder]:
+        """Return the nodes at `indexes`, except those that are dead or replicas of the chunk."""
+        replicas = self.get_read_nodes(digest)
+        nodes = (self.nodes[index] for index in dict.fromkeys(indexes) if index not in self.dead_indexes)
+        return [Holder(node.address) for node in nodes if node not in replicas]
 
 
 def get_group_index(digest: bytes, group_count: int) -> int:

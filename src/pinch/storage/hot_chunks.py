@@ -6,7 +6,15 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import lru_cache
 
-from pinch.model.chunk_request import ACCEPTS_CACHES, ACCEPTS_PEERS, Holder, Offer, RangeRequest, Redirect
+from pinch.model.chunk_request import (
+    ACCEPTS_CACHES,
+    ACCEPTS_PEERS,
+    MAX_HOLDER_COUNT,
+    Holder,
+    Offer,
+    RangeRequest,
+    Redirect,
+)
 from pinch.model.digest import BLOCKS_PER_CHUNK
 from pinch.model.placement import ClusterMap
 from pinch.model.token_bucket import TokenBucket
@@ -108,7 +116,10 @@ class HotChunks:
         demand.cacheable_blocks += request.block_count
         if not (cache_index and (cluster_map := self._get_cluster_map()).nodes):
             return None
-        # Both replicas choose the same caches.
-        index = random.Random(f"{request.digest_hex}/{cache_index}").randrange(len(cluster_map.nodes))
-        node = cluster_map.get_cache_node(index, bytes.fromhex(request.digest_hex))
-        return Redirect([Holder(node.address)]) if node else None
+        # Both replicas choose the same caches. If this turn's fails, the next turns' start early.
+        indexes = [
+            random.Random(f"{request.digest_hex}/{turn}").randrange(len(cluster_map.nodes))
+            for turn in range(cache_index, cache_index + MAX_HOLDER_COUNT)
+        ]
+        holders = cluster_map.list_caches(indexes, bytes.fromhex(request.digest_hex))
+        return Redirect(holders) if holders else None

@@ -9,11 +9,11 @@ import contextlib
 import socket
 import time
 from functools import lru_cache, partial
-from typing import cast
+from typing import Any, cast
 
 import msgspec
 
-from pinch.errors import PinchError, UsageError
+from pinch.errors import PinchError, UnavailableError, UsageError
 from pinch.model.chunk_request import (
     ACCEPTS_CACHES,
     ACCEPTS_PEERS,
@@ -28,6 +28,7 @@ from pinch.model.chunk_request import (
     parse_request_line,
 )
 from pinch.storage.reader import BlockRange, ChunkReader, FileIO, MemoryRange
+from pinch.storage.remote_cache import RemoteCache
 from pinch.system.linux import TCP_NOTSENT_LOWAT
 from pinch.transport.server import ProtocolFactory
 from pinch.transport.status import get_error_status
@@ -39,6 +40,7 @@ BYTES_PER_TURN = 1 << 20
 MESSAGE_COST_BYTES = 32 << 10  # The share of a turn that a response without blocks uses.
 # More in the kernel would hide a congested link from load shedding, and let greedy clients fill its queue.
 MAX_UNSENT_BYTES = 512 << 10
+MAX_FILL_WAIT_SECONDS = 0.25  # Below the silence after which a worker gives up on a cache.
 FIRST_REQUEST_TIMEOUT_SECONDS = 3600
 STALLED_CLIENT_TIMEOUT_MILLISECONDS = 120_000
 
@@ -76,8 +78,9 @@ class ReadProtocol(asyncio.Protocol):
         self._input = bytearray()
         self._request: RangeRequest | None = None  # The request being answered.
         self._range: BlockRange | None = None  # Set once the response's head has been read.
+        self._fill_wait: asyncio.Task[None] | None = None
         self._is_counted = False
-        self._is_waiting = False  # For a thread, or for the next turn of the event loop.
+        self._is_waiting = False  # For a thread, for a fill, or for the next turn of the event loop.
         self._is_writing_paused = False
         self._is_reading_paused = False
 
@@ -106,6 +109,8 @@ class ReadProtocol(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         self._input += data
+        if self._fill_wait is not None:
+            self._start_queued_fills(data)
         self._serve_requests()
 
     def pause_writing(self) -> None:
@@ -164,13 +169,12 @@ class ReadProtocol(asyncio.Protocol):
             return False
         if request.sharing == IS_REDIRECTED and reader.remote_cache is not None:
             reader.admit_response(request)
-            if (blocks := reader.remote_cache.get_blocks(request)) is None:
-                self._send_message(TOO_EARLY_STATUS, b"")
-                return False
-            self._range = MemoryRange(*blocks)
-            reader.statistics.cached_bytes += self._range.remaining_bytes
-            self._transport.write(format_prefix(self._range))
-            return True
+            if (fill := reader.remote_cache.request_fill(request)).done():
+                return self._start_cached_response(reader.remote_cache, request)
+            self._is_waiting = True
+            self._fill_wait = asyncio.create_task(self._wait_for_fill(reader.remote_cache, request, fill))
+            self._start_queued_fills(self._input)
+            return False
         hot_chunks = reader.hot_chunks if request.sharing & (ACCEPTS_PEERS | ACCEPTS_CACHES) else None
         if hot_chunks and (
             redirect := hot_chunks.route_request(request, authorization, offer, time.monotonic())
@@ -180,6 +184,40 @@ class ReadProtocol(asyncio.Protocol):
             return False
         reader.admit_response(request)
         return True
+
+    def _start_cached_response(self, cache: RemoteCache, request: RangeRequest) -> bool:
+        if (blocks := cache.get_blocks(request)) is None:
+            self._send_message(TOO_EARLY_STATUS, b"")
+            return False
+        self._range = MemoryRange(*blocks)
+        self._reader.statistics.cached_bytes += self._range.remaining_bytes
+        self._transport.write(format_prefix(self._range))
+        return True
+
+    async def _wait_for_fill(
+        self, cache: RemoteCache, request: RangeRequest, fill: "asyncio.Task[Any]"
+    ) -> None:
+        await asyncio.wait([fill], timeout=MAX_FILL_WAIT_SECONDS)
+        self._fill_wait = None
+        if not self._transport.is_closing():
+            try:
+                self._start_cached_response(cache, request)
+            except PinchError as error:
+                self._send_error(error)
+            self._resume_serving()
+
+    def _start_queued_fills(self, data: bytes | bytearray) -> None:
+        """Start the fills of the requests behind the waiting one, whose capability covers its dataset."""
+        assert self._request is not None and self._reader.remote_cache is not None
+        with contextlib.suppress(UnavailableError):
+            for head in data.split(b"\r\n\r\n"):
+                request, _ = parse_request_line(head) or (None, 0)
+                if (
+                    request
+                    and request.sharing == IS_REDIRECTED
+                    and request.dataset_id == self._request.dataset_id
+                ):
+                    self._reader.remote_cache.request_fill(request)
 
     def _read_data(
         self, io: FileIO, request: RangeRequest, block_range: BlockRange | None

@@ -39,6 +39,10 @@ class CachedChunk(NamedTuple):
     data: memoryview
 
 
+def _widen_request(request: RangeRequest) -> RangeRequest:
+    return RangeRequest(request.dataset_id, request.digest_hex, 0, BLOCKS_PER_CHUNK, 0, False, IS_WHOLE_CHUNK)
+
+
 def _split_response(request: RangeRequest, body: bytes) -> CachedChunk:
     if request.is_small:  # Its blocks are full, unless the last one ends the chunk and so the table.
         stop_block = request.first_block + request.block_count
@@ -55,23 +59,24 @@ class RemoteCache:
         self._get_cluster_map = get_cluster_map
         self._fills: OrderedDict[RangeRequest, asyncio.Task[CachedChunk | None]] = OrderedDict()
 
-    def get_blocks(self, request: RangeRequest) -> tuple[CachedChunk, RangeRequest] | None:
-        """Return cached data and the range of it to send, or None while all its readers wait for one fill.
+    def request_fill(self, request: RangeRequest) -> "asyncio.Task[CachedChunk | None]":
+        """Return the one fill that all readers of these blocks share.
 
         A small request is cached by itself, as its whole response. Any other caches the whole chunk.
         """
-        whole = RangeRequest(
-            request.dataset_id, request.digest_hex, 0, BLOCKS_PER_CHUNK, 0, False, IS_WHOLE_CHUNK
-        )
-        key = RangeRequest(*request[:4], 0, False) if request.is_small else whole
+        key = RangeRequest(*request[:4], 0, False) if request.is_small else _widen_request(request)
         if key not in self._fills:
             self._start_fill(key)
         self._fills.move_to_end(key)
-        if not self._fills[key].done():
+        return self._fills[key]
+
+    def get_blocks(self, request: RangeRequest) -> tuple[CachedChunk, RangeRequest] | None:
+        """Return cached data and the range of it to send, or None until the fill has ended."""
+        if not (fill := self.request_fill(request)).done():
             return None
-        if (chunk := self._fills[key].result()) is None:
+        if (chunk := fill.result()) is None:
             raise NotFoundError(f"no replica sent chunk {request.digest_hex} to this cache")
-        return chunk, whole if request.is_small else request
+        return chunk, _widen_request(request) if request.is_small else request
 
     def _start_fill(self, key: RangeRequest) -> None:
         # A fill also holds a connection, so it counts as more than a small range.
