@@ -8,6 +8,7 @@ import os
 import secrets
 import shutil
 import socket
+import ssl
 import subprocess
 import sys
 import time
@@ -96,7 +97,7 @@ class StoreCluster:
         self._processes = {}
         self._session = aiohttp.ClientSession()
         self._proxies = []
-        self._proxied_connections = set()
+        self._proxied_connections = {}  # By task, since asyncio references a task only weakly.
         self._isolated_name = None
 
     async def __aenter__(self):
@@ -111,7 +112,7 @@ class StoreCluster:
         await self._session.close()
         for proxy in self._proxies:
             proxy.close()
-        for _, writer in list(self._proxied_connections):
+        for _, writer in self._proxied_connections.values():
             writer.close()
         async with asyncio.timeout(60):
             while self._proxied_connections:
@@ -160,12 +161,13 @@ class StoreCluster:
     async def isolate(self, name):
         """Drop all traffic between the member and its peers. Clients still reach it. Needs proxies."""
         self._isolated_name = name
-        await self._mark_isolated_connections()
+        for names, writer in self._proxied_connections.values():
+            writer.is_dropping |= name in names
         await self.call(name, "set_connected", False)
 
     async def reconnect(self):
         name, self._isolated_name = self._isolated_name, None
-        for _, writer in list(self._proxied_connections):
+        for _, writer in self._proxied_connections.values():
             if writer.is_dropping:
                 writer.close()
         await self.call(name, "set_connected", True)
@@ -228,7 +230,12 @@ class StoreCluster:
         return socket.create_server((host, int(port)))
 
     async def _start_proxy(self, settings):
+        """The proxy terminates TLS, because only the certificate tells which member has connected."""
         host, port = settings.peer_addresses[settings.name].split(":")
+        sources = {
+            ssl.PEM_cert_to_DER_cert(item.certificate_file.read_text()): item
+            for item in self.settings.values()
+        }
 
         async def handle_connection(reader, writer):
             async def forward(source, destination):
@@ -237,31 +244,27 @@ class StoreCluster:
                         if not writer.is_dropping:
                             destination.write(data)
 
-            connection, writer.is_dropping = (settings.name, writer), False
-            self._proxied_connections.add(connection)
-            if self._isolated_name == settings.name:
-                writer.is_dropping = True
-            elif self._isolated_name:
-                with contextlib.suppress(psutil.NoSuchProcess):
-                    await self._mark_isolated_connections()
+            source = sources[writer.get_extra_info("ssl_object").getpeercert(binary_form=True)]
+            names = (source.name, settings.name)
+            writer.is_dropping = self._isolated_name in names
+            self._proxied_connections[asyncio.current_task()] = names, writer
             with contextlib.suppress(OSError), contextlib.closing(writer):
-                etcd_reader, etcd_writer = await asyncio.open_connection(settings.listen_host, port)
+                context = create_tls_context(source, ssl.Purpose.SERVER_AUTH)
+                etcd_reader, etcd_writer = await asyncio.open_connection(
+                    settings.listen_host, port, ssl=context, server_hostname=host
+                )
                 await asyncio.gather(forward(reader, etcd_writer), forward(etcd_reader, writer))
-            self._proxied_connections.discard(connection)
+            del self._proxied_connections[asyncio.current_task()]
 
-        self._proxies.append(await asyncio.start_server(handle_connection, host, port))
+        context = create_tls_context(settings, ssl.Purpose.CLIENT_AUTH)
+        self._proxies.append(await asyncio.start_server(handle_connection, host, port, ssl=context))
 
-    async def _mark_isolated_connections(self):
-        def get_addresses(processes):
-            return {tuple(item.laddr) for process in processes for item in process.net_connections("tcp4")}
 
-        # Listing sockets takes long on a busy machine, and must not block the other members' proxies.
-        addresses = await asyncio.to_thread(get_addresses, self.get_processes(self._isolated_name)[1:])
-        if self._isolated_name is None:
-            return
-        for name, writer in self._proxied_connections:
-            if name == self._isolated_name or writer.get_extra_info("peername") in addresses:
-                writer.is_dropping = True
+def create_tls_context(settings, purpose):
+    context = ssl.create_default_context(purpose, cafile=settings.ca_certificate_file)
+    context.load_cert_chain(settings.certificate_file, settings.key_file)
+    context.verify_mode = ssl.CERT_REQUIRED
+    return context
 
 
 class WriteLoad:
