@@ -260,6 +260,18 @@ def test_ls_and_cat(cluster, source, version):
         assert message in result.stderr
 
 
+def test_unbuffered_cat_loses_no_bytes_when_it_is_suspended(cluster, source, version):
+    command = [*PINCH_COMMAND, "cat", version.label, "large.bin"]
+    environment = cluster.environment | {"PYTHONUNBUFFERED": "1"}
+    with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE) as process:
+        process.stdout.peek()  # A write of a whole chunk has begun, and cannot complete.
+        process.send_signal(signal.SIGSTOP)
+        os.waitpid(process.pid, os.WUNTRACED)
+        process.send_signal(signal.SIGCONT)
+        content = process.stdout.read()
+    assert (process.returncode, content == (source / "large.bin").read_bytes()) == (0, True), len(content)
+
+
 def test_analysis_may_end_before_the_mount_server_has_attached(cluster, version, tmp_path):
     code = """
         import time

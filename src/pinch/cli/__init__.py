@@ -1,12 +1,21 @@
 """The `pinch` command. Each subcommand is the `command` attribute of one public module, imported on use."""
 
 import gc
+import io
 import sys
 
 from pinch.errors import PinchError
 
 
+def buffer_standard_output() -> None:
+    """With PYTHONUNBUFFERED, Python drops the rest of a partial write, which Ctrl-Z or a full disk causes."""
+    stream = sys.stdout
+    if stream is not None and isinstance(stream.buffer, io.RawIOBase):
+        sys.stdout = open(1, "w", 1, stream.encoding, stream.errors, closefd=False)  # noqa: SIM115
+
+
 def main() -> None:
+    buffer_standard_output()
     if sys.argv[1:2] == ["run"]:
         gc.disable()  # Until the imports are done.
         from pinch.launcher.spare_agent import fork_spare_agent
