@@ -1,5 +1,6 @@
 """Measures one storage node's CPU time and latency for range requests on one connection."""
 
+import os
 import random
 import socket
 import statistics
@@ -23,10 +24,17 @@ def receive_bytes(connection: socket.socket, buffer: memoryview, size: int) -> N
         size -= connection.recv_into(buffer, min(size, len(buffer)))
 
 
+def evict_files(paths: list[Path]) -> None:
+    for path in paths:
+        with path.open("rb") as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
 @click.command()
 @click.argument("directory", type=click.Path(exists=True, path_type=Path))
 @click.option("--host", help="A non-loopback address of this machine turns TLS on.")
-def main(directory: Path, host: str | None) -> None:
+@click.option("--cold", is_flag=True, help="Evict the chunks from the page cache before each batch.")
+def main(directory: Path, host: str | None, cold: bool) -> None:
     with (
         create_source(directory, 64, CHUNK_BYTES) as source,
         create_cluster(directory, 2, host) as (cluster, config, _),
@@ -35,7 +43,7 @@ def main(directory: Path, host: str | None) -> None:
         node = cluster.nodes[-1]
         process = find_process(node)
         assert process is not None
-        paths = Path(node.data_directory).glob("chunks/*/*/*")
+        paths = list(Path(node.data_directory).glob("chunks/*/*/*"))
         digests = [path.name for path in paths if path.stat().st_size > CHUNK_BYTES]
         host, port = parse_address(node.address)
         buffer = memoryview(bytearray(1 << 20))
@@ -67,6 +75,7 @@ def main(directory: Path, host: str | None) -> None:
                 cpu_seconds = -sum(process.cpu_times()[:2])
                 while sum(durations[::10]) * 10 < SECONDS_PER_CASE or len(durations) < 20:
                     batch = b"".join(random.choices(requests, k=depth))
+                    evict_files(paths if cold else [])
                     started_at = time.perf_counter()
                     connection.sendall(batch)
                     receive_bytes(connection, buffer, depth * (len(head) + body_bytes))

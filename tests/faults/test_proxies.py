@@ -2,6 +2,7 @@
 
 import hashlib
 import re
+import socket
 import sys
 
 import msgspec
@@ -10,11 +11,12 @@ import pytest
 from pinch.model.chunk_request import ACCEPTS_PEERS, IS_WHOLE_CHUNK, RangeRequest, Redirect
 from pinch.model.digest import BLOCK_BYTES, create_chunk_reference, hash_blocks
 from pinch.storage.hot_chunks import HOT_RUN_COUNT
+from pinch.transport.addresses import parse_address
 from tests.support import runs
 from tests.support.cluster import Cluster
 from tests.support.trees import create_random_bytes, create_random_files
 from tests.support.waiting import wait_until
-from tests.support.wire import Run, send_request
+from tests.support.wire import Run, read_response, send_request
 
 DISTANT_WORKER_COMMAND = """
 import runpy
@@ -63,14 +65,17 @@ def count_forwarded_bytes(cluster):
     return sum(float(re.search(rb"\npinch_read_forwarded_bytes_total\S* (\S+)", body)[1]) for body in bodies)
 
 
-def request_through_proxy(run, replica_index, first_block, block_count, sharing=0, token=None):
+def find_proxy(run):
     replicas = run.cluster_map.get_read_nodes(CHUNK.digest)
-    proxy = next(node for node in run.cluster_map.nodes if node not in replicas)
+    return next(node for node in run.cluster_map.nodes if node not in replicas)
+
+
+def request_through_proxy(run, replica_index, first_block, block_count, sharing=0, token=None):
     request = RangeRequest(
         run.dataset_id, CHUNK.digest.hex(), first_block, block_count, 1, False, sharing, 0, replica_index
     )
     token = token or run.capability
-    return send_request(run.config, proxy.address, "GET", request.format_target(), token=token)
+    return send_request(run.config, find_proxy(run).address, "GET", request.format_target(), token=token)
 
 
 def wait_for_forwarding(*arguments):
@@ -88,6 +93,30 @@ def test_proxy_returns_the_blocks_of_either_replica(cluster):
         for replica_index, first, count in (0, 0, 1), (1, 3, 16), (0, 18, 2):
             body = hash_blocks(CONTENT) + CONTENT[first * BLOCK_BYTES : (first + count) * BLOCK_BYTES]
             assert wait_for_forwarding(run, replica_index, first, count) == (200, body)
+
+
+def test_pipelined_requests_are_forwarded_in_order_and_authorized_one_by_one(cluster):
+    labels = [cluster.publish_files({"file": CONTENT}).label for _ in range(2)]
+    with Run(cluster.config, labels[0]) as run, Run(cluster.config, labels[1]) as other_run:
+        requests, expected = b"", []
+        for first in range(18):
+            target = RangeRequest(run.dataset_id, CHUNK.digest.hex(), first, 2, 1, False, 0, 0, first % 2)
+            token = (other_run if first % 5 == 4 else run).capability
+            requests += (
+                f"GET {target.format_target()} HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n".encode()
+            )
+            body = hash_blocks(CONTENT) + CONTENT[first * BLOCK_BYTES : (first + 2) * BLOCK_BYTES]
+            expected.append(403 if first % 5 == 4 else body)
+
+        def get_responses():
+            address = parse_address(find_proxy(run).address)
+            with socket.create_connection(address) as connection, connection.makefile("rb") as stream:
+                connection.sendall(requests)
+                responses = [read_response(stream) for _ in expected]
+            results = [body if status == 200 else status for status, body in responses]
+            return 502 not in results and results
+
+        assert wait_until(get_responses, "responses within the proxy's timeout") == expected
 
 
 def test_proxy_refuses_invalid_requests_and_other_datasets_tokens(cluster):

@@ -15,7 +15,7 @@ from pinch.storage.reader import MAX_ACTIVE_RESPONSES_FOR_PREFETCH
 from pinch.transport.addresses import parse_address
 from tests.support.trees import create_random_bytes
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
-from tests.support.wire import Run, create_range_path, send_request
+from tests.support.wire import Run, create_range_path, read_response, send_request
 
 DATA = create_random_bytes(CHUNK_BYTES - 1000, 0)
 REFERENCE = create_chunk_reference(DATA)
@@ -41,12 +41,6 @@ def format_request(run, first, count, reference=REFERENCE, suffix="", header="")
     path = create_range_path(run.dataset_id, reference, run.cluster_map.epoch, first, count)
     headers = f"Host: node\r\nAuthorization: Bearer {run.capability}\r\n{header}"
     return f"GET {path}{suffix} HTTP/1.1\r\n{headers}\r\n".encode()
-
-
-def read_response(stream):
-    status = int(stream.readline().split()[1])
-    headers = dict(line.lower().split(b":", 1) for line in iter(stream.readline, b"\r\n"))
-    return status, stream.read(int(headers[b"content-length"]))
 
 
 def get_expected_response(first, count):

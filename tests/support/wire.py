@@ -35,6 +35,12 @@ def send_request(config, address, method, path, message=None, token=None, timeou
         return response.status, response.read()
 
 
+def read_response(stream):
+    status = int(stream.readline().split()[1])
+    headers = dict(line.lower().split(b":", 1) for line in iter(stream.readline, b"\r\n"))
+    return status, stream.read(int(headers[b"content-length"]))
+
+
 def call_metadata(config, method, path, message=None, token=None):
     """Return the status and body of the first replica that is available."""
 

@@ -40,6 +40,9 @@ class CachedIO:
                 raise
         raise BlockingIOError
 
+    def read_ahead(self, descriptor: int, offset: int, length: int) -> None:
+        """Submitting disk reads can block, so it is left to the thread."""
+
 
 class BlockingIO:
     """The same operations, for a thread."""
@@ -50,3 +53,6 @@ class BlockingIO:
     def read_into(self, descriptor: int, buffer: memoryview, offset: int) -> None:
         if os.preadv(descriptor, (buffer,), offset) != len(buffer):
             raise OSError(errno.EIO, "the file is truncated")
+
+    def read_ahead(self, descriptor: int, offset: int, length: int) -> None:
+        os.posix_fadvise(descriptor, offset, length, os.POSIX_FADV_WILLNEED)

@@ -8,32 +8,30 @@ import asyncio
 import contextlib
 import socket
 import time
-from functools import lru_cache, partial
+from functools import partial
 from typing import Any, cast
 
 import msgspec
 
-from pinch.errors import PinchError, UnavailableError, UsageError
+from pinch.errors import PinchError, UsageError
 from pinch.model.chunk_request import (
     ACCEPTS_CACHES,
     ACCEPTS_PEERS,
     IS_REDIRECTED,
     MAX_PEER_REQUEST_BLOCKS,
-    OFFER_HEADER,
     REDIRECT_STATUS,
     TOO_EARLY_STATUS,
-    Offer,
     RangeRequest,
     format_response_head,
-    parse_request_line,
 )
+from pinch.storage.forwarder import Forwarder
 from pinch.storage.reader import BlockRange, ChunkReader, FileIO, MemoryRange
 from pinch.storage.remote_cache import RemoteCache
+from pinch.storage.request_queue import QueuedRequest, RequestQueue
 from pinch.system.linux import TCP_NOTSENT_LOWAT
 from pinch.transport.server import ProtocolFactory
 from pinch.transport.status import get_error_status
 
-MAX_HEAD_BYTES = 16 << 10
 MAX_QUEUED_REQUEST_BYTES = 256 << 10
 WRITE_BYTES = 256 << 10
 BYTES_PER_TURN = 1 << 20
@@ -43,27 +41,6 @@ MAX_UNSENT_BYTES = 512 << 10
 MAX_FILL_WAIT_SECONDS = 0.25  # Below the silence after which a worker gives up on a cache.
 FIRST_REQUEST_TIMEOUT_SECONDS = 3600
 STALLED_CLIENT_TIMEOUT_MILLISECONDS = 120_000
-
-_SIMPLE_HEADERS = {"accept", "accept-encoding", "authorization", "host", "user-agent", OFFER_HEADER}
-
-
-@lru_cache(maxsize=4096)
-def _parse_headers(header_lines: bytes) -> tuple[str, Offer | None] | None:
-    """Return the Authorization value and the offer, or None if the request needs aiohttp."""
-    headers = {}
-    for line in header_lines.decode("latin-1").split("\r\n"):
-        name, _, value = line.partition(":")
-        headers[name.lower()] = value.strip()
-    if headers.get("content-length") == "0":
-        del headers["content-length"]
-    if "authorization" not in headers or not headers.keys() <= _SIMPLE_HEADERS:
-        return None
-    try:
-        return headers["authorization"], msgspec.json.decode(
-            headers.get(OFFER_HEADER, "null"), type=Offer | None
-        )
-    except msgspec.DecodeError:
-        return None
 
 
 def format_prefix(block_range: BlockRange) -> bytes:
@@ -75,12 +52,13 @@ class ReadProtocol(asyncio.Protocol):
     def __init__(self, reader: ChunkReader, create_fallback: ProtocolFactory) -> None:
         self._reader = reader
         self._create_fallback = create_fallback
-        self._input = bytearray()
+        self._queue = RequestQueue()
         self._request: RangeRequest | None = None  # The request being answered.
         self._range: BlockRange | None = None  # Set once the response's head has been read.
         self._fill_wait: asyncio.Task[None] | None = None
+        self._is_fetching = False  # The request waits for the disk or for another node.
         self._is_counted = False
-        self._is_waiting = False  # For a thread, for a fill, or for the next turn of the event loop.
+        self._is_waiting = False  # While it is fetching, or for the next turn of the event loop.
         self._is_writing_paused = False
         self._is_reading_paused = False
 
@@ -108,9 +86,7 @@ class ReadProtocol(asyncio.Protocol):
         self._set_counted(False)
 
     def data_received(self, data: bytes) -> None:
-        self._input += data
-        if self._fill_wait is not None:
-            self._start_queued_fills(data)
+        self._queue.unparsed += data
         self._serve_requests()
 
     def pause_writing(self) -> None:
@@ -127,57 +103,52 @@ class ReadProtocol(asyncio.Protocol):
             if sent_bytes >= BYTES_PER_TURN:
                 self._yield_turn()
                 break
+            entry = None
             if self._request is None:
-                end = self._input.find(b"\r\n\r\n", 0, MAX_HEAD_BYTES)
-                if end < 0 and len(self._input) < MAX_HEAD_BYTES:
+                entry = self._queue.pop_request()
+                if entry is None:
+                    if self._queue.needs_fallback:
+                        self._switch_to_fallback()
+                        return
                     break
-                self._request, headers_offset = parse_request_line(self._input) or (None, end)
-                headers = headers_offset < end and _parse_headers(bytes(self._input[headers_offset:end]))
-                if not (self._request and headers):
-                    self._switch_to_fallback()
-                    return
-                del self._input[: end + 4]
-            else:
-                headers = None
+                self._request = entry.request
             request = self._request
             try:
-                if headers and not self._start_response(request, *headers):
+                if entry and not self._start_response(entry):
                     sent_bytes += MESSAGE_COST_BYTES
                     continue
                 sent_bytes += self._send_data(*self._read_data(self._reader.cached_io, request, self._range))
             except BlockingIOError:
-                self._is_waiting = True
+                self._is_waiting = self._is_fetching = True
                 read_data = partial(self._read_data, self._reader.blocking_io, request, self._range)
                 self._reader.run_in_thread(read_data).add_done_callback(self._finish_blocking_read)
             except (OSError, PinchError) as error:
                 self._send_error(error)
+        if self._is_fetching:
+            self._prepare_queued_requests()
         self._set_counted(self._request is not None and not self._transport.is_closing())
-        self._set_reading_paused(len(self._input) > MAX_QUEUED_REQUEST_BYTES)
+        self._set_reading_paused(len(self._queue.unparsed) > MAX_QUEUED_REQUEST_BYTES)
 
-    def _start_response(self, request: RangeRequest, authorization: str, offer: Offer | None) -> bool:
+    def _start_response(self, entry: QueuedRequest) -> bool:
         """Return whether blocks are to be sent now. If not, the response is complete or being fetched."""
-        reader = self._reader
-        reader.admit_request(authorization, request)
+        reader, request = self._reader, entry.request
+        reader.admit_request(entry.authorization, request)
         self._first_request_timer.cancel()
         if request.replica_index is not None and reader.forwarder is not None:
-            if request.block_count > MAX_PEER_REQUEST_BLOCKS or request.sharing >= IS_REDIRECTED:
-                raise UsageError(f"a proxy forwards only up to {MAX_PEER_REQUEST_BLOCKS} blocks to a replica")
-            reader.admit_response(request)
-            self._is_waiting = True
-            task = asyncio.create_task(reader.forwarder.forward_request(request, authorization, offer))
+            task = entry.forwarding or self._start_forwarding(reader.forwarder, entry)
+            self._is_waiting = self._is_fetching = True
             task.add_done_callback(self._finish_forwarding)
             return False
         if request.sharing == IS_REDIRECTED and reader.remote_cache is not None:
             reader.admit_response(request)
             if (fill := reader.remote_cache.request_fill(request)).done():
                 return self._start_cached_response(reader.remote_cache, request)
-            self._is_waiting = True
+            self._is_waiting = self._is_fetching = True
             self._fill_wait = asyncio.create_task(self._wait_for_fill(reader.remote_cache, request, fill))
-            self._start_queued_fills(self._input)
             return False
         hot_chunks = reader.hot_chunks if request.sharing & (ACCEPTS_PEERS | ACCEPTS_CACHES) else None
         if hot_chunks and (
-            redirect := hot_chunks.route_request(request, authorization, offer, time.monotonic())
+            redirect := hot_chunks.route_request(request, entry.authorization, entry.offer, time.monotonic())
         ):
             reader.statistics.redirect_count += 1
             self._send_message(REDIRECT_STATUS, msgspec.msgpack.encode(redirect))
@@ -206,18 +177,28 @@ class ReadProtocol(asyncio.Protocol):
                 self._send_error(error)
             self._resume_serving()
 
-    def _start_queued_fills(self, data: bytes | bytearray) -> None:
-        """Start the fills of the requests behind the waiting one, whose capability covers its dataset."""
-        assert self._request is not None and self._reader.remote_cache is not None
-        with contextlib.suppress(UnavailableError):
-            for head in data.split(b"\r\n\r\n"):
-                request, _ = parse_request_line(head) or (None, 0)
-                if (
-                    request
-                    and request.sharing == IS_REDIRECTED
-                    and request.dataset_id == self._request.dataset_id
-                ):
-                    self._reader.remote_cache.request_fill(request)
+    def _prepare_queued_requests(self) -> None:
+        """Overlap their waits for disks and other nodes. Each request meets its errors in its own turn."""
+        reader = self._reader
+        for entry in self._queue.preview_requests():
+            request = entry.request
+            with contextlib.suppress(PinchError):
+                reader.authorize_request(entry.authorization, request)
+                if request.replica_index is not None and reader.forwarder is not None:
+                    entry.forwarding = self._start_forwarding(reader.forwarder, entry)
+                elif request.sharing == IS_REDIRECTED and reader.remote_cache is not None:
+                    reader.remote_cache.request_fill(request)
+                else:
+                    reader.read_ahead(request)
+
+    def _start_forwarding(
+        self, forwarder: Forwarder, entry: QueuedRequest
+    ) -> "asyncio.Task[tuple[int, bytes]]":
+        request = entry.request
+        if request.block_count > MAX_PEER_REQUEST_BLOCKS or request.sharing >= IS_REDIRECTED:
+            raise UsageError(f"a proxy forwards only up to {MAX_PEER_REQUEST_BLOCKS} blocks to a replica")
+        self._reader.admit_response(request)
+        return asyncio.create_task(forwarder.forward_request(request, entry.authorization, entry.offer))
 
     def _read_data(
         self, io: FileIO, request: RangeRequest, block_range: BlockRange | None
@@ -275,7 +256,7 @@ class ReadProtocol(asyncio.Protocol):
         asyncio.get_running_loop().call_soon(self._resume_serving)
 
     def _resume_serving(self) -> None:
-        self._is_waiting = False
+        self._is_waiting = self._is_fetching = False
         self._serve_requests()
 
     def _set_counted(self, is_counted: bool) -> None:
@@ -298,4 +279,4 @@ class ReadProtocol(asyncio.Protocol):
         fallback = self._create_fallback()
         self._transport.set_protocol(fallback)
         fallback.connection_made(self._transport)
-        fallback.data_received(bytes(self._input))
+        fallback.data_received(bytes(self._queue.unparsed))

@@ -1,12 +1,13 @@
 """Answers block range requests from chunk files. The bytes are not rehashed: workers verify them."""
 
 import asyncio
+import contextlib
 import errno
 import os
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -23,6 +24,7 @@ from pinch.storage.remote_cache import CachedChunk, RemoteCache
 from pinch.transport.tokens import TokenVerifier
 
 READ_THREAD_COUNT = 32
+MAX_READAHEAD_CALL_COUNT = 24
 MAX_ACTIVE_RESPONSES = 1024
 MAX_ACTIVE_RESPONSES_FOR_PREFETCH = 256
 MAX_ACTIVE_RESPONSES_FOR_FORWARDING = 16
@@ -72,10 +74,11 @@ class BlockRange:
         if get_file_size(size) != file_size:
             raise OSError(errno.EIO, "the chunk file has an invalid size")
         header = memoryview(bytearray(file_size - size))
+        offsets = locate_blocks(request, size)
+        io.read_ahead(self.descriptor, len(header) + offsets.start, len(offsets))  # Beside the header's read.
         io.read_into(self.descriptor, header, 0)
         if HEADER.unpack_from(header) != (MAGIC, size):
             raise OSError(errno.EIO, "the chunk file has an invalid header")
-        offsets = locate_blocks(request, size)
         self.block_table = bytes(header[HEADER.size :])
         self.offset = len(header) + offsets.start
         self.remaining_bytes = len(offsets)
@@ -90,8 +93,8 @@ class BlockRange:
         size = min(self.remaining_bytes, max_bytes)
         buffer = bytearray(len(prefix) + size)
         buffer[: len(prefix)] = prefix
-        if isinstance(io, BlockingIO) and size < self.remaining_bytes:
-            os.posix_fadvise(self.descriptor, self.offset, self.remaining_bytes, os.POSIX_FADV_WILLNEED)
+        if size < self.remaining_bytes:
+            io.read_ahead(self.descriptor, self.offset, self.remaining_bytes)
         io.read_into(self.descriptor, memoryview(buffer)[len(prefix) :], self.offset)
         self.offset += size
         self.remaining_bytes -= size
@@ -141,9 +144,13 @@ class ChunkReader:
         self._create_missing_error = create_missing_error
         # Separate from the default executor, so that reads never queue behind fsync.
         self._executor = ThreadPoolExecutor(READ_THREAD_COUNT, "read")
+        self._thread_calls: set[asyncio.Future[Any]] = set()
+
+    def authorize_request(self, authorization: str, request: RangeRequest) -> None:
+        self._verifier.verify_header(authorization).require_dataset_id("read", request.dataset_id)
 
     def admit_request(self, authorization: str, request: RangeRequest) -> None:
-        self._verifier.verify_header(authorization).require_dataset_id("read", request.dataset_id)
+        self.authorize_request(authorization, request)
         self.statistics.request_count += 1
 
     def admit_response(self, request: RangeRequest) -> None:
@@ -163,8 +170,21 @@ class ChunkReader:
             return MemoryRange(PADDING, request)
         return BlockRange(io, self._store.get_path(request.dataset_id, request.digest_hex), request)
 
+    def read_ahead(self, request: RangeRequest) -> None:
+        """Bring a queued request's blocks into the page cache, unless that would delay a current request."""
+
+        def open_range() -> None:
+            with contextlib.suppress(OSError, PinchError):
+                self.open_range(self.blocking_io, request)
+
+        if len(self._thread_calls) < MAX_READAHEAD_CALL_COUNT:
+            self.run_in_thread(open_range)
+
     def run_in_thread(self, function: Callable[[], T]) -> "asyncio.Future[T]":
-        return asyncio.get_running_loop().run_in_executor(self._executor, function)
+        future = asyncio.get_running_loop().run_in_executor(self._executor, function)
+        self._thread_calls.add(future)
+        future.add_done_callback(self._thread_calls.remove)
+        return future
 
     def convert_error(self, request: RangeRequest, error: OSError) -> PinchError:
         if isinstance(error, FileNotFoundError):
