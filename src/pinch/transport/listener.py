@@ -10,6 +10,7 @@ import select
 import socket
 import ssl
 from collections.abc import Callable
+from weakref import WeakKeyDictionary
 
 BACKLOG_COUNT = 4096
 MAX_BATCH_COUNT = 16
@@ -28,6 +29,7 @@ class Listener:
         self._create_protocol = create_protocol
         self._tls_context = tls_context
         self._handshakes: set[asyncio.Task[None]] = set()
+        self._transports: WeakKeyDictionary[asyncio.Protocol, asyncio.Transport] = WeakKeyDictionary()
         self._sockets = [
             socket.create_server(address, family=family, backlog=BACKLOG_COUNT)
             for family, _, _, _, address in set(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM))
@@ -38,6 +40,11 @@ class Listener:
             self._resume_accepting(listening_socket)
 
     def close(self) -> None:
+        """End the connections too: a later request would find the event loop's executor shut down."""
+        for task in self._handshakes:
+            task.cancel()
+        for transport in list(self._transports.values()):
+            transport.abort()
         while self._sockets:
             with self._sockets.pop() as listening_socket:
                 self._loop.remove_reader(listening_socket.fileno())
@@ -66,8 +73,12 @@ class Listener:
             task.add_done_callback(self._handshakes.remove)
 
     async def _start_connection(self, connection: socket.socket) -> None:
+        protocol = self._create_protocol()
         with contextlib.suppress(OSError):  # The handshake failed.
-            await self._loop.connect_accepted_socket(self._create_protocol, connection, ssl=self._tls_context)
+            transport, _ = await self._loop.connect_accepted_socket(
+                lambda: protocol, connection, ssl=self._tls_context
+            )
+            self._transports[protocol] = transport
 
 
 def _is_closed_by_peer(connection: socket.socket) -> bool:

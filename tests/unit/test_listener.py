@@ -1,0 +1,55 @@
+"""A listener ends its connections when it closes, and retains none that has ended."""
+
+import asyncio
+import contextlib
+import gc
+import weakref
+
+import pytest
+import uvloop
+
+from pinch.cluster.ports import reserve_port
+from pinch.transport.certificates import create_certificate_authority
+from pinch.transport.listener import Listener
+from pinch.transport.tls import create_client_context
+from tests.support.waiting import TIMEOUT_SECONDS
+from tests.unit.test_tls import create_node_context
+
+HOST = "127.0.0.1"
+
+
+@pytest.mark.parametrize("uses_tls", [False, True])
+def test_connections_end_with_the_listener_and_are_not_retained(tmp_path, uses_tls):
+    authority = create_certificate_authority()
+    server_context = create_node_context(tmp_path, authority, HOST) if uses_tls else None
+    client_context = create_client_context(authority.certificate_pem) if uses_tls else None
+    protocols = weakref.WeakSet()
+
+    class EchoProtocol(asyncio.Protocol):
+        def connection_made(self, transport):
+            self.transport = transport
+            protocols.add(self)
+
+        def data_received(self, data):
+            self.transport.write(data)
+
+    async def open_connection(port):
+        reader, writer = await asyncio.open_connection(HOST, port, ssl=client_context)
+        writer.write(b"a")
+        assert await reader.read(1) == b"a"
+        return reader, writer
+
+    async def check_listener(port):
+        listener = Listener(HOST, port, EchoProtocol, server_context)
+        (await open_connection(port))[1].close()
+        while protocols:
+            await asyncio.sleep(0.01)
+            gc.collect()
+        reader, writer = await open_connection(port)
+        listener.close()
+        with contextlib.closing(writer), contextlib.suppress(ConnectionError):
+            writer.write(b"b")
+            assert await reader.read(1) == b""
+
+    with reserve_port(HOST) as reservation:
+        uvloop.run(asyncio.wait_for(check_listener(reservation.getsockname()[1]), TIMEOUT_SECONDS))
