@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import time
+import weakref
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from typing import Any, Generic, TypeVar
 
@@ -16,11 +17,18 @@ T = TypeVar("T")
 logger = logging.getLogger(__name__)
 
 
-async def capture_error(awaitable: Awaitable[T]) -> T | PinchError:
-    try:
-        return await awaitable
-    except PinchError as error:
-        return error
+def capture_error(awaitable: Awaitable[T]) -> Coroutine[Any, Any, T | PinchError]:
+    async def await_result() -> T | PinchError:
+        try:
+            return await awaitable
+        except PinchError as error:
+            return error
+
+    coroutine = await_result()
+    if isinstance(awaitable, Coroutine):
+        # A task that is cancelled before its first step never awaits it, and Python would warn of that.
+        weakref.finalize(coroutine, awaitable.close).atexit = False
+    return coroutine
 
 
 async def gather_all(coroutines: Iterable[Coroutine[Any, Any, T]]) -> list[T]:
