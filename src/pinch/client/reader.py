@@ -8,7 +8,7 @@ import os
 import threading
 import time
 import weakref
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
 from itertools import islice
 from typing import TypeVar
 
@@ -204,6 +204,14 @@ class VersionReader:
             if length > 0
             else None
         )
+
+    def record_read(self, file: File, offset: int, length: int, stream: int) -> None:
+        """Record an access to bytes that came from `peek_into`, if they are still cached."""
+        self.client.read_cached_piece(self._file_id_base + file.ordinal, offset, length, len, stream)
+
+    def iterate_predicted_reads(self, file: File, offset: int) -> Iterator[tuple[int, int]]:
+        """Yield the offset and length of the reads of `file` that the agent expects after `offset`'s."""
+        return self.client.arena.predicted_reads.iterate_successors(self._file_id_base + file.ordinal, offset)
 
     def read_into(self, file: File, offset: int, destination: memoryview, stream: int = 0) -> int:
         client = self.client

@@ -124,7 +124,7 @@ class Mount:
             try:
                 server = FuseServer(
                     self._descriptor,
-                    self.directory,
+                    self.point,
                     self._agent_address,
                     label,
                     self._output,
