@@ -279,7 +279,7 @@ class Agent:
         from pinch.agent.inference import InferenceHost
 
         InferenceHost(session, self._services, self._arena).attach()
-        session.start(admission, connections)
+        session.start(admission, connections, self._shared_cache is not None)
         self._schedule_step()
 
 

@@ -103,7 +103,7 @@ class Session:
     def distinct_bytes(self) -> int:
         return max(self.read_blocks.size, self.blocked_bytes)
 
-    def start(self, admission: Admission, connections: list[Connection]) -> None:
+    def start(self, admission: Admission, connections: list[Connection], has_shared_cache: bool) -> None:
         services = self._services
         services.start_task(self._renew_registration())
         services.start_task(self._follow_map())
@@ -121,7 +121,7 @@ class Session:
             self.warmer = ConnectionWarmer(
                 connections, self, services.record, self.version.size, services.start_task
             )
-            if not is_same_command:  # A replayed trace warms the connections with data.
+            if not (is_same_command and has_shared_cache):  # Such a rerun may need no fetch.
                 self.warmer.open_windows()
 
     def refresh_map(self) -> None:

@@ -11,7 +11,7 @@ import errno
 import os
 import socket
 import ssl
-import struct
+import sys
 import threading
 import time
 from collections import deque
@@ -32,7 +32,7 @@ MAX_PART_BYTES = 64 << 10
 TLS_RECORD_BYTES = 16 << 10
 BUFFER_BYTES = MAX_PART_BYTES + 2 * TLS_RECORD_BYTES
 BYTES_PER_EVENT = 512 << 10
-TCP_INFO_RTT = struct.Struct("68xI")  # tcpi_rtt, in microseconds.
+TCP_INFO_MIN_RTT = slice(148, 152)  # In microseconds.
 WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 
 # A TLS handshake takes 3 ms of CPU time, without the interpreter lock.
@@ -314,9 +314,9 @@ class DiscardedResponse(BufferedResponse):
 
 
 def get_round_trip_seconds(connection: socket.socket) -> float:
-    """Return the kernel's measurement, which excludes the time during which the event loop was busy."""
-    information = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO_RTT.size)
-    return float(TCP_INFO_RTT.unpack(information)[0]) / 1e6
+    """Return the kernel's lowest measurement, which the load on either machine affects least."""
+    information = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO_MIN_RTT.stop)
+    return int.from_bytes(information[TCP_INFO_MIN_RTT], sys.byteorder) / 1e6
 
 
 def describe_error(error: Exception) -> str:
