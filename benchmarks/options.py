@@ -9,6 +9,7 @@ from pathlib import Path
 
 from benchmarks.emulated_link import PROFILES
 from benchmarks.generate import DEFAULT_SEED, generate_dataset
+from benchmarks.layout_mix.mix import LAYOUT_MIX
 from benchmarks.mix import MIB, MIX, select_runs
 from benchmarks.mix_definition import MixDefinition
 from benchmarks.second_mix.mix import SECOND_MIX
@@ -28,6 +29,7 @@ MIXES = {
         default_seed=DEFAULT_SEED,
     ),
     "second": SECOND_MIX,
+    "layout": LAYOUT_MIX,
 }
 
 

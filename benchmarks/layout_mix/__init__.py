@@ -1,0 +1,1 @@
+"""A mix whose analyses read across the layout of their files."""
