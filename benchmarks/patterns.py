@@ -18,6 +18,7 @@ from pinch.simulator.workload import Read, create_manifest, split_reads
 
 KIB, MIB = 1 << 10, 1 << 20
 COMPUTE_BYTES_PER_SECOND = 150e6
+VOLUME_BYTES = 104 * 90 * 72 * 2
 SHARDS = [b"shards/part-%02d.bin" % index for index in range(12)]
 SESSIONS = [b"ses-%02d/signal.bin" % index for index in range(4)]
 CHANNELS = [b"channels/CSC%d.ncs" % index for index in range(96)]
@@ -164,6 +165,22 @@ def create_patterns() -> dict[str, list[tuple[bytes, int, int]]]:
         "shuffle buffer": [
             (session, index * 100 * KIB, 100 * KIB)
             for index in sorted(range(3000), key=lambda index: index + generator.uniform(0, 300))
+        ],
+        "one slice of 300 volumes after another": [
+            (session, volume * VOLUME_BYTES + offset, 18_720)
+            for offset in range(0, 24 * 18_720, 18_720)
+            for volume in range(300)
+        ],
+        "page faults of random voxels": [
+            (session, (volume * VOLUME_BYTES + offset) // (32 * KIB) * 32 * KIB, 32 * KIB)
+            for offset in generator.sample(range(VOLUME_BYTES), 12)
+            for volume in range(300)
+        ],
+        "time series of random regions of a chunk grid": [
+            (b"volume/c/%d/%d/%d" % (time, row + index // 2, column + index % 2), 0, 400 * KIB)
+            for row, column in generator.sample(list(itertools.product(range(13), repeat=2)), 15)
+            for time in range(14)
+            for index in range(4)
         ],
     }
 

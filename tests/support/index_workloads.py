@@ -3,6 +3,7 @@
 Uncompressed targets are sparse files, since only their sizes matter.
 """
 
+import itertools
 import os
 import zlib
 from pathlib import Path
@@ -297,6 +298,33 @@ def zarr_trials(recorder, zarr_format=3, shards=None):
     group.create_array("condition", data=conditions)
     group = zarr.open_group(recorder.get_store("session.zarr"), mode="r")
     read_trials(group["lfp"], group["start"][:], group["condition"][:], [1], 500)
+
+
+@register(in_order={"channels": range(0, 32, 2)}, chosen={"channels": (3, 20, 9, 28, 14, 1, 24, 6)})
+def sharded_channels(recorder, channels):
+    path = recorder.get_path("signal.zarr")
+    data = recorder.create_noise(60 * 16_384, 32)
+    zarr.create_array(path, data=data, chunks=(16_384, 1), shards=(6 * 16_384, 32))
+    signal = zarr.open_array(recorder.get_store("signal.zarr"), mode="r")
+    with zarr.config.set({"async.concurrency": 1}):
+        for channel in channels:
+            signal[:, channel]
+
+
+@register()
+def channel_epochs(recorder):
+    onsets = (recorder.create_onsets(60, 3) * 16_384).astype(int)
+    with h5py.File(recorder.get_path("session.h5"), "w") as file:
+        signal = file.create_dataset(
+            "signal", (onsets[-1] + 500, 16), "<i2", chunks=(16_384, 1), shuffle=True
+        )
+        for chunk in signal.iter_chunks():
+            signal.id.write_direct_chunk([part.start for part in chunk], bytes(2 * 16_384))
+        file["onsets"] = onsets
+    with h5py.File(recorder.open("session.h5"), rdcc_nbytes=0) as file:
+        signal, onsets = file["signal"], file["onsets"][:]
+        for channel, onset in itertools.product(range(16), onsets):
+            signal[onset : onset + 500, channel]
 
 
 @register()

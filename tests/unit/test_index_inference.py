@@ -87,8 +87,8 @@ def test_inference_is_not_consulted_without_an_index(directory):
     assert not simulation.is_started
 
 
-def test_a_zarr_array_is_not_its_own_index(directory):
-    data_directory, reads = create_workload("zarr_trials.sharded", directory)
+def test_a_plain_zarr_array_is_not_its_own_index(directory):
+    data_directory, reads = create_workload("zarr_trials.version_3", directory)
     target = reads[-1].path.partition(b"/c/")[0]
     simulation = IndexSimulation(data_directory)
     result = simulation.run([read for read in reads if read.path.startswith(target + b"/")])

@@ -12,6 +12,7 @@ from pinch.simulator.simulation import Simulation
 from pinch.simulator.workload import Read, create_manifest, split_reads
 
 KIB, MIB = 1 << 10, 1 << 20
+VOLUME_BYTES = 1_347_840
 BUDGET = divide_budget(128 * MIB, 64 * MIB)
 SUBJECTS = [b"sub-%02d/sub-%02d_ses-2026%04d.nwb" % (index, index, index * 37) for index in range(40)]
 HASHED_PATHS = sorted(
@@ -72,6 +73,23 @@ def read_channels(channel_count, offsets, length):
 
 def read_files(paths):
     return [Read(path, 0, SIZES[path], 0.003) for path in paths]
+
+
+def read_regions(seed):
+    cells = random.Random(seed).sample(list(itertools.product(range(6), repeat=2)), 16)
+    return read_files(b"volume/%d.%d.%d" % (row, *cell) for cell in cells for row in range(40))
+
+
+def read_series(offsets, length):
+    return read_large_file(
+        [index * VOLUME_BYTES + offset for offset in offsets for index in range(200)], length
+    )
+
+
+def fault_series(offsets):
+    """A fault reads an aligned window, which then stays in the page cache."""
+    windows = (read.offset - read.offset % (32 * KIB) for read in read_series(offsets, 1))
+    return read_large_file(dict.fromkeys(windows), 32 * KIB)
 
 
 def shuffle_locally(offsets):
@@ -172,6 +190,14 @@ FIRST_RUNS = {
         "grid",
         read_files(b"volume/%d.%d.3" % (row, column) for column in (4, 0, 2) for row in range(39, -1, -1)),
     ),
+    "columns of a grid in nested directories": (
+        "grid",
+        read_files(b"array/c/%d/%d" % (row, column) for column in (5, 0, 3) for row in range(200)),
+    ),
+    "time series of random regions": ("grid", read_regions(1)),
+    "one slice after another": ("stride", read_series(range(0, 30 * 18_720, 18_720), 18_720)),
+    "page faults of random voxels": ("stride", fault_series(sample_offsets(VOLUME_BYTES, 10))),
+    "page faults of adjacent slices": ("stride", fault_series(range(0, 20 * 18_720, 18_720))),
     "shuffled files": ("collection", read_files(random.Random(3).sample(HASHED_PATHS, 750))),
     "dense and ascending": ("region", read_large_file(sorted(sample_offsets(400 * MIB, 1200)), 9000)),
     "dense and unordered": ("region", read_large_file(sample_offsets(40 * MIB, 1200), 100)),
@@ -185,6 +211,13 @@ def test_first_run_stalls_a_quarter_as_long(pattern, is_alone):
     name, reads = FIRST_RUNS[pattern]
     result, demand_seconds = simulate(reads, [name] if is_alone else None)
     assert result.stall_seconds < demand_seconds / 4
+
+
+def test_trace_of_another_seed_costs_few_bytes():
+    without_trace, _ = simulate(read_regions(2), None)
+    with_trace, _ = simulate(read_regions(2), None, read_regions(1))
+    assert with_trace.fetched_blocks <= 1.2 * without_trace.fetched_blocks
+    assert with_trace.stall_seconds <= 1.1 * without_trace.stall_seconds
 
 
 def test_small_random_sample_of_files_prefetches_no_collection():

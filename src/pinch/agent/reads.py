@@ -151,7 +151,7 @@ class ReadTracker:
         keys = get_block_keys(file_id, offset, length)
         session = self._sessions[file_id >> ORDINAL_BITS]
         if keys == self._last_keys and send_demand is None:
-            session.predictors.index.observe_same_blocks(offset, length, stream)
+            session.predictors.observe_same_blocks(offset, length, stream)
             return
         file = session.get_file(file_id & ORDINAL_MASK)
         self._last_keys = keys

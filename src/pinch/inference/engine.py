@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import math
 from collections import OrderedDict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -9,7 +10,7 @@ from dataclasses import dataclass, field
 from pinch.inference.catalog import Catalog
 from pinch.inference.columns import PageCache
 from pinch.inference.model import Model
-from pinch.inference.projection import Projection, project_model
+from pinch.inference.projection import Projection, project_model, project_shift
 from pinch.inference.protocol import MAX_FORECAST_EXTENTS, Forecast
 from pinch.inference.search import (
     CONCLUSIVE_BITS,
@@ -20,11 +21,12 @@ from pinch.inference.search import (
     is_group_start,
 )
 from pinch.inference.selections import choose_best
+from pinch.inference.shifts import MIN_CONFIDENT_COUNT, Shift, find_shift
 from pinch.inference.source import Extent, Read, Source
-from pinch.inference.targets import Target
+from pinch.inference.targets import GridTarget, Target
 from pinch.inference.transfer import find_substitution, iterate_successors, transfer_model
 from pinch.inference.update import create_model
-from pinch.inference.visits import History
+from pinch.inference.visits import ALL_AXES, History
 
 MAX_TRACK_COUNT = 16
 MAX_MODEL_COUNT = 6  # For one target: streams may each follow their own group.
@@ -37,6 +39,7 @@ LOAD_COUNTS = (6, 12)  # A large index is scanned in steps, with a forecast afte
 BITS_PER_CONFIDENT_ROW = 2
 MAX_CONFIDENT_ROWS = 48
 MAX_REORDER_COUNT = 128
+MIN_SHIFT_SCORE = 4
 MAX_SUCCESSOR_INDEX_BYTES = 1 << 20
 SUCCESSOR_VISIT_FRACTION = 1 / 24  # How much of the next subject to fetch on speculation.
 
@@ -54,10 +57,22 @@ class Track:
     inconclusive_fit_count: int = 0  # Fits since the last that gave good evidence.
     earlier_visit_count: int = 0  # Of the targets from which its model was carried over.
     successor_extents: list[Extent] | None = None
+    shift: Shift | None = None
+    shift_forecast_id: int = -1
+    next_shift_count: float = math.inf  # The visit count at which the shift's forecast is extended.
 
     @property
     def model(self) -> Model | None:
         return next(reversed(self.models.values()), None)
+
+    @property
+    def is_shift_conclusive(self) -> bool:
+        """Whether the reader repeats many positions of an earlier pass, which leaves no role for an index."""
+        shift = self.shift
+        if shift is None or shift.score < MIN_CONFIDENT_COUNT:
+            return False
+        axes = {model.relation.axis for model in self.models.values()} - {ALL_AXES, shift.axis}
+        return any(len({cell[axis] for cell in shift.template}) > MIN_CONFIDENT_COUNT for axis in axes)
 
 
 class Engine:
@@ -105,7 +120,13 @@ class Engine:
         history = track.history
         has_misprediction = history.take_misprediction()
         count, previous = history.visit_count, track.model
-        if not history.visits or not (has_misprediction or (previous and count >= track.next_check_count)):
+        if has_misprediction or count >= track.next_shift_count:
+            yield from self._forecast_shift(track)
+        if track.is_shift_conclusive:
+            return
+        # A shift that is only roughly right hides the misses that would start a search.
+        is_due = (previous or track.shift_forecast_id >= 0) and count >= track.next_check_count
+        if not history.visits or not (has_misprediction or is_due):
             return
         may_search = count >= track.next_search_count
         if not may_search and track.inconclusive_fit_count > EAGER_SEARCH_COUNT:
@@ -143,6 +164,32 @@ class Engine:
         track.best_bits = max(track.best_bits, best.bits)
         table = search.get_table(best.evidence.page.table_rows)
         yield from self._issue_forecasts(track, create_model(best, previous, history, table))
+
+    def _forecast_shift(self, track: Track) -> Iterator[Forecast]:
+        history, previous = track.history, track.shift
+        target, track.next_shift_count = history.target, math.inf
+        if not (isinstance(target, GridTarget) and target.is_packed and history.visits):
+            return
+        stream_count = len({visit.stream for visit in itertools.islice(reversed(history.visits), 64)})
+        shift = track.shift = find_shift([visit.cell for visit in history.visits], stream_count)
+        if shift is None or shift.score < MIN_SHIFT_SCORE or (track.models and not track.is_shift_conclusive):
+            return
+        projection = project_shift(shift, target)
+        interval = max(history.visit_count // 2, MIN_CONFIDENT_COUNT)  # Early fits may be coincidences.
+        if not projection.is_complete:
+            interval = min(interval, len(projection.row_ends) // 3 + 1)
+        track.next_shift_count = history.visit_count + interval
+        replaced_ids = [track.shift_forecast_id, *track.models]
+        track.shift_forecast_id = next(self._forecast_ids)
+        yield Forecast(
+            track.shift_forecast_id,
+            replaced_ids,
+            projection.extents,
+            max(projection.row_ends[: shift.confident_count], default=0),
+            3,
+            previous is not None and (previous.axis, previous.distance) == (shift.axis, shift.distance),
+            is_shift=True,
+        )
 
     def _transfer_models(self, path: str) -> Iterator[Forecast]:
         """If `path` is another subject's index or target, start there with a model that worked."""
@@ -223,7 +270,12 @@ class Engine:
         reorder_count = min(2 * row_extent_count + 2, MAX_REORDER_COUNT)
         extents = list(projection.extents)
         return Forecast(
-            forecast_id, replaced_ids, extents, max(confident_count, 1), reorder_count, is_continuation
+            forecast_id,
+            [*replaced_ids, track.shift_forecast_id],
+            extents,
+            max(confident_count, 1),
+            reorder_count,
+            is_continuation,
         )
 
 

@@ -11,6 +11,7 @@ import numpy as np
 from pinch.inference.columns import PAGE_ROWS, Array, Page
 from pinch.inference.model import Model, Selection
 from pinch.inference.protocol import MAX_FORECAST_EXTENTS
+from pinch.inference.shifts import Shift
 from pinch.inference.source import Extent
 from pinch.inference.targets import Cell, GridTarget, LinearTarget, Target
 from pinch.inference.visits import ALL_AXES
@@ -53,6 +54,20 @@ def project_model(model: Model, target: Target, max_row_count: int, max_load_cou
             projection.is_interrupted = True
             return projection
     projection.is_complete = True
+    return projection
+
+
+def project_shift(shift: Shift, target: GridTarget) -> Projection:
+    """Each cell is one row of the projection."""
+    size = target.grid_shape[shift.axis]
+    rounds = ([cell for cell in cells if 0 <= cell[shift.axis] < size] for cells in shift.iterate_rounds())
+    cells = itertools.chain.from_iterable(itertools.takewhile(bool, rounds))
+    chosen_cells = list(itertools.islice(cells, MAX_FORECAST_EXTENTS // 2))
+    projection = Projection()
+    for extents in target.map_cells(chosen_cells) if chosen_cells else ():
+        projection.extents += (extent for extent in extents if extent[2] > 0)
+        projection.row_ends.append(len(projection.extents))
+    projection.is_complete = len(chosen_cells) == len(projection.row_ends) < MAX_FORECAST_EXTENTS // 2
     return projection
 
 

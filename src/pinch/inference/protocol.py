@@ -36,3 +36,4 @@ class Forecast(NamedTuple):
     confident_count: int  # The extents that are worth fetching before any is confirmed.
     reorder_count: int  # How far reads may differ from the order of the extents.
     is_continuation: bool  # It selects the same rows as the forecast that it replaces.
+    is_shift: bool = False  # It comes from the order of earlier chunks, and not from an index.

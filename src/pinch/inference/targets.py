@@ -4,13 +4,12 @@ import math
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 
+from pinch.inference.shifts import Cell as Cell
 from pinch.inference.source import Extent
 
 MIN_TARGET_BYTES = 1 << 20
 MAX_RECENT_ROW_COUNT = 512
 COLUMNS_SUFFIX = "[:, i]"
-
-Cell = tuple[int, ...]  # A chunk's coordinates in the chunk grid.
 
 
 @dataclass(eq=False)
@@ -35,6 +34,7 @@ class GridTarget:
     chunk_shape: tuple[int, ...]
     map_cells: Callable[[list[Cell]], Iterator[list[Extent]]]  # One list for each cell. It may stop early.
     rates: tuple[float, ...] = ()
+    is_packed: bool = True  # A file holds several chunks, so the agent cannot tell their coordinates.
 
     @property
     def grid_shape(self) -> tuple[int, ...]:

@@ -117,7 +117,7 @@ class View:
         order = starts.argsort()
         gaps = (starts[order][1:] - stops[order][:-1]).clip(0)
         if not gaps.any():
-            return 0 if len(gaps) else math.log2(1 + min(self.size / self.visit_length, 8))
+            return 0.0 if len(gaps) else math.log2(1 + min(self.size / self.visit_length, 8))
         mean_gap = float(gaps.clip(0, 4 * get_quantile(gaps[gaps > 0], 0.7)).mean())
         return math.log2(1 + math.e * mean_gap / self.visit_length)
 

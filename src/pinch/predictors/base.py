@@ -47,6 +47,16 @@ class Context:
         prediction.extents = self._guard_extents(prediction.extents)
         return self.scheduler.start_plan(prediction, self.file_id_base)
 
+    def has_confident_plan(self) -> bool:
+        """Whether a pattern with strong evidence has predicted the last read, or has just started at it."""
+        return any(
+            plan.last_access_index == self.scheduler.access_index
+            and plan.prediction.priority in (Priority.INDEX, Priority.STRIDE)
+            and plan.prediction.ignores_source_accuracy
+            and plan.credit
+            for plan in self.scheduler.plans
+        )
+
     def _guard_extents(self, extents: Iterator[Extent | None]) -> Iterator[Extent | None]:
         try:
             yield from extents

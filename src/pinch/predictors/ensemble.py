@@ -44,13 +44,12 @@ class Ensemble:
         self.hints = HintPredictor(context)
         self.index = IndexPredictor(context)
         self.table = TablePredictor(context)
-        self._interleave = InterleavePredictor(context)
         self._replay = ReplayPredictor(context)
         self._retention = RetentionPredictor(context)
         predictors: dict[str, Predictor] = {
             "replay": self._replay,
             "index": self.index,
-            "interleave": self._interleave,
+            "interleave": InterleavePredictor(context),
             "stride": StridePredictor(context),
             "table": self.table,
             "grid": GridPredictor(context),
@@ -76,7 +75,7 @@ class Ensemble:
         matched_plans = context.scheduler.observe_read(access.stream, keys, access.time)
         if send_demand is not None:
             send_demand()
-        self._interleave.record_access(access)
+        context.runs.add_visit(access.file, access.offset, access.length, access.stream)
         if matched_plans is None:
             self.index.observe_repeat(access)
             context.runs.extend_run(access.file, access.offset, access.length)
@@ -90,6 +89,12 @@ class Ensemble:
                 self._predictors = [other for other in self._predictors if other is not predictor]
                 context.on_error(error)
         context.traces.record_access(access)
+
+    def observe_same_blocks(self, offset: int, length: int, stream: int) -> None:
+        """See a read of the same blocks as the last. Small rows and page faults are mostly such reads."""
+        self.index.observe_same_blocks(offset, length, stream)
+        runs = self._context.runs
+        runs.add_visit(runs.visits[0].file, offset, length, stream)
 
     def _choose_predictors(self, access: Access, matched_plans: list[Plan]) -> list[Predictor]:
         """The density of reads predicts nothing while they are random, or while an index explains them."""

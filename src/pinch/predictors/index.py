@@ -96,7 +96,6 @@ class IndexPredictor:
         self._queue_read(access, None)
 
     def observe_same_blocks(self, offset: int, length: int, stream: int) -> None:
-        """See a read of the same blocks as the last. Small rows and page faults are mostly such reads."""
         if self._is_useful:
             self._queue.append(source.Read(self._path, self._file.entry.size, offset, length, stream, None))
 
@@ -115,20 +114,24 @@ class IndexPredictor:
         return reads
 
     def apply_forecast(self, forecast: Forecast) -> None:
-        if self._is_wasteful():
+        scheduler, source = self._context.scheduler, "grid" if forecast.is_shift else "index"
+        # Most forecast blocks go unused if the right rows are read in another order.
+        if scheduler.is_wasteful(
+            source, 1, MIN_WASTED_BLOCKS + RETRY_BLOCKS_PER_ACCESS * scheduler.access_index
+        ):
             for plan in self._plans.values():
-                self._context.scheduler.cancel_plan(plan)
+                if plan.prediction.source == source:
+                    scheduler.cancel_plan(plan)
             return
         extents, confident_count = self._skip_read_extents(forecast.extents), forecast.confident_count
         blocks = sum(count_blocks(min(length, CHUNK_BYTES)) + 1 for _, _, length in extents[:confident_count])
         # A new group starts with little evidence, but a wrong guess costs less than the misses that test it.
-        scheduler = self._context.scheduler
-        used_blocks = scheduler.statistics["index"].used_blocks if "index" in scheduler.statistics else 0
+        used_blocks = scheduler.statistics.get(source, SourceStatistics()).used_blocks
         blocks = max(
             blocks, int(min(used_blocks * EXTRA_WINDOW_FRACTION, scheduler.link.round_trip_blocks / 3))
         )
         prediction = Prediction(
-            "index",
+            source,
             Priority.INDEX,
             self._resolve_extents(extents),
             min(blocks, MAX_INITIAL_BLOCKS),
@@ -147,21 +150,13 @@ class IndexPredictor:
                 plan.confirmed_count = other.confirmed_count
             self._context.scheduler.cancel_plan(other)
 
-    def _is_wasteful(self) -> bool:
-        """Whether most forecast blocks went unused, as when the right rows are read in another order."""
-        scheduler = self._context.scheduler
-        statistics = scheduler.statistics.get("index", SourceStatistics())
-        pinned_count = sum(plan.pinned_count for plan in self._plans.values())
-        unused_count = statistics.prefetched_blocks - statistics.used_blocks - pinned_count
-        return (
-            unused_count
-            > statistics.used_blocks + MIN_WASTED_BLOCKS + RETRY_BLOCKS_PER_ACCESS * scheduler.access_index
-        )
-
     def _queue_read(self, access: Access, is_predicted: bool | None) -> None:
         if access.file is not self._file:
             self._file, self._path = access.file, access.file.path.decode(PATH_ENCODING)
             self._has_index = self._has_index or self._detect_index(access.file)
+        # Only a shard is read in parts, and it starts or ends with an index of its chunks.
+        if self._zarr_target_key and is_predicted is False and self._context.scheduler.was_read_absent:
+            self._has_index |= access.offset > 0 and self._context.runs.current.access_count == 1
         size = access.file.entry.size
         read = source.Read(self._path, size, access.offset, access.length, access.stream, is_predicted)
         self._queue.append(read)

@@ -7,37 +7,24 @@ by one distance: a constant in a scan, or an arbitrary one that the round's firs
 import itertools
 import math
 import mmap
-from collections import OrderedDict, deque
+from collections import OrderedDict
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from pinch.model.access import Access, Extent
 from pinch.model.digest import BLOCK_BYTES, count_blocks
-from pinch.model.manifest import File
 from pinch.predictors.base import Context, Priority, is_covered
 from pinch.predictors.lru import touch_entry
+from pinch.predictors.runs import MAX_STREAM_COUNT, TOLERANCE_BYTES, Visit
 from pinch.scheduler.plan import Plan, Prediction
 
-HISTORY_LENGTH = 1024
-TOLERANCE_BYTES = 16 << 10
-MAX_STREAM_COUNT = 8
 MAX_COMPARED_VISIT_COUNT = 8
 UNCONFIRMED_VISIT_COUNT = 6
 MAX_INITIAL_BLOCKS = 384
 
 
 @dataclass(slots=True)
-class Visit:
-    """Consecutive reads of adjacent bytes."""
-
-    file: File
-    start: int
-    end: int
-
-
-@dataclass(slots=True)
 class History:
-    visits: deque[Visit] = field(default_factory=lambda: deque(maxlen=HISTORY_LENGTH))  # Newest first.
     plan: Plan | None = None
     round_length: int = 0  # In visits.
 
@@ -45,9 +32,9 @@ class History:
 def count_shifted_visits(visits: list[Visit], lag: int, first_index: int = 0) -> int:
     """Count up to `lag` visits from `first_index` on that are equally far from those `lag` earlier."""
     indexes = range(first_index, min(first_index + lag, len(visits) - lag))
+    shift = visits[first_index].start - visits[first_index + lag].start if indexes else 0
     for count, index in enumerate(indexes):
         visit, earlier = visits[index], visits[index + lag]
-        shift = visits[first_index].start - visits[first_index + lag].start
         if (
             visit.file.ordinal != earlier.file.ordinal
             or abs(visit.start - earlier.start - shift) > TOLERANCE_BYTES
@@ -110,30 +97,18 @@ class InterleavePredictor:
         self._context = context
         self._histories: OrderedDict[int, History] = OrderedDict()  # By stream.
 
-    def record_access(self, access: Access) -> None:
-        """See every read, also one that touches no new block."""
-        history = touch_entry(self._histories, access.stream, History, MAX_STREAM_COUNT)
-        end = access.offset + access.length
-        if history.visits:
-            last = history.visits[0]
-            is_near = access.offset <= last.end + TOLERANCE_BYTES and end >= last.start - TOLERANCE_BYTES
-            if is_near and last.file.ordinal == access.file.ordinal:
-                last.start, last.end = min(last.start, access.offset), max(last.end, end)
-                return
-        history.visits.appendleft(Visit(access.file, access.offset, end))
-
     def observe(self, access: Access, matched_plans: list[Plan]) -> None:
-        history = self._histories[access.stream]
+        history = touch_entry(self._histories, access.stream, History, MAX_STREAM_COUNT)
         plan = history.plan
         if (
             not self._context.scheduler.was_read_absent
-            or len(history.visits) < 4
+            or len(self._context.runs.visits) < 4
             # A plan that misses after its first rounds has drifted from the reader.
             or (plan in matched_plans and plan.has_explained_read and plan.head < 2 * history.round_length)
             or is_covered(matched_plans, Priority.STRIDE)
         ):
             return
-        visits, length = list(history.visits), history.round_length
+        visits, length = list(self._context.runs.visits), history.round_length
         visited_count = count_shifted_visits(visits, length)  # Of the current round.
         is_confirmed = visited_count > 0 and count_shifted_visits(visits, length, visited_count) == length
         if not is_confirmed:
@@ -166,6 +141,7 @@ class InterleavePredictor:
                 Priority.STRIDE,
                 extents,
                 blocks,
+                replaces_readahead=True,
                 ignores_source_accuracy=is_confirmed,
                 min_reorder_count=2 * length,  # In a scan, an inexact distance moves blocks between rounds.
                 min_window_blocks=blocks,

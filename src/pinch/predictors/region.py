@@ -52,6 +52,7 @@ class RegionPredictor:
             context.runs.current.access_count > 1
             or context.scheduler.was_read_cached
             or is_covered(matched_plans, Priority.REGION)
+            or context.has_confident_plan()
         ):
             return
         chunk.run_count += 1

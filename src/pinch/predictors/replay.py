@@ -17,7 +17,7 @@ from pinch.model.trace import Segment
 from pinch.predictors.base import Context, Priority, is_covered, wait_for_pages
 from pinch.predictors.lru import touch_entry
 from pinch.predictors.traces import LIVE_RUN_ID, Position
-from pinch.scheduler.plan import Plan, Prediction
+from pinch.scheduler.plan import CREDIT_PER_USED_BLOCK, Plan, Prediction
 
 SPARE_PLAN_COUNT = 3
 MAX_STREAM_COUNT = 16
@@ -32,6 +32,10 @@ REORDER_COUNT = 16  # An event loop reorders the reads of many tasks within one 
 BLOCKS_PER_AGREEING_READ = 16
 MIN_INITIAL_BLOCKS = 64
 MAX_INITIAL_BLOCKS = 1024
+MIN_WASTED_BLOCKS = 48
+MAX_WASTE_RATIO = 0.75
+WASTEFUL_GROWTH = 0.25
+PROBATION_BLOCKS = 256  # A plan that has predicted this many grows normally again.
 
 History = deque[tuple[bytes, int]]  # path, block index
 
@@ -64,12 +68,17 @@ class ReplayPredictor:
         own_history = touch_entry(self._stream_histories, access.stream, create_history, MAX_STREAM_COUNT)
         scheduler = self._context.scheduler
         sources = [self._plans[plan] for plan in matched_plans if plan in self._plans]
+        for plan in matched_plans:
+            if plan.growth == WASTEFUL_GROWTH and plan.confirmed_count > PROBATION_BLOCKS:
+                plan.growth = CREDIT_PER_USED_BLOCK
         streams = [source.stream for source in sources]
         if not scheduler.was_read_cached:
             self._context.traces.record_source(sources[0].run_id if sources else None)
         if not (streams or scheduler.was_read_cached or is_covered(matched_plans, Priority.REPLAY)):
             self._cancel_overtaken_plans()
-            self._align(access, own_history, is_matched=False)
+            # What a pattern has prefetched says little about the position in a trace.
+            if scheduler.was_read_absent or not self._context.has_confident_plan():
+                self._align(access, own_history, is_matched=False)
         elif streams == [None] and scheduler.stream_count > 1 and scheduler.was_read_absent:
             # This reader is ahead of the window, which the slower ones hold back.
             self._align(access, own_history, is_matched=True)
@@ -143,7 +152,11 @@ class ReplayPredictor:
         self._context.traces.set_anchor(position, is_certain)
         if not is_certain:
             prediction.initial_accuracy = UNCERTAIN_ACCURACY
-        self._plans[self._context.start_plan(prediction)] = Source(position.run_id, stream)
+        plan = self._context.start_plan(prediction)
+        self._plans[plan] = Source(position.run_id, stream)
+        if self._context.scheduler.is_wasteful("replay", MAX_WASTE_RATIO, MIN_WASTED_BLOCKS):
+            # The traces agree with this run only for short stretches, as under another random seed.
+            plan.credit, plan.growth = 0, WASTEFUL_GROWTH
 
     def _iterate_extents(self, position: Position, stream: int | None) -> Iterator[Extent | None]:
         find_file = functools.lru_cache(64)(self._context.manifest.find_file)

@@ -1,4 +1,4 @@
-"""Groups reads into runs of adjacent blocks.
+"""Groups reads into runs of adjacent blocks in each file, and into visits of adjacent bytes by each stream.
 
 The kernel cuts one large read into 1 MiB requests and one mapped window into several faults, so a run,
 not a request, is what the analysis asked for.
@@ -20,6 +20,9 @@ RUNS_PER_FILE = 48
 RUNS_PER_KIND = 16
 MIN_OPEN_RUN_COUNT = 3
 MAX_SMALL_FILE_BYTES = 1 << 20
+MAX_STREAM_COUNT = 8
+VISITS_PER_STREAM = 1024
+TOLERANCE_BYTES = 16 << 10
 
 
 @dataclass(slots=True, eq=False)
@@ -43,6 +46,15 @@ class Run:
 
 
 @dataclass(slots=True)
+class Visit:
+    """Consecutive reads of adjacent bytes. Unlike a run, it ends when the stream reads elsewhere."""
+
+    file: File
+    start: int
+    end: int
+
+
+@dataclass(slots=True)
 class FileHistory:
     runs: deque[Run] = field(default_factory=lambda: deque(maxlen=RUNS_PER_FILE))
     open_runs: list[Run] = field(default_factory=list)  # Most recently extended first.
@@ -53,9 +65,16 @@ def get_run_kind(file: File) -> bytes | Family:
     return get_family(file.path) if file.entry.size <= MAX_SMALL_FILE_BYTES else get_kind(file.path)
 
 
+def create_visits() -> deque[Visit]:
+    return deque(maxlen=VISITS_PER_STREAM)
+
+
 class RunTracker:
     def __init__(self) -> None:
         self.current: Run  # The run of the last read.
+        self.visits: deque[Visit] = deque()  # Of the last read's stream, newest first.
+        self._stream: int | None = None
+        self._stream_visits: OrderedDict[int, deque[Visit]] = OrderedDict()
         self._access_count = 0
         self._files: OrderedDict[int, FileHistory] = OrderedDict()
         self._kinds: OrderedDict[bytes | Family, deque[Run]] = OrderedDict()
@@ -69,6 +88,20 @@ class RunTracker:
 
     def was_read_whole(self, ordinal: int) -> bool:
         return ordinal in self._files and any(run.is_whole_file for run in self._files[ordinal].runs)
+
+    def add_visit(self, file: File, offset: int, length: int, stream: int) -> None:
+        """See every read, also one that touches no new block."""
+        if stream != self._stream:
+            self._stream = stream
+            self.visits = touch_entry(self._stream_visits, stream, create_visits, MAX_STREAM_COUNT)
+        visits, end = self.visits, offset + length
+        if visits:
+            last = visits[0]
+            is_near = offset <= last.end + TOLERANCE_BYTES and end >= last.start - TOLERANCE_BYTES
+            if is_near and last.file.ordinal == file.ordinal:
+                last.start, last.end = min(last.start, offset), max(last.end, end)
+                return
+        visits.appendleft(Visit(file, offset, end))
 
     def extend_run(self, file: File, offset: int, length: int) -> None:
         """See a read that touches no new block. The next run may be as long, and aligned differently."""

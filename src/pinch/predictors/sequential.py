@@ -25,8 +25,8 @@ class SequentialPredictor:
 
     def observe(self, access: Access, matched_plans: list[Plan]) -> None:
         run = self._context.runs.current
-        if run.plan is not None and any(plan.prediction.source == "interleave" for plan in matched_plans):
-            self._context.scheduler.cancel_plan(run.plan)  # Readahead in every file would not fit the cache.
+        if run.plan is not None and any(plan.prediction.replaces_readahead for plan in matched_plans):
+            self._context.scheduler.cancel_plan(run.plan)
         if (
             is_start_of_whole_read(access.offset, access.length, run.file.entry.size)
             and not self._context.scheduler.was_read_cached

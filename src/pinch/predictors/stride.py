@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from pinch.model.access import Access, Extent
 from pinch.model.digest import count_blocks
 from pinch.predictors.base import Context, Priority, is_covered
+from pinch.predictors.lattice import Lattice, predict_jittered_steps
 from pinch.predictors.runs import Run
 from pinch.scheduler.plan import Plan, Prediction
 
@@ -14,10 +15,10 @@ MAX_PERIOD = 16
 MIN_AGREEING_STEP_COUNT = 2
 # Page faults show an offset only to the page, and compressed chunks vary a little in size.
 TOLERANCE_BYTES = 8192
-MAX_JITTER_BYTES = 512 << 10
-MIN_JITTERED_STEP_COUNT = 4
 INITIAL_RUN_COUNT = 4
 MAX_PLAN_COUNT = 16
+DRIFTED_ACCURACY = 0.7  # Below it, a plan that names a missed read is replaced.
+MAX_VISIT_BYTES = 256 << 10  # A miss in a shorter run corrects the length that a plan expects.
 
 
 def find_period(starts: list[int]) -> tuple[int, int] | None:
@@ -40,24 +41,32 @@ class StridePredictor:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._plans: OrderedDict[tuple[int, int | None], Plan] = OrderedDict()
+        self._lattice = Lattice()
 
     def observe(self, access: Access, matched_plans: list[Plan]) -> None:
         scheduler, run = self._context.scheduler, self._context.runs.current
         if (
-            run.access_count > 1
+            (run.access_count > 1 and (not scheduler.was_read_absent or run.length > MAX_VISIT_BYTES))
             or scheduler.was_read_cached
             or is_covered(matched_plans, Priority.STRIDE)
             or any(
-                plan.prediction.priority == Priority.STRIDE and plan.has_explained_read
+                plan.prediction.priority == Priority.STRIDE
+                and plan.has_explained_read
+                and (plan.accuracy > DRIFTED_ACCURACY or not scheduler.was_read_absent)
                 for plan in matched_plans
             )
         ):
             return
+        visits = [visit for visit in self._context.runs.visits if visit.file.ordinal == run.file.ordinal]
         runs = self._context.runs.get_file_runs(run.file)
-        own_runs = [other for other in runs if other.stream == run.stream]
-        prediction = predict_cycles(own_runs) or predict_jittered_steps(
-            own_runs, scheduler.link.round_trip_blocks
-        )
+        prediction = self._lattice.predict_passes(visits)
+        if prediction is None:
+            if run.access_count > 1:
+                return
+            own_runs = [other for other in runs if other.stream == run.stream]
+            prediction = predict_cycles(own_runs) or predict_jittered_steps(
+                visits, scheduler.link.round_trip_blocks
+            )
         if prediction is not None:
             self._start_plan((run.file.ordinal, run.stream), prediction)
         elif len(runs) >= 8:
@@ -93,33 +102,6 @@ def predict_cycles(runs: list[Run]) -> Prediction | None:
     extents = iterate_cycles(cycle, span / cycle_count, 0 if is_exact else TOLERANCE_BYTES)
     blocks = INITIAL_RUN_COUNT * (count_blocks(sum(length for _, _, length in cycle) // period) + 1)
     return Prediction("stride", Priority.STRIDE, extents, blocks, waste_penalty=3 if is_exact else 1)
-
-
-def predict_jittered_steps(runs: list[Run], round_trip_blocks: float) -> Prediction | None:
-    """Follow a step that varies a little, as between trials or compressed chunks, by fetching a margin."""
-    steps = [second.start - first.start for first, second in itertools.pairwise(runs)]
-    similar_steps = list(
-        itertools.takewhile(
-            lambda step: abs(step - steps[-1]) < min(abs(step) // 6, MAX_JITTER_BYTES), reversed(steps)
-        )
-    )
-    if len(similar_steps) < MIN_JITTERED_STEP_COUNT:
-        return None
-    step = sum(similar_steps) / len(similar_steps)
-    runs = runs[-1 - len(similar_steps) :]
-    # Where the last run would start, according to each run.
-    starts = [run.start + round(age * step) for age, run in enumerate(reversed(runs))]
-    jitter, length = max(starts) - min(starts), max(run.length for run in runs)
-    extents = iterate_cycles([(runs[-1].file, min(starts) + jitter // 2, length)], step, jitter)
-    blocks = count_blocks(length + 2 * jitter) + 1
-    return Prediction(
-        "stride",
-        Priority.STRIDE,
-        extents,
-        INITIAL_RUN_COUNT * blocks,
-        credit_per_access=min(blocks, round_trip_blocks),
-        waste_penalty=1,
-    )
 
 
 def iterate_cycles(cycle: list[Extent], step: float, margin: int) -> Iterator[Extent]:

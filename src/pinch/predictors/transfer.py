@@ -26,6 +26,7 @@ from pinch.predictors.paths import (
     iterate_row_starts,
     shift_path,
 )
+from pinch.predictors.runs import RUNS_PER_KIND
 from pinch.predictors.sequential import is_start_of_whole_read
 from pinch.scheduler.plan import Plan, Prediction
 
@@ -124,14 +125,19 @@ class TransferPredictor:
         if (is_seen and not has_new_trace) or is_covered(matched_plans, Priority.INDEX):
             return
         # Starting plans takes milliseconds, which a reader of many small files would wait for.
-        if any(plan.is_proven and plan.prediction.priority == Priority.STRIDE for plan in matched_plans):
+        is_proven = any(
+            plan.is_proven and plan.prediction.priority == Priority.STRIDE for plan in matched_plans
+        )
+        if is_proven or (access.length == access.file.entry.size and self._context.has_confident_plan()):
             return
         sources = {plan.prediction.source.removesuffix(OFFSETS_SUFFIX) for plan in matched_plans}
         if not (self._spend_token(access.file, sources) or has_new_trace):
             return
         if not is_seen and sources.isdisjoint(("iteration", "loop")):
             self._follow_loop(access.file)
-        if sources.isdisjoint(("iteration", "loop", "transfer")):
+        # For the later files of a kind, this run's own reads are the better template.
+        is_early = len(self._context.runs.get_kind_runs(access.file)) < RUNS_PER_KIND
+        if (is_early or has_new_trace) and sources.isdisjoint(("iteration", "loop", "transfer")):
             self._follow_other_run(access.file)
 
     def _spend_token(self, file: File, sources: set[str]) -> bool:

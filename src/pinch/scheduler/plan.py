@@ -30,6 +30,7 @@ class Prediction:
     # that is behind omits them. Only the other reads then determine the reader's position.
     may_omit_hits: bool = False
     is_persistent: bool = False  # Keep it however long the reader does something else.
+    replaces_readahead: bool = False  # It continues so many runs that readahead in each would not fit.
     ignores_source_accuracy: bool = False  # It gets `initial_blocks` even if the last plans were wrong.
     min_reorder_count: int = 3  # An entry expires after this many accesses have matched later entries.
     initial_accuracy: float = 1

@@ -95,6 +95,18 @@ class Scheduler:
         """The slots that a speculative plan may pin and still leave room for the other plans."""
         return (self._budget.memory_slot_count - self._demand_reserve) * 7 // 8
 
+    def is_wasteful(self, source: str, max_ratio: float, free_blocks: float) -> bool:
+        """Whether `source` has wasted over `free_blocks`, and `max_ratio` blocks for each that was read."""
+        statistics = self.statistics.get(source, SourceStatistics())
+        first_index = self.access_index - PAUSE_IDLE_ACCESS_COUNT * self.stream_count
+        pinned_count = sum(
+            plan.pinned_count
+            for plan in self.plans
+            if plan.prediction.source == source and plan.last_access_index >= first_index
+        )
+        wasted_count = statistics.prefetched_blocks - statistics.used_blocks - pinned_count
+        return wasted_count > free_blocks + max_ratio * statistics.used_blocks
+
     def retain_chunk(self, keys: range, source: str) -> None:
         """Fetch a chunk's blocks after those of all plans, and evict them only for predicted blocks."""
         self._pause_idle_plans(self.access_index)

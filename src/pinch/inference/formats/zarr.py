@@ -1,6 +1,5 @@
 """Zarr 2 and 3 arrays, plain or sharded, from their metadata and shard indexes."""
 
-import functools
 import itertools
 import json
 import math
@@ -19,9 +18,11 @@ METADATA_NAMES = ("zarr.json", ".zarray")
 MAX_METADATA_BYTES = 64 << 10
 MAX_INDEX_CHUNK_BYTES = 4 << 20
 MAX_SHARD_CHUNK_COUNT = 8192
-SHARD_CACHE_SIZE = 12
-SHARDS_PER_FORECAST = 6
+SHARD_CACHE_BYTES = 2 << 20
+MAX_CACHED_SHARD_COUNT = 256
+NEW_SHARDS_PER_FORECAST = 6
 CHECKSUM_BYTES = 4
+OVERRUN_BYTES = 4096  # A buffered reader runs this far past the end of a chunk.
 # The registry of numcodecs also has codecs that run code, such as pickle.
 ALLOWED_CODECS = frozenset({"blosc", "bz2", "delta", "gzip", "lz4", "shuffle", "vlen-utf8", "zlib", "zstd"})
 
@@ -58,9 +59,13 @@ class ZarrDecoder(Decoder):
         self._shard_grid = count_cells(self._file_shape, self._chunk_shape)
         if math.prod(self._shard_grid) > MAX_SHARD_CHUNK_COUNT or min(self._shape + self._chunk_shape) <= 0:
             raise ValueError(f"{path} has shape {self._shape} and {self._shard_grid} chunks in each shard")
-        self._get_shard_index = functools.lru_cache(SHARD_CACHE_SIZE)(self._read_shard_index)
+        self._shard_indexes: dict[str, Array] = {}  # Least recently used first.
+        index_bytes = 16 * math.prod(self._shard_grid)
+        self._max_shard_count = min(SHARD_CACHE_BYTES // index_bytes, MAX_CACHED_SHARD_COUNT)
         rates = select_rates(attributes.values())
-        self._grid = GridTarget(path, "", self._shape, self._chunk_shape, self._map_cells, rates)
+        self._grid = GridTarget(
+            path, "", self._shape, self._chunk_shape, self._map_cells, rates, self._is_sharded
+        )
         self._columns = []
         if math.prod(self._chunk_shape) * self._dtype.itemsize <= MAX_INDEX_CHUNK_BYTES:
             self._columns = split_columns(path, "", self._shape, self._dtype, self._read_rows)
@@ -74,8 +79,9 @@ class ZarrDecoder(Decoder):
             return [(self._grid, [coordinates])]
         starts, lengths = self._get_shard_index(read.path).T
         overlaps = np.minimum(starts + lengths, read.offset + read.length) - np.maximum(starts, read.offset)
-        # A buffered reader runs a little past the end of a chunk.
-        indexes = np.flatnonzero((lengths > 0) & (2 * overlaps > np.minimum(lengths, read.length)))
+        # An overrun is no read of the next chunk.
+        required = np.where(starts <= read.offset, np.minimum(lengths, read.length), lengths)
+        indexes = np.flatnonzero((lengths > 0) & (2 * overlaps > required))
         inner = np.transpose(np.unravel_index(indexes, self._shard_grid))
         cells = inner + np.multiply(coordinates, self._shard_grid)
         return [(self._grid, list(map(tuple, cells.tolist())))]
@@ -139,6 +145,13 @@ class ZarrDecoder(Decoder):
             length,
         )
 
+    def _get_shard_index(self, path: str) -> Array:
+        indexes = self._shard_indexes
+        indexes[path] = indexes.pop(path) if path in indexes else self._read_shard_index(path)
+        if len(indexes) > self._max_shard_count:
+            del indexes[next(iter(indexes))]
+        return indexes[path]
+
     def _read_shard_index(self, path: str) -> Array:
         """Return (offset, length) rows. Both are -1 for an absent chunk."""
         count = math.prod(self._shard_grid)
@@ -163,14 +176,21 @@ class ZarrDecoder(Decoder):
             yield from ([self._get_chunk_extent(cell)] for cell in cells)
             return
         paths = list(map(self._get_path, cells))
-        shards = list(dict.fromkeys(paths))[:SHARDS_PER_FORECAST]
-        index_extents = {path: self._get_index_extent(path) for path in shards}
-        self._source.prefetch(list(index_extents.values()))
+        shards = list(dict.fromkeys(paths))[: self._max_shard_count // 2]
+        new_shards = [path for path in shards if path not in self._shard_indexes]
+        self._source.prefetch(list(map(self._get_index_extent, new_shards[:NEW_SHARDS_PER_FORECAST])))
+        index_extents = {
+            path: self._get_index_extent(path)
+            for path in shards
+            if path not in new_shards[NEW_SHARDS_PER_FORECAST:]
+        }
         previous_path = None
         for cell, path in zip(cells, paths, strict=True):
             if path not in index_extents:
                 return
-            yield [index_extents[path]] * (path != previous_path) + [self._get_chunk_extent(cell)]
+            _, offset, length = self._get_chunk_extent(cell)
+            length += OVERRUN_BYTES * (length > 0)
+            yield [index_extents[path]] * (path != previous_path) + [(path, offset, length)]
             previous_path = path
 
     def _read_rows(self, start: int, stop: int) -> Array:
