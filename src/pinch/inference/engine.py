@@ -170,7 +170,10 @@ class Engine:
         target, track.next_shift_count = history.target, math.inf
         if not (isinstance(target, GridTarget) and target.is_packed and history.visits):
             return
-        stream_count = len({visit.stream for visit in itertools.islice(reversed(history.visits), 64)})
+        recent = list(itertools.islice(reversed(history.visits), 64))
+        if 2 * sum(visit.is_predicted is None for visit in recent) > len(recent):
+            return  # A trace explains most reads.
+        stream_count = len({visit.stream for visit in recent})
         shift = track.shift = find_shift([visit.cell for visit in history.visits], stream_count)
         if shift is None or shift.score < MIN_SHIFT_SCORE or (track.models and not track.is_shift_conclusive):
             return

@@ -171,10 +171,10 @@ class TransferPredictor:
 
     def _follow_other_run(self, file: File) -> None:
         traces = self._context.traces
-        for run_id, segment_index, segment in traces.get_loaded_segments():
-            # A trace that has the same file is replay's to follow.
-            if run_id == traces.run_id or segment_index or file.path in segment.index_by_path:
-                continue
+        segments = [item[1:] for item in traces.get_loaded_segments() if item[0] != traces.run_id]
+        if any(file.path in segment.index_by_path for _, segment in segments):
+            return  # Replay has a better template.
+        for segment in (segment for segment_index, segment in segments if not segment_index):
             for path_index, path in enumerate(segment.paths[:SEARCHED_PATH_COUNT]):
                 if is_analogous(path, file.path) and (step := find_substitution(path, file.path)):
                     template = read_template(segment, segment.path_indexes.index(path_index))
