@@ -1,4 +1,4 @@
-"""The layout mix's dataset: one version of 2.5 GB."""
+"""The layout mix's dataset: one version of 2 GB."""
 
 import os
 from pathlib import Path
