@@ -37,7 +37,11 @@ MAX_METADATA_READ_COUNT = 24
 INDEX_NODE_BYTES = 4096
 METADATA_CACHE_BYTES = 128 << 10
 CHUNK_TREE_SIGNATURE = b"TREE\1"
-CHUNK_TREE_HEADER_BYTES = 24
+TREE_HEADER_BYTES = 24
+GROUP_TREE_SIGNATURE = b"TREE\0"
+GROUP_NODE_BYTES = 544
+GROUP_ENTRY_BYTES = 16
+MIN_GROUP_CHILD_COUNT = 4
 # h5py reports a failed read or a malformed structure as any of these.
 PARSE_ERRORS = (OSError, KeyError, RuntimeError, ValueError, TypeError)
 
@@ -64,16 +68,15 @@ class SourceFile(io.RawIOBase):
             raise UnreadableError(f"the analysis has not read offset {self._position} of {self._path}")
         data = self._source.read(self._path, self._position, len(buffer))
         if self.tree_rank and data.startswith(CHUNK_TREE_SIGNATURE) and data[5]:
-            self._prefetch_children(data)
+            self.prefetch_children(data, 8 * (self.tree_rank + 3))
         memoryview(buffer).cast("B")[: len(data)] = data
         self.last_offset = self._position
         self._position += len(data)
         return len(data)
 
-    def _prefetch_children(self, node: bytes) -> None:
+    def prefetch_children(self, node: bytes, entry_bytes: int) -> None:
         """The library would read the children of an inner node with one round trip each."""
-        entry_bytes = 8 * (self.tree_rank + 3)
-        ends = range(CHUNK_TREE_HEADER_BYTES + entry_bytes, len(node) + 1, entry_bytes)
+        ends = range(TREE_HEADER_BYTES + entry_bytes, len(node) + 1, entry_bytes)
         child_count = int.from_bytes(node[6:8], "little")
         addresses = [int.from_bytes(node[end - 8 : end], "little") for end in ends[:child_count]]
         self._source.prefetch(
@@ -152,6 +155,7 @@ class Hdf5Decoder(Decoder):
 
     def __init__(self, source: Source, path: str, size: int) -> None:
         self.path = path
+        self._source = source
         self._raw = SourceFile(source, path, size)
         self._file = h5py.File(self._raw, "r", rdcc_nbytes=0)
         configuration = self._file.id.get_mdc_config()
@@ -175,6 +179,11 @@ class Hdf5Decoder(Decoder):
             blocks[block] = None
         while len(blocks) > MAX_READ_BLOCK_COUNT:
             del blocks[next(iter(blocks))]
+        if read.length == GROUP_NODE_BYTES and read.is_predicted is False:
+            # To count or list the members of a large group, the library visits every node of its B-tree.
+            node = self._source.read(self.path, read.offset, read.length)
+            if node.startswith(GROUP_TREE_SIGNATURE) and node[6] >= MIN_GROUP_CHILD_COUNT:
+                self._raw.prefetch_children(node, GROUP_ENTRY_BYTES)
 
     def locate(self, read: Read) -> list[Location]:
         if locations := self._find_locations(read):
