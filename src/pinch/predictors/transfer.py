@@ -26,7 +26,6 @@ from pinch.predictors.paths import (
     iterate_row_starts,
     shift_path,
 )
-from pinch.predictors.runs import RUNS_PER_KIND
 from pinch.predictors.sequential import is_start_of_whole_read
 from pinch.scheduler.plan import Plan, Prediction
 
@@ -135,9 +134,7 @@ class TransferPredictor:
             return
         if not is_seen and sources.isdisjoint(("iteration", "loop")):
             self._follow_loop(access.file)
-        # For the later files of a kind, this run's own reads are the better template.
-        is_early = len(self._context.runs.get_kind_runs(access.file)) < RUNS_PER_KIND
-        if (is_early or has_new_trace) and sources.isdisjoint(("iteration", "loop", "transfer")):
+        if sources.isdisjoint(("iteration", "loop", "transfer")):
             self._follow_other_run(access.file)
 
     def _spend_token(self, file: File, sources: set[str]) -> bool:
