@@ -11,6 +11,7 @@ from pinch.model.digest import CHUNK_BYTES, count_blocks
 from pinch.model.manifest import MAX_PATH_BYTES, Entry, File
 from pinch.predictors.base import Context, Priority, is_covered, wait_for_pages
 from pinch.predictors.lru import touch_entry
+from pinch.predictors.paths import get_target_key
 from pinch.predictors.transfer import OFFSETS_SUFFIX
 from pinch.scheduler.plan import Plan, Prediction
 from pinch.scheduler.scheduler import SourceStatistics
@@ -30,11 +31,6 @@ TRUSTED_BLOCKS = 128
 MIN_FOLLOWING_ACCURACY = 0.5
 SWITCH_ACCESS_COUNT = 24
 LEAD_LATENCY_MULTIPLE = 4
-
-
-def get_target_key(file: File) -> bytes:
-    """Return the path without a Zarr chunk's coordinates."""
-    return file.path.rstrip(b"0123456789./")
 
 
 class IndexPredictor:
@@ -68,7 +64,7 @@ class IndexPredictor:
         for plan in own_plans:
             self._limit_credit(plan)
             if plan.credit >= TRUSTED_BLOCKS // 2 and plan.accuracy > MIN_FOLLOWING_ACCURACY:
-                self._last_match = get_target_key(access.file), self._context.scheduler.access_index
+                self._last_match = get_target_key(access.file.path), self._context.scheduler.access_index
                 self._cancel_spurious_plans(matched_plans)
         if not self._is_useful and self._has_index and self._context.runs.current.access_count == 1:
             # Zarr's chunks and an HDF5 file's header start at offset 0.
@@ -89,7 +85,7 @@ class IndexPredictor:
         """Whether an index has just explained this target's reads, so that a miss may start a new group."""
         key, access_index = self._last_match
         is_recent = self._context.scheduler.access_index - access_index <= SWITCH_ACCESS_COUNT
-        return is_recent and get_target_key(file) == key
+        return is_recent and get_target_key(file.path) == key
 
     def observe_repeat(self, access: Access) -> None:
         """See a read that touches no new block."""
@@ -170,8 +166,8 @@ class IndexPredictor:
             self._has_zarr_metadata = True
             return False
         if self._has_zarr_metadata and self._zarr_target_key is None and name[-1].isdigit():
-            self._zarr_target_key = get_target_key(file)
-        return name.endswith(INDEX_SUFFIXES) or self._zarr_target_key not in (None, get_target_key(file))
+            self._zarr_target_key = get_target_key(file.path)
+        return name.endswith(INDEX_SUFFIXES) or self._zarr_target_key not in (None, get_target_key(file.path))
 
     def _cancel_spurious_plans(self, matched_plans: list[Plan]) -> None:
         """Popular chunks keep confirming replay plans, and dense reads keep confirming patterns."""

@@ -28,6 +28,11 @@ def get_family(path: bytes) -> Family:
     return get_kind(directory.partition(b"/")[0]), path.count(b"/"), get_kind(suffix)
 
 
+def get_target_key(path: bytes) -> bytes:
+    """Return the path without a Zarr chunk's coordinates."""
+    return path.rstrip(b"0123456789./")
+
+
 def is_analogous(first: bytes, second: bytes) -> bool:
     """Whether two paths differ only in numbers, or in one name (such as a subject's) wherever it occurs."""
     if get_kind(first) == get_kind(second):

@@ -22,6 +22,7 @@ from pinch.predictors.paths import (
     find_next_name,
     find_substitution,
     get_kind,
+    get_target_key,
     is_analogous,
     iterate_row_starts,
     shift_path,
@@ -173,6 +174,8 @@ class TransferPredictor:
             return  # Replay has a better template.
         for segment in (segment for segment_index, segment in segments if not segment_index):
             for path_index, path in enumerate(segment.paths[:SEARCHED_PATH_COUNT]):
+                if get_target_key(path) == get_target_key(file.path):
+                    return  # Another chunk of the same array is no other subject.
                 if is_analogous(path, file.path) and (step := find_substitution(path, file.path)):
                     template = read_template(segment, segment.path_indexes.index(path_index))
                     substitute = functools.partial(shift_path, self._context.manifest, step)
