@@ -62,6 +62,15 @@ def test_several_processes_publish_many_small_files(cluster, tmp_path, monkeypat
     assert cluster.read_files(version.label) == files
 
 
+def test_upload_process_ignores_ctrl_c_while_it_starts(cluster, tmp_path, monkeypatch, capfd):
+    monkeypatch.setattr(batches, "BATCH_PIECE_COUNT", 5)
+    hook = b"import signal, sys\nif '--multiprocessing-fork' in sys.argv: signal.raise_signal(signal.SIGINT)"
+    monkeypatch.setenv("PYTHONPATH", str(write_tree(tmp_path / "hook", {"sitecustomize.py": hook})))
+    files = create_random_files(20, 3000, 1)
+    assert cluster.read_files(cluster.publish_files(files, process_count=2).label) == files
+    assert capfd.readouterr().err == ""
+
+
 def test_error_in_an_upload_process_is_reported_alone(cluster, tmp_path, monkeypatch, capfd):
     monkeypatch.setattr(batches, "BATCH_PIECE_COUNT", 5)
     name = create_dataset_name()

@@ -86,8 +86,17 @@ def _start_processes(
     executor = ProcessPoolExecutor(
         process_count, context, _initialize_process, (reader, config, create_handler)
     )
+
+    def submit_batch(batch: T) -> Awaitable[R]:
+        # A new process inherits the mask, so that Ctrl-C during its imports prints no traceback.
+        mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])
+        try:
+            return asyncio.wrap_future(executor.submit(_handle_batch, batch))
+        finally:
+            signal.pthread_sigmask(signal.SIG_SETMASK, mask)
+
     try:
-        yield lambda batch: asyncio.wrap_future(executor.submit(_handle_batch, batch))
+        yield submit_batch
     except BrokenProcessPool:
         raise PinchError("a transfer process was killed; run the command again to resume") from None
     finally:

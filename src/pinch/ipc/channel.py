@@ -60,7 +60,8 @@ class Channel:
             raise
 
     def __del__(self) -> None:
-        self._socket.close()
+        if hasattr(self, "_socket"):  # Its creation fails if no descriptor is free.
+            self._socket.close()
 
     def close_descriptors(self) -> None:
         """Close the shared memory descriptors that came with the greeting."""
