@@ -18,7 +18,7 @@ from pinch.predictors.runs import TOLERANCE_BYTES, Visit
 from pinch.scheduler.plan import Prediction
 
 MAX_JITTER_BYTES = 512 << 10
-MAX_STEP_COUNT = 32  # Between two visits of one pass.
+STEP_COUNTS = range(-2, 33)  # Between two visits of one pass. The mount records some windows late.
 MIN_VISIT_COUNT = 5
 PROVEN_VISIT_COUNT = 10
 MARGIN_VISIT_COUNT = 48
@@ -29,6 +29,10 @@ MAX_INITIAL_BLOCKS = 384
 class Pass(NamedTuple):
     visits: list[Visit]  # Newest first.
     indexes: list[int]  # In steps from the newest visit.
+
+    @property
+    def is_paged(self) -> bool:
+        return not any(visit.start % mmap.PAGESIZE for visit in self.visits[:MARGIN_VISIT_COUNT])
 
     def fit_step(self) -> float:
         return statistics.linear_regression(self.indexes, [visit.start for visit in self.visits]).slope
@@ -41,14 +45,14 @@ class Pass(NamedTuple):
         ]
 
 
-def find_pass(visits: list[Visit], step: float, max_step_count: int, max_jitter_bytes: int) -> Pass:
-    """Return the newest `visits` that are each up to `max_step_count` steps after the one before."""
+def find_pass(visits: list[Visit], step: float, step_counts: range, max_jitter_bytes: int) -> Pass:
+    """Return the newest `visits` that are each one of `step_counts` steps after the one before."""
     tolerance = min(abs(step) / 6, max_jitter_bytes)
     indexes = [0]
     for visit, earlier in itertools.pairwise(visits):
         distance = visit.start - earlier.start
         count = round(distance / step)
-        if not (0 < count <= max_step_count and abs(distance - count * step) < tolerance):
+        if not (count and count in step_counts and abs(distance - count * step) < tolerance):
             break
         indexes.append(indexes[-1] - count)
     return Pass(visits[: len(indexes)], indexes)
@@ -58,7 +62,7 @@ def find_equal_steps(visits: list[Visit], max_jitter_bytes: int) -> Pass | None:
     """Return the newest `visits` if enough of them are about as far apart as the newest two."""
     if len(visits) < MIN_VISIT_COUNT or visits[0].start == visits[1].start:
         return None
-    found = find_pass(visits, visits[0].start - visits[1].start, 1, max_jitter_bytes)
+    found = find_pass(visits, visits[0].start - visits[1].start, range(1, 2), max_jitter_bytes)
     return found if len(found.visits) >= MIN_VISIT_COUNT else None
 
 
@@ -72,7 +76,7 @@ class Lattice:
         self._learn_step(visits)
         passes: list[Pass] = []
         while self._step and visits and len(passes) < 3:
-            passes.append(find_pass(visits, self._step, MAX_STEP_COUNT, BLOCK_BYTES))
+            passes.append(find_pass(visits, self._step, STEP_COUNTS, BLOCK_BYTES))
             visits = visits[len(passes[-1].visits) :]
         if not passes:
             return None
@@ -88,7 +92,7 @@ class Lattice:
         if not is_repeated and len(current.visits) < MIN_VISIT_COUNT - 1:
             return None
         start, length = estimate_range(current, step)
-        file, step_count = current.visits[0].file, 1 - longest.indexes[-1]
+        file, step_count = current.visits[0].file, 1 + abs(longest.indexes[-1])
         extents = iterate_steps((file, start, length), step)
         if is_repeated and (shift := find_scan_shift(passes, step, length)):
             # The next passes cover the same steps as the last one.
@@ -96,6 +100,10 @@ class Lattice:
             extents = itertools.chain(
                 itertools.islice(extents, max(index + step_count, 1)),
                 iterate_passes((file, start + round(index * step), length), step, step_count, shift),
+            )
+        if current.is_paged:  # The mount records a window that it has filled at the predicted offset.
+            extents = (
+                (file, low - low % mmap.PAGESIZE, size + low % mmap.PAGESIZE) for _, low, size in extents
             )
         visit_count = step_count + current.indexes[-1] if is_repeated else self._visit_count
         blocks = max(visit_count, INITIAL_VISIT_COUNT) * (1 + length / BLOCK_BYTES)
@@ -140,9 +148,7 @@ def estimate_range(current: Pass, step: float) -> tuple[int, int]:
     """Return the offset and the length that cover the newest visit, and each later one when stepped."""
     starts, ends = zip(*current.get_ranges(step), strict=True)
     jitter = max(starts) - min(starts)
-    if max(starts) < min(ends) + mmap.PAGESIZE and not any(
-        visit.start % mmap.PAGESIZE for visit in current.visits
-    ):
+    if current.is_paged and max(starts) < min(ends) + mmap.PAGESIZE:
         # Each fault's window contains what the reader touches.
         margin = min(jitter, mmap.PAGESIZE)
         return max(starts) - margin, min(ends) - max(starts) + 2 * margin
