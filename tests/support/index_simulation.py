@@ -27,6 +27,9 @@ class DirectorySource:
         with open(self.directory / path, "rb") as file:
             return os.pread(file.fileno(), length, offset)
 
+    def read_many(self, extents):
+        return [self.read(*extent) for extent in extents]
+
     def prefetch(self, extents):
         """Local reads have no latency to hide."""
 

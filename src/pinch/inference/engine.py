@@ -171,8 +171,9 @@ class Engine:
         if not (isinstance(target, GridTarget) and target.is_packed and history.visits):
             return
         recent = list(itertools.islice(reversed(history.visits), 64))
-        if 2 * sum(visit.is_predicted is None for visit in recent) > len(recent):
-            return  # A trace explains most reads.
+        unexplained_count = sum(visit.is_predicted is not None for visit in recent)
+        if track.shift_forecast_id < 0 and 8 * unexplained_count < len(recent):
+            return  # A trace explains nearly every read.
         stream_count = len({visit.stream for visit in recent})
         shift = track.shift = find_shift([visit.cell for visit in history.visits], stream_count)
         if shift is None or shift.score < MIN_SHIFT_SCORE or (track.models and not track.is_shift_conclusive):

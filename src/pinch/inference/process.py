@@ -37,6 +37,9 @@ class AgentSource:
 
     def call(self, *message: Any) -> tuple[Any, bytes]:
         self.send(*message)
+        return self._receive_answer()
+
+    def _receive_answer(self) -> tuple[Any, bytes]:
         header = self._input.read(FRAME_HEADER.size)
         if len(header) < FRAME_HEADER.size:
             os._exit(0)
@@ -62,6 +65,12 @@ class AgentSource:
             )
         pieces = range(offset, stop, MAX_READ_BYTES)
         return b"".join(self._read_piece(path, piece, min(MAX_READ_BYTES, stop - piece)) for piece in pieces)
+
+    def read_many(self, extents: list[Extent]) -> list[bytes]:
+        self.prefetch(extents)
+        for extent in extents:
+            self.send("read", *extent)
+        return [self._receive_answer()[1] for _ in extents]
 
     def prefetch(self, extents: list[Extent]) -> None:
         self.send("prefetch", extents)

@@ -27,6 +27,9 @@ class Source(Protocol):
     def read(self, path: str, offset: int, length: int) -> bytes:
         """Return the range, cut at the end of the file, or raise UnreadableError."""
 
+    def read_many(self, extents: list[Extent]) -> list[bytes]:
+        """Like `read` for each of a few small extents, with one wait for all. An unavailable one is empty."""
+
     def prefetch(self, extents: list[Extent]) -> None:
         """Announce reads, so that their fetches overlap."""
 

@@ -38,6 +38,7 @@ INDEX_NODE_BYTES = 4096
 METADATA_CACHE_BYTES = 128 << 10
 CHUNK_TREE_SIGNATURE = b"TREE\1"
 TREE_HEADER_BYTES = 24
+MAX_CHILD_COUNT = 64
 GROUP_TREE_SIGNATURE = b"TREE\0"
 GROUP_NODE_BYTES = 544
 GROUP_ENTRY_BYTES = 16
@@ -58,6 +59,7 @@ class SourceFile(io.RawIOBase):
         self._path = path
         self._size = size
         self._position = 0
+        self._nodes: dict[Extent, bytes] = {}  # The unread children of the last inner node.
 
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
         self._position = offset + (0, self._position, self._size)[whence]
@@ -66,22 +68,22 @@ class SourceFile(io.RawIOBase):
     def readinto(self, buffer: Any) -> int:
         if self.is_restricted and self._position // BLOCK_BYTES not in self.read_blocks:
             raise UnreadableError(f"the analysis has not read offset {self._position} of {self._path}")
-        data = self._source.read(self._path, self._position, len(buffer))
+        data = self._nodes.pop((self._path, self._position, len(buffer)), None)
+        data = data or self._source.read(self._path, self._position, len(buffer))
         if self.tree_rank and data.startswith(CHUNK_TREE_SIGNATURE) and data[5]:
-            self.prefetch_children(data, 8 * (self.tree_rank + 3))
+            # The library would read the children of an inner node with one round trip each.
+            children = self.get_children(data, 8 * (self.tree_rank + 3))
+            self._nodes = dict(zip(children, self._source.read_many(children), strict=True))
         memoryview(buffer).cast("B")[: len(data)] = data
         self.last_offset = self._position
         self._position += len(data)
         return len(data)
 
-    def prefetch_children(self, node: bytes, entry_bytes: int) -> None:
-        """The library would read the children of an inner node with one round trip each."""
+    def get_children(self, node: bytes, entry_bytes: int) -> list[Extent]:
         ends = range(TREE_HEADER_BYTES + entry_bytes, len(node) + 1, entry_bytes)
-        child_count = int.from_bytes(node[6:8], "little")
+        child_count = min(int.from_bytes(node[6:8], "little"), MAX_CHILD_COUNT)
         addresses = [int.from_bytes(node[end - 8 : end], "little") for end in ends[:child_count]]
-        self._source.prefetch(
-            [(self._path, address, len(node)) for address in addresses if address < self._size]
-        )
+        return [(self._path, address, len(node)) for address in addresses if address < self._size]
 
 
 class ChunkTable:
@@ -183,7 +185,7 @@ class Hdf5Decoder(Decoder):
             # To count or list the members of a large group, the library visits every node of its B-tree.
             node = self._source.read(self.path, read.offset, read.length)
             if node.startswith(GROUP_TREE_SIGNATURE) and node[6] >= MIN_GROUP_CHILD_COUNT:
-                self._raw.prefetch_children(node, GROUP_ENTRY_BYTES)
+                self._source.prefetch(self._raw.get_children(node, GROUP_ENTRY_BYTES))
 
     def locate(self, read: Read) -> list[Location]:
         if locations := self._find_locations(read):
