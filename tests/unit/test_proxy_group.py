@@ -1,4 +1,6 @@
+import os
 import ssl
+from types import SimpleNamespace
 
 import pytest
 
@@ -21,6 +23,23 @@ def test_only_a_distant_worker_of_a_large_cluster_has_proxies():
     assert len(create_group().list_nodes(CLUSTER_MAP)) == DEFAULT_PROXY_COUNT
     assert not create_group(0.002).list_nodes(CLUSTER_MAP)
     assert not create_group().list_nodes(ClusterMap(1, NODES[:48], b""))
+
+
+def test_runs_of_one_machine_share_proxies_and_machines_share_partitions(monkeypatch):
+    def map_replicas_to_proxies():
+        group = create_group()
+        return {node: group.choose_proxy(CLUSTER_MAP, node, 0) or node for node in NODES}
+
+    def list_partitions(proxies):
+        addresses = {proxy.address for proxy in proxies.values()}
+        return sorted([node.name for node in NODES if proxies[node].address == item] for item in addresses)
+
+    nodes, partitions = create_group().list_nodes(CLUSTER_MAP), list_partitions(map_replicas_to_proxies())
+    assert create_group().list_nodes(CLUSTER_MAP) == nodes
+    assert set(map(len, partitions)) == {12, 13}
+    monkeypatch.setattr(os, "uname", lambda: SimpleNamespace(nodename="another-machine"))
+    assert create_group().list_nodes(CLUSTER_MAP) != nodes
+    assert list_partitions(map_replicas_to_proxies()) == partitions
 
 
 def test_new_map_replaces_only_the_dead_proxy():
