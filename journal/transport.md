@@ -56,6 +56,18 @@ Padding costs at most 0.1% of the version at the start (19 MB here) and 25 MB fo
 warm-up when an identical command had a trace; an unseeded random analysis then paid 41 ms again, so the fourth miss now
 starts it too.
 
+A rerun's connections were still idle while its manifest pages loaded, and it now gets the padding too, unless a shared agent may have its
+blocks. Stall seconds of reruns through handles, medians of 2 or 3 alternating runs on a busy machine:
+
+| Variant | `widefield_response`: `wan` | `narrow` | 80 ms | `cell_tuning`: `wan` | `narrow` | 80 ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| No padding | 0.09 | 0.74, 0.50 | 1.13 | 0.05 | 0.16 | 0.67 |
+| Only the first 2 blocks | | 0.81 | 0.84 | | 0.14 | 0.57 |
+| All, and at first only 256 blocks in flight | 0.00 | 0.34 | | 0.01 | 0.13 | |
+
+The lower initial limit was not kept: a first run of `cell_cutouts` stalled 0.70 instead of 0.39 s with it. The full padding was not timed
+without it.
+
 Nodes ask for BBR on workers' connections, because CUBIC restarts slowly after 0.2 s of idleness. That effect was
 not measured: BBR is the test machine's default.
 
@@ -87,12 +99,17 @@ variants ran alternately.
 | At least 40 ms of data in flight, instead of 128 blocks | A replayed scan on `lan`: 378 to 496 MB/s. Two chunks in flight had reached four nodes at most | Yes |
 | 640 blocks in flight on `wan` | 466 to 420 MB/s | No |
 | A node writes the first block of a demand before it reads the rest | About 0.13 ms of a 25 ms miss | No |
+| A memory BIO fed 64 KiB at a time, in a loop that only receives | 1.06 to 0.92 s/GB (medians of 7), but each idle connection would keep that buffer | No |
+| `pwrite` into the memory tier, to avoid its page faults | A slot's first block 66 to 37 µs, and each later one 4 to 18 | No |
 
 The deeper queue took slots faster than the disk tier freed them, so a scan that fitted the budget lost blocks, and a test of the
 bytes fetched failed. Prefetch beyond the former depth now waits for a free slot. Spilling further ahead during bursts helped less.
 
 A miss of 462 kB on `wan`, from a packet capture, in ms: 0.9 until the request leaves, the round trip, 2.0 until the first packet
 (an estimated 0.9 of it on the links), 1.7 for the transfer and 0.7 until the read returns. No step inside the agent takes more than 0.25.
+
+In runs of the mix the agent takes 3 to 4 s/GB, half of it in the interpreter, and no Python function there has over 3%. With the whole
+worker on one core, first runs therefore took 6.0 to 8.5 s through the mount, against 3.4 to 6.7 s on two.
 
 ## Two faults of the stall timeout, and one of the report
 
