@@ -111,6 +111,10 @@ A miss of 462 kB on `wan`, from a packet capture, in ms: 0.9 until the request l
 In runs of the mix the agent takes 3 to 4 s/GB, half of it in the interpreter, and no Python function there has over 3%. With the whole
 worker on one core, first runs therefore took 6.0 to 8.5 s through the mount, against 3.4 to 6.7 s on two.
 
+64 threads that read 30 kB at random saturate the agent at about 1,200 misses a second, where the round trip allows 2,900. A third of that
+CPU time is the predictors'. Not splitting demands of two blocks, and not scanning the access logs for a release, together gave 1,176 to
+1,257 (medians of 5). Sampling the predictors under such load was not built.
+
 ## Two faults of the stall timeout, and one of the report
 
 - After high latencies, the hedge delay could exceed `--stall-timeout`, and a run failed having asked one replica. At half of the

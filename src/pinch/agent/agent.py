@@ -160,7 +160,8 @@ class Agent:
         self._schedule_step()
 
     def _handle_request(self, reader: Reader, request_id: int, request: Request) -> None:
-        self._consume_logs()
+        if not isinstance(request, messages.Release):  # Its order among the hits does not matter.
+            self._consume_logs()
         self._poll_seconds = MIN_POLL_SECONDS
         match request:
             case messages.Demand():

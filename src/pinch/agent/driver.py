@@ -24,6 +24,7 @@ if TYPE_CHECKING:
 
 # A fetch is cut into transfers of at most these sizes, so that both replicas of a chunk share it.
 DEMAND_TRANSFER_BLOCKS = 8
+MIN_SPLIT_BLOCKS = 3  # A smaller demand gains less from a second node than the request costs.
 PREFETCH_TRANSFER_BLOCKS = MAX_PEER_REQUEST_BLOCKS
 MAX_DISK_BATCH_BLOCKS = 32
 DISK_THREAD_COUNT = 4
@@ -189,7 +190,7 @@ class Driver:
             session.warmer.note_miss()
         max_blocks = DEMAND_TRANSFER_BLOCKS if fetch.is_demand else PREFETCH_TRANSFER_BLOCKS
         transfer_count = -(-len(keys) // max_blocks)
-        size = -(-len(keys) // max(transfer_count, 1 + fetch.is_demand))
+        size = -(-len(keys) // max(transfer_count, 1 + (fetch.is_demand and len(keys) >= MIN_SPLIT_BLOCKS)))
         for start in range(0, len(keys), size):
             indexes = {key % BLOCKS_PER_CHUNK for key in keys[start : start + size]}
             transfer = Transfer(
