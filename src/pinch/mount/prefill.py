@@ -147,7 +147,8 @@ class Prefill:
     def _retire_windows(self, target: Target, includes_current: bool) -> None:
         """Remove the windows up to the last one that the reader has reached."""
         windows = target.windows
-        pages = [target.mapping.read_mapped_pages(window.start, window.end) for window in windows]
+        # Last first: the reader advances meanwhile, and a window that it has just read must not look skipped.
+        pages = [target.mapping.read_mapped_pages(item.start, item.end) for item in reversed(windows)][::-1]
         is_reached = [
             int.from_bytes(mapped) & ~int.from_bytes(window.initial_pages) > 0
             for window, mapped in zip(windows, pages, strict=True)
