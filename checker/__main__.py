@@ -14,6 +14,7 @@ from checker.cluster import LocalCluster, enter_network_namespace
 from checker.commands import Pinch
 from checker.history import History, load_events
 from checker.load import Load, LoadOptions
+from checker.metrics import record_metrics
 from checker.promises import find_violations
 from checker.scenario import run_scenario
 from checker.summary import summarize_events
@@ -54,6 +55,9 @@ def build_parser() -> argparse.ArgumentParser:
     run.add_argument("--isolate", action="store_true", help="add TLS and partitions, in a network namespace")
     commands.add_parser("load", parents=[remote], help="record the load on an existing cluster")
     commands.add_parser("audit", parents=[remote], help="record a full read of the load's versions")
+    commands.add_parser(
+        "monitor", parents=[remote], help="record the bytes that the nodes forward as proxies"
+    )
     check = commands.add_parser("check", help="check recorded histories, whose clocks must agree")
     check.add_argument("histories", type=parse_path, nargs="+")
     return parser
@@ -108,6 +112,8 @@ def main() -> int:
     load = create_load(Pinch(arguments.pinch, arguments.config), arguments)
     if arguments.command == "audit":
         load.audit_versions()
+    elif arguments.command == "monitor":
+        record_metrics(load.pinch, load.history, arguments.directory / "monitoring", arguments.seconds)
     else:
         with load.run_clients():
             time.sleep(arguments.seconds)

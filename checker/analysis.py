@@ -7,6 +7,7 @@ is in $CHECKER_VERSION.
 
 import array
 import contextlib
+import ctypes
 import json
 import mmap
 import multiprocessing
@@ -25,9 +26,12 @@ SUBJECTS = ("sub-01", "sub-02", "sub-03")
 ROW_BYTES = 770
 NPY_HEADER_BYTES = 128
 INTERFACES = ("mount", "mmap", "handles")
-PATTERNS = ("sequential", "strided", "scattered", "indexed", "threaded", "passes", "walk")
+PATTERNS = ("sequential", "strided", "scattered", "indexed", "threaded", "passes", "walk", "records")
 # These need a tree with channels and frames, and one much larger than the budget.
-LARGE_PATTERNS = ("channels", "frames", "random", "jittered", "backward", "windows", "forked")
+MAPPED_PATTERNS = ("hinted", "slices")  # Their pages can be filled before their faults.
+LARGE_PATTERNS = ("channels", "frames", "random", "jittered", "backward", "windows", "forked", "pages")
+LARGE_PATTERNS += MAPPED_PATTERNS
+EVENTS_PATH = "events.csv"  # The mount may choose how to read a file by its suffix.
 CHANNEL_COUNT = 12
 FRAME_TABLE_PATH = "frames.txt"
 FRAME_PATHS = [f"frames/{row:02}.{column:02}.dat" for row in range(20) for column in range(15)]
@@ -132,6 +136,35 @@ class Analysis:
             self.source.prefetch([(path, *item) for item in ranges])
         self.read_ranges(path, ranges)
 
+    def list_small_extents(self, path, scan_count):
+        """Short scans in small reads, as of a parser or a database. The last passes the end of the file."""
+        size, extents = self.get_size(path), []
+        for index in range(scan_count, 0, -1):
+            length, count = self.random.choice([37, 1000, 4096, 8192, 40_000]), self.random.choice([1, 9, 80])
+            start = self.random.randrange(size) if index > 1 else max(size - count * length + 11, 0)
+            extents += [(path, offset, length) for offset in range(start, size, length)[:count]]
+        return extents
+
+    def read_hinted_windows(self):
+        """Announce shuffled windows, read most through a mapping, and count those that were resident."""
+        import numpy as np
+
+        import pinch
+
+        path, length = f"{self.random.choice(SUBJECTS)}/recording.bin", self.random.choice([9000, 100_000])
+        offsets = list(range(8192, self.get_size(path) - length, 3 << 16))
+        self.random.shuffle(offsets)
+        pinch.open().prefetch([(path, offset, length) for offset in offsets])
+        mapping = np.memmap(os.path.join(self.source.root, path), mode=self.random.choice("rc"))
+        state, mincore, resident_count = (ctypes.c_ubyte * 1)(), ctypes.CDLL(None).mincore, 0
+        for offset in offsets:
+            if self.random.random() < 0.95:
+                mincore(ctypes.c_void_p(mapping.ctypes.data + offset - offset % mmap.PAGESIZE), 1, state)
+                resident_count += state[0] & 1
+                self.log("read", path, offset, length, length, zlib.crc32(mapping[offset : offset + length]))
+                time.sleep(0.005)
+        self.log("resident", resident_count)
+
     def list_large_extents(self, pattern):
         generator, recordings = self.random, [f"{subject}/recording.bin" for subject in SUBJECTS]
         path, size = generator.choice(recordings), self.get_size(recordings[0])
@@ -156,6 +189,12 @@ class Analysis:
             return [(path, o + generator.randrange(30_000), 40_000) for o in range(0, size - 30_000, 400_000)]
         if pattern == "backward":
             return [(path, offset, 50_000) for offset in range(size - 1000, 0, -50_000)[:300]]
+        if pattern == "pages":
+            return self.list_small_extents(generator.choice([path, EVENTS_PATH]), 12)
+        if pattern == "slices":
+            step, length = generator.randrange(300_000, 900_000), generator.choice([100, 18_720, 70_000])
+            starts = range(0, 6 * length, length) if generator.random() < 0.5 else range(0, step, step // 5)
+            return [(path, offset, length) for start in starts for offset in range(start, size, step)]
         # Large reads at a regular step, each repeated from the cache, with steps and lengths that change.
         extents = []
         for _ in range(12):
@@ -200,8 +239,13 @@ class Analysis:
             self.call_guarded(self.write_files)
         elif pattern == "forked":
             self.call_guarded(self.read_in_forks)
+        elif pattern == "hinted":
+            self.call_guarded(self.read_hinted_windows)
+        elif pattern == "records":
+            self.call_guarded(lambda: self.read_extents(self.list_small_extents(EVENTS_PATH, 8), 0))
         elif pattern in LARGE_PATTERNS:
-            self.call_guarded(lambda: self.read_extents(self.list_large_extents(pattern)))
+            compute_seconds = 0 if pattern == "pages" else 0.003
+            self.call_guarded(lambda: self.read_extents(self.list_large_extents(pattern), compute_seconds))
         else:
             for subject in SUBJECTS * (3 if pattern == "passes" else 1):
                 self.call_guarded(self.read_recording, subject, pattern)

@@ -1,9 +1,24 @@
 """Counts what a history covers, so that a check without violations can be judged."""
 
 from collections import Counter
+from itertools import pairwise
 
-from checker.history import Event
-from checker.promises.queries import has_completed_writes
+from checker.history import Event, select_events
+from checker.promises.queries import has_completed_writes, select_operations
+
+
+def count_forwarded_bytes(events: list[Event]) -> Counter:
+    """Add up the increases between consecutive samples. A restart resets a node's counter."""
+    faults, counts, loaded_faults = select_events(events, "fault"), Counter(), set()
+    for earlier, later in pairwise(select_events(events, "metrics")):
+        values = later["forwarded_bytes"]
+        byte_count = sum(max(values.get(url, 0) - old, 0) for url, old in earlier["forwarded_bytes"].items())
+        lines = {f["line"] for f in faults if f["start"] < earlier["start"] and later["end"] < f["end"]}
+        loaded_faults |= lines if byte_count else set()
+        counts["forwarded bytes"] += byte_count
+        counts["forwarded bytes during faults"] += byte_count if lines else 0
+        counts["faults with forwarded bytes"] = len(loaded_faults)
+    return counts
 
 
 def summarize_events(events: list[Event]) -> dict[str, dict[str, int]]:
@@ -37,7 +52,9 @@ def summarize_events(events: list[Event]) -> dict[str, dict[str, int]]:
                 faults[f"client {event['client']} {event['fault']}"] += 1
             coverage["operations"] += len(event["operations"])
             coverage["runs with sampled allocation"] += event["peak_allocated_bytes"] > 0
+            coverage["prefilled windows"] += sum(count for (count,) in select_operations(event, "resident"))
             coverage["runs with a disk tier"] += event["has_disk_tier"]
             for name, counts in report.get("predictors", {}).items():
                 prefetch[name] += counts["used_blocks"]
+    coverage.update(count_forwarded_bytes(events))
     return {name: dict(sorted(counter.items())) for name, counter in counters.items()}

@@ -10,7 +10,15 @@ from pathlib import Path
 
 import numpy as np
 
-from checker.analysis import CHANNEL_COUNT, FRAME_PATHS, FRAME_TABLE_PATH, IDENTITY_PATH, ROW_BYTES, SUBJECTS
+from checker.analysis import (
+    CHANNEL_COUNT,
+    EVENTS_PATH,
+    FRAME_PATHS,
+    FRAME_TABLE_PATH,
+    IDENTITY_PATH,
+    ROW_BYTES,
+    SUBJECTS,
+)
 
 CHUNK_BYTES = 4 << 20
 SMALL_FILE_COUNT = 200
@@ -69,6 +77,7 @@ def generate_tree(key: TreeKey) -> dict[str, File]:
     sizes = {f"small/{index % 5}/é {index}.txt": index * 37 % 2300 for index in range(SMALL_FILE_COUNT)}
     for index, subject in enumerate(SUBJECTS):
         sizes[f"{subject}/recording.bin"] = key.recording_bytes + index * 70001
+    sizes[EVENTS_PATH] = key.recording_bytes // 2 + 4321
     if key.dataset.startswith(LARGE_DATASET_PREFIX):
         sizes |= {f"channels/{index:02}.dat": key.recording_bytes // 12 for index in range(CHANNEL_COUNT)}
         sizes |= dict.fromkeys(FRAME_PATHS, key.recording_bytes // 1000)

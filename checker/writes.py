@@ -59,7 +59,7 @@ def apply_operation(name: str, root: Path, generator: random.Random) -> object:
     for parent, directory_names, file_names in os.walk(root):
         directories += [Path(parent, name) for name in directory_names]
         files += [Path(parent, name) for name in file_names if not name.endswith(("identity.txt", ".link"))]
-    large_files = [path for path in files if path.suffix == ".bin"]
+    large_files = [path for path in files if path.suffix in (".bin", ".csv")]
     large_share = (
         0.1 if name in ("rewrite", "write_unlinked") else 0.6
     )  # These two discard the file's content.

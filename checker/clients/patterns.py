@@ -2,7 +2,7 @@
 
 import random
 
-from checker.analysis import INTERFACES, LARGE_PATTERNS
+from checker.analysis import INTERFACES, LARGE_PATTERNS, MAPPED_PATTERNS
 from checker.load import Load
 from checker.runs import RunPlan
 
@@ -20,7 +20,7 @@ def run_patterns(load: Load, generator: random.Random) -> None:
         plans.append(
             RunPlan(
                 load.large_version,
-                generator.choice(INTERFACES),
+                "mmap" if pattern in MAPPED_PATTERNS else generator.choice(INTERFACES),
                 pattern,
                 seed=generator.randrange(1 << 30),  # A new command, which no trace predicts exactly.
                 swallows_errors=generator.random() < 0.5,

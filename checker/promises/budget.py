@@ -24,7 +24,7 @@ def count_distinct_bytes(run: Event) -> int:
     """Return a lower bound on the bytes of the distinct blocks of large files that the analysis received."""
     block_bytes = {}
     for path, offset, _, length, _ in select_operations(run, "read"):
-        if path.endswith(("recording.bin", ".dat")):
+        if path.endswith(("recording.bin", ".dat", ".csv")):
             for start in range(offset - offset % BLOCK_BYTES, offset + length, BLOCK_BYTES):
                 block_bytes[path, start] = min(BLOCK_BYTES, offset + length - start)
     return sum(block_bytes.values())
