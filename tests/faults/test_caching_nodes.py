@@ -1,5 +1,6 @@
 """Storage nodes that cache other nodes' chunks: what they accept, and the relay of a crowd's small reads."""
 
+import asyncio
 import hashlib
 import http.client
 import socket
@@ -10,7 +11,10 @@ import pytest
 from pinch.metadata.run_endpoints import CROWD_RUN_COUNT
 from pinch.model.chunk_request import IS_REDIRECTED, RangeRequest
 from pinch.model.digest import BLOCK_BYTES, create_chunk_reference, hash_blocks
-from pinch.transport.addresses import parse_address
+from pinch.model.placement import OWNER_PAIR, ClusterMap, StorageNode
+from pinch.model.relays import GROUP_SIZE
+from pinch.storage.remote_cache import RemoteCache
+from pinch.transport.addresses import format_address, parse_address
 from tests.support import runs
 from tests.support.cluster import Cluster
 from tests.support.faults import count_replicas, repeat_in_background
@@ -21,7 +25,8 @@ from tests.support.wire import Run, send_request
 SMALL_CLUSTER_COMMAND = """
 import runpy
 from pinch.agent import sharing
-sharing.MIN_NODE_COUNT_FOR_RELAYS = sharing.RELAY_GROUP_SIZE = 3
+from pinch.model import relays
+sharing.MIN_NODE_COUNT_FOR_RELAYS = relays.GROUP_SIZE = 3
 runpy.run_module("pinch", run_name="__main__")
 """
 
@@ -105,6 +110,29 @@ def test_cache_refuses_damaged_copies_and_reports_them(cluster, block_count, dam
         for node in run.cluster_map.get_read_nodes(chunk.digest):
             run.request_chunk(node.address, chunk)
     wait_until(lambda: count_replicas(cluster, version, [chunk]) == {2}, "the repair")
+
+
+@pytest.mark.parametrize("unreachable", ["parent", "replicas"])
+async def test_relay_fills_from_its_parent_or_else_from_a_replica(cluster, unreachable):
+    content = create_random_bytes(3 * BLOCK_BYTES - 5, 2)
+    chunk, version = (
+        create_chunk_reference(content),
+        await asyncio.to_thread(cluster.publish_files, {"file": content}),
+    )
+    with Run(cluster.config, version.label) as run, socket.socket() as refusing_socket:
+        refusing_socket.bind(("127.0.0.1", 0))
+        dead_node = StorageNode("dead", format_address(*refusing_socket.getsockname()))
+        replicas = run.cluster_map.get_read_nodes(chunk.digest)
+        [parent] = [node for node in run.cluster_map.nodes if node not in replicas]
+        nodes = [dead_node, *replicas] if unreachable == "parent" else [parent, dead_node, dead_node]
+        nodes += [dead_node] * (GROUP_SIZE - len(nodes)) + [StorageNode("child", "")]
+        cache = RemoteCache("child", cluster.config, lambda: ClusterMap(1, nodes, OWNER_PAIR.pack(1, 2)))
+        fills = [
+            cache.request_fill(RangeRequest(run.dataset_id, chunk.digest.hex(), index, 1, 1, False))
+            for index in range(3)
+        ]
+        for index, fill in enumerate(fills):
+            assert (await fill).data == hash_blocks(content) + content[index * BLOCK_BYTES :][:BLOCK_BYTES]
 
 
 def test_small_reads_of_a_crowd_are_relayed(cluster, tmp_path, monkeypatch):

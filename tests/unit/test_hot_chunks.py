@@ -19,6 +19,7 @@ from pinch.model.chunk_request import (
 )
 from pinch.model.digest import create_chunk_reference
 from pinch.model.placement import OWNER_PAIR, ClusterMap, StorageNode
+from pinch.model.relays import CHILD_GROUP_COUNT, GROUP_SIZE, find_parent
 from pinch.storage import hot_chunks
 from pinch.storage.hot_chunks import HOT_RUN_COUNT, IDLE_SECONDS, HotChunks
 
@@ -114,9 +115,18 @@ def test_a_crowded_run_sends_small_requests_through_one_group_of_nodes(monkeypat
 
     assert not list_relays({0}, 100)
     sharing.start_relaying(100)
-    assert len(list_relays({0}, 101)) == 16
+    assert len(list_relays({0}, 101)) == GROUP_SIZE
     assert not list_relays({0, 1, 2}, 101)
     assert not list_relays({0}, 200)
+
+
+def test_relays_form_a_shallow_tree():
+    cluster_map = ClusterMap(1, NODES, OWNER_PAIR.pack(998, 999))
+    holders = {node.address: find_parent(cluster_map, node.name, bytes(32)) for node in NODES}
+    parents = {address: holder.address for address, holder in holders.items() if holder}
+    assert len(NODES) - len(parents) == GROUP_SIZE
+    assert max(Counter(parents.values()).values()) == CHILD_GROUP_COUNT
+    assert not any(parents.get(parent) in parents for parent in parents.values())
 
 
 def test_no_replica_and_no_dead_node_is_a_cache():

@@ -19,6 +19,7 @@ from pinch.model.chunk_request import (
     RangeRequest,
     Redirect,
 )
+from pinch.model.relays import list_relays
 
 if TYPE_CHECKING:
     from pinch.agent.peer_server import PeerServer
@@ -34,11 +35,7 @@ RATE_WINDOW_SECONDS = 1
 MIN_HOLD_LIMIT_SECONDS = 2
 MAX_HOLD_SECONDS = 60
 HOLD_SHARE = 0.5  # Of the time that the worker's fetches take to replace its memory tier.
-# In a crowd, a run's small requests go through one group of caching nodes. A TLS handshake with each chunk's
-# replica would cost more than the blocks do (journal/hot-chunks.md).
-RELAY_GROUP_SIZE = 16
 MIN_NODE_COUNT_FOR_RELAYS = 96
-RELAY_COUNT = 2  # For one chunk. The second is for when the first fails, and is already connected.
 RELAY_SECONDS = 60
 
 
@@ -95,15 +92,7 @@ class Sharing:
             or not transfer.create_request().is_small
         ):
             return []
-        group_index = self._relay_group % (len(nodes) // RELAY_GROUP_SIZE)
-        digest = transfer.chunk.digest
-        return transfer.origin.cluster_map.list_caches(
-            [
-                group_index * RELAY_GROUP_SIZE + (digest[-1] + rank) % RELAY_GROUP_SIZE
-                for rank in range(RELAY_COUNT)
-            ],
-            digest,
-        )
+        return list_relays(transfer.origin.cluster_map, self._relay_group, transfer.chunk.digest)
 
     def record_fetch(self, block_count: int, now: float) -> None:
         decay = math.exp((self._rate_time - now) / RATE_WINDOW_SECONDS)

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import random
+import time
 from collections import OrderedDict
 from collections.abc import Callable
 from typing import NamedTuple
@@ -11,7 +12,7 @@ import msgspec
 
 from pinch.config import ClientConfig
 from pinch.errors import NotFoundError, UnavailableError
-from pinch.model.chunk_request import IS_WHOLE_CHUNK, RangeRequest
+from pinch.model.chunk_request import IS_REDIRECTED, IS_WHOLE_CHUNK, TOO_EARLY_STATUS, RangeRequest
 from pinch.model.digest import (
     BLOCK_BYTES,
     BLOCKS_PER_CHUNK,
@@ -23,8 +24,11 @@ from pinch.model.digest import (
     hash_blocks,
 )
 from pinch.model.placement import ClusterMap
+from pinch.model.relays import find_parent
+from pinch.model.token_bucket import TokenBucket
 from pinch.storage.chunk_store import HEADER, get_data_size, get_file_size
 from pinch.transport.connection import BufferedResponse, Connection, ResponseError
+from pinch.transport.sources import SourcePool
 from pinch.transport.tls import create_client_context
 
 MAX_CACHED_BLOCKS = 1024
@@ -32,6 +36,9 @@ MAX_FILLING_BLOCKS = 512
 LIFETIME_SECONDS = 30
 FILL_TIMEOUT_SECONDS = 5
 FAILURE_LIFETIME_SECONDS = 2
+# Runs that share no blocks would otherwise send all of their reads through the root of the relay tree.
+PARENT_BURST_FILLS = 128
+PARENT_FILLS_PER_SECOND = 4
 
 
 class CachedChunk(NamedTuple):
@@ -53,10 +60,15 @@ def _split_response(request: RangeRequest, body: bytes) -> CachedChunk:
 
 
 class RemoteCache:
-    def __init__(self, config: ClientConfig, get_cluster_map: Callable[[], ClusterMap]) -> None:
+    def __init__(
+        self, node_name: str, config: ClientConfig, get_cluster_map: Callable[[], ClusterMap]
+    ) -> None:
+        self._node_name = node_name
         self._token = config.token
         self._tls_context = create_client_context(config.ca_certificate)
         self._get_cluster_map = get_cluster_map
+        self._parents = SourcePool(self._tls_context)
+        self._parent_fills = TokenBucket(PARENT_BURST_FILLS, PARENT_FILLS_PER_SECOND)
         self._fills: OrderedDict[RangeRequest, asyncio.Task[CachedChunk | None]] = OrderedDict()
 
     def request_fill(self, request: RangeRequest) -> "asyncio.Task[CachedChunk | None]":
@@ -94,47 +106,75 @@ class RemoteCache:
 
     async def _fill_cache(self, key: RangeRequest) -> CachedChunk | None:
         cluster_map = self._get_cluster_map()
-        nodes = cluster_map.get_read_nodes(bytes.fromhex(key.digest_hex))[:2] if cluster_map.nodes else []
-        chunk = None
-        for node in random.sample(nodes, len(nodes)):
-            with contextlib.suppress(ResponseError, TimeoutError):
-                chunk = chunk or await self._fetch_blocks(node.address, key._replace(epoch=cluster_map.epoch))
+        request = key._replace(epoch=cluster_map.epoch)
+        chunk = await self._fetch_from_parent(cluster_map, request) if key.is_small else None
+        chunk = chunk or await self._fetch_from_replicas(cluster_map, request)
         lifetime_seconds = LIFETIME_SECONDS if chunk else FAILURE_LIFETIME_SECONDS
         asyncio.get_running_loop().call_later(lifetime_seconds, self._expire_fill, key)
         return chunk
 
-    async def _fetch_blocks(self, address: str, request: RangeRequest) -> CachedChunk | None:
-        """Return None if the replica's copy is damaged, having asked it to verify that copy."""
-        connection = Connection(address, self._tls_context)
+    async def _fetch_from_replicas(
+        self, cluster_map: ClusterMap, request: RangeRequest
+    ) -> CachedChunk | None:
+        nodes = cluster_map.get_read_nodes(bytes.fromhex(request.digest_hex))[:2] if cluster_map.nodes else []
+        for node in random.sample(nodes, len(nodes)):
+            connection = Connection(node.address, self._tls_context)
+            try:
+                with contextlib.suppress(ResponseError, TimeoutError):
+                    if chunk := await self._fetch_blocks(connection, request):
+                        return chunk
+            finally:
+                connection.close("closed")
+        return None
+
+    async def _fetch_from_parent(self, cluster_map: ClusterMap, request: RangeRequest) -> CachedChunk | None:
+        if not (holder := find_parent(cluster_map, self._node_name, bytes.fromhex(request.digest_hex))):
+            return None
+        parent, now = self._parents.get_source(holder.address), time.monotonic()
+        if parent.is_avoided(now) or not self._parent_fills.take_tokens(1, now):
+            return None
+        connection = self._parents.get_connection(parent)
+        try:
+            chunk = await self._fetch_blocks(connection, request._replace(sharing=IS_REDIRECTED))
+        except (ResponseError, TimeoutError):
+            parent.record_failure(time.monotonic())
+            if time.monotonic() - connection.last_activity > FILL_TIMEOUT_SECONDS / 2:
+                connection.close("timed out")
+            return None
+        parent.failure_count = 0
+        return chunk
+
+    async def _fetch_blocks(self, connection: Connection, request: RangeRequest) -> CachedChunk | None:
+        """Return None if the node's copy is damaged, having asked it to verify that copy."""
 
         async def send_request(method: str, target: str, message: bytes | None = None) -> bytes:
-            response = BufferedResponse(get_file_size(CHUNK_BYTES))
-            connection.send(method, target, self._token, message, response)
-            status, body = await asyncio.wait_for(response.future, FILL_TIMEOUT_SECONDS)
+            status = TOO_EARLY_STATUS
+            async with asyncio.timeout(FILL_TIMEOUT_SECONDS):
+                while status == TOO_EARLY_STATUS and not connection.is_closed:  # A parent has already waited.
+                    response = BufferedResponse(get_file_size(CHUNK_BYTES))
+                    connection.send(method, target, self._token, message, response)
+                    status, body = await response.future
             if status != 200:
                 raise ResponseError(f"status {status}")
             return body
 
-        try:
-            body = await send_request("GET", request.format_target())
-            table, data = chunk = _split_response(request, body)
-            digest, block_count = bytes.fromhex(request.digest_hex), len(table) // DIGEST_BYTES
-            size = request.first_block * BLOCK_BYTES + len(data)
-            # The digest covers the chunk's size, which only its last block reveals. Most are full.
-            if count_blocks(size) < block_count:
-                size = block_count * BLOCK_BYTES
-                if hash_block_table(size, table) != digest:
-                    last = request._replace(first_block=block_count - 1, block_count=1)
-                    size += len(await send_request("GET", last.format_target())) - len(table) - BLOCK_BYTES
-            if hash_block_table(size, table) == digest and table.startswith(
-                hash_blocks(data), request.first_block * DIGEST_BYTES
-            ):
-                return CachedChunk(b"", memoryview(body)) if request.is_small else chunk
-            message = msgspec.msgpack.encode([ChunkReference(digest, size)])
-            await send_request("POST", f"/v1/chunks/{request.dataset_id}/verify", message)
-            return None
-        finally:
-            connection.close("closed")
+        body = await send_request("GET", request.format_target())
+        table, data = chunk = _split_response(request, body)
+        digest, block_count = bytes.fromhex(request.digest_hex), len(table) // DIGEST_BYTES
+        size = request.first_block * BLOCK_BYTES + len(data)
+        # The digest covers the chunk's size, which only its last block reveals. Most are full.
+        if count_blocks(size) < block_count:
+            size = block_count * BLOCK_BYTES
+            if hash_block_table(size, table) != digest:
+                last = request._replace(first_block=block_count - 1, block_count=1)
+                size += len(await send_request("GET", last.format_target())) - len(table) - BLOCK_BYTES
+        if hash_block_table(size, table) == digest and table.startswith(
+            hash_blocks(data), request.first_block * DIGEST_BYTES
+        ):
+            return CachedChunk(b"", memoryview(body)) if request.is_small else chunk
+        message = msgspec.msgpack.encode([ChunkReference(digest, size)])
+        await send_request("POST", f"/v1/chunks/{request.dataset_id}/verify", message)
+        return None
 
     def _expire_fill(self, key: RangeRequest) -> None:
         if key in self._fills and self._fills[key].done():

@@ -62,7 +62,7 @@ async def serve_storage(settings: NodeSettings, data_directory: Path) -> None:
             verifier,
             reconciler.create_missing_error,
             HotChunks(lambda: fence.placement.cluster_map),
-            RemoteCache(settings.create_client_config(), lambda: fence.placement.cluster_map),
+            RemoteCache(settings.name, settings.create_client_config(), lambda: fence.placement.cluster_map),
             Forwarder(metadata.http.tls_context, lambda: fence.placement.cluster_map),
         )
         endpoints = ChunkEndpoints(store, reader, fence, reconciler.describe_group)
