@@ -8,11 +8,13 @@ import sys
 
 import pytest
 
+from pinch.errors import UnavailableError
 from pinch.metadata.run_endpoints import CROWD_RUN_COUNT
 from pinch.model.chunk_request import IS_REDIRECTED, RangeRequest
 from pinch.model.digest import BLOCK_BYTES, create_chunk_reference, hash_blocks
 from pinch.model.placement import OWNER_PAIR, ClusterMap, StorageNode
 from pinch.model.relays import GROUP_SIZE
+from pinch.storage import remote_cache
 from pinch.storage.remote_cache import RemoteCache
 from pinch.transport.addresses import format_address, parse_address
 from tests.support import runs
@@ -133,6 +135,17 @@ async def test_relay_fills_from_its_parent_or_else_from_a_replica(cluster, unrea
         ]
         for index, fill in enumerate(fills):
             assert (await fill).data == hash_blocks(content) + content[index * BLOCK_BYTES :][:BLOCK_BYTES]
+
+
+async def test_relay_that_misses_too_often_refuses_only_its_children(cluster, monkeypatch):
+    monkeypatch.setattr(remote_cache, "TREE_BURST_FILLS", 1)
+    monkeypatch.setattr(remote_cache, "TREE_FILLS_PER_SECOND", 1e-9)
+    cache = RemoteCache("parent", cluster.config, lambda: ClusterMap(1, [], b""))
+    first, second = (RangeRequest("0" * 32, "0" * 64, index, 1, 1, False) for index in range(2))
+    assert cache.request_fill(first, is_from_child=True) is cache.request_fill(first, is_from_child=True)
+    with pytest.raises(UnavailableError, match="misses too often"):
+        cache.request_fill(second, is_from_child=True)
+    assert await cache.request_fill(second) is None
 
 
 def test_small_reads_of_a_crowd_are_relayed(cluster, tmp_path, monkeypatch):

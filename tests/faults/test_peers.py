@@ -185,6 +185,7 @@ def test_another_node_caches_a_hot_chunk_for_authorized_readers(cluster, herd, t
     capability = herd.runs[0].capability
     [cache] = {node.address for node in herd.runs[0].cluster_map.nodes} - set(herd.replicas)
     request = herd.request._replace(sharing=IS_REDIRECTED)
+    assert send_range_request(cache, request, capability) in ((425, b""), (200, RESPONSE))
     wait_until(lambda: send_range_request(cache, request, capability) == (200, RESPONSE), "the cached chunk")
     small = request._replace(first_block=14, block_count=2)
     expected = (200, hash_blocks(CONTENT) + CONTENT[14 * BLOCK_BYTES :])

@@ -141,7 +141,7 @@ class ReadProtocol(asyncio.Protocol):
             return False
         if request.sharing == IS_REDIRECTED and reader.remote_cache is not None:
             reader.admit_response(request)
-            if (fill := reader.remote_cache.request_fill(request)).done():
+            if (fill := reader.request_fill(reader.remote_cache, entry.authorization, request)).done():
                 return self._start_cached_response(reader.remote_cache, request)
             self._is_waiting = self._is_fetching = True
             self._fill_wait = asyncio.create_task(self._wait_for_fill(reader.remote_cache, request, fill))
@@ -187,7 +187,7 @@ class ReadProtocol(asyncio.Protocol):
                 if request.replica_index is not None and reader.forwarder is not None:
                     entry.forwarding = self._start_forwarding(reader.forwarder, entry)
                 elif request.sharing == IS_REDIRECTED and reader.remote_cache is not None:
-                    reader.remote_cache.request_fill(request)
+                    reader.request_fill(reader.remote_cache, entry.authorization, request)
                 else:
                     reader.read_ahead(request)
 

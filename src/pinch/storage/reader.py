@@ -149,6 +149,11 @@ class ChunkReader:
     def authorize_request(self, authorization: str, request: RangeRequest) -> None:
         self._verifier.verify_header(authorization).require_dataset_id("read", request.dataset_id)
 
+    def request_fill(
+        self, cache: RemoteCache, authorization: str, request: RangeRequest
+    ) -> "asyncio.Task[CachedChunk | None]":
+        return cache.request_fill(request, self._verifier.verify_header(authorization).role == "node")
+
     def admit_request(self, authorization: str, request: RangeRequest) -> None:
         self.authorize_request(authorization, request)
         self.statistics.request_count += 1

@@ -37,8 +37,8 @@ LIFETIME_SECONDS = 30
 FILL_TIMEOUT_SECONDS = 5
 FAILURE_LIFETIME_SECONDS = 2
 # Runs that share no blocks would otherwise send all of their reads through the root of the relay tree.
-PARENT_BURST_FILLS = 128
-PARENT_FILLS_PER_SECOND = 4
+TREE_BURST_FILLS = 128
+TREE_FILLS_PER_SECOND = 2
 
 
 class CachedChunk(NamedTuple):
@@ -68,17 +68,19 @@ class RemoteCache:
         self._tls_context = create_client_context(config.ca_certificate)
         self._get_cluster_map = get_cluster_map
         self._parents = SourcePool(self._tls_context)
-        self._parent_fills = TokenBucket(PARENT_BURST_FILLS, PARENT_FILLS_PER_SECOND)
+        self._tree_fills = TokenBucket(TREE_BURST_FILLS, TREE_FILLS_PER_SECOND)
         self._fills: OrderedDict[RangeRequest, asyncio.Task[CachedChunk | None]] = OrderedDict()
 
-    def request_fill(self, request: RangeRequest) -> "asyncio.Task[CachedChunk | None]":
+    def request_fill(
+        self, request: RangeRequest, is_from_child: bool = False
+    ) -> "asyncio.Task[CachedChunk | None]":
         """Return the one fill that all readers of these blocks share.
 
         A small request is cached by itself, as its whole response. Any other caches the whole chunk.
         """
         key = RangeRequest(*request[:4], 0, False) if request.is_small else _widen_request(request)
         if key not in self._fills:
-            self._start_fill(key)
+            self._start_fill(key, is_from_child)
         self._fills.move_to_end(key)
         return self._fills[key]
 
@@ -90,24 +92,27 @@ class RemoteCache:
             raise NotFoundError(f"no replica sent chunk {request.digest_hex} to this cache")
         return chunk, _widen_request(request) if request.is_small else request
 
-    def _start_fill(self, key: RangeRequest) -> None:
+    def _start_fill(self, key: RangeRequest, is_from_child: bool) -> None:
         # A fill also holds a connection, so it counts as more than a small range.
         filling_blocks = sum(
             max(other.block_count, 4) for other, fill in self._fills.items() if not fill.done()
         )
         if filling_blocks >= MAX_FILLING_BLOCKS:
             raise UnavailableError(f"the node is busy: it is fetching {filling_blocks} blocks to cache")
-        self._fills[key] = asyncio.create_task(self._fill_cache(key))
+        uses_tree = key.is_small and self._tree_fills.take_tokens(1, time.monotonic())
+        if is_from_child and not uses_tree:
+            raise UnavailableError("the node is busy: it misses too often to fill other caches")
+        self._fills[key] = asyncio.create_task(self._fill_cache(key, uses_tree))
         cached_blocks = sum(max(other.block_count, 1) for other in self._fills)
         while cached_blocks > MAX_CACHED_BLOCKS:
             oldest, fill = self._fills.popitem(last=False)
             cached_blocks -= max(oldest.block_count, 1)
             fill.cancel()
 
-    async def _fill_cache(self, key: RangeRequest) -> CachedChunk | None:
+    async def _fill_cache(self, key: RangeRequest, uses_tree: bool) -> CachedChunk | None:
         cluster_map = self._get_cluster_map()
         request = key._replace(epoch=cluster_map.epoch)
-        chunk = await self._fetch_from_parent(cluster_map, request) if key.is_small else None
+        chunk = await self._fetch_from_parent(cluster_map, request) if uses_tree else None
         chunk = chunk or await self._fetch_from_replicas(cluster_map, request)
         lifetime_seconds = LIFETIME_SECONDS if chunk else FAILURE_LIFETIME_SECONDS
         asyncio.get_running_loop().call_later(lifetime_seconds, self._expire_fill, key)
@@ -130,8 +135,7 @@ class RemoteCache:
     async def _fetch_from_parent(self, cluster_map: ClusterMap, request: RangeRequest) -> CachedChunk | None:
         if not (holder := find_parent(cluster_map, self._node_name, bytes.fromhex(request.digest_hex))):
             return None
-        parent, now = self._parents.get_source(holder.address), time.monotonic()
-        if parent.is_avoided(now) or not self._parent_fills.take_tokens(1, now):
+        if (parent := self._parents.get_source(holder.address)).is_avoided(time.monotonic()):
             return None
         connection = self._parents.get_connection(parent)
         try:
