@@ -96,6 +96,16 @@ def test_a_plain_zarr_array_is_not_its_own_index(directory):
     assert not simulation.is_started
 
 
+def test_a_sharded_zarr_array_is_not_its_own_index(directory):
+    data_directory, reads = create_workload("zarr_trials.sharded", directory)
+    target = reads[-1].path.partition(b"/c/")[0]
+    simulation = IndexSimulation(data_directory)
+    result = simulation.run([read for read in reads if read.path.startswith(target + b"/")])
+    assert result.miss_count > 20
+    assert simulation.is_started
+    assert "index" not in result.statistics
+
+
 def test_forecasts_are_ignored_while_most_of_their_blocks_go_unused(directory):
     data_directory, reads = create_workload("spikes.units", directory)
     simulation = IndexSimulation(data_directory)

@@ -93,8 +93,8 @@ class Ensemble:
     def observe_same_blocks(self, offset: int, length: int, stream: int) -> None:
         """See a read of the same blocks as the last. Small rows and page faults are mostly such reads."""
         self.index.observe_same_blocks(offset, length, stream)
-        runs = self._context.runs
-        runs.add_visit(runs.visits[0].file, offset, length, stream)
+        if visits := self._context.runs.visits:
+            self._context.runs.add_visit(visits[0].file, offset, length, stream)
 
     def _choose_predictors(self, access: Access, matched_plans: list[Plan]) -> list[Predictor]:
         """The density of reads predicts nothing while they are random, or while an index explains them."""
