@@ -52,8 +52,12 @@ class RegionPredictor:
             context.runs.current.access_count > 1
             or context.scheduler.was_read_cached
             or is_covered(matched_plans, Priority.REGION)
-            or context.has_confident_plan()
         ):
+            return
+        if context.has_confident_plan():
+            for plan in matched_plans:
+                if plan.prediction.source == "stream":
+                    context.scheduler.cancel_plan(plan)
             return
         chunk.run_count += 1
         if not context.scheduler.was_read_absent:
