@@ -54,6 +54,7 @@ def summarize_events(events: list[Event]) -> dict[str, dict[str, int]]:
             coverage["runs with sampled allocation"] += event["peak_allocated_bytes"] > 0
             coverage["prefilled windows"] += sum(count for (count,) in select_operations(event, "resident"))
             coverage["runs with a disk tier"] += event["has_disk_tier"]
+            coverage["runs with a failed predictor"] += "a predictor failed" in event["stderr"]
             for name, counts in report.get("predictors", {}).items():
                 prefetch[name] += counts["used_blocks"]
     coverage.update(count_forwarded_bytes(events))
