@@ -1,6 +1,7 @@
 """Promise 4: the cache stays within its budget, and nothing is fetched silently."""
 
 import re
+from collections import Counter
 
 from checker.history import Event, select_events
 from checker.promises.queries import Violations, get_pinned_version, select_operations, was_killed
@@ -22,12 +23,13 @@ def check_budget(events: list[Event]) -> Violations:
 
 def count_distinct_bytes(run: Event) -> int:
     """Return a lower bound on the bytes of the distinct blocks of large files that the analysis received."""
-    block_bytes = {}
+    blocks, ends = set(), Counter()  # A block is full if a later byte of its file was read.
     for path, offset, _, length, _ in select_operations(run, "read"):
-        if path.endswith(("recording.bin", ".dat", ".csv")):
-            for start in range(offset - offset % BLOCK_BYTES, offset + length, BLOCK_BYTES):
-                block_bytes[path, start] = min(BLOCK_BYTES, offset + length - start)
-    return sum(block_bytes.values())
+        if length and path.endswith(("recording.bin", ".dat", ".csv")):
+            starts = range(offset - offset % BLOCK_BYTES, offset + length, BLOCK_BYTES)
+            blocks.update((path, start) for start in starts)
+            ends[path] = max(ends[path], offset + length)
+    return sum(min(BLOCK_BYTES, ends[path] - start) for path, start in blocks)
 
 
 def check_fetch_limit(events: list[Event]) -> Violations:
