@@ -9,6 +9,7 @@ from checker.load import Load
 from checker.runs import RunPlan
 
 SHARING_MODES = ("all", "caches", "peers")
+HERD_PATTERNS = ("sequential", "strided")  # Among 96 nodes or more, relays serve a crowd's small reads.
 MEMBER_FAULTS = ("launcher", "child", "pause", "pause", "memory_cache", "memory_cache")
 
 
@@ -24,7 +25,7 @@ def run_herd(load: Load, generator: random.Random) -> None:
     plans = [
         replace(
             plan,
-            pattern="passes" if fault else "sequential",
+            pattern="passes" if fault else HERD_PATTERNS[period_index % 2],
             interface=generator.choice(INTERFACES),
             swallows_errors=generator.random() < 0.5,
             budget_bytes=generator.choice([16, 48]) << 20,
