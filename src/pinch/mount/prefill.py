@@ -15,6 +15,7 @@ from itertools import islice
 from time import monotonic
 from typing import NamedTuple
 
+from pinch.agent.resources import count_usable_cpus
 from pinch.client.reader import VersionReader
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.manifest import File
@@ -70,6 +71,7 @@ class Prefill:
         self._reader, self._threads, self._readahead = reader, threads, readahead
         self._locate_range, self._add_run = locate_range, add_run
         self._lock = threading.Lock()  # Never waited for, since its holder may wait for the server.
+        self._has_second_cpu = count_usable_cpus() >= 2  # On one, the work is more than the faults were.
         self._target: Target | None = None
         self._credit = MIN_CREDIT
         self._progress_time = self._search_time = -math.inf
@@ -94,7 +96,8 @@ class Prefill:
 
     def observe_fault(self, node_id: int, offset: int, thread_id: int) -> None:
         """See a fault that starts a run. `advance` handles it, after the reply."""
-        self._fault, self.due_time = (node_id, offset, thread_id), 0
+        if self._has_second_cpu:
+            self._fault, self.due_time = (node_id, offset, thread_id), 0
 
     def advance(self) -> None:
         """Follow the reader, and fill at most one window. This never waits for data."""
