@@ -229,9 +229,10 @@ class Prefill:
             if not (file and path and window.content and self._reader.peek_into(file, start, window.content)):
                 return False
         target.windows.append(window)
+        if window.content and not self._readahead.request_pages(target.node_id, path, start, end):
+            target.windows.pop()
+            return False
         target.position = window.end - 1
-        if window.content:
-            self._readahead.request_pages(target.node_id, path, start, end)
         return True
 
 

@@ -44,10 +44,13 @@ class Readahead:
         self._advice_lock = threading.Lock()
         self._opener: socket.socket | None = None
 
-    def request_pages(self, node_id: int, path: bytes, start: int, end: int) -> None:
-        """Make the kernel request the absent pages of a range, if the file can be opened."""
+    def request_pages(self, node_id: int, path: bytes, start: int, end: int) -> bool:
+        """Make the kernel request the absent pages of a range. Return False if that is not possible now."""
         if file := self._get_file(node_id, path):
-            self._threads.run_watched(lambda: self._advise_kernel(file, start, end, os.POSIX_FADV_WILLNEED))
+            return self._threads.run_watched(
+                lambda: self._advise_kernel(file, start, end, os.POSIX_FADV_WILLNEED)
+            )
+        return False
 
     def drop_pages(self, node_id: int, path: bytes, start: int, end: int) -> None:
         """Remove the pages of a range that are not mapped, unless one is dirty: writeback could block."""
@@ -70,18 +73,19 @@ class Readahead:
             file.is_used = True
         return file
 
-    def _advise_kernel(self, file: OpenFile, start: int, end: int, advice: int) -> None:
+    def _advise_kernel(self, file: OpenFile, start: int, end: int, advice: int) -> bool:
         """This blocks while the kernel's queue of background requests is full.
 
         The caller's own request may be in that queue, so only one thread at a time may wait for it.
         """
-        if self._advice_lock.acquire(blocking=False):
-            for offset in range(start, end, MAX_ADVICE_BYTES):
-                if (descriptor := file.descriptor) is not None:
-                    length = min(end - offset, MAX_ADVICE_BYTES)
-                    with contextlib.suppress(OSError):  # The descriptor has just been closed.
-                        os.posix_fadvise(descriptor, offset, length, advice)
-            self._advice_lock.release()
+        if not self._advice_lock.acquire(blocking=False):
+            return False
+        for offset in range(start, end, MAX_ADVICE_BYTES):
+            if (descriptor := file.descriptor) is not None:
+                with contextlib.suppress(OSError):  # The descriptor has just been closed.
+                    os.posix_fadvise(descriptor, offset, min(end - offset, MAX_ADVICE_BYTES), advice)
+        self._advice_lock.release()
+        return file.descriptor is not None
 
     def _add_file(self, node_id: int, path: bytes) -> OpenFile | None:
         """Return None during another thread's call: if all threads waited, none would answer its OPEN."""
