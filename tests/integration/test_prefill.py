@@ -67,3 +67,23 @@ def test_predicted_windows_are_filled_and_only_the_read_ones_are_recorded(cluste
     windows = json.loads(outcome.stdout)
     assert all(CONTENT.startswith(bytes.fromhex(content), int(offset)) for offset, content in windows.items())
     assert outcome.report["distinct_bytes_read"] == len(windows) * BLOCK_BYTES
+
+
+LIMITED_CODE = f"""
+    import mmap, os, random, time
+    import pinch
+    mapping = mmap.mmap(os.open(os.environ["PINCH_DATA"] + "/data.bin", os.O_RDONLY), 0, prot=mmap.PROT_READ)
+    offsets = random.Random(1).sample(range(0, len(mapping), 3 * {BLOCK_BYTES}), {WINDOW_COUNT})
+    pinch.open().prefetch([("data.bin", offset, 12_000) for offset in offsets])
+    for offset in offsets:
+        print(len(mapping[offset : offset + 12_000]), flush=True)
+        time.sleep(0.005)
+"""
+
+
+def test_a_predicted_reader_of_a_mapping_stops_at_the_fetch_limit(cluster, tmp_path):
+    version = cluster.publish_files({"data.bin": CONTENT})
+    options = ["--cache-budget", "8MiB", "--max-fetch", str(150 * BLOCK_BYTES), "--stall-timeout", "1"]
+    outcome = Analysis(cluster, version.label, LIMITED_CODE, tmp_path, options).finish(69)
+    assert len(outcome.stdout.split()) == 150
+    assert outcome.report["distinct_bytes_read"] == 150 * BLOCK_BYTES

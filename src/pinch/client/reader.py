@@ -98,11 +98,14 @@ class AgentClient:
     ) -> Result | None:
         result = self.arena.copy_range(file_id, offset, length, copy)
         if result is not None:
-            state = self.get_thread_state()
-            stream = stream or state.stream
-            if state.log is None or not state.log.append(time.monotonic(), file_id, offset, length, stream):
-                state.channel.send(Read(file_id, offset, length, stream, time.monotonic()))
+            self.log_read(file_id, offset, length, stream)
         return result
+
+    def log_read(self, file_id: int, offset: int, length: int, stream: int) -> None:
+        state = self.get_thread_state()
+        stream = stream or state.stream
+        if state.log is None or not state.log.append(time.monotonic(), file_id, offset, length, stream):
+            state.channel.send(Read(file_id, offset, length, stream, time.monotonic()))
 
     def read_piece(
         self, file_id: int, offset: int, length: int, copy: Callable[[list[memoryview]], Result], stream: int
@@ -206,8 +209,8 @@ class VersionReader:
         )
 
     def record_read(self, file: File, offset: int, length: int, stream: int) -> None:
-        """Record an access to bytes that came from `peek_into`, if they are still cached."""
-        self.client.read_cached_piece(self._file_id_base + file.ordinal, offset, length, len, stream)
+        """Record an access to bytes that came from `peek_into`."""
+        self.client.log_read(self._file_id_base + file.ordinal, offset, length, stream)
 
     def iterate_predicted_reads(self, file: File, offset: int) -> Iterator[tuple[int, int]]:
         """Yield the offset and length of the reads of `file` that the agent expects after `offset`'s."""

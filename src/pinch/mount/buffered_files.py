@@ -8,7 +8,7 @@ import threading
 from collections import deque
 
 from pinch.model.manifest import File
-from pinch.mount.readahead import Readahead
+from pinch.mount.readahead import Readahead, can_drop_pages
 
 # Parsers, decompressors and databases read these 4 to 8 KiB at a time.
 SUFFIXES = tuple(
@@ -23,7 +23,7 @@ MAX_CACHED_BYTES = 8 << 20
 
 
 def is_buffered(file: File) -> bool:
-    return file.entry.size >= MIN_FILE_BYTES and file.path.lower().endswith(SUFFIXES)
+    return file.entry.size >= MIN_FILE_BYTES and file.path.lower().endswith(SUFFIXES) and can_drop_pages()
 
 
 class PageLimit:

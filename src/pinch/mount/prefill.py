@@ -20,7 +20,7 @@ from pinch.client.reader import VersionReader
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.manifest import File
 from pinch.mount.mappings import Mapping, find_mapping
-from pinch.mount.readahead import Readahead
+from pinch.mount.readahead import Readahead, can_drop_pages
 from pinch.mount.threads import LeaderPool
 
 MAX_READ_BYTES = 1 << 20
@@ -31,8 +31,10 @@ MAX_UNEXPECTED_COUNT = 2  # Of faults in a row that count as insertions into the
 MIN_CREDIT, MAX_CREDIT, ERROR_PENALTY, OBSERVED_COUNT = -16, 12, 2, 3
 # The page table is read after this share of the time since the reader's last progress.
 INTERVAL_SHARE = 1 / 4
-MIN_INTERVAL_SECONDS = 0.002
-MAX_FOLLOW_SECONDS = 10  # After this long without progress, only a fault starts the next read of it.
+MIN_INTERVAL_SECONDS, MAX_INTERVAL_SECONDS = 0.002, 0.02
+MAX_FOLLOW_SECONDS = 10  # After this long without progress, the filled windows are dropped.
+# The agent cannot stall the read of a filled window, so there is none this close to --max-fetch.
+LIMIT_MARGIN_BYTES = 32 << 20
 SEARCH_INTERVAL_SECONDS = 0.25  # A search for a mapping takes about 1 ms.
 RETRY_SECONDS = 0.1  # For a call of `advance` that fails, or finds another in progress.
 MAX_IDLE_SECONDS = 0.05  # After this long without progress, a fault elsewhere may replace the mapping.
@@ -71,7 +73,8 @@ class Prefill:
         self._reader, self._threads, self._readahead = reader, threads, readahead
         self._locate_range, self._add_run = locate_range, add_run
         self._lock = threading.Lock()  # Never waited for, since its holder may wait for the server.
-        self._has_second_cpu = count_usable_cpus() >= 2  # On one, the work is more than the faults were.
+        # On one CPU, the work takes longer than the faults that it saves.
+        self._is_enabled = count_usable_cpus() >= 2 and can_drop_pages()
         self._target: Target | None = None
         self._credit = MIN_CREDIT
         self._progress_time = self._search_time = -math.inf
@@ -87,7 +90,7 @@ class Prefill:
 
     def record_reads(self) -> None:
         """Call this before a fault is recorded, so that the accesses stay in order."""
-        if self._is_following() and self._lock.acquire(blocking=False):
+        if self._target and self._credit > 0 and self._lock.acquire(blocking=False):
             try:
                 if self._target:
                     self._retire_windows(self._target, includes_current=True)
@@ -96,7 +99,7 @@ class Prefill:
 
     def observe_fault(self, node_id: int, offset: int, thread_id: int) -> None:
         """See a fault that starts a run. `advance` handles it, after the reply."""
-        if self._has_second_cpu:
+        if self._is_enabled:
             self._fault, self.due_time = (node_id, offset, thread_id), 0
 
     def advance(self) -> None:
@@ -112,18 +115,27 @@ class Prefill:
                 if self._target and self._target.mapping.has_exited:
                     self._target.mapping.close()
                     self._target, self._credit = None, MIN_CREDIT
-                if self._target and self._add_window(self._target):
+                target = self._target
+                if target and not self._may_fill() and any(window.content for window in target.windows):
+                    self._retire_windows(target, includes_current=True)
+                    self._drop_windows(target, len(target.windows))
+                if target and self._add_window(target):
                     self.due_time = 0
-                elif self._is_following():
-                    idle_seconds = monotonic() - self._progress_time
-                    self.due_time = monotonic() + max(idle_seconds * INTERVAL_SHARE, MIN_INTERVAL_SECONDS)
+                elif self._may_fill() or (target and any(window.content for window in target.windows)):
+                    interval = (monotonic() - self._progress_time) * INTERVAL_SHARE
+                    self.due_time = monotonic() + min(
+                        max(interval, MIN_INTERVAL_SECONDS), MAX_INTERVAL_SECONDS
+                    )
                 elif not self._fault:
                     self.due_time = math.inf
             finally:
                 self._lock.release()
 
-    def _is_following(self) -> bool:
-        return self._credit > 0 and monotonic() < self._progress_time + MAX_FOLLOW_SECONDS
+    def _may_fill(self) -> bool:
+        if self._credit <= 0 or monotonic() > self._progress_time + MAX_FOLLOW_SECONDS:
+            return False
+        read_bytes, max_fetch_bytes = self._reader.client.arena.fetch_counters
+        return max_fetch_bytes >= min(read_bytes + LIMIT_MARGIN_BYTES, self._reader.version.size)
 
     def _follow_fault(self, node_id: int, offset: int, thread_id: int) -> None:
         target, now = self._target, monotonic()
@@ -201,6 +213,9 @@ class Prefill:
             for match in re.finditer(rb"\0+", target.mapping.read_mapped_pages(start, end)):
                 first, last = (start + index * mmap.PAGESIZE for index in match.span())
                 self._readahead.drop_pages(target.node_id, path, first, last)
+                counts = self._readahead.count_pages(target.node_id, path, first, last)
+                if counts is None or counts.cached:  # Another process may have mapped them.
+                    self._reader.record_read(target.file, first, min(last, end) - first, target.thread_id)
 
     def _add_window(self, target: Target) -> bool:
         windows, mapping = target.windows, target.mapping
@@ -224,7 +239,7 @@ class Prefill:
         """Fill up to the end of a block, which adds no block to the access. Return False on a miss."""
         start, end = window.start, window.end + -window.end % BLOCK_BYTES
         file, path, end = self._locate_range(target.node_id, start, end)
-        if self._credit > 0:
+        if self._may_fill():
             window = window._replace(content=memoryview(bytearray(max(end - start, 0))))
             if not (file and path and window.content and self._reader.peek_into(file, start, window.content)):
                 return False

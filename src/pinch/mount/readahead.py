@@ -6,6 +6,8 @@ pages that it lacks. Unlike FUSE_NOTIFY_STORE, that never replaces a page and ne
 
 import contextlib
 import ctypes
+import errno
+import functools
 import os
 import socket
 import threading
@@ -139,3 +141,10 @@ class Readahead:
                     file.is_used = False
                 if not self._files:
                     return
+
+
+@functools.cache
+def can_drop_pages() -> bool:
+    """That needs cachestat, which the seccomp profiles of some containers refuse."""
+    libc.syscall(SYS_CACHESTAT, -1, None, None, 0)
+    return ctypes.get_errno() == errno.EBADF
