@@ -8,6 +8,7 @@ import sys
 
 import pytest
 
+from pinch.agent.identity import create_trace_query
 from pinch.errors import UnavailableError
 from pinch.metadata.run_endpoints import CROWD_RUN_COUNT
 from pinch.model.chunk_request import IS_REDIRECTED, RangeRequest
@@ -166,12 +167,18 @@ def test_small_reads_of_a_crowd_are_relayed(cluster, tmp_path, monkeypatch):
         )
         return outcome.report["bytes_from_caches"]
 
-    def admit_crowd():
+    def admit_crowd(*arguments):
+        query = create_trace_query(
+            [sys.executable, str(runs.write_script(crowd_directory, code)), *arguments]
+        )
         for _ in range(CROWD_RUN_COUNT):
-            with Run(cluster.config, label):
+            with Run(cluster.config, label, query):
                 pass
 
-    assert count_relayed_bytes() == 0
+    (crowd_directory := tmp_path / "crowd").mkdir()
+    admit_crowd("other")
+    with repeat_in_background(lambda: admit_crowd("other")):
+        assert count_relayed_bytes() == 0
     admit_crowd()
     with repeat_in_background(admit_crowd):
         assert count_relayed_bytes() > 0

@@ -19,7 +19,8 @@ from pinch.transport.server import DATASET_ID, RUN_ID, create_response, get_clai
 from pinch.transport.tokens import Claims, TokenSigner
 
 TRACE_SEARCH_TIMEOUT_SECONDS = 2
-# A dataset is crowded once this replica has admitted this many runs on it within the time.
+# A crowd is this many runs of one command on one dataset, admitted by this replica within the time. Runs with
+# other arguments may share no blocks, and relays would then only delay them (journal/hot-chunks.md).
 CROWD_RUN_COUNT = 16
 CROWD_SECONDS = 5
 
@@ -39,7 +40,7 @@ class RunEndpoints:
         self._traces = traces
         self._signer = signer
         self._queue = AdmissionQueue()
-        self._recent_runs: deque[tuple[str, float]] = deque(maxlen=8 * CROWD_RUN_COUNT)
+        self._recent_runs: deque[tuple[tuple[str, bytes], float]] = deque(maxlen=8 * CROWD_RUN_COUNT)
 
     def get_routes(self) -> list[web.RouteDef]:
         return [
@@ -69,16 +70,14 @@ class RunEndpoints:
                     traces = await self._traces.search_traces(dataset_id, admission.trace_query)
         capability = self._signer.create_capability("read", dataset_id, admission.run_id, holder=claims)
         cluster_map = self._fence.placement.cluster_map
-        return Admission(
-            record.version, capability, cluster_map, root_page, traces, self._detect_crowd(dataset_id)
-        )
+        query = admission.trace_query
+        is_crowded = query is not None and self._detect_crowd((dataset_id, query.command_key))
+        return Admission(record.version, capability, cluster_map, root_page, traces, is_crowded)
 
-    def _detect_crowd(self, dataset_id: str) -> bool:
+    def _detect_crowd(self, key: tuple[str, bytes]) -> bool:
         now = time.monotonic()
-        self._recent_runs.append((dataset_id, now))
-        run_count = sum(
-            other == dataset_id and now - start < CROWD_SECONDS for other, start in self._recent_runs
-        )
+        self._recent_runs.append((key, now))
+        run_count = sum(other == key and now - start < CROWD_SECONDS for other, start in self._recent_runs)
         return run_count >= CROWD_RUN_COUNT
 
     async def _renew_run(self, request: web.Request) -> web.Response:

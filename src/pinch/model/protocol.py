@@ -108,7 +108,7 @@ class Admission(msgspec.Struct, frozen=True):
     cluster_map: ClusterMap
     root_page: bytes
     traces: list[TraceSummary]  # Best match first; among equal matches, complete traces first.
-    is_crowded: bool = False  # Many runs are starting on this dataset.
+    is_crowded: bool = False  # Many runs of this command are starting on this dataset.
 
 
 class Renewal(msgspec.Struct, frozen=True):
