@@ -42,7 +42,9 @@ Two options failed. Requiring long steps in both directions missed tables that c
 the history of `collection` at each predicted read did not keep it from fetching 1,300 blocks beside `grid`; a limit on
 the predicted share did.
 
-## First runs that still stall
+## First runs that still stalled
+
+[passes.md](passes.md) continues with all but the first.
 
 | Analysis | Stall s | Cause |
 |---|---|---|
