@@ -51,6 +51,7 @@ when the change was made, on top of the earlier ones.
 | Wasteful traces put replay plans on probation: another seed | 1.51 times the bytes without a trace | 1.14 |
 | A proven pattern cancels `stream`: `channel_epochs` | 2,561 blocks | 2,261; no gain when measured |
 | The first window of a loop over files is 64 blocks instead of 96: `nwb_psth`; `pynapple_psth` | 1.11; 1.83 times a chunk LRU | below 1.1; 1.75 |
+| A wasteful `transfer` plan is cancelled: its prefetched blocks in `cell_cutouts.subject` (measured) | 189 to 894 | 126 to 333 |
 | The children of an HDF5 group's B-tree node are prefetched: `visititems` over 4,000 groups (measured, three times) | 1.83 to 1.90 | 0.91 to 1.07; no gain for `trial_groups` |
 
 The leaves of an HDF5 chunk table are now requested together, after a table of 23,000 chunks took 1.9 s to load with 0.2 s of CPU.

@@ -118,6 +118,13 @@ class TransferPredictor:
         ] = {}  # By source, the loop's depth and its directory's kind.
 
     def observe(self, access: Access, matched_plans: list[Plan]) -> None:
+        scheduler = self._context.scheduler
+        for plan in matched_plans:
+            # Popular chunks keep confirming another subject's order.
+            if plan.prediction.source == "transfer" and scheduler.is_wasteful(
+                "transfer", 1, STRUCTURE_BLOCKS
+            ):
+                scheduler.cancel_plan(plan)
         is_seen = access.file.ordinal in self._seen_ordinals
         touch_entry(self._seen_ordinals, access.file.ordinal, lambda: None, MAX_FILE_COUNT)
         has_new_trace = self._arrival_count != self._context.traces.arrival_count
