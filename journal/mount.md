@@ -85,7 +85,102 @@ What went wrong on the way:
 
 The 4,100 faults of a run now cost about 0.8 s: `posix_fadvise` with reclaim 0.2, waking the reader 0.24, replies 0.15, the copy
 from the cache 0.08, and other Python 0.13. Filling the *next* window while the analysis computes, all but its first page,
-would remove about half. That needs the agent to publish its predictions to the server, and was not built.
+was estimated to remove about half. The next section has what was built.
+
+## Filling predicted windows
+
+The agent copies the next 160 entries of the plan that the reader follows into the arena (`ipc/predicted_reads.py`). The difficulty
+is the trace: a window that is in the page cache causes no request, so the server does not learn that it was read.
+
+All figures are measured over the emulated `wan` link on a busy machine (load 40 to 130), with the worker on 4 CPUs of its own and the
+machine-wide test for polling forced to "idle". *Wait* is the time for which the analysis was off its CPU, without stalls.
+
+| Way to see the read, in a first run of `spike_waveforms` | Faults | Wait s | Kept |
+| --- | --- | --- | --- |
+| No filling | 4,000 | 0.55 to 0.73 | |
+| Leave the window's first page absent | 3,770 | 0.57 to 0.76 | No |
+| **Fill it all, and read `/proc/TID/pagemap` every 2 ms** | 170 to 300 | 0.04 to 0.11 | Yes |
+
+The estimate of a half was wrong. A fault that needed no `posix_fadvise` still took the server 84 µs against 99, because Python is
+cold after 1 ms of polling (58 µs for a path that takes under 10 when warm), and the reader still had to sleep and be woken. That
+version was never committed. `POSIX_FADV_DONTNEED` followed by `cachestat` also shows whether pages are mapped, but each such call
+drains every CPU's LRU lists, which took 0.1 to 2 ms. It is used only for windows that the page table shows as unread.
+
+Three alternating passes, each from a cluster without traces:
+
+| Run | Wall s, before | After | Stall s, before | After | Fetched MB, before | After |
+| --- | --- | --- | --- | --- | --- | --- |
+| `first` | 5.5 to 5.8 | 4.4 to 5.1 | 0.75 to 0.84 | 0.76 to 0.92 | 435 to 440 | 422 to 426 |
+| `parameter` | 4.3 to 4.8 | 4.0 to 4.2 | 0.61 to 0.69 | 0.60 to 0.72 | 364 to 372 | 345 to 367 |
+| `version` | 5.3 | 4.6 to 4.8 | 0.71 to 0.83 | 0.63 to 0.71 | 417 to 418 | 392 to 398 |
+
+*After* is 1b63add, which also has other changes to the agent. With this change alone, `first` took 4.7 to 5.1 s against 5.6 to 5.8.
+
+On 2 CPUs a rerun took 4.0 to 4.5 s against 5.1 to 6.2. On one it took 7.0 to 7.8 against 5.0 to 7.0, so it is off there. Reruns have
+5 to 13 misses against 5, and fetch up to 9% more. The guess is that reads which the page cache serves differ more between runs.
+
+What went wrong on the way:
+
+- Recording the predicted start rounded up to a page left the true first page, and sometimes its block, out of the trace. Reruns then
+  made up to 2,700 faults. The fill now starts a page earlier, and the rounding stays within the block. Rounding down was not tried: index
+  inference would fit its next window to its own predictions.
+- Dropping all windows at each unpredicted fault left 2,600 faults on the curated version, where 8% of the reads are insertions. Two in a row
+  are now tolerated, which leaves about 400.
+- A fault that overtook the fill recorded its window twice: 30% more bytes read in the report.
+- Scanning the page table from the first window on lost reads, since the reader ran during the scan and seemed to skip. A table that the
+  agent shifted during a search made the position jump. The first guess for that one, reclaim of the filled pages, was wrong.
+- A filled window was not counted if its block had left the cache, so a reader passed `--max-fetch` by 0.5 MB in 5 of 15 runs.
+
+## Small reads
+
+A small hit takes 35 to 50 µs, of which the server's Python is 3 to 7, so only fewer requests help. The kernel fixes direct I/O for
+a file at `OPEN`, before any read. Under the page cache the server sees pages and not the read's length, which costs the predictors their
+exact offsets, and a scan runs at about 0.6 GB/s. So the suffix chooses, and only for formats that are seldom read otherwise. Seconds inside
+the analysis, three alternating runs with traces, as above:
+
+| Scan | Local | Direct I/O | Page cache |
+| --- | --- | --- | --- |
+| SQLite, 40,645 pages | 0.10 to 0.18 | 2.3 to 2.8 | 0.68 to 0.78 |
+| `csv.reader`, 53 MB | 0.75 to 0.80 | 1.1 to 1.4 | 0.78 to 0.86 |
+| `gzip`, 25 MB | 0.35 to 0.41 | 0.68 to 0.80 | 0.51 to 0.57 |
+| `tarfile`, 10,000 members | 0.43 to 0.47 | 1.4 to 1.5 | 0.73 to 0.87 |
+
+Random SQLite lookups took 0.9 to 1.0 s against 0.8 to 0.9, and one large read of the CSV file 0.49 to 0.53 against 0.37 to 0.46. First
+runs of the scans stall up to 0.3 s more, since the reader is faster.
+
+| Not built | Why |
+| --- | --- |
+| The page cache for HDF5 and TIFF (29,000 metadata reads: 2.1 s against 0.7; 5,000 small pages: 1.8 against 0.7) | The same suffixes mostly mean large reads |
+| Choosing from the reads of an earlier `OPEN` | These programs open their file once |
+| Choosing from a trace | A trace recorded through the page cache shows large reads, so the choice would alternate |
+
+## Many small files
+
+`np.load` of a small file makes 9 synchronous requests: `LOOKUP`, `OPEN`, `IOCTL`, `GETATTR` and 5 reads. A plain read makes 5. The server's
+Python takes 1 to 11 µs of each, and the round trip 20 to 30. Without `FUSE_READDIRPLUS_AUTO` a listing carries all attributes, which removes the
+`LOOKUP`. For 5,000 files, by itself: listing and `stat` 0.41 to 0.11 s, `np.load` 2.5 to 2.7 s to 2.4, a plain read 1.7 to 1.8 s to 1.6 to 1.7.
+A second comparison of `np.load` was within the noise. The listing alone rose from 0.05 to 0.10 s, so it pays once about 15% of the listed files are used.
+
+`FUSE_NOTIFY_STORE` of a small cached file at `OPEN` would save 1 of the remaining 4 requests, or 5 of 8. It was not built: it records a read that
+may not happen, and must exclude every concurrent truncation and page lock.
+
+## What is left of the gap to handles
+
+| Analysis | Requests | Server's seconds for hits | Mostly |
+| --- | --- | --- | --- |
+| `cell_tuning` | 2,100 | 0.12 | One round trip for each 64 KiB row. The wait is 0.12 to 0.17 s with polling and 0.26 to 0.38 without |
+| `motion_correction` | 7,100 | 0.46 | Two 4 KiB reads and one frame for each page. The wait is 0.6 s |
+| `cell_cutouts` | 5,100 | 0.45 | 1.4 MB for each chunk file, copied twice |
+| `ecog_band_power` | 5,900 | 0.4 | 6 requests for each range of a shard, since Zarr reopens it |
+| `widefield_response` | 600 | 0.2 | 5 requests for each 4 MiB |
+
+None of these loses 1 s to the requests themselves. When the server shared its CPUs with the cluster and the machine's load turned polling
+off, `cell_tuning` waited 0.5 s, migrated between CPUs 390 times against 3, and took 0.7 s more user time than through handles.
+
+| Tried, five alternating runs of `cell_tuning` and `cell_cutouts` | Result |
+| --- | --- |
+| Polling for 100 ms, without backoff | None: 3.4 to 3.7 s against 3.4 to 4.0; 4.5 to 5.0 against 4.6 to 5.0 |
+| Reader and server pinned to one CPU | 2.8 to 3.7 s; 3.6 to 5.6. It needs the analysis's affinity changed |
 
 ## Busy polling
 
