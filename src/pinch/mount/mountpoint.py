@@ -44,6 +44,14 @@ class MountPoint(NamedTuple):
 def create_mount(path: str | None = None) -> tuple[str, int]:
     """Mount on `path`, or on a new private directory. Return the directory and the descriptor to serve."""
     remove_stale_mounts()
+    if path is not None:
+        # The server of the previous mount may remove the directory, once, while this call takes it over.
+        with contextlib.suppress(AdmissionError):
+            return mount_directory(path)
+    return mount_directory(path)
+
+
+def mount_directory(path: str | None) -> tuple[str, int]:
     try:
         if path is None:
             parent = os.path.realpath(os.environ.get("TMPDIR") or "/tmp")
