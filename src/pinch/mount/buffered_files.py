@@ -44,7 +44,11 @@ class PageLimit:
                 expired.append(self._ranges.popleft())
                 self._cached_bytes -= expired[-1][3] - expired[-1][2]
         for item in expired:
-            self._readahead.drop_pages(*item)
+            if not self._readahead.drop_pages(*item):
+                with self._lock:  # The next call tries again.
+                    self._ranges.appendleft(item)
+                    self._cached_bytes += item[3] - item[2]
+                continue
             counts = self._readahead.count_pages(*item)
             if counts and not counts.dirty and counts.cached * mmap.PAGESIZE > (item[3] - item[2]) / 2:
                 self._forget_file(item[0])
