@@ -9,7 +9,6 @@ from checker.load import Load
 from checker.runs import RunPlan
 
 SHARING_MODES = ("all", "caches", "peers")
-HERD_PATTERNS = ("sequential", "strided")  # Among 96 nodes or more, relays serve a crowd's small reads.
 MEMBER_FAULTS = ("launcher", "child", "pause", "pause", "memory_cache", "memory_cache")
 
 
@@ -25,7 +24,7 @@ def run_herd(load: Load, generator: random.Random) -> None:
     plans = [
         replace(
             plan,
-            pattern="passes" if fault else HERD_PATTERNS[period_index % 2],
+            pattern="passes" if fault else "sequential",
             interface=generator.choice(INTERFACES),
             swallows_errors=generator.random() < 0.5,
             budget_bytes=generator.choice([16, 48]) << 20,
@@ -34,4 +33,8 @@ def run_herd(load: Load, generator: random.Random) -> None:
         )
         for fault in faults
     ]
+    if period_index % 2:  # Among 96 nodes or more, relays serve the small reads of many runs of one command.
+        interface = INTERFACES[period_index // 6 % len(INTERFACES)]
+        command = {"pattern": "strided", "interface": interface, "swallows_errors": True}
+        plans = [other if other.fault else replace(other, **command) for other in plans]
     load.execute_plans(plans, len(plans))
