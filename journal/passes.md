@@ -52,6 +52,7 @@ when the change was made, on top of the earlier ones.
 | A proven pattern cancels `stream`: `channel_epochs` | 2,561 blocks | 2,261; no gain when measured |
 | The first window of a loop over files is 64 blocks instead of 96: `nwb_psth`; `pynapple_psth` | 1.11; 1.83 times a chunk LRU | below 1.1; 1.75 |
 | A wasteful `transfer` plan is cancelled: its prefetched blocks in `cell_cutouts.subject` (measured) | 189 to 894 | 126 to 333 |
+| After wasteful streams, none starts below chunks that are dense too: 3,000 lookups of a hot and a random page in 166 MiB | 27.8, and 2,130 MiB | 25.2, and 1,324 MiB |
 | The children of an HDF5 group's B-tree node are prefetched: `visititems` over 4,000 groups (measured, three times) | 1.83 to 1.90 | 0.91 to 1.07; no gain for `trial_groups` |
 
 The leaves of an HDF5 chunk table are now requested together, after a table of 23,000 chunks took 1.9 s to load with 0.2 s of CPU.
@@ -75,4 +76,5 @@ That change was not timed by itself.
 - `channel_epochs` streams the whole file during its first channel, before its chunk table is loaded.
 - One fault locates a voxel only to 32 KiB, so its pass fetches 1.5 blocks for each visit.
 - `trial_groups` misses 100 scattered B-tree nodes, mostly before inference has started, and then streams the file twice.
+- The lookups above still fetch 12 times the bytes of demand fetching, which stalls 37.9 s.
 - `sizarr_noise` reads most of its 9 MB chunk files and `pynapple_psth` only five files. Both still exceed 1.1 times a chunk LRU's bytes.

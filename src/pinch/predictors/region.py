@@ -23,6 +23,7 @@ CLOSE_MISS_COUNT = 4
 MAX_BLOCKS_PER_RUN = BLOCKS_PER_CHUNK // 2
 STREAM_INITIAL_BLOCKS = 3 * BLOCKS_PER_CHUNK
 STREAM_REORDER_COUNT = 8
+MAX_WASTE_RATIO = 16
 DESCENT_BYTES = 4 * CHUNK_BYTES
 
 
@@ -81,6 +82,8 @@ class RegionPredictor:
                 offset = 0
         elif index < 2 or not self._is_dense(file, range(index - 2, index), value):
             return False
+        elif self._is_dense(file, range(index + 1, index + 3), value) and self._has_wasteful_streams():
+            return False  # The reads are dense everywhere, and do not move through the file.
         if self._last_stream is not None:
             plan, stream_file, stream_offset = self._last_stream
             # A reader that descends would start the same stream at every miss.
@@ -91,6 +94,9 @@ class RegionPredictor:
         plan = self._start_plan("stream", extents, STREAM_INITIAL_BLOCKS, STREAM_REORDER_COUNT, value)
         self._last_stream = plan, file, offset
         return plan.credit > 0
+
+    def _has_wasteful_streams(self) -> bool:
+        return self._context.scheduler.is_wasteful("stream", MAX_WASTE_RATIO, STREAM_INITIAL_BLOCKS)
 
     def _start_fill(self, file: File, index: int, miss_count: int, value: float) -> None:
         blocks = min(count_blocks(file.entry.size - index * CHUNK_BYTES), BLOCKS_PER_CHUNK)
