@@ -1,5 +1,6 @@
 """A client of one etcd member's JSON gateway, over its Unix socket. It never retries."""
 
+import asyncio
 from typing import Any, TypeVar
 
 import aiohttp
@@ -57,11 +58,15 @@ class EtcdGateway:
     ) -> T:
         """POST request to /v3/<method>. Raises UnavailableError on any failure."""
         try:
-            async with self._session.post(
-                f"http://localhost/v3/{method}",
-                data=msgspec.json.encode(request),
-                timeout=aiohttp.ClientTimeout(total=timeout_seconds),
-            ) as response:
+            # aiohttp's own timeout swallows a cancellation that coincides with it, as after a pause.
+            async with (
+                asyncio.timeout(timeout_seconds),
+                self._session.post(
+                    f"http://localhost/v3/{method}",
+                    data=msgspec.json.encode(request),
+                    timeout=aiohttp.ClientTimeout(),
+                ) as response,
+            ):
                 body = await response.read()
         except TimeoutError as error:
             raise UnavailableError(f"etcd {method}: no response in {timeout_seconds:.1f} s") from error
