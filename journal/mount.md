@@ -148,6 +148,8 @@ the analysis, three alternating runs with traces, as above:
 Random SQLite lookups took 0.9 to 1.0 s against 0.8 to 0.9, and one large read of the CSV file 0.49 to 0.53 against 0.37 to 0.46. First
 runs of the scans stall up to 0.3 s more, since the reader is faster.
 
+That version kept 8 MiB of pages outside the budget, which broke its promise. They now have a reserved share, which a small budget lacks.
+
 | Not built | Why |
 | --- | --- |
 | The page cache for HDF5 and TIFF (29,000 metadata reads: 2.1 s against 0.7; 5,000 small pages: 1.8 against 0.7) | The same suffixes mostly mean large reads |

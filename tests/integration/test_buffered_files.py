@@ -6,11 +6,11 @@ import sys
 import zlib
 
 from pinch.model.digest import CHUNK_BYTES
-from pinch.mount.buffered_files import MAX_CACHED_BYTES
+from pinch.scheduler.budget import PAGE_CACHE_BYTES
 from tests.support.runs import Analysis, write_script
 from tests.support.trees import create_random_bytes
 
-OPTIONS = ["--cache-budget", "16MiB", "--max-fetch", "100%"]
+OPTIONS = ["--cache-budget", "96MiB", "--max-fetch", "100%"]
 SCAN = """
     import ctypes, mmap, os, zlib
     import numpy as np
@@ -41,14 +41,21 @@ UPDATE = """
 
 
 def test_a_scan_in_small_reads_takes_few_accesses_and_leaves_few_pages(cluster, tmp_path):
-    content = create_random_bytes(4 * MAX_CACHED_BYTES + 123, 1)
+    content = create_random_bytes((32 << 20) + 123, 1)
     version = cluster.publish_files({"table.csv": content})
     outcome = Analysis(cluster, version.label, SCAN, tmp_path, OPTIONS).finish()
     checksum, cached_bytes = map(int, outcome.stdout.split())
     assert checksum == zlib.crc32(content)
-    assert cached_bytes < 2 * MAX_CACHED_BYTES
+    assert cached_bytes <= PAGE_CACHE_BYTES
     assert outcome.report["read_count"] < len(content) / 4000 / 5
     assert outcome.report["distinct_bytes_read"] == len(content)
+
+
+def test_a_small_budget_leaves_no_page(cluster, tmp_path):
+    content = create_random_bytes(2 << 20, 3)
+    version, options = cluster.publish_files({"table.csv": content}), ["--cache-budget", "16MiB"]
+    outcome = Analysis(cluster, version.label, SCAN, tmp_path, options).finish()
+    assert outcome.stdout == f"{zlib.crc32(content)} 0\n"
 
 
 def test_a_lost_chunk_fails_the_run_although_the_reader_ignores_the_error(cluster, tmp_path):

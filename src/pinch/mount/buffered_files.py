@@ -19,17 +19,19 @@ SUFFIXES = tuple(
     """.split()
 )
 MIN_FILE_BYTES = 1 << 20  # The server has to open the file itself, which costs as much as 10 requests.
-MAX_CACHED_BYTES = 8 << 20
+SLACK_BYTES = 2 << 20  # Of the budget's share, for pages that are being read or dropped.
 
 
-def is_buffered(file: File) -> bool:
-    return file.entry.size >= MIN_FILE_BYTES and file.path.lower().endswith(SUFFIXES) and can_drop_pages()
+def is_buffered(file: File, page_cache_bytes: int) -> bool:
+    has_format = file.entry.size >= MIN_FILE_BYTES and file.path.lower().endswith(SUFFIXES)
+    return has_format and page_cache_bytes > 0 and can_drop_pages()
 
 
 class PageLimit:
-    """Drops the oldest pages of buffered files, so that they are no second cache outside the budget."""
+    """Drops the oldest pages of buffered files, so that they stay within their share of the budget."""
 
-    def __init__(self, readahead: Readahead) -> None:
+    def __init__(self, readahead: Readahead, page_cache_bytes: int) -> None:
+        self._max_cached_bytes = max(page_cache_bytes - SLACK_BYTES, 0)
         self._readahead = readahead
         self._ranges: deque[tuple[int, bytes, int, int]] = deque()  # Node ID, path, start and end.
         self._cached_bytes = 0
@@ -40,7 +42,7 @@ class PageLimit:
         with self._lock:
             self._ranges.append((node_id, path, start, end))
             self._cached_bytes += end - start
-            while self._cached_bytes > MAX_CACHED_BYTES:
+            while self._cached_bytes > self._max_cached_bytes:
                 expired.append(self._ranges.popleft())
                 self._cached_bytes -= expired[-1][3] - expired[-1][2]
         for item in expired:

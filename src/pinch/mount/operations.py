@@ -40,6 +40,7 @@ class Operations:
     ) -> None:
         self._tracks_listings = tracks_listings
         self._reader = reader
+        self._page_cache_bytes = reader.client.page_cache_bytes
         self._writes = writes
         self._nodes = writes.overlay.nodes
         self._allows_direct_io = allows_direct_io
@@ -135,7 +136,7 @@ class Operations:
         node = self._nodes.get(node_id)
         source = node.source if node else self._get_file(node_id)
         flags = self._open_flags if source else CREATED_FILE_FLAGS
-        if source and is_buffered(source):
+        if source and is_buffered(source, self._page_cache_bytes):
             flags &= ~kernel.FOPEN_DIRECT_IO
         if not node and not kernel.OPEN_IN.unpack_from(arguments)[0] & os.O_ACCMODE:
             return kernel.OPEN_OUT.pack(0, flags)
