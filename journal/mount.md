@@ -119,6 +119,10 @@ Three alternating passes, each from a cluster without traces:
 On 2 CPUs a rerun took 4.0 to 4.5 s against 5.1 to 6.2. On one it took 7.0 to 7.8 against 5.0 to 7.0, so it is off there. Reruns have
 5 to 13 misses against 5, and fetch up to 9% more. The guess is that reads which the page cache serves differ more between runs.
 
+A reader that computes nothing between windows gains nothing, and may lose. `data_path --figures mappings`, five alternating runs, median
+microseconds before and after: a value 152 and 152, a 69 kB window 217 and 261, a 1 MiB window 1,510 and 1,850, 1 MiB of a scan 1,140 and 1,270.
+Single runs differed by up to a factor of 3.
+
 What went wrong on the way:
 
 - Recording the predicted start rounded up to a page left the true first page, and sometimes its block, out of the trace. Reruns then
@@ -162,6 +166,8 @@ That version kept 8 MiB of pages outside the budget, which broke its promise. Th
 Python takes 1 to 11 µs of each, and the round trip 20 to 30. Without `FUSE_READDIRPLUS_AUTO` a listing carries all attributes, which removes the
 `LOOKUP`. For 5,000 files, by itself: listing and `stat` 0.41 to 0.11 s, `np.load` 2.5 to 2.7 s to 2.4, a plain read 1.7 to 1.8 s to 1.6 to 1.7.
 A second comparison of `np.load` was within the noise. The listing alone rose from 0.05 to 0.10 s, so it pays once about 15% of the listed files are used.
+
+A suspected regression was not reproduced: the plain reads took 1.7 to 2.0 s at 679d802 and 1.8 to 1.9 s at 4b34cdf.
 
 `FUSE_NOTIFY_STORE` of a small cached file at `OPEN` would save 1 of the remaining 4 requests, or 5 of 8. It was not built: it records a read that
 may not happen, and must exclude every concurrent truncation and page lock.
