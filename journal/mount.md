@@ -152,7 +152,9 @@ the analysis, three alternating runs with traces, as above:
 Random SQLite lookups took 0.9 to 1.0 s against 0.8 to 0.9, and one large read of the CSV file 0.49 to 0.53 against 0.37 to 0.46. First
 runs of the scans stall up to 0.3 s more, since the reader is faster.
 
-That version kept 8 MiB of pages outside the budget, which broke its promise. They now have a reserved share, which a small budget lacks.
+**It was removed** (c5fda82 added it, and 80b65b6 is its last form), because the server cannot bound these pages. The first version meant to
+keep 8 MiB outside the budget, and left up to 89 MiB. With failed drops retried and 6 MiB reserved inside the budget, one reader stayed
+at 4 MiB, but eight left up to 7.6. The budget is a promise, and this gain is not.
 
 | Not built | Why |
 | --- | --- |

@@ -31,7 +31,7 @@ def test_budget_parts_fit_the_budget(total_bytes, memory_bytes):
     used_memory = (
         budget.metadata_bytes + budget.memory_slot_count * BLOCK_BYTES + slot_count * SLOT_OVERHEAD_BYTES
     )
-    assert budget.get_used_bytes(slot_count) + budget.page_cache_bytes <= total_bytes
+    assert budget.get_used_bytes(slot_count) <= total_bytes
     assert used_memory <= max(memory_bytes, MIN_BUDGET_BYTES)
     assert budget.max_request_blocks >= 2
 

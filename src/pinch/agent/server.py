@@ -90,10 +90,7 @@ class ReaderServer:
         log_index = self._free_log_indexes.pop() if self._free_log_indexes else None
         if log_index is not None:
             self._logs[log_index] = AccessLog(self._log_memory, log_index)
-        budget = self._budget
-        greeting = Greeting(
-            budget.memory_slot_count, budget.max_request_blocks, log_index, budget.page_cache_bytes
-        )
+        greeting = Greeting(self._budget.memory_slot_count, self._budget.max_request_blocks, log_index)
         with contextlib.suppress(ConnectionError):
             socket.send_fds(connection, [encode_packet((0, greeting))], self._descriptors)
         reader = Reader(connection, log_index)

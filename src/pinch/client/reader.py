@@ -66,10 +66,8 @@ class AgentClient:
         self.address = address
         self.on_wait = on_wait
         self._local = threading.local()
-        greeting = self.get_thread_state().channel.greeting
-        self.page_cache_bytes = greeting.page_cache_bytes
         # A piece that starts in the middle of a block touches one block more.
-        self.max_piece_bytes = (greeting.max_request_blocks - 1) * BLOCK_BYTES
+        self.max_piece_bytes = (self.get_thread_state().channel.greeting.max_request_blocks - 1) * BLOCK_BYTES
         _clients.add(self)
 
     def handle_error(self, error: PinchError) -> None:

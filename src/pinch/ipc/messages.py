@@ -24,7 +24,6 @@ class Greeting(Message):
     slot_count: int
     max_request_blocks: int
     log_index: int | None
-    page_cache_bytes: int
 
 
 class OpenVersion(Message):

@@ -14,7 +14,6 @@ from typing import NamedTuple
 from pinch.client.reader import VersionReader
 from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES
 from pinch.model.manifest import File
-from pinch.mount.buffered_files import PageLimit, is_buffered
 from pinch.mount.fault_windows import FaultWindows, Run
 from pinch.mount.prefill import Prefill
 from pinch.mount.readahead import MAX_ADVICE_BYTES, Readahead
@@ -52,8 +51,6 @@ class PageFaults:
         self._nodes = writes.overlay.nodes
         self._get_file = get_file
         self._readahead = readahead
-        self._page_cache_bytes = reader.client.page_cache_bytes
-        self._page_limit = PageLimit(readahead, self._page_cache_bytes)
         self._last_windows = FaultWindows()
         self._get_windows = functools.lru_cache(MAX_MAPPED_FILE_COUNT)(
             lambda node_id: self._last_windows.copy_estimate()
@@ -127,8 +124,6 @@ class PageFaults:
             self._pieces.appendleft(Piece(node_id, start, end, content, run, thread_id))
             if offset is None or end - start > mmap.PAGESIZE:
                 self._readahead.request_pages(node_id, path, start, end)
-            if file and is_buffered(file, self._page_cache_bytes):
-                self._page_limit.add_range(node_id, path, start, end)
 
     def _read_cached_blocks(
         self, file: File, start: int, end: int, offset: int, thread_id: int

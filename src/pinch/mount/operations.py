@@ -10,9 +10,8 @@ from pinch.model.digest import BLOCK_BYTES
 from pinch.model.manifest import File, join_path
 from pinch.mount import kernel
 from pinch.mount.attributes import get_mode, get_node_id, pack_attributes_reply, pack_entry
-from pinch.mount.buffered_files import is_buffered
 from pinch.mount.kernel import Opcode, Operation
-from pinch.mount.nodes import Node
+from pinch.mount.nodes import FIRST_CREATED_NODE_ID, Node
 from pinch.mount.readahead import Readahead
 from pinch.mount.reads import ReadOperation
 from pinch.mount.replies import MAX_READ_BYTES
@@ -40,7 +39,6 @@ class Operations:
     ) -> None:
         self._tracks_listings = tracks_listings
         self._reader = reader
-        self._page_cache_bytes = reader.client.page_cache_bytes
         self._writes = writes
         self._nodes = writes.overlay.nodes
         self._allows_direct_io = allows_direct_io
@@ -133,14 +131,10 @@ class Operations:
 
     def _open_file(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         self._reader.client.check_run()
-        node = self._nodes.get(node_id)
-        source = node.source if node else self._get_file(node_id)
-        flags = self._open_flags if source else CREATED_FILE_FLAGS
-        if source and is_buffered(source, self._page_cache_bytes):
-            flags &= ~kernel.FOPEN_DIRECT_IO
-        if not node and not kernel.OPEN_IN.unpack_from(arguments)[0] & os.O_ACCMODE:
-            return kernel.OPEN_OUT.pack(0, flags)
+        if node_id not in self._nodes and not kernel.OPEN_IN.unpack_from(arguments)[0] & os.O_ACCMODE:
+            return kernel.OPEN_OUT.pack(0, self._open_flags)
         self._writes.open_file(node_id, bool(kernel.OPEN_IN.unpack_from(arguments)[0] & os.O_ACCMODE))
+        flags = CREATED_FILE_FLAGS if node_id >= FIRST_CREATED_NODE_ID else self._open_flags
         return kernel.OPEN_OUT.pack(COUNTED_HANDLE, flags)
 
     def _open_directory(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:

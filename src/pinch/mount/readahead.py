@@ -54,19 +54,11 @@ class Readahead:
             )
         return False
 
-    def drop_pages(self, node_id: int, path: bytes, start: int, end: int) -> bool:
-        """Remove the pages of a range that are not mapped, unless one is dirty: writeback could block.
-
-        Return False if another thread's call has prevented the attempt.
-        """
-        if (file := self._get_file(node_id, path)) is None:
-            return False
+    def drop_pages(self, node_id: int, path: bytes, start: int, end: int) -> None:
+        """Remove the pages of a range that are not mapped, unless one is dirty: writeback could block."""
         counts = self.count_pages(node_id, path, start, end)
-        if counts is None or counts.dirty:
-            return True
-        return self._threads.run_watched(
-            lambda: self._advise_kernel(file, start, end, os.POSIX_FADV_DONTNEED)
-        )
+        if counts and not counts.dirty and (file := self._get_file(node_id, path)):
+            self._threads.run_watched(lambda: self._advise_kernel(file, start, end, os.POSIX_FADV_DONTNEED))
 
     def count_pages(self, node_id: int, path: bytes, start: int, end: int) -> PageCounts | None:
         """Return None if the file cannot be opened, or if a sandbox refuses cachestat."""

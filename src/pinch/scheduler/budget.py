@@ -12,9 +12,6 @@ MIN_DISK_SLOT_COUNT = 16
 # The shared slot table's row and the scheduler's dictionary entries, for a slot of either tier.
 SLOT_OVERHEAD_BYTES = 640
 PLAN_ENTRY_BYTES = 128
-# For the files that the mount serves through the kernel's page cache. A smaller budget has no such files.
-PAGE_CACHE_BYTES = 6 << 20
-MIN_BUDGET_BYTES_FOR_PAGE_CACHE = 96 << 20
 
 
 class Budget(NamedTuple):
@@ -22,7 +19,6 @@ class Budget(NamedTuple):
     memory_slot_count: int
     disk_slot_count: int
     metadata_bytes: int  # Manifest pages, trace segments, plans and the readers' access logs.
-    page_cache_bytes: int = 0
 
     @property
     def page_bytes(self) -> int:
@@ -56,16 +52,15 @@ def divide_budget(total_bytes: int, max_memory_bytes: int) -> Budget:
             f"a cache budget of {format_size(total_bytes)} is too small to make progress: "
             f"at least {format_size(MIN_BUDGET_BYTES)} is needed"
         )
-    page_cache_bytes = PAGE_CACHE_BYTES if total_bytes >= MIN_BUDGET_BYTES_FOR_PAGE_CACHE else 0
-    tier_bytes = total_bytes - page_cache_bytes
-    memory_bytes = min(tier_bytes, max(max_memory_bytes, MIN_BUDGET_BYTES))
+    memory_bytes = min(total_bytes, max(max_memory_bytes, MIN_BUDGET_BYTES))
     metadata_bytes = max(MIN_METADATA_BYTES, memory_bytes // 10)
     # The disk tier's tables are in memory, and may take a quarter of it.
     disk_slot_count = min(
-        (tier_bytes - memory_bytes) // BLOCK_BYTES, memory_bytes // 4 // SLOT_OVERHEAD_BYTES
+        (total_bytes - memory_bytes) // BLOCK_BYTES, memory_bytes // 4 // SLOT_OVERHEAD_BYTES
     )
     if disk_slot_count < MIN_DISK_SLOT_COUNT:
         disk_slot_count = 0
     slot_bytes = memory_bytes - metadata_bytes - disk_slot_count * SLOT_OVERHEAD_BYTES
-    memory_slot_count = slot_bytes // (BLOCK_BYTES + SLOT_OVERHEAD_BYTES)
-    return Budget(total_bytes, memory_slot_count, disk_slot_count, metadata_bytes, page_cache_bytes)
+    return Budget(
+        total_bytes, slot_bytes // (BLOCK_BYTES + SLOT_OVERHEAD_BYTES), disk_slot_count, metadata_bytes
+    )
