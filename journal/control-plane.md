@@ -45,6 +45,33 @@ number would not identify the base after a restore. Workers send their epoch, an
 A late answer counts as life, and while more than 8 nodes are silent the timeout is 6 times as long. The cost is that
 the loss of a rack is repaired after 60 s instead of 10. No load test declared a live node dead.
 
+## A restart of every node
+
+The replicas needed 35 to 80 s to form a quorum again. Each storage node asked all three for the placement and the revocations at
+least twice a second, so 1,000 nodes offered over 12,000 requests a second, and recovery takes dozens of round trips between replicas
+through the same event loops. That cause is by arithmetic, and was not profiled.
+
+A node now waits 2.5 to 7.5 ms for each node in its saved placement, before its first request and between rounds. Small clusters
+behave as before. A single round without retries was rejected, because it would change every cluster's behaviour in an election.
+
+| Real machines, seconds from the start | First run succeeds | Healthy |
+| --- | --- | --- |
+| 300 nodes, before; after | 9.1; 6.1 | 18; 16 |
+| 1,000 nodes, before (one restart) | 29 | 35 |
+| 1,000 nodes, after | 3.8, 6.1, 7.7, 9.1, 10.4 | 15, 16, 19, 19, 25 |
+
+A node that has never been registered does not know the size. When 1,000 of those started with the replicas, these served after about 26 s.
+
+## etcd's quota
+
+In etcd's source (`v3rpc/quota.go`, `apply.go`), a write that would pass the quota raises an alarm under the member's ID, and only a
+`DEACTIVATE` request ends it. The quota counts the file, which compaction does not shrink. Nothing in Pinch sent either request, so the
+alarm would have stopped all publishes and admissions for good. `tests/unit/test_store_quota.py` raises it with a quota of 8 MB.
+
+Each member now checks its own size every second. Above 90% it compacts to the current revision and defragments. Any member with
+room clears all alarms, since the one that raised an alarm may have been replaced. A member that is still full raises its own again.
+If the current records alone exceed the quota, deletions fail too, because each writes a receipt. That case is only logged, from 90% on.
+
 ## Admission
 
 A synthetic run makes about 25 requests on its own connection, with the agent's client. It polls the map all the time
@@ -59,6 +86,10 @@ and always searches three times, which real runs do not. The p99 of admission, f
 The last row has every run since that step. The 64 and the 79 ms ended at a load average of 32 and 25, and all the others
 between 44 and 97. The target of 1 s is met when a replica gets a core, and not otherwise. The profile is now flat: handshakes 8%, SQLite
 19% with distinct arguments. Encoding the 61 kB map is under 2%, so it is not cached.
+
+On real 2-core machines, whose network is tunnelled through those cores, the p99 was 12.8 and 10.4 s (32d99bb, f8a57cb), where an
+older commit had 0.37 s on other machines. No bisection was made. The profile was flat again. Of 36,000 requests, 18,000 were live-trace
+exchanges and 8,400 map polls, so spacing the exchanges further while admissions queue is the next thing to try.
 
 ## Overload
 
