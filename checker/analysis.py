@@ -28,10 +28,12 @@ NPY_HEADER_BYTES = 128
 INTERFACES = ("mount", "mmap", "handles")
 PATTERNS = ("sequential", "strided", "scattered", "indexed", "threaded", "passes", "walk", "records")
 # These need a tree with channels and frames, and one much larger than the budget.
+FORKED_PATTERNS = ("forked", "scans")
 MAPPED_PATTERNS = ("hinted", "slices")  # Their pages can be filled before their faults.
 LARGE_PATTERNS = ("channels", "frames", "random", "jittered", "backward", "windows", "forked", "pages")
-LARGE_PATTERNS += MAPPED_PATTERNS
-EVENTS_PATH = "events.csv"  # The mount may choose how to read a file by its suffix.
+LARGE_PATTERNS += (*MAPPED_PATTERNS, "scans")
+EVENTS_PATH = "events.csv"
+SYS_CACHESTAT = 451
 CHANNEL_COUNT = 12
 FRAME_TABLE_PATH = "frames.txt"
 FRAME_PATHS = [f"frames/{row:02}.{column:02}.dat" for row in range(20) for column in range(15)]
@@ -208,14 +210,27 @@ class Analysis:
                 ]
         return extents
 
-    def read_in_forks(self):
+    def read_channels_in_forks(self):
         """Processes read the same ranges of different files at once. Threads' page faults hold the GIL."""
         ranges = [(offset, 70_000) for offset in range(0, self.get_size("channels/00.dat"), 90_000)]
+        self.read_in_forks([(f"channels/{index // 2:02}.dat", ranges) for index in range(8)])
+
+    def scan_events(self):
+        """Processes each scan a part of a text file. Log how much of it stays in the page cache."""
+        ranges = [(offset, 16_384) for offset in range(0, self.get_size(EVENTS_PATH), 16_384)]
+        count = len(ranges) // self.random.choice([1, 3, 8]) + 1
+        self.read_in_forks([(EVENTS_PATH, ranges[i : i + count]) for i in range(0, len(ranges), count)])
+        whole_file, counts = (ctypes.c_uint64 * 2)(), (ctypes.c_uint64 * 5)()
+        with self.source.open(EVENTS_PATH) as file:
+            ctypes.CDLL(None).syscall(SYS_CACHESTAT, file.fileno(), whole_file, counts, 0)
+        self.log("page cache", counts[0] * mmap.PAGESIZE)
+
+    def read_in_forks(self, tasks):
         processes = [
             multiprocessing.get_context("fork").Process(
-                target=self.call_guarded, args=(self.read_ranges, f"channels/{index // 2:02}.dat", ranges, 0)
+                target=self.call_guarded, args=(self.read_ranges, path, ranges, 0)
             )
-            for index in range(8)
+            for path, ranges in tasks
         ]
         for process in processes:
             process.start()
@@ -238,7 +253,9 @@ class Analysis:
         elif pattern == "writes":
             self.call_guarded(self.write_files)
         elif pattern == "forked":
-            self.call_guarded(self.read_in_forks)
+            self.call_guarded(self.read_channels_in_forks)
+        elif pattern == "scans":
+            self.call_guarded(self.scan_events)
         elif pattern == "hinted":
             self.call_guarded(self.read_hinted_windows)
         elif pattern == "records":

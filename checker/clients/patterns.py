@@ -2,17 +2,18 @@
 
 import random
 
-from checker.analysis import INTERFACES, LARGE_PATTERNS, MAPPED_PATTERNS
+from checker.analysis import FORKED_PATTERNS, INTERFACES, LARGE_PATTERNS, MAPPED_PATTERNS
 from checker.load import Load
 from checker.runs import RunPlan
 
 MIB = 1 << 20
+FIXED_INTERFACES = dict.fromkeys(MAPPED_PATTERNS, "mmap") | {"scans": "mount"}
 
 
 def run_patterns(load: Load, generator: random.Random) -> None:
     plans = []
     for pattern in LARGE_PATTERNS:
-        is_limited = generator.random() < 0.3 and pattern != "forked"  # Concurrent hits may pass the limit.
+        is_limited = generator.random() < 0.3 and pattern not in FORKED_PATTERNS  # Concurrent hits pass it.
         limit = {
             "max_fetch_bytes": generator.randrange(MIB, load.options.recording_bytes),
             "stall_timeout": 1.5,
@@ -20,7 +21,7 @@ def run_patterns(load: Load, generator: random.Random) -> None:
         plans.append(
             RunPlan(
                 load.large_version,
-                "mmap" if pattern in MAPPED_PATTERNS else generator.choice(INTERFACES),
+                FIXED_INTERFACES.get(pattern) or generator.choice(INTERFACES),
                 pattern,
                 seed=generator.randrange(1 << 30),  # A new command, which no trace predicts exactly.
                 swallows_errors=generator.random() < 0.5,

@@ -19,6 +19,9 @@ def check_budget(events: list[Event]) -> Violations:
         for source, peak_bytes in [("allocated", run["peak_allocated_bytes"]), ("reported", reported_bytes)]:
             if peak_bytes > run["budget_bytes"]:
                 yield run, f"{peak_bytes} bytes {source} with a budget of {run['budget_bytes']}"
+        for (byte_count,) in select_operations(run, "page cache") if run["kind"] == "run" else []:
+            if byte_count and not run["is_buffered"]:
+                yield run, f"{byte_count} bytes of a file that was not mapped are in the page cache"
 
 
 def count_distinct_bytes(run: Event) -> int:

@@ -3,6 +3,7 @@
 import signal
 import zlib
 
+from checker.analysis import FORKED_PATTERNS
 from checker.history import Event, select_events
 from checker.promises.queries import (
     Violations,
@@ -45,7 +46,7 @@ def is_permitted_short_read(run: Event, index: int, files: dict[str, File]) -> b
     if operation[0] != "read" or run["interface"] != "mount" or not has_failed:
         return False
     # After the failure, only other threads and the page cache can still complete a read.
-    may_continue = run["pattern"] in ("threaded", "forked") or run["is_buffered"]
+    may_continue = run["pattern"] in ("threaded", *FORKED_PATTERNS) or run["is_buffered"]
     if not may_continue and any(later[0] == "read" and later[4] for later in later_operations):
         return False
     _, path, offset, length, received_length, checksum = operation
