@@ -7,7 +7,7 @@ search for other failures of that kind. All counts are from one busy machine, wh
 
 | Method | Runs | What it found |
 |---|---|---|
-| Whole suite, 12 to 28 xdist workers on 7 to 9 shared CPUs | 9 | 4 causes |
+| Whole suite, 12 to 28 xdist workers on 7 to 9 shared CPUs | 10 | 4 causes |
 | Whole suite on 2 CPUs (20 and 23 min, with other load on them) | 2 | The export's failure, and 2 causes in the mount |
 | Whole suite while a tracer stops random threads for 5 ms to 2.5 s, 0.5 to 1 times a second in each process | 5 | The omitted bytes of `pinch cat`, and the lost timeout |
 | New tests, and those of signals and shutdown, 10 to 70 times each | | 3 causes in new code of the mount. The cheapest method by far |
@@ -23,9 +23,9 @@ search for other failures of that kind. All counts are from one busy machine, wh
 | A replica without a quorum never answers a request | 5 of 24 traced repeats of `test_isolated_leader_stops_answering` | After a pause, aiohttp's timeout and the operation's expired together, and aiohttp swallowed the cancellation. The gateway uses `asyncio.timeout` | 0 of 16 |
 | `test_prefill.py` counts too few blocks | 14 of 30 | The page table was scanned from the oldest window while the reader advanced, so read windows looked skipped. It is scanned from the newest | 0 of 196 |
 | `test_prefill.py` waits forever | 3 of 42, 4 of 28 | The agent shifted the predicted reads during an iteration. The reader takes a copy and verifies its CRC | 0 of 196 |
-| A buffered file keeps 3 times its limit in the page cache | 7 of 25 | A drop that another thread had prevented passed for a mapped file. It is retried | 0 of 48 |
+| A buffered file keeps 3 times its limit in the page cache | 7 of 25 | A drop that another thread had prevented passed for a mapped file. It was retried; buffered files have since been removed | 0 of 48 |
 | A run that takes over an idle mount's path exits with 75 | 1 of 10 repeats, 1 of 2 runs on 2 CPUs | The previous server removed the directory after its creation. The mount is tried again | 0 of 4 |
-| A new storage node logs "coroutine was never awaited" | 1 of 6 runs | A placement cancelled a repair pass before its requests' first step. `capture_error` closes its coroutine | 0 of 3 |
+| A new storage node logs "coroutine was never awaited" | 1 of 6 runs | A placement cancelled a repair pass before its requests' first step. `capture_error` closes its coroutine | 0 of 4 |
 | A stopping node logs a traceback | 1 of 108 stops | A connection that had sent no request outlived the HTTP server. `Listener.close` aborts it | 0 of 96 |
 | Ctrl-C prints tracebacks of transfer processes | 5 of 12 | They ignored SIGINT only after their imports. They now start with it blocked | |
 | The export's "Task was destroyed" | 1 of 1 run on 2 CPUs | A cancelled fetch kept its transfer, which started a task during shutdown | 0 of 120 on 2 CPUs |
