@@ -89,7 +89,10 @@ between 44 and 97. The target of 1 s is met when a replica gets a core, and not 
 
 On real 2-core machines, whose network is tunnelled through those cores, the p99 was 12.8 and 10.4 s (32d99bb, f8a57cb), where an
 older commit had 0.37 s on other machines. No bisection was made. The profile was flat again. Of 36,000 requests, 18,000 were live-trace
-exchanges and 8,400 map polls, so spacing the exchanges further while admissions queue is the next thing to try.
+exchanges and 8,400 map polls.
+
+On one machine with 3 storage nodes, the same code has a p99 of 46 ms with all replicas on 3 CPUs, 0.29 s on 2, and 18 to 29 s on 1. Spacing the
+exchanges in proportion to the admissions in progress halved their number on that one CPU, but gave 5, 18 and 47 s, and was not kept.
 
 ## Overload
 

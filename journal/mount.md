@@ -85,9 +85,18 @@ What went wrong on the way:
 
 The 4,100 faults of a run now cost about 0.8 s: `posix_fadvise` with reclaim 0.2, waking the reader 0.24, replies 0.15, the copy
 from the cache 0.08, and other Python 0.13. Filling the *next* window while the analysis computes, all but its first page,
-was estimated to remove about half. The next section has what was built.
+was estimated to remove about half. The next section has the attempt.
 
 ## Filling predicted windows
+
+**This was removed** (aecaf1f added it, and 02b9fe6 is its last form). It saved about 0.6 s of each `spike_waveforms` run, but a rehearsal of
+the promise check found two more faults in it, after three earlier ones:
+
+- A deadlock between two processes that map the same file. The server read one's page table before it answered the other's fault, while the
+  first was inside `mmap`, holding its own lock and waiting for that page.
+- A crash of the server, when a created file was deleted before its fault was followed.
+
+Another attempt must never read `/proc` while a request is unanswered.
 
 The agent copies the next 160 entries of the plan that the reader follows into the arena (`ipc/predicted_reads.py`). The difficulty
 is the trace: a window that is in the page cache causes no request, so the server does not learn that it was read.

@@ -11,7 +11,6 @@ from pinch.agent.disk import DiskTier
 from pinch.agent.guarded_arena import GuardedArena
 from pinch.agent.session import Services, Session
 from pinch.agent.transfer import Transfer
-from pinch.ipc import predicted_reads
 from pinch.ipc.messages import MissingChunk
 from pinch.model.access import BLOCK_INDEX_BITS, BLOCK_INDEX_MASK, ORDINAL_BITS, ORDINAL_MASK
 from pinch.model.chunk_request import MAX_PEER_REQUEST_BLOCKS
@@ -125,8 +124,6 @@ class Driver:
             for session in self._sessions
         )
         self._execute_instructions(scheduler.take_instructions(), on_reply)
-        if plan := scheduler.find_followed_plan():
-            self.arena.predicted_reads.write_entries(*plan.get_next_entries(predicted_reads.ENTRY_COUNT))
 
     def start_demands(self, admitted_keys: range, on_reply: Callable[[int], None]) -> None:
         scheduler = self.services.scheduler

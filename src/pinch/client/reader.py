@@ -8,7 +8,7 @@ import os
 import threading
 import time
 import weakref
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from itertools import islice
 from typing import TypeVar
 
@@ -98,14 +98,11 @@ class AgentClient:
     ) -> Result | None:
         result = self.arena.copy_range(file_id, offset, length, copy)
         if result is not None:
-            self.log_read(file_id, offset, length, stream)
+            state = self.get_thread_state()
+            stream = stream or state.stream
+            if state.log is None or not state.log.append(time.monotonic(), file_id, offset, length, stream):
+                state.channel.send(Read(file_id, offset, length, stream, time.monotonic()))
         return result
-
-    def log_read(self, file_id: int, offset: int, length: int, stream: int) -> None:
-        state = self.get_thread_state()
-        stream = stream or state.stream
-        if state.log is None or not state.log.append(time.monotonic(), file_id, offset, length, stream):
-            state.channel.send(Read(file_id, offset, length, stream, time.monotonic()))
 
     def read_piece(
         self, file_id: int, offset: int, length: int, copy: Callable[[list[memoryview]], Result], stream: int
@@ -207,14 +204,6 @@ class VersionReader:
             if length > 0
             else None
         )
-
-    def record_read(self, file: File, offset: int, length: int, stream: int) -> None:
-        """Record an access to bytes that came from `peek_into`."""
-        self.client.log_read(self._file_id_base + file.ordinal, offset, length, stream)
-
-    def iterate_predicted_reads(self, file: File, offset: int) -> Iterator[tuple[int, int]]:
-        """Yield the offset and length of the reads of `file` that the agent expects after `offset`'s."""
-        return self.client.arena.predicted_reads.iterate_successors(self._file_id_base + file.ordinal, offset)
 
     def read_into(self, file: File, offset: int, destination: memoryview, stream: int = 0) -> int:
         client = self.client

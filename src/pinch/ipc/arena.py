@@ -10,7 +10,6 @@ import os
 from collections.abc import Callable
 from typing import TypeVar
 
-from pinch.ipc import predicted_reads
 from pinch.model.access import BLOCK_INDEX_BITS
 from pinch.model.digest import BLOCK_BYTES, BLOCK_SHIFT, DIGEST_BYTES, Buffer, hash_block
 from pinch.system.linux import create_memory_file
@@ -25,7 +24,6 @@ Result = TypeVar("Result")
 
 def get_data_offset(slot_count: int) -> int:
     table_bytes = 3 * 8 + (slot_count + 1) * (4 * 8 + DIGEST_BYTES) + 8 * (2 * slot_count + 1)
-    table_bytes += predicted_reads.TABLE_BYTES
     return -(-table_bytes // mmap.PAGESIZE) * mmap.PAGESIZE
 
 
@@ -45,8 +43,6 @@ class Arena:
         row_count = slot_count + 1
         # The first version's distinct bytes read and its --max-fetch limit, for a replacement agent.
         self.fetch_counters, memory = memory[:16].cast("q"), memory[16:]
-        self.predicted_reads = predicted_reads.PredictedReads(memory)
-        memory = memory[predicted_reads.TABLE_BYTES :]
         columns = []
         for size in (1, row_count, row_count, row_count, row_count, self._bucket_count):
             columns.append(memory[: 8 * size].cast("q"))

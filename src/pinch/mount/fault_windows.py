@@ -71,10 +71,6 @@ class FaultWindows:
         self._runs.appendleft(run)
         return run, run.window_start
 
-    def add_run(self, start: int, end: int) -> None:
-        """Record a run that had no fault, and so says nothing about the estimate."""
-        self._runs.appendleft(Run(start, end, start, start, start))
-
     def _start_run(self, offset: int) -> Run:
         self._decrease_estimate()
         if self._estimate_bytes > MIN_WINDOW_BYTES:

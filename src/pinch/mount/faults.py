@@ -15,9 +15,7 @@ from pinch.client.reader import VersionReader
 from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES
 from pinch.model.manifest import File
 from pinch.mount.fault_windows import FaultWindows, Run
-from pinch.mount.prefill import Prefill
 from pinch.mount.readahead import MAX_ADVICE_BYTES, Readahead
-from pinch.mount.threads import LeaderPool
 from pinch.mount.writes import WriteOperations
 
 MAX_MAPPED_FILE_COUNT = 256
@@ -42,10 +40,8 @@ class PageFaults:
         reader: VersionReader,
         writes: WriteOperations,
         get_file: Callable[[int], File],
-        threads: LeaderPool,
         readahead: Readahead,
     ) -> None:
-        self.prefill = Prefill(reader, threads, readahead, self._locate_range, self._add_run)
         self._reader = reader
         self._writes = writes
         self._nodes = writes.overlay.nodes
@@ -60,16 +56,10 @@ class PageFaults:
 
     def start_window(self, node_id: int, offset: int, thread_id: int) -> None:
         """Handle a fault on the page at `offset`."""
-        if self.prefill.find_content(node_id, offset, offset + 1):  # The reader has overtaken the fill.
-            return
-        self.prefill.record_reads()
         with self._windows_lock:
             self._last_windows = self._get_windows(node_id)
             run, start = self._last_windows.choose_window(offset)
-        starts_run = run.start == start and run.end == run.window_end
         self._request_piece(node_id, run, start, offset, thread_id)
-        if starts_run:
-            self.prefill.observe_fault(node_id, offset, thread_id)
 
     def continue_window(self, node_id: int, end: int) -> None:
         """Handle a request that the readahead has caused, and that ends at `end`."""
@@ -85,26 +75,19 @@ class PageFaults:
         for node_id, start, piece_end, content, _, _ in tuple(self._pieces):
             if start <= offset and end <= piece_end and node_id == file.ordinal + 1 and content:
                 return content[offset - start : end - start]
-        content = self.prefill.find_content(file.ordinal + 1, offset, end)
-        return content or self._reader.read(file, offset, length, thread_id)
-
-    def _add_run(self, node_id: int, start: int, end: int) -> None:
-        with self._windows_lock:
-            self._get_windows(node_id).add_run(start, end)
-
-    def _locate_range(self, node_id: int, start: int, end: int) -> tuple[File | None, bytes, int]:
-        """Return a range's file in the version (None if the overlay has changed it), its path and its end."""
-        if not (node := self._nodes.get(node_id)):
-            file = self._get_file(node_id)
-            return file, file.path, min(end, file.entry.size)
-        with self._writes.lock_overlay():
-            end = min(end, node.size)
-            is_inherited = list(node.split_range(start, end)) == [(start, end - start, True)]
-            return node.source if is_inherited else None, node.path, end
+        return self._reader.read(file, offset, length, thread_id)
 
     def _request_piece(self, node_id: int, run: Run, start: int, offset: int | None, thread_id: int) -> None:
         """`offset` is that of the fault, or None for a later piece of its window."""
-        file, path, limit = self._locate_range(node_id, start, min(start + MAX_DEMAND_BYTES, run.window_end))
+        limit = start + MAX_DEMAND_BYTES
+        if node := self._nodes.get(node_id):
+            with self._writes.lock_overlay():
+                limit, path = min(limit, run.window_end, node.size), node.path
+                is_inherited = list(node.split_range(start, limit)) == [(start, limit - start, True)]
+                file = node.source if is_inherited else None
+        else:
+            file = self._get_file(node_id)
+            limit, path = min(limit, run.window_end, file.entry.size), file.path
         if not path:  # A deleted file cannot be opened, so it is read a page at a time.
             return
         end, content = min(limit, start + MAX_ADVICE_BYTES), None

@@ -45,7 +45,6 @@ class Operations:
         self._open_flags = kernel.FOPEN_KEEP_CACHE | kernel.FOPEN_NOFLUSH
         self._reads = ReadOperation(reader, writes, self._get_file, threads, readahead)
         self.prepare_reply = self._reads.reply_buffer.prepare_reply
-        self.prefill = self._reads.prefill
         self._files: dict[int, File] = {}
         self._get_child_ordinals = functools.lru_cache(DIRECTORY_CACHE_SIZE)(
             reader.manifest.get_child_ordinals

@@ -4,7 +4,6 @@ Waking a sleeping CPU takes longer than answering a hit. While requests follow e
 other task needs the CPU, the server polls instead of sleeping (journal/mount.md).
 """
 
-import math
 import os
 import select
 from collections.abc import Callable
@@ -35,29 +34,21 @@ class RequestReader:
         self._backoff_seconds = MIN_BACKOFF_SECONDS
         self._timeout_count = 0
 
-    def read_request(self, buffers: list[memoryview], deadline: float = math.inf) -> int:
-        """Wait for a request and return its length, or return 0 at `deadline`."""
+    def read_request(self, buffers: list[memoryview]) -> int:
+        """Wait for a request and return its length."""
         if not self._is_allowed:
-            return self._wait_for_request(buffers, deadline)
+            return os.readv(self._descriptor, buffers)
         start_time = monotonic()
         if start_time >= self._next_check_time:
             self._check_load(start_time)
         if self._has_idle_cpu and self._timeout_count < MAX_TIMEOUT_COUNT:
-            self._poll_descriptor(start_time, min(start_time + MAX_POLL_SECONDS, deadline))
-        length = self._wait_for_request(buffers, deadline)
-        if monotonic() >= start_time + MAX_POLL_SECONDS:
-            self._timeout_count += 1
-        elif length:
-            self._timeout_count = 0
+            self._poll_descriptor(start_time)
+        length = os.readv(self._descriptor, buffers)
+        self._timeout_count = 0 if monotonic() < start_time + MAX_POLL_SECONDS else self._timeout_count + 1
         return length
 
-    def _wait_for_request(self, buffers: list[memoryview], deadline: float) -> int:
-        if deadline < math.inf and not self._poller.poll(max(deadline - monotonic(), 0) * 1000):
-            return 0
-        return os.readv(self._descriptor, buffers)
-
-    def _poll_descriptor(self, start_time: float, deadline: float) -> None:
-        poll = self._poller.poll
+    def _poll_descriptor(self, start_time: float) -> None:
+        poll, deadline = self._poller.poll, start_time + MAX_POLL_SECONDS
         previous_time = start_time
         while not poll(0) and previous_time < deadline:
             self._use_idle_time()

@@ -124,7 +124,7 @@ class Mount:
             try:
                 server = FuseServer(
                     self._descriptor,
-                    self.point,
+                    self.directory,
                     self._agent_address,
                     label,
                     self._output,

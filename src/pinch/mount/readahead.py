@@ -5,9 +5,6 @@ pages that it lacks. Unlike FUSE_NOTIFY_STORE, that never replaces a page and ne
 """
 
 import contextlib
-import ctypes
-import errno
-import functools
 import os
 import socket
 import threading
@@ -18,7 +15,6 @@ from pinch.mount.mountpoint import libc
 from pinch.mount.threads import LeaderPool
 
 CLONE_FILES = 0x400
-SYS_CACHESTAT = 451  # The same on every architecture that Python supports, except MIPS.
 MAX_ADVICE_BYTES = 128 << 10  # The kernel ignores the rest of a longer range.
 IDLE_SECONDS = 0.1  # An open file makes `fusermount3 -u` fail, so it is closed soon after its last use.
 MAX_PATH_BYTES = 4096
@@ -30,64 +26,33 @@ class OpenFile:
     is_used: bool = True  # Since the last search for idle files.
 
 
-class PageCounts(ctypes.Structure):
-    """The kernel's struct cachestat."""
-
-    _fields_ = [(name, ctypes.c_uint64) for name in ("cached", "dirty", "writeback", "evicted", "recent")]
-
-
 class Readahead:
-    def __init__(self, directory: str, device: str, threads: LeaderPool) -> None:
+    def __init__(self, directory: str, threads: LeaderPool) -> None:
         self._directory = os.fsencode(directory)
         self._threads = threads
-        self.device = device
         self._files: dict[int, OpenFile] = {}
         self._lock = threading.Lock()
         self._advice_lock = threading.Lock()
         self._opener: socket.socket | None = None
 
-    def request_pages(self, node_id: int, path: bytes, start: int, end: int) -> bool:
-        """Make the kernel request the absent pages of a range. Return False if that is not possible now."""
-        if file := self._get_file(node_id, path):
-            return self._threads.run_watched(
-                lambda: self._advise_kernel(file, start, end, os.POSIX_FADV_WILLNEED)
-            )
-        return False
-
-    def drop_pages(self, node_id: int, path: bytes, start: int, end: int) -> None:
-        """Remove the pages of a range that are not mapped, unless one is dirty: writeback could block."""
-        counts = self.count_pages(node_id, path, start, end)
-        if counts and not counts.dirty and (file := self._get_file(node_id, path)):
-            self._threads.run_watched(lambda: self._advise_kernel(file, start, end, os.POSIX_FADV_DONTNEED))
-
-    def count_pages(self, node_id: int, path: bytes, start: int, end: int) -> PageCounts | None:
-        """Return None if the file cannot be opened, or if a sandbox refuses cachestat."""
-        file, counts = self._get_file(node_id, path), PageCounts()
-        if file is None or (descriptor := file.descriptor) is None:
-            return None
-        byte_range = (ctypes.c_uint64 * 2)(start, end - start)
-        return (
-            None if libc.syscall(SYS_CACHESTAT, descriptor, byte_range, ctypes.byref(counts), 0) else counts
-        )
-
-    def _get_file(self, node_id: int, path: bytes) -> OpenFile | None:
+    def request_pages(self, node_id: int, path: bytes, start: int, end: int) -> None:
+        """Make the kernel request the absent pages of a range, if the file can be opened."""
         if file := self._files.get(node_id) or self._add_file(node_id, path):
             file.is_used = True
-        return file
+            self._threads.run_watched(lambda: self._advise_kernel(file, start, end))
 
-    def _advise_kernel(self, file: OpenFile, start: int, end: int, advice: int) -> bool:
+    def _advise_kernel(self, file: OpenFile, start: int, end: int) -> None:
         """This blocks while the kernel's queue of background requests is full.
 
         The caller's own request may be in that queue, so only one thread at a time may wait for it.
         """
-        if not self._advice_lock.acquire(blocking=False):
-            return False
-        for offset in range(start, end, MAX_ADVICE_BYTES):
-            if (descriptor := file.descriptor) is not None:
-                with contextlib.suppress(OSError):  # The descriptor has just been closed.
-                    os.posix_fadvise(descriptor, offset, min(end - offset, MAX_ADVICE_BYTES), advice)
-        self._advice_lock.release()
-        return file.descriptor is not None
+        if self._advice_lock.acquire(blocking=False):
+            for offset in range(start, end, MAX_ADVICE_BYTES):
+                if (descriptor := file.descriptor) is not None:
+                    length = min(end - offset, MAX_ADVICE_BYTES)
+                    with contextlib.suppress(OSError):  # The descriptor has just been closed.
+                        os.posix_fadvise(descriptor, offset, length, os.POSIX_FADV_WILLNEED)
+            self._advice_lock.release()
 
     def _add_file(self, node_id: int, path: bytes) -> OpenFile | None:
         """Return None during another thread's call: if all threads waited, none would answer its OPEN."""
@@ -141,10 +106,3 @@ class Readahead:
                     file.is_used = False
                 if not self._files:
                     return
-
-
-@functools.cache
-def can_drop_pages() -> bool:
-    """That needs cachestat, which the seccomp profiles of some containers refuse."""
-    libc.syscall(SYS_CACHESTAT, -1, None, None, 0)
-    return ctypes.get_errno() == errno.EBADF

@@ -32,8 +32,7 @@ class ReadOperation:
         self._nodes = writes.overlay.nodes
         self._get_file = get_file
         self._threads = threads
-        self._faults = PageFaults(reader, writes, get_file, threads, readahead)
-        self.prefill = self._faults.prefill
+        self._faults = PageFaults(reader, writes, get_file, readahead)
         self.reply_buffer = ReplyBuffer(reader)
 
     def read_file(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes | memoryview:

@@ -19,7 +19,7 @@ from pinch.ipc.settings import AgentSettings
 from pinch.mount import kernel
 from pinch.mount.interrupts import explain_interrupt
 from pinch.mount.kernel import Opcode, OperationError
-from pinch.mount.mountpoint import IDLE_BLOCK_BYTES, MountPoint, libc
+from pinch.mount.mountpoint import IDLE_BLOCK_BYTES, libc
 from pinch.mount.operations import MAX_WRITE_BYTES, Operations
 from pinch.mount.output import OutputDirectory
 from pinch.mount.overlay import Overlay
@@ -47,7 +47,7 @@ class FuseServer:
     def __init__(
         self,
         descriptor: int,
-        point: MountPoint,
+        directory: str,
         agent_address: str,
         reference: str,
         output: OutputDirectory,
@@ -77,12 +77,11 @@ class FuseServer:
         self.recovery = AgentRecovery(reader, settings, standalone_agent)
         self._overlay = Overlay(reader.manifest, reader.version, output)
         self._writes = WriteOperations(self._overlay, threads.pass_lead, on_write_failure)
-        readahead = Readahead(point.directory, point.device or "0:0", threads)
+        readahead = Readahead(directory, threads)
         operations = Operations(
             reader, self._writes, threads, readahead, allows_direct_io, tracks_listings=self._is_standalone
         )
         self._operations = operations.table
-        self._prefill = operations.prefill
         self._requests = RequestReader(descriptor, operations.prepare_reply)
         self._get_active_statistics = self._operations[Opcode.STATFS]
         self._operations[Opcode.STATFS] = self._get_statistics
@@ -117,14 +116,14 @@ class FuseServer:
         self._is_closing = not self.retries_failures
 
     def _serve_requests(self) -> None:
-        state, read_request, prefill = self._state, self._requests.read_request, self._prefill
+        state, read_request = self._state, self._requests.read_request
         buffer = state.request = memoryview(mmap.mmap(-1, REQUEST_BUFFER_BYTES, mmap.MAP_PRIVATE))
         buffers = [buffer]
         for term in itertools.count():
             self.threads.wait_for_lead(is_new_thread=not term)
             while state.is_leader:
                 try:
-                    length = read_request(buffers, prefill.due_time)
+                    length = read_request(buffers)
                 except OSError as error:
                     if error.errno in (errno.ENODEV, errno.ECONNABORTED):
                         self.is_unmounted = True
@@ -132,11 +131,7 @@ class FuseServer:
                     if error.errno != errno.ENOENT:  # The request was withdrawn.
                         raise
                 else:
-                    if length:
-                        self._answer_request(buffer, length)
-                    else:
-                        with contextlib.suppress(PinchError, OperationError, OverlayBusyError):
-                            prefill.advance()
+                    self._answer_request(buffer, length)
 
     def _answer_request(self, buffer: memoryview, length: int) -> None:
         opcode, unique, node_id, thread_id = unpack_in_header(buffer)

@@ -10,12 +10,9 @@ import threading
 import time
 import traceback
 from collections.abc import Callable
-from typing import TypeVar
 
 MAX_THREAD_COUNT = 128
 WATCHDOG_INTERVAL_SECONDS = 0.02
-
-Result = TypeVar("Result")
 
 
 class ThreadState(threading.local):
@@ -51,7 +48,7 @@ class LeaderPool:
             self.state.is_leader = False
             self._release_lead()
 
-    def run_watched(self, function: Callable[[], Result]) -> Result:
+    def run_watched(self, function: Callable[[], None]) -> None:
         """Call `function`, which seldom blocks, and pass the lead only if it does."""
         if not self.state.is_leader:
             return function()
@@ -61,7 +58,7 @@ class LeaderPool:
         if not self._has_new_call.is_set():
             self._has_new_call.set()
         try:
-            return function()
+            function()
         finally:
             try:
                 self._watched_calls.remove(call)

@@ -10,7 +10,6 @@ from pinch.model.access import Extent, get_block_keys
 
 PENDING, PINNED, RETIRED = range(3)
 NO_POSITION = -1
-NO_RANGE = (0, 0)
 PROVEN_BLOCKS = 32
 PACE_WINDOW_SECONDS = 0.25
 CREDIT_PER_USED_BLOCK = 3
@@ -85,8 +84,6 @@ class Plan:
         self._file_id_base = file_id_base
         self._base = 0
         self._keys = array("q")
-        self._ranges = array("q")  # For an extent's first entry, its offset and length. Otherwise NO_RANGE.
-        self._unbuffered_range = NO_RANGE
         self._next_positions = array("q")
         self._states = bytearray()
         self._unbuffered_keys = range(0)
@@ -144,19 +141,11 @@ class Plan:
                     self.first_positions[key] = self.end
                     new_keys.append(key)
                 self._keys.append(key)
-                self._ranges.extend(self._unbuffered_range)
-                self._unbuffered_range = NO_RANGE
                 self._next_positions.append(NO_POSITION)
                 self._states.append(PENDING)
                 self.end += 1
                 extent_count = 0
         return new_keys
-
-    def get_next_entries(self, count: int) -> tuple["array[int]", "array[int]"]:
-        """Return the keys and the `_ranges` of up to `count` entries, from the last match on."""
-        position = self._matched_positions[-1] if self._matched_positions else self.head
-        index = max(position - self._base, 0)
-        return self._keys[index : index + count], self._ranges[2 * index : 2 * (index + count)]
 
     def peek_key(self) -> int | None:
         """Return the key of the next entry to prefetch."""
@@ -242,7 +231,6 @@ class Plan:
             self.head += 1
         if (count := self.head - self._base) > 1024:
             del self._keys[:count], self._next_positions[:count], self._states[:count]
-            del self._ranges[: 2 * count]
             self._base = self.head
         return retired
 
@@ -294,7 +282,6 @@ class Plan:
         start, stop = max(offset, 0), min(offset + length, file.entry.size)
         if start < stop and not file.is_inline:
             self._unbuffered_keys = get_block_keys(self._file_id_base + file.ordinal, start, stop - start)
-            self._unbuffered_range = start, stop - start
         return True
 
     def _retire(self, position: int) -> bool:

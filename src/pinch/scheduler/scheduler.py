@@ -171,13 +171,6 @@ class Scheduler:
             self.cache.unpin(key)
         return matched_plans
 
-    def find_followed_plan(self) -> Plan | None:
-        """Return the plan of highest priority that has credit and has just matched or started."""
-        first_index = self.access_index - PAUSE_IDLE_ACCESS_COUNT
-        return next(
-            (plan for plan in self.plans if plan.credit and plan.last_access_index >= first_index), None
-        )
-
     def request_blocks(self, request_id: int, keys: range) -> None:
         """Queue a demand for at most `budget.max_request_blocks` blocks. A Reply follows."""
         self._requests[request_id] = Request(keys)
