@@ -29,7 +29,7 @@ INTERFACES = ("mount", "mmap", "handles")
 PATTERNS = ("sequential", "strided", "scattered", "indexed", "threaded", "passes", "walk", "records")
 # These need a tree with channels and frames, and one much larger than the budget.
 FORKED_PATTERNS = ("forked", "scans")
-MAPPED_PATTERNS = ("hinted", "slices")  # Their pages can be filled before their faults.
+MAPPED_PATTERNS = ("hinted", "slices")
 LARGE_PATTERNS = ("channels", "frames", "random", "jittered", "backward", "windows", "forked", "pages")
 LARGE_PATTERNS += (*MAPPED_PATTERNS, "scans")
 EVENTS_PATH = "events.csv"
@@ -148,7 +148,7 @@ class Analysis:
         return extents
 
     def read_hinted_windows(self):
-        """Announce shuffled windows, read most through a mapping, and count those that were resident."""
+        """Announce shuffled windows, and read most of them through a mapping."""
         import numpy as np
 
         import pinch
@@ -158,14 +158,10 @@ class Analysis:
         self.random.shuffle(offsets)
         pinch.open().prefetch([(path, offset, length) for offset in offsets])
         mapping = np.memmap(os.path.join(self.source.root, path), mode=self.random.choice("rc"))
-        state, mincore, resident_count = (ctypes.c_ubyte * 1)(), ctypes.CDLL(None).mincore, 0
         for offset in offsets:
             if self.random.random() < 0.95:
-                mincore(ctypes.c_void_p(mapping.ctypes.data + offset - offset % mmap.PAGESIZE), 1, state)
-                resident_count += state[0] & 1
                 self.log("read", path, offset, length, length, zlib.crc32(mapping[offset : offset + length]))
                 time.sleep(0.005)
-        self.log("resident", resident_count)
 
     def list_large_extents(self, pattern):
         generator, recordings = self.random, [f"{subject}/recording.bin" for subject in SUBJECTS]

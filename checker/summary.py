@@ -4,7 +4,7 @@ from collections import Counter
 from itertools import pairwise
 
 from checker.history import Event, select_events
-from checker.promises.queries import has_completed_writes, select_operations
+from checker.promises.queries import has_completed_writes
 
 
 def count_forwarded_bytes(events: list[Event]) -> Counter:
@@ -52,7 +52,6 @@ def summarize_events(events: list[Event]) -> dict[str, dict[str, int]]:
                 faults[f"client {event['client']} {event['fault']}"] += 1
             coverage["operations"] += len(event["operations"])
             coverage["runs with sampled allocation"] += event["peak_allocated_bytes"] > 0
-            coverage["prefilled windows"] += sum(count for (count,) in select_operations(event, "resident"))
             coverage["runs with a disk tier"] += event["has_disk_tier"]
             coverage["runs with a failed predictor"] += "a predictor failed" in event["stderr"]
             for name, counts in report.get("predictors", {}).items():
