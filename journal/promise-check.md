@@ -32,6 +32,9 @@ fuzzer. `checker/README.md` describes the load, the faults and the checks.
 | Guarantees 3, Mount | A process that outlives a run reads the same bytes; after status 69 or the launcher's death it is killed | sessions, content, cleanup |
 | Guarantees 3, Libraries | Without a launcher, a worker's failure sets the script's status, or the worker waits | sessions, content, budget, cleanup |
 | Guarantees 4 | No predictor exceeds the budget, or prefetches beyond `--max-fetch` plus 30 MiB | budget; fetch limit, from the report's counts |
+| Scale | No run fails or gets a wrong byte because of a proxy or a relay | content and availability, on 104 nodes with distant workers; `checker monitor` shows the proxies' load |
+| Guarantees 4 | Only mapped pages are in the page cache; a mapping's reads stall at `--max-fetch` too | budget, from `cachestat` after a scan; fetch limit, in whole blocks |
+| Operations | Replicas shrink etcd's database near its quota, and clear its alarm | Not by the checker |
 | Guarantees | A full disk is an error; scrubbing; adding a node under load; status 74; a running job's revocation; a token's expiry | Not by the checker |
 | Guarantees 2, 3, Libraries | A second version in one run is an error; fsspec, the Zarr store, real libraries and linked files; notebooks and dask; `fsync` under the mount | Not by the checker |
 | Guarantees 4, Workers | Status 75 for a budget that the machine cannot give, or beyond `--max-runs`; signal forwarding; Slurm | Not by the checker |
@@ -328,6 +331,79 @@ it is now a durability violation. These machines keep creates and renames after 
 | `test_daemon_keeps_only_the_mount_path_in_use` | Stricter: the mount path is refused while the daemon runs, and the earlier assertions follow its exit |
 | The tests that list or kill a mount's processes | As strict: they now allow for the guard process |
 | The others | Added assertions or cases, or changed signatures |
+
+## The fifth check
+
+Its author wrote none of the product. It covers the changes since 7b561e3: proxies, lookahead over queued requests, the tree of relays,
+new predictors, and two changes to the mount that it caused to be removed. The checker gained five patterns (scans in small reads by one
+process or several, and hinted and strided windows of a mapping), herds of one command, and `checker monitor`.
+
+| | Finding | Found by | Outcome |
+| --- | --- | --- | --- |
+| 21 | With predicted windows filled, a mapping's reader passed `--max-fetch` by up to 0.9 MB, and the report omitted those bytes | Reading, then 6 of 24 `hinted` runs | Fixed in 1b63add: 0 of 24 |
+| 22 | Text files were served through the page cache, with a bound of 8 MiB outside the budget. A scan left 49 MiB there, and eight scans 89 MiB. With a fix and a share of 6 MiB in the budget, eight still left up to 12.5 MiB | Reading, then `mincore` | The feature was removed in 411f4af |
+| 23 | The mount deadlocked. Before it answered a fault, the server read the page table of another process, which held its mmap lock inside `mmap` and waited for the faulting page. The cleanup of other runs on that host then blocked on the process's `environ` | A rehearsal on real machines: 2 sessions hung, and 31 runs and sessions left processes or mounts. Kernel stacks of a reproducer confirmed the cause | The filling was removed in c6fd7c8 |
+| 24 | The mount server crashed when it examined a fault after the reply, and the file's node no longer existed | The same rehearsal: 2 overlay runs with status 69 | The same removal |
+
+The check of the fetch limit would have missed most of 21: it counted a block only up to the last byte read in it. It now counts whole blocks.
+Reading the code had found neither 23 nor 24, and neither had three runs on one machine or 36 runs of mapped reads under writes, truncation
+and renames. Both came only on distant workers, in a rehearsal of 130 s that was meant to test the scripts.
+
+| Build | Seed | Setup | Node faults | Violations |
+| --- | --- | --- | --- | --- |
+| 9e80106, ac107f3 | 601, 611 | One machine, 52 nodes, TLS, 100 and 110 s, with the distance threshold of proxies set to 0 | 6 each | None |
+| 2e99f2b | 602 | One machine, 4 nodes, TLS, disk tiers, 150 s, with rolled-back disks and a restore | 11 | None |
+| 02b9fe6 | 712 to 720 | The machines below, 130 s | 3 | 23 and 24 |
+
+### On real machines, after the last fixes
+
+One run of c6fd7c8 for 900 s, with TLS, hot chunks, disk tiers and all predictors on. The 21 virtual machines were 3 replicas, 8 storage
+machines with 13 nodes each, and a monitor (4 cores each), and 9 workers (8 cores), five of them 20 ms from the rest. The workers ran the
+default `checker load` with `--memory-cgroup` and seeds 812 to 820. A storage machine is one failure domain, and its loss excused nothing.
+
+| Fault | Count | Detail |
+| --- | --- | --- |
+| Power loss of a storage machine; of a replica | 2; 2 | For 3 to 18 s; once the leader |
+| Partition of a storage machine | 3 | 15 s: from everything; from the other storage machines only; towards the distant workers only |
+| Partition of the leader | 2 | 12 s: two-way and one-way |
+| A storage machine paused; one with 10% loss, 100 ms of delay and 50 IOPS | 1; 1 | 8 s; 18 s |
+| Four nodes of one machine killed; paused | 4; 2 | 4 to 7 s |
+| One node's disk emptied; its files flipped, truncated or misdirected | 2; 5 | |
+| Partition between workers | 1 | Three sides for 25 s |
+| Machine destroyed and replaced: storage; the leader | 1; 1 | Healthy 69; 86 s after the loss |
+| Power loss of all storage machines; of all replicas; of both, a second apart | 1; 1; 2 | Healthy 18; 26; 38 and 35 s after the loss. Declared outages |
+
+The cluster was healthy before each of these 31 faults, and clients had 7,216 of their own. **There was no violation.** The histories hold
+1,732 acknowledged versions, 21,371 runs, 1,767 sessions and 7.8 million operations. By `pinch_read_forwarded_bytes_total`, proxies sent
+93 GB, of which 52 GB between a fault's start and the recovery, and some in each of the 31. Runs got 63 GB from peers, 92 GB from caching
+nodes and 45 GB from shared caches, and 834 had a private disk tier. No predictor raised an exception, and `collection` too had blocks used.
+
+All 981 audit runs were whole: with the cluster healthy, and twice with a storage machine and a replica powered off. `pinch verify` passed on
+all 311 versions. Each host's history got all checks, and the merged one those of versions, tags and revocation. The nodes' logs hold no
+traceback; those of the two destroyed machines were lost. A replica discarded its trace store after 3 of the 11 power losses of one.
+
+| Runs with status 69 | Cause |
+| --- | --- |
+| 1,769 | The checker killed a process of the run |
+| 1,244 | `--max-fetch` |
+| 209 | Not admitted during an outage |
+| 28 | A `--stall-timeout` of 1.5 s during an outage |
+| 1 | The version was deleted with `--force` during the run |
+
+Not covered on this commit: rolled-back disks, a restore, a worker that is cut off or loses power, etcd's quota, and audits without the other
+six storage machines. Reports do not separate the bytes of relays from those of other caches. No mutant of the proxies was run.
+
+### Review of the tests that changed since 7b561e3
+
+| Test | Verdict |
+| --- | --- |
+| `test_another_node_caches_a_hot_chunk_for_authorized_readers` | Weaker: any first answer was accepted. It must now be 425 or the right bytes, since a cache waits for its fill |
+| `test_a_zarr_array_is_not_its_own_index` | Weaker: the sharded case was replaced. It is back, and asserts that `index` prefetches nothing, since inference now starts for shards by design |
+| The partition proxy of `store_cluster.py` | As strict: it drops the same connections, which it now identifies by certificate |
+| `test_store_contract.py`, with a timeout of 120 s; the Hypothesis profile | As strict: no fault is injected, and the assertions and the number of examples are the same |
+| `test_hot_chunks.py` | As strict: a fixed relay group, the new group size, and a changed signature |
+| `test_small_reads_of_a_crowd_are_relayed` | Stricter: a crowd of another command must cause no relaying |
+| The others | Added tests or moved helpers. The tests of the two removed features left with them |
 
 ## Losing a node under 200 readers
 
