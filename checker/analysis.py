@@ -28,8 +28,8 @@ NPY_HEADER_BYTES = 128
 INTERFACES = ("mount", "mmap", "handles")
 PATTERNS = ("sequential", "strided", "scattered", "indexed", "threaded", "passes", "walk", "records")
 # These need a tree with channels and frames, and one much larger than the budget.
-FORKED_PATTERNS = ("forked", "scans")
-MAPPED_PATTERNS = ("hinted", "slices")
+FORKED_PATTERNS = ("forked", "scans", "remapped")
+MAPPED_PATTERNS = ("hinted", "slices", "remapped")
 LARGE_PATTERNS = ("channels", "frames", "random", "jittered", "backward", "windows", "forked", "pages")
 LARGE_PATTERNS += (*MAPPED_PATTERNS, "scans")
 EVENTS_PATH = "events.csv"
@@ -147,7 +147,7 @@ class Analysis:
             extents += [(path, offset, length) for offset in range(start, size, length)[:count]]
         return extents
 
-    def read_hinted_windows(self):
+    def read_hinted_windows(self, after_read=lambda: None):
         """Announce shuffled windows, and read most of them through a mapping."""
         import numpy as np
 
@@ -161,7 +161,19 @@ class Analysis:
         for offset in offsets:
             if self.random.random() < 0.95:
                 self.log("read", path, offset, length, length, zlib.crc32(mapping[offset : offset + length]))
+                after_read()
                 time.sleep(0.005)
+
+    def remap_during_faults(self):
+        """Map a file repeatedly while a fork faults on it. `mmap` holds the mmap lock and waits for pages."""
+        ranges = [(self.random.randrange(self.get_size(EVENTS_PATH)), 1) for _ in range(1000)]
+
+        def remap_file():
+            with self.source.open(EVENTS_PATH) as file:
+                for _ in range(20):
+                    mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ).close()
+
+        self.read_in_forks([(EVENTS_PATH, ranges)], 0.002, lambda: self.read_hinted_windows(remap_file))
 
     def list_large_extents(self, pattern):
         generator, recordings = self.random, [f"{subject}/recording.bin" for subject in SUBJECTS]
@@ -221,15 +233,16 @@ class Analysis:
             ctypes.CDLL(None).syscall(SYS_CACHESTAT, file.fileno(), whole_file, counts, 0)
         self.log("page cache", counts[0] * mmap.PAGESIZE)
 
-    def read_in_forks(self, tasks):
+    def read_in_forks(self, tasks, compute_seconds=0, run_in_parent=lambda: None):
         processes = [
             multiprocessing.get_context("fork").Process(
-                target=self.call_guarded, args=(self.read_ranges, path, ranges, 0)
+                target=self.call_guarded, args=(self.read_ranges, path, ranges, compute_seconds)
             )
             for path, ranges in tasks
         ]
         for process in processes:
             process.start()
+        run_in_parent()
         for process in processes:
             process.join()
         if exit_codes := [process.exitcode for process in processes if process.exitcode]:
@@ -254,6 +267,8 @@ class Analysis:
             self.call_guarded(self.scan_events)
         elif pattern == "hinted":
             self.call_guarded(self.read_hinted_windows)
+        elif pattern == "remapped":
+            self.call_guarded(self.remap_during_faults)
         elif pattern == "records":
             self.call_guarded(lambda: self.read_extents(self.list_small_extents(EVENTS_PATH, 8), 0))
         elif pattern in LARGE_PATTERNS:

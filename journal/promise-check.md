@@ -347,7 +347,8 @@ process or several, and hinted and strided windows of a mapping), herds of one c
 
 The check of the fetch limit would have missed most of 21: it counted a block only up to the last byte read in it. It now counts whole blocks.
 Reading the code had found neither 23 nor 24, and neither had three runs on one machine or 36 runs of mapped reads under writes, truncation
-and renames. Both came only on distant workers, in a rehearsal of 130 s that was meant to test the scripts.
+and renames. Both came only on distant workers, in a rehearsal of 130 s that was meant to test the scripts. The pattern `remapped`
+follows the reproducer of 23. It was added after the run below, passes on c6fd7c8 on one machine, and was not run on a build with the deadlock.
 
 | Build | Seed | Setup | Node faults | Violations |
 | --- | --- | --- | --- | --- |
@@ -401,6 +402,7 @@ six storage machines. Reports do not separate the bytes of relays from those of 
 | `test_a_zarr_array_is_not_its_own_index` | Weaker: the sharded case was replaced. It is back, and asserts that `index` prefetches nothing, since inference now starts for shards by design |
 | The partition proxy of `store_cluster.py` | As strict: it drops the same connections, which it now identifies by certificate |
 | `test_store_contract.py`, with a timeout of 120 s; the Hypothesis profile | As strict: no fault is injected, and the assertions and the number of examples are the same |
+| `conftest.py` replaces inherited ignored signals with handlers | As strict: children get the default actions, as from a terminal |
 | `test_hot_chunks.py` | As strict: a fixed relay group, the new group size, and a changed signature |
 | `test_small_reads_of_a_crowd_are_relayed` | Stricter: a crowd of another command must cause no relaying |
 | The others | Added tests or moved helpers. The tests of the two removed features left with them |

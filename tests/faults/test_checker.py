@@ -47,7 +47,7 @@ def test_further_clients_find_no_violation_on_an_existing_cluster(cluster, tmp_p
     assert summary["commands"]["verify status 1"] == 1
     assert summary["commands"]["token_use status 77"] == 2
     assert summary["coverage"]["tags runs"] == 2
-    assert summary["coverage"]["patterns runs"] == 11
+    assert summary["coverage"]["patterns runs"] == 12
     assert [summary["coverage"][f"{name} sessions"] for name in ("mounts", "background", "scripts")] == [
         1
     ] * 3
