@@ -38,6 +38,9 @@ The first version chose 16 random proxies, and divided the replicas among them b
 connections were then new too. Now the partitions are the same for all workers, and a machine keeps its proxies. With 200 nodes, medians
 of three alternating runs: `widefield_response` 0.53 to 0.42 s, `cell_tuning` 0.36 to 0.31, `cell_cutouts` 0.57 to 0.40.
 
+On an idle machine with 200 nodes, the eight first runs through the mount took 79, 81 and 80 s at b096bd0, and 52, 50 and 51 s at a7635d9,
+alternately. Their stalls fell from 43 to 44 s to 14 to 15 s.
+
 ## Costs and limits
 
 - Forwarded bytes are sent twice. A node's link rate is unknown, so the limits are on queues and on response times.
@@ -45,4 +48,5 @@ of three alternating runs: `widefield_response` 0.53 to 0.42 s, `cell_tuning` 0.
   used now.
 - On `lan`, 200 nodes still stall about twice as long as 16 (`noise_levels` 5.4 against 2.5 s). The cost there is the handshake's CPU time,
   2.2 ms on the client and 1.9 on the server. Proxies were not tried on that link.
+- Proxies were not measured in herds, where they are off, or under a load that saturates the nodes.
 - `pinch export` uses none: 843 MiB took 3.6 s from 200 nodes and 3.3 s from 16.

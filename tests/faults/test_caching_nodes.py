@@ -2,7 +2,6 @@
 
 import asyncio
 import hashlib
-import http.client
 import socket
 import sys
 
@@ -23,7 +22,7 @@ from tests.support.cluster import Cluster
 from tests.support.faults import count_replicas, repeat_in_background
 from tests.support.trees import create_random_bytes, create_random_files
 from tests.support.waiting import wait_until
-from tests.support.wire import Run, send_request
+from tests.support.wire import Run, read_response, send_request
 
 SMALL_CLUSTER_COMMAND = """
 import runpy
@@ -85,8 +84,7 @@ def test_pipelined_requests_are_authorized_and_answered_in_order_while_the_cache
                 head = f" HTTP/1.1\r\nAuthorization: Bearer {run.capability}\r\n\r\n"
                 connection.sendall("".join(f"GET {item.format_target()}{head}" for item in requests).encode())
                 for request in list(requests):
-                    status = int(file.readline().split()[1])
-                    body = file.read(int(http.client.parse_headers(file)["Content-Length"]))
+                    status, body = read_response(file)
                     if status != 425:
                         requests.remove(request)
                         block = content[request.first_block * BLOCK_BYTES :][:BLOCK_BYTES]
