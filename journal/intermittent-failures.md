@@ -40,6 +40,7 @@ deterministic test that fails without the fix.
 | `test_isolated_leader_stops_answering` | 1 of 5 runs | Its proxy parsed `/proc/net/tcp` (60 ms for 9,500 lines) for each connection, to learn who had dialled. The backlog starved the proxy, which cut off the majority too. It now terminates TLS and reads the certificate: 0 of 20 |
 | `test_concurrent_reads_see_their_own_writes[etcd]` | 1 of 3 runs | It takes under 1 s, but once exceeded the store's 5 s timeout, probably behind another process's `syncfs`. The contract's tests inject no fault, so their timeout is 120 s |
 | `test_stop_waits_for_readers[2-1]` | Every run under `nohup` | Children inherited an ignored SIGHUP. A session fixture gives them the default actions |
+| `test_cache_refuses_damaged_copies_and_reports_them` | 8 of 368 | It restored the only copy with a plain write, and the repair quarantined the partly written file. It now renames: 0 of 375 |
 | Property-based tests | 0 | Four were unseeded, and six had Hypothesis's 200 ms deadline. All use its `ci` profile. With 1,500 random examples each, eight passed and the scheduler's reached the 300 s timeout |
 
 The first TLS proxy hung in 2 of 12 teardowns: asyncio references a task only weakly, and collected some before their cleanup.
@@ -54,3 +55,6 @@ partial write under `PYTHONUNBUFFERED`.
 ## Not fixed
 
 A signal in the moment when a command closes its event loop prints a traceback after the command's result (1 of 309 signals).
+
+By reading, and never observed: `ChunkStore.read_chunk` quarantines by path, so a slow thread that has read a damaged file could quarantine
+its intact replacement. The file is kept, and the repair copies the chunk again. Comparing the inodes first would prevent it.

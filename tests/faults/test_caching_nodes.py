@@ -94,7 +94,7 @@ def test_pipelined_requests_are_authorized_and_answered_in_order_while_the_cache
 
 @pytest.mark.parametrize("block_count", [1, 5])
 @pytest.mark.parametrize("damaged_offset", [100, 1000], ids=["block table", "data"])
-def test_cache_refuses_damaged_copies_and_reports_them(cluster, block_count, damaged_offset):
+def test_cache_refuses_damaged_copies_and_reports_them(cluster, tmp_path, block_count, damaged_offset):
     content = create_random_bytes(5 * BLOCK_BYTES - 7, 0)
     chunk, version = create_chunk_reference(content), cluster.publish_files({"file": content})
     paths = [path for (path,) in cluster.find_chunk_files(version.dataset_id, chunk.digest).values()]
@@ -104,7 +104,9 @@ def test_cache_refuses_damaged_copies_and_reports_them(cluster, block_count, dam
     with Run(cluster.config, version.label) as run:
         assert request_cached_blocks(run, chunk, 0, block_count)[0] == 404
         assert not any(path.exists() for path in paths)
-        paths[0].write_bytes(intact)
+        # Atomically: the repair reads this path, and would quarantine a partly written file.
+        (restored := tmp_path / "restored").write_bytes(intact)
+        restored.rename(paths[0])
         expected = (200, hash_blocks(content) + content[: block_count * BLOCK_BYTES])
         wait_until(lambda: request_cached_blocks(run, chunk, 0, block_count) == expected, "the intact copy")
         # The file was restored from outside, so the other replica learns of it only at its next miss.
