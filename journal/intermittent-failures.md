@@ -28,6 +28,7 @@ search for other failures of that kind. All counts are from one busy machine, wh
 | A new storage node logs "coroutine was never awaited" | 1 of 6 runs | A placement cancelled a repair pass before its requests' first step. `capture_error` closes its coroutine | 0 of 4 |
 | A stopping node logs a traceback | 1 of 108 stops | A connection that had sent no request outlived the HTTP server. `Listener.close` aborts it | 0 of 96 |
 | Ctrl-C prints tracebacks of transfer processes | 5 of 12 | They ignored SIGINT only after their imports. They now start with it blocked | |
+| A slow reader of a damaged chunk file quarantines its intact replacement | Found by reading; always in its new test | The file was quarantined by path. Its inode is now compared, under a lock that writes share | The test passes |
 | The export's "Task was destroyed" | 1 of 1 run on 2 CPUs | A cancelled fetch kept its transfer, which started a task during shutdown | 0 of 120 on 2 CPUs |
 
 The fixes of `pinch cat`, the gateway, the mount point, `capture_error`, the listener and the transfer processes each have a
@@ -55,6 +56,3 @@ partial write under `PYTHONUNBUFFERED`.
 ## Not fixed
 
 A signal in the moment when a command closes its event loop prints a traceback after the command's result (1 of 309 signals).
-
-By reading, and never observed: `ChunkStore.read_chunk` quarantines by path, so a slow thread that has read a damaged file could quarantine
-its intact replacement. The file is kept, and the repair copies the chunk again. Comparing the inodes first would prevent it.

@@ -11,7 +11,7 @@ from types import SimpleNamespace
 import pytest
 
 from pinch.errors import UnavailableError, UsageError
-from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES, create_chunk_reference
+from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES, create_chunk_reference, hash_blocks
 from pinch.model.membership import add_nodes
 from pinch.model.messages import Chunk, Inventory, InventoryRequest
 from pinch.model.ownership import Member, Placement
@@ -187,3 +187,20 @@ async def test_epoch_waits_for_a_deletion_even_if_its_caller_is_cancelled():
         await fence.run_deletion(1, pytest.fail)
     with pytest.raises(UnavailableError, match="epoch 3 does not exist"):
         await fence.run_deletion(3, pytest.fail)
+
+
+def test_slow_reader_of_a_damaged_file_does_not_quarantine_its_replacement(store, monkeypatch):
+    chunk = create_chunk(1000)
+    store.write_chunks(DATASET_ID, [chunk])
+    path = Path(store.get_path(DATASET_ID, chunk.reference.digest.hex()))
+    path.write_bytes(path.read_bytes()[:-4] + b"junk")
+
+    def replace_file_before_hashing(data):
+        monkeypatch.undo()
+        store.write_chunks(DATASET_ID, [chunk])
+        return hash_blocks(data)
+
+    monkeypatch.setattr("pinch.storage.chunk_store.hash_blocks", replace_file_before_hashing)
+    assert store.read_chunk(DATASET_ID, chunk.reference.digest) is None
+    assert store.read_chunk(DATASET_ID, chunk.reference.digest) == chunk
+    assert not store.list_quarantined_digests()

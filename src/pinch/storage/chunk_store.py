@@ -12,6 +12,7 @@ import os
 import re
 import shutil
 import struct
+import threading
 from collections.abc import Callable, Collection, Iterable
 from pathlib import Path
 
@@ -66,6 +67,7 @@ class ChunkStore:
             path.unlink()
         sync_path(data_directory)
         self._synchronizer = Synchronizer(data_directory)
+        self._rename_lock = threading.Lock()  # No file is replaced between its identification and quarantine.
         self._temporary_names = itertools.count()
         self._durable_directories: set[str] = set()  # Synced, with their ancestors, by this process.
         self._unsynced_paths: set[str] = set()
@@ -107,7 +109,8 @@ class ChunkStore:
                     os.makedirs(directory, exist_ok=True)
                 self._unsynced_paths.update(paths.values())
                 for temporary_path, path in paths.items():
-                    os.rename(temporary_path, path)
+                    with self._rename_lock:
+                        os.rename(temporary_path, path)
             except BaseException:
                 self._durable_directories.clear()  # One may have been deleted from outside.
                 for temporary_path in paths:
@@ -138,8 +141,10 @@ class ChunkStore:
 
     def read_chunk(self, dataset_id: str, digest: bytes) -> Chunk | None:
         """Return the verified chunk, or None if it is missing or damaged. A damaged file is quarantined."""
+        status = None
         try:
             with open(self.get_path(dataset_id, digest.hex()), "rb", buffering=0) as file:
+                status = os.fstat(file.fileno())
                 content = memoryview(file.read(get_file_size(CHUNK_BYTES) + 1))
         except FileNotFoundError:
             return None
@@ -155,7 +160,7 @@ class ChunkStore:
             and hash_block_table(size, block_table) == digest
         ):
             return Chunk(ChunkReference(digest, size), data)
-        self._quarantine_chunk(dataset_id, digest)
+        self._quarantine_chunk(dataset_id, digest, status)
         return None
 
     def delete_chunks(self, dataset_id: str, references: Iterable[ChunkReference]) -> None:
@@ -200,10 +205,13 @@ class ChunkStore:
         self._durable_directories.update(new_directories)
         self._unsynced_paths.difference_update(paths)
 
-    def _quarantine_chunk(self, dataset_id: str, digest: bytes) -> None:
-        name = f"{dataset_id}-{digest.hex()}"
-        with contextlib.suppress(FileNotFoundError):
-            os.rename(self.get_path(dataset_id, digest.hex()), self._quarantine_directory / name)
+    def _quarantine_chunk(self, dataset_id: str, digest: bytes, status: os.stat_result | None) -> None:
+        """Leave a file that has replaced the damaged one, whose `status` is None if it cannot be opened."""
+        name, path = f"{dataset_id}-{digest.hex()}", self.get_path(dataset_id, digest.hex())
+        with self._rename_lock, contextlib.suppress(FileNotFoundError):
+            if status is not None and not os.path.samestat(status, os.stat(path)):
+                return
+            os.rename(path, self._quarantine_directory / name)
             self._quarantined_names.add(name)
             logger.error("quarantined the damaged chunk %s of dataset %s", digest.hex(), dataset_id)
             self.on_quarantine(digest)
