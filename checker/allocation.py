@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+from collections.abc import Callable
 from pathlib import Path
 
 import psutil
@@ -19,7 +20,6 @@ class RunObserver:
         self.cache_directory = cache_directory
         self.processes = {launcher_pid: psutil.Process(launcher_pid)}
         self.peak_allocated_bytes = 0
-        self.excluded_prefixes: tuple[str, ...] = ()  # Deleted output files are outside the budget.
         self.disk_cache_paths: set[str] = set()
         self.memory_file_sizes: dict[str, int] = {}
 
@@ -36,8 +36,11 @@ class RunObserver:
             with contextlib.suppress(psutil.NoSuchProcess):
                 process.send_signal(signal_number)
 
-    def sample_allocation(self) -> None:
-        """Add up the allocated blocks of all memfds, unlinked files and files in the cache directory."""
+    def sample_allocation(self, get_output_prefixes: Callable[[], tuple[str, ...]] = tuple) -> None:
+        """Add up the allocated blocks of all memfds, unlinked files and files in the cache directory.
+
+        Deleted output files are outside the budget. Their prefixes may become known only during the sample.
+        """
         allocated_bytes = {}
         for process in self.list_live_processes():
             with contextlib.suppress(OSError, psutil.Error):
@@ -47,17 +50,19 @@ class RunObserver:
                 for entry in os.scandir(f"/proc/{process.pid}/fd"):
                     with contextlib.suppress(OSError):
                         target = os.readlink(entry.path)
-                        if target.startswith(self.excluded_prefixes):
-                            continue
                         is_on_disk = target.startswith(str(self.cache_directory))
                         if is_on_disk or target.endswith(" (deleted)"):
                             status = os.stat(entry.path)
-                            allocated_bytes[status.st_dev, status.st_ino] = status.st_blocks * 512
+                            allocated_bytes[status.st_dev, status.st_ino] = target, status.st_blocks * 512
                         if target.startswith("/memfd:"):
                             self.memory_file_sizes[entry.path] = status.st_size
                         if is_on_disk:
                             self.disk_cache_paths.add(entry.path)
-        self.peak_allocated_bytes = max(self.peak_allocated_bytes, sum(allocated_bytes.values()))
+        prefixes = get_output_prefixes()
+        total_bytes = sum(
+            size for target, size in allocated_bytes.values() if not target.startswith(prefixes)
+        )
+        self.peak_allocated_bytes = max(self.peak_allocated_bytes, total_bytes)
 
     def list_leftovers(self, mount_point: str | None) -> list[str]:
         leftovers = [f"process {process.pid}" for process in self.list_live_processes()]

@@ -89,11 +89,14 @@ def execute_run(
         RunFault(plan.fault, plan.fault_delay, plan.seed, launcher.pid, observer, shared_agent),
         None,
     )
+
+    def get_output_prefixes() -> tuple[str, ...]:
+        record = plan.output_directory and (start_record or next(iter(read_operations(log_path)), None))
+        return (plan.output_directory, record[3]) if record else ()
+
     while launcher.poll() is None and time.time() < start_time + HANG_TIMEOUT_SECONDS:
-        observer.sample_allocation()
+        observer.sample_allocation(get_output_prefixes)
         start_record = start_record or next(iter(read_operations(log_path)), None)
-        if start_record and plan.output_directory:
-            observer.excluded_prefixes = (plan.output_directory, start_record[3])
         if memory_limit and start_record:
             memory_limit.lift()
         is_due = plan.fault and start_record and time.time() > start_record[4] + plan.fault_delay
