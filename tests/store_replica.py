@@ -72,6 +72,19 @@ def create_application(settings, http_port, bootstrap=False, before_join=None):
     return store, application
 
 
+async def start_stores(stack, all_settings, http_port):
+    """Run every member in this process until `stack` closes, and return their stores."""
+    stores = []
+    for name, settings in all_settings.items():
+        store, application = create_application(settings, http_port, bootstrap=name == "a")
+        runner = web.AppRunner(application)
+        await runner.setup()
+        stack.push_async_callback(runner.cleanup)
+        await web.TCPSite(runner, get_host(settings, name), http_port).start()
+        stores.append(store)
+    return stores
+
+
 def get_host(settings, name):
     return settings.peer_addresses[name].partition(":")[0]
 

@@ -7,13 +7,12 @@ import shutil
 
 import pytest
 import pytest_asyncio
-from aiohttp import web
 
 from pinch.errors import UsageError
 from pinch.metadata.store.embedded import EmbeddedStore
 from pinch.metadata.store.interface import ABSENT, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS
 from tests.store_cluster import create_settings, wait_until
-from tests.store_replica import create_application, get_host
+from tests.store_replica import start_stores
 from tests.support.waiting import TIMEOUT_SECONDS
 
 pytestmark = pytest.mark.asyncio(loop_scope="module")
@@ -31,15 +30,7 @@ async def replicas(request, tmp_path_factory):
             await stores[0].start()
             stack.push_async_callback(stores[0].stop)
         else:
-            stores = []
-            all_settings, http_port = create_settings(directory)
-            for name, settings in all_settings.items():
-                store, application = create_application(settings, http_port, bootstrap=name == "a")
-                runner = web.AppRunner(application)
-                await runner.setup()
-                stack.push_async_callback(runner.cleanup)
-                await web.TCPSite(runner, get_host(settings, name), http_port).start()
-                stores.append(store)
+            stores = await start_stores(stack, *create_settings(directory))
 
         async def is_serving():
             return all(store.get_state().phase == "serving" for store in stores)

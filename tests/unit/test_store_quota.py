@@ -5,13 +5,12 @@ import os
 from functools import partial
 
 import pytest
-from aiohttp import web
 
 from pinch.errors import UnavailableError
 from pinch.metadata.store import quota
 from pinch.metadata.store.records import RecordClient
 from tests.store_cluster import create_settings, wait_until
-from tests.store_replica import create_application, get_host
+from tests.store_replica import start_stores
 from tests.unit.test_store_member import run_member
 
 VALUE_BYTES = 500_000
@@ -24,16 +23,8 @@ def small_quota(monkeypatch):
 
 
 async def test_history_beyond_the_quota_does_not_stop_writes(tmp_path):
-    all_settings, http_port = create_settings(tmp_path)
     async with contextlib.AsyncExitStack() as stack:
-        stores = []
-        for name, settings in all_settings.items():
-            store, application = create_application(settings, http_port, bootstrap=name == "a")
-            runner = web.AppRunner(application)
-            await runner.setup()
-            stack.push_async_callback(runner.cleanup)
-            await web.TCPSite(runner, get_host(settings, name), http_port).start()
-            stores.append(store)
+        stores = await start_stores(stack, *create_settings(tmp_path))
         await wait_until(partial(stores[0].commit, {}, {"first": b"kept"}))
         for index in range(40):
             value = os.urandom(VALUE_BYTES)
