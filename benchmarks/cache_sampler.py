@@ -6,7 +6,7 @@ import stat
 from collections.abc import Iterable
 from pathlib import Path
 
-from pinch.exit_hook import RECORD_NAME
+from pinch.worker.exit_hook import RECORD_NAME
 
 
 def find_unlinked_files(process_id: int) -> list[str]:

@@ -9,12 +9,12 @@ from concurrent.futures import ProcessPoolExecutor
 from benchmarks.report import print_table
 from pinch.model.digest import BLOCK_BYTES, BLOCKS_PER_CHUNK
 from pinch.model.names import parse_size
-from pinch.predictors.ensemble import PREDICTOR_NAMES
-from pinch.scheduler.budget import divide_budget
-from pinch.simulator.baselines import LruSimulation
-from pinch.simulator.link import PROFILES
-from pinch.simulator.simulation import Simulation
-from pinch.simulator.workload import Read, create_manifest, split_reads
+from pinch.policy.predictors.ensemble import PREDICTOR_NAMES
+from pinch.policy.scheduler.budget import divide_budget
+from pinch.policy.simulator.baselines import LruSimulation
+from pinch.policy.simulator.link import PROFILES
+from pinch.policy.simulator.simulation import Simulation
+from pinch.policy.simulator.workload import Read, create_manifest, split_reads
 
 KIB, MIB = 1 << 10, 1 << 20
 COMPUTE_BYTES_PER_SECOND = 150e6

@@ -18,12 +18,12 @@ import aiohttp
 import msgspec
 import psutil
 
-from pinch.errors import UnavailableError
-from pinch.metadata.store.directory import SOCKET_NAME
-from pinch.metadata.store.gateway import EtcdGateway
-from pinch.metadata.store.interface import ABSENT, Record, StoreState
-from pinch.metadata.store.settings import MemberSettings
-from pinch.transport.certificates import create_certificate_authority, issue_node_certificate
+from pinch.common.errors import UnavailableError
+from pinch.common.transport.certificates import create_certificate_authority, issue_node_certificate
+from pinch.server.metadata.store.directory import SOCKET_NAME
+from pinch.server.metadata.store.gateway import EtcdGateway
+from pinch.server.metadata.store.interface import ABSENT, Record, StoreState
+from pinch.server.metadata.store.settings import MemberSettings
 from tests.store_replica import get_host
 from tests.support.certificates import write_credentials
 

@@ -13,9 +13,9 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
-from pinch.errors import UnavailableError
-from pinch.metadata.store.replicated import EtcdStore
-from pinch.metadata.store.settings import MemberSettings
+from pinch.common.errors import UnavailableError
+from pinch.server.metadata.store.replicated import EtcdStore
+from pinch.server.metadata.store.settings import MemberSettings
 
 
 def create_application(settings, http_port, bootstrap=False, before_join=None):

@@ -28,16 +28,16 @@ import uvloop
 
 from benchmarks.cluster.fixtures import create_source
 from benchmarks.cluster.nodes import find_node_processes
-from pinch.agent.admission import ADMISSION_TIMEOUT_SECONDS, request_admission
-from pinch.agent.metadata_client import MetadataClient
-from pinch.agent.trace_exchange import LIVE_HEDGE_DELAY_SECONDS
-from pinch.cluster.administration import call_cluster, fetch_status
-from pinch.config import ClientConfig, load_client_config
-from pinch.errors import NotFoundError, PinchError
+from pinch.common.config import ClientConfig, load_client_config
+from pinch.common.errors import NotFoundError, PinchError
+from pinch.common.transport.tls import create_client_context
 from pinch.model.live_trace import LiveReply, LiveRequest, LiveSegment, LiveUpload
 from pinch.model.protocol import AdmissionRequest, TraceQuery, TraceSummary, TraceUpload
-from pinch.publisher.publish import publish_directory
-from pinch.transport.tls import create_client_context
+from pinch.tools.cluster.administration import call_cluster, fetch_status
+from pinch.tools.publisher.publish import publish_directory
+from pinch.worker.agent.admission import ADMISSION_TIMEOUT_SECONDS, request_admission
+from pinch.worker.agent.metadata_client import MetadataClient
+from pinch.worker.agent.trace_exchange import LIVE_HEDGE_DELAY_SECONDS
 
 SEGMENT = os.urandom(8 << 10)  # Replicas do not decode segments. This is the size of about 1,000 accesses.
 ACCESSES_PER_SECOND = 100
@@ -143,7 +143,7 @@ def generate_load(
     async def start_runs() -> None:
         await asyncio.gather(*map(start_run, range(process_index, load.run_count, load.process_count)))
 
-    with mock.patch("pinch.agent.metadata_client.print_notice"):  # Each run that waits prints one.
+    with mock.patch("pinch.worker.agent.metadata_client.print_notice"):  # Each run that waits prints one.
         uvloop.run(start_runs())
     return latencies, errors
 

@@ -8,9 +8,9 @@ import tempfile
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
-from pinch.cluster.launcher import stop_cluster
-from pinch.cluster.processes import LocalCluster, load_local_cluster
-from pinch.config import ClientConfig, load_client_config
+from pinch.common.config import ClientConfig, load_client_config
+from pinch.tools.cluster.launcher import stop_cluster
+from pinch.tools.cluster.processes import LocalCluster, load_local_cluster
 
 PINCH_COMMAND = [sys.executable, "-m", "pinch"]
 

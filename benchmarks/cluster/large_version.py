@@ -24,9 +24,9 @@ from benchmarks.cgroup import create_memory_cgroup
 from benchmarks.cluster.fixtures import PINCH_COMMAND, create_cluster, create_source
 from benchmarks.cluster.synthetic_version import FILES_PER_DIRECTORY, LAYOUTS, PROBE_BYTE, list_probes
 from benchmarks.emulated_link import CLUSTER_ADDRESS, PROFILES, Link, create_link
-from pinch.cluster.processes import load_local_cluster, stop_processes
 from pinch.model.digest import CHUNK_BYTES
 from pinch.model.names import parse_size
+from pinch.tools.cluster.processes import load_local_cluster, stop_processes
 
 WORKER_MEMORY_BYTES = 256 << 20
 SAMPLE_SECONDS = 0.05

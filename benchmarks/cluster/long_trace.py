@@ -16,11 +16,11 @@ import click
 
 from benchmarks.cgroup import create_memory_cgroup
 from benchmarks.cluster.fixtures import PINCH_COMMAND, create_cluster, create_linked_source
-from pinch.agent.identity import create_trace_query
-from pinch.cluster.administration import call_cluster
+from pinch.common.transport.client import decode_message
 from pinch.model.protocol import Admission, AdmissionRequest
-from pinch.publisher.publish import publish_directory
-from pinch.transport.client import decode_message
+from pinch.tools.cluster.administration import call_cluster
+from pinch.tools.publisher.publish import publish_directory
+from pinch.worker.agent.identity import create_trace_query
 
 MEMORY_LIMIT_BYTES = 256 << 20
 # The agent omits cache hits from the trace while a reader outruns it, so the analysis computes for each read.

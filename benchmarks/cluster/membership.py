@@ -17,10 +17,10 @@ import psutil
 
 from benchmarks.cluster.fixtures import PINCH_COMMAND
 from benchmarks.cluster.nodes import find_node_processes, load_members
-from pinch.cluster.administration import call_cluster, fetch_status
-from pinch.cluster.provisioning import get_node_directory, load_credentials
-from pinch.storage.client import fetch_placement
-from pinch.transport.addresses import format_address, parse_address
+from pinch.common.transport.addresses import format_address, parse_address
+from pinch.server.storage.client import fetch_placement
+from pinch.tools.cluster.administration import call_cluster, fetch_status
+from pinch.tools.cluster.provisioning import get_node_directory, load_credentials
 
 PHASE_SECONDS = 30
 

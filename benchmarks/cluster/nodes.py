@@ -27,22 +27,22 @@ import click
 import msgspec
 import psutil
 
-from pinch.cluster.administration import call_cluster, fetch_status
-from pinch.cluster.provisioning import (
+from pinch.common.errors import UnavailableError
+from pinch.common.transport.addresses import format_address, parse_address
+from pinch.common.transport.client import MetadataClient
+from pinch.model.ownership import Member
+from pinch.server.metadata.server import serve_metadata
+from pinch.server.metadata.store.settings import MEMBER_COUNT
+from pinch.server.node.runner import run_node
+from pinch.server.node.settings import NodeRole, Replica, Tuning, load_node_settings
+from pinch.server.storage.server import serve_storage
+from pinch.tools.cluster.administration import call_cluster, fetch_status
+from pinch.tools.cluster.provisioning import (
     create_cluster_directory,
     get_node_directory,
     load_credentials,
     write_node_directory,
 )
-from pinch.errors import UnavailableError
-from pinch.metadata.server import serve_metadata
-from pinch.metadata.store.settings import MEMBER_COUNT
-from pinch.model.ownership import Member
-from pinch.node.runner import run_node
-from pinch.node.settings import NodeRole, Replica, Tuning, load_node_settings
-from pinch.storage.server import serve_storage
-from pinch.transport.addresses import format_address, parse_address
-from pinch.transport.client import MetadataClient
 
 MEMBERS_FILE_NAME = "members.json"
 DIRECTORY_ARGUMENT = click.argument("directory", type=click.Path(path_type=Path, resolve_path=True))

@@ -16,14 +16,14 @@ from pathlib import Path
 import click
 
 from benchmarks.cluster.fixtures import create_cluster
-from pinch.cluster.administration import call_cluster, fetch_status
-from pinch.cluster.processes import stop_processes
-from pinch.config import ClientConfig
+from pinch.common.config import ClientConfig
+from pinch.common.transport.client import MetadataClient, decode_message
 from pinch.model.digest import CHUNK_BYTES, ChunkReference, create_chunk_reference
 from pinch.model.messages import Chunk, ClusterStatus, PublishRegistration
 from pinch.model.names import parse_size
-from pinch.publisher.uploader import Uploader
-from pinch.transport.client import MetadataClient, decode_message
+from pinch.tools.cluster.administration import call_cluster, fetch_status
+from pinch.tools.cluster.processes import stop_processes
+from pinch.tools.publisher.uploader import Uploader
 
 
 async def store_chunks(

@@ -10,11 +10,11 @@ from pathlib import Path
 import click
 
 from benchmarks.cluster.fixtures import create_cluster, create_source
-from pinch.cluster.processes import find_process
+from pinch.common.transport.addresses import parse_address
+from pinch.common.transport.tls import create_client_context, requires_tls
 from pinch.model.digest import BLOCK_BYTES, BLOCKS_PER_CHUNK, CHUNK_BYTES, DIGEST_BYTES
-from pinch.publisher.publish import publish_directory
-from pinch.transport.addresses import parse_address
-from pinch.transport.tls import create_client_context, requires_tls
+from pinch.tools.cluster.processes import find_process
+from pinch.tools.publisher.publish import publish_directory
 
 SECONDS_PER_CASE = 2
 

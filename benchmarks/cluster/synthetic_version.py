@@ -10,16 +10,16 @@ from collections.abc import Iterator
 import click
 from blake3 import blake3
 
-from pinch.cluster.administration import call_cluster
+from pinch.common.transport.client import MetadataClient, decode_message
 from pinch.model.digest import CHUNK_BYTES, ChunkReference, create_chunk_reference
 from pinch.model.messages import Chunk, CommitRequest, PublishRegistration
-from pinch.publisher.batches import BATCH_BYTES, iterate_pieces
-from pinch.publisher.manifest_writer import ManifestWriter
-from pinch.publisher.source import SourceFile
-from pinch.publisher.spool import FileTable, open_spool
-from pinch.publisher.uploader import Uploader
-from pinch.storage.client import split_into_batches
-from pinch.transport.client import MetadataClient, decode_message
+from pinch.server.storage.client import split_into_batches
+from pinch.tools.cluster.administration import call_cluster
+from pinch.tools.publisher.batches import BATCH_BYTES, iterate_pieces
+from pinch.tools.publisher.manifest_writer import ManifestWriter
+from pinch.tools.publisher.source import SourceFile
+from pinch.tools.publisher.spool import FileTable, open_spool
+from pinch.tools.publisher.uploader import Uploader
 
 LAYOUTS = ("large", "small")
 LARGE_FILE_COUNT = 20

@@ -2,8 +2,7 @@
 
 from typing import TYPE_CHECKING
 
-from pinch import exit_hook  # noqa: F401
-from pinch.errors import (
+from pinch.common.errors import (
     AdmissionError,
     AuthorizationError,
     ChunkUnavailableError,
@@ -12,10 +11,11 @@ from pinch.errors import (
     UnavailableError,
     UsageError,
 )
+from pinch.worker import exit_hook  # noqa: F401
 
 if TYPE_CHECKING:
-    from pinch.client.dataset import Dataset
-    from pinch.client.dataset import open_dataset as open
+    from pinch.worker.client.dataset import Dataset
+    from pinch.worker.client.dataset import open_dataset as open
 
 __all__ = [
     "AdmissionError",
@@ -34,6 +34,6 @@ def __getattr__(name: str) -> object:
     # Every process of Pinch imports this package, and most need no handles.
     if name not in ("Dataset", "open"):
         raise AttributeError(f"module 'pinch' has no attribute {name!r}")
-    from pinch.client.dataset import Dataset, open_dataset
+    from pinch.worker.client.dataset import Dataset, open_dataset
 
     return Dataset if name == "Dataset" else open_dataset

@@ -7,8 +7,8 @@ import shutil
 import sys
 from pathlib import Path
 
-from pinch.agent.identity import create_trace_query
 from pinch.model.trace import Segment
+from pinch.worker.agent.identity import create_trace_query
 from tests.support.cluster import Cluster
 from tests.support.wire import Run, send_request
 

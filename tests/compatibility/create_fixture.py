@@ -9,10 +9,10 @@ from pathlib import Path
 
 import click
 
-from pinch.cluster.launcher import stop_cluster
-from pinch.cluster.processes import load_local_cluster, save_local_cluster
 from pinch.model.digest import CHUNK_BYTES
 from pinch.model.manifest import CHUNKS_PER_SEGMENT
+from pinch.tools.cluster.launcher import stop_cluster
+from pinch.tools.cluster.processes import load_local_cluster, save_local_cluster
 from tests.compatibility.check_fixture import describe_tree, read_trace
 from tests.support.cluster import Cluster
 from tests.support.trees import create_random_bytes, write_tree

@@ -7,16 +7,16 @@ import sys
 
 import pytest
 
-from pinch.agent.identity import create_trace_query
-from pinch.errors import UnavailableError
-from pinch.metadata.run_endpoints import CROWD_RUN_COUNT
+from pinch.common.errors import UnavailableError
+from pinch.common.transport.addresses import format_address, parse_address
 from pinch.model.chunk_request import IS_REDIRECTED, RangeRequest
 from pinch.model.digest import BLOCK_BYTES, create_chunk_reference, hash_blocks
 from pinch.model.placement import OWNER_PAIR, ClusterMap, StorageNode
 from pinch.model.relays import GROUP_SIZE
-from pinch.storage import remote_cache
-from pinch.storage.remote_cache import RemoteCache
-from pinch.transport.addresses import format_address, parse_address
+from pinch.server.metadata.run_endpoints import CROWD_RUN_COUNT
+from pinch.server.storage import remote_cache
+from pinch.server.storage.remote_cache import RemoteCache
+from pinch.worker.agent.identity import create_trace_query
 from tests.support import runs
 from tests.support.cluster import Cluster
 from tests.support.faults import count_replicas, repeat_in_background
@@ -26,7 +26,7 @@ from tests.support.wire import Run, read_response, send_request
 
 SMALL_CLUSTER_COMMAND = """
 import runpy
-from pinch.agent import sharing
+from pinch.worker.fetch import sharing
 from pinch.model import relays
 sharing.MIN_NODE_COUNT_FOR_RELAYS = relays.GROUP_SIZE = 3
 runpy.run_module("pinch", run_name="__main__")

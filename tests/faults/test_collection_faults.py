@@ -3,10 +3,10 @@
 import msgspec
 import pytest
 
-from pinch.cluster.administration import call_cluster
-from pinch.cluster.collector import begin_collection
 from pinch.model.digest import CHUNK_BYTES, create_chunk_reference
 from pinch.model.manifest import CHUNKS_PER_SEGMENT
+from pinch.tools.cluster.administration import call_cluster
+from pinch.tools.cluster.collector import begin_collection
 from tests.support.faults import count_replicas, list_chunks, replace_disk
 from tests.support.trees import create_random_bytes, create_random_files, write_tree
 from tests.support.waiting import wait_until

@@ -2,7 +2,7 @@
 
 import pytest
 
-from pinch.errors import PinchError
+from pinch.common.errors import PinchError
 from tests.support.faults import count_replicas, find_valid_copies, list_chunks, replace_disk, save_disk
 from tests.support.runs import Analysis
 from tests.support.trees import create_random_files

@@ -12,6 +12,9 @@ import time
 import msgspec
 import pytest
 
+from pinch.common.transport.addresses import parse_address
+from pinch.common.transport.certificates import create_peer_certificate
+from pinch.common.transport.tls import create_pinning_context, create_server_context_from_pem
 from pinch.model.chunk_request import (
     ACCEPTS_CACHES,
     ACCEPTS_PEERS,
@@ -23,10 +26,7 @@ from pinch.model.chunk_request import (
     parse_request_line,
 )
 from pinch.model.digest import BLOCK_BYTES, create_chunk_reference, hash_blocks
-from pinch.storage.hot_chunks import HOT_RUN_COUNT
-from pinch.transport.addresses import parse_address
-from pinch.transport.certificates import create_peer_certificate
-from pinch.transport.tls import create_pinning_context, create_server_context_from_pem
+from pinch.server.storage.hot_chunks import HOT_RUN_COUNT
 from tests.support.runs import Analysis
 from tests.support.waiting import wait_until
 from tests.support.wire import Run

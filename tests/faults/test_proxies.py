@@ -8,10 +8,10 @@ import sys
 import msgspec
 import pytest
 
+from pinch.common.transport.addresses import parse_address
 from pinch.model.chunk_request import ACCEPTS_PEERS, IS_WHOLE_CHUNK, RangeRequest, Redirect
 from pinch.model.digest import BLOCK_BYTES, create_chunk_reference, hash_blocks
-from pinch.storage.hot_chunks import HOT_RUN_COUNT
-from pinch.transport.addresses import parse_address
+from pinch.server.storage.hot_chunks import HOT_RUN_COUNT
 from tests.support import runs
 from tests.support.cluster import Cluster
 from tests.support.trees import create_random_bytes, create_random_files
@@ -20,7 +20,7 @@ from tests.support.wire import Run, read_response, send_request
 
 DISTANT_WORKER_COMMAND = """
 import runpy
-from pinch.agent import proxies
+from pinch.worker.fetch import proxies
 proxies.MAX_EAGER_CONNECTION_COUNT = proxies.DEFAULT_PROXY_COUNT = 2
 proxies.MIN_ROUND_TRIP_SECONDS = 0
 runpy.run_module("pinch", run_name="__main__")

@@ -7,9 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 import psutil
 import pytest
 
-from pinch.errors import UnavailableError
+from pinch.common.errors import UnavailableError
 from pinch.model.digest import CHUNK_BYTES
-from pinch.publisher.publish import publish_directory
+from pinch.tools.publisher.publish import publish_directory
 from tests.support.cluster import create_dataset_name
 from tests.support.faults import (
     count_replicas,
@@ -29,8 +29,8 @@ STEPS = ["uploading", "saving the manifest", "confirming replicas", "committing"
 PUBLISHER_SCRIPT = """
 import os, pathlib, signal, sys
 import psutil
-from pinch.config import load_client_config
-from pinch.publisher import batches, publish
+from pinch.common.config import load_client_config
+from pinch.tools.publisher import batches, publish
 
 source, name, fatal_step = sys.argv[1:]
 

@@ -9,10 +9,10 @@ import random
 import shutil
 import time
 
-from pinch.cluster.administration import call_cluster
-from pinch.cluster.collector import collect_garbage
-from pinch.errors import UnavailableError
-from pinch.transport.status import ConflictError
+from pinch.common.errors import UnavailableError
+from pinch.common.transport.status import ConflictError
+from pinch.tools.cluster.administration import call_cluster
+from pinch.tools.cluster.collector import collect_garbage
 from tests.support.faults import (
     count_replicas,
     list_chunks,

@@ -4,8 +4,8 @@ import asyncio
 
 import pytest
 
-from pinch.errors import UnavailableError
-from pinch.metadata.store.wal import read_log_tail
+from pinch.common.errors import UnavailableError
+from pinch.server.metadata.store.wal import read_log_tail
 from tests.store_cluster import NAMES, StoreCluster, WriteLoad, get_value, wait_until
 
 

@@ -19,17 +19,17 @@ import atheris
 import msgspec
 
 with atheris.instrument_imports(include=["pinch", "jwt"]):
-    from pinch.errors import FormatError, PinchError, UnavailableError
+    from pinch.common.errors import FormatError, PinchError, UnavailableError
+    from pinch.common.transport.client import decode_message
+    from pinch.common.transport.tokens import TokenSigner, TokenVerifier
     from pinch.model import messages, protocol
     from pinch.model.digest import CHUNK_BYTES, create_chunk_reference
     from pinch.model.manifest import Entry, Manifest, PageReference, build_manifest, decode_page
     from pinch.model.ownership import Member
     from pinch.model.trace import FORMAT_VERSION, Segment
-    from pinch.storage.chunk_store import ChunkStore
-    from pinch.storage.read_protocol import ReadProtocol
-    from pinch.storage.reader import ChunkReader
-    from pinch.transport.client import decode_message
-    from pinch.transport.tokens import TokenSigner, TokenVerifier
+    from pinch.server.storage.chunk_store import ChunkStore
+    from pinch.server.storage.read_protocol import ReadProtocol
+    from pinch.server.storage.reader import ChunkReader
 
 DATASET_ID = "a" * 32
 CHUNK = bytes(70_000)

@@ -4,10 +4,10 @@ import time
 
 import pytest
 
-from pinch.config import load_client_config
-from pinch.metadata.store.peers import PEER_PATH
-from pinch.node.settings import load_node_settings
-from pinch.transport.tokens import Claims, TokenSigner, create_signing_key
+from pinch.common.config import load_client_config
+from pinch.common.transport.tokens import Claims, TokenSigner, create_signing_key
+from pinch.server.metadata.store.peers import PEER_PATH
+from pinch.server.node.settings import load_node_settings
 from tests.support.cluster import Cluster
 from tests.support.trees import write_tree
 from tests.support.wire import Run, send_request

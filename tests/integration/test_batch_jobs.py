@@ -10,9 +10,9 @@ import pytest
 
 from benchmarks.cache_sampler import find_unlinked_files
 from benchmarks.cgroup import create_memory_cgroup
-from pinch.agent import scratch
-from pinch.agent.resources import get_memory_limit
+from pinch.common.system.resources import get_memory_limit
 from pinch.model.digest import BLOCK_BYTES
+from pinch.worker.agent import scratch
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.runs import Analysis
 from tests.support.trees import create_random_bytes

@@ -9,10 +9,10 @@ import msgspec
 import psutil
 import pytest
 
+from pinch.common.transport.addresses import parse_address
 from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES, create_chunk_reference, hash_blocks
 from pinch.model.placement import ClusterMap
-from pinch.storage.reader import MAX_ACTIVE_RESPONSES_FOR_PREFETCH
-from pinch.transport.addresses import parse_address
+from pinch.server.storage.reader import MAX_ACTIVE_RESPONSES_FOR_PREFETCH
 from tests.support.trees import create_random_bytes
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 from tests.support.wire import Run, create_range_path, read_response, send_request

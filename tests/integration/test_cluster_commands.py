@@ -13,11 +13,11 @@ import msgspec
 import psutil
 import pytest
 
-from pinch.cluster.ports import reserve_port
-from pinch.cluster.processes import find_process, load_local_cluster
-from pinch.metadata.backup import Backup
-from pinch.system.files import read_checked_file, write_checked_file
-from pinch.transport.addresses import format_address, parse_address
+from pinch.common.system.files import read_checked_file, write_checked_file
+from pinch.common.transport.addresses import format_address, parse_address
+from pinch.server.metadata.backup import Backup
+from pinch.tools.cluster.ports import reserve_port
+from pinch.tools.cluster.processes import find_process, load_local_cluster
 from tests.support.cluster import run_pinch
 from tests.support.trees import write_tree
 from tests.support.waiting import wait_until

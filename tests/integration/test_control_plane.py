@@ -8,10 +8,10 @@ import threading
 
 import msgspec
 
-from pinch.agent.identity import create_key
-from pinch.metadata.trace_endpoints import MAX_DUPLICATE_COUNT
 from pinch.model.live_trace import LiveReply, LiveRequest, LiveUpload
 from pinch.model.protocol import TraceQuery, TraceSummary, TraceUpload
+from pinch.server.metadata.trace_endpoints import MAX_DUPLICATE_COUNT
+from pinch.worker.agent.identity import create_key
 from tests.support.runs import Analysis
 from tests.support.waiting import wait_until
 from tests.support.wire import Run, send_request
@@ -100,7 +100,7 @@ def test_a_run_that_is_never_admitted_exits_with_status_75(cluster, tmp_path):
         )
         (tmp_path / "client.toml").write_bytes(msgspec.toml.encode(config))
         code = (
-            "import runpy, pinch.transport.failover as failover; failover.MAX_BUSY_SECONDS = 1; "
+            "import runpy, pinch.common.transport.failover as failover; failover.MAX_BUSY_SECONDS = 1; "
             "runpy.run_module('pinch', run_name='__main__')"
         )
         result = subprocess.run(

@@ -9,9 +9,9 @@ from pathlib import Path
 
 import pytest
 
-from pinch.client.dataset import Dataset
-from pinch.cluster.launcher import stop_cluster
-from pinch.reports.history import RecordedRun
+from pinch.tools.cluster.launcher import stop_cluster
+from pinch.worker.client.dataset import Dataset
+from pinch.worker.reports.history import RecordedRun
 from scripts import generate_commands
 from tests.support.waiting import TIMEOUT_SECONDS
 

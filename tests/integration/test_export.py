@@ -7,15 +7,15 @@ import subprocess
 
 import pytest
 
-from pinch.cluster.administration import call_cluster
-from pinch.cluster.process_pool import ProcessPool
-from pinch.datasets.directory import create_selection
-from pinch.datasets.export import export_selection
-from pinch.datasets.fetcher import open_fetcher
-from pinch.datasets.tree import VersionTree
 from pinch.model.digest import CHUNK_BYTES, create_chunk_reference
 from pinch.model.manifest import CHUNKS_PER_SEGMENT
-from pinch.publisher import batches
+from pinch.tools.cluster.administration import call_cluster
+from pinch.tools.datasets.directory import create_selection
+from pinch.tools.datasets.export import export_selection
+from pinch.tools.datasets.fetcher import open_fetcher
+from pinch.tools.datasets.tree import VersionTree
+from pinch.tools.process_pool import ProcessPool
+from pinch.tools.publisher import batches
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.faults import count_replicas
 from tests.support.trees import create_random_bytes, create_random_files, write_tree

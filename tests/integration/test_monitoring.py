@@ -9,7 +9,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from pinch.cli._status import print_cluster_status
 from pinch.model.messages import ClusterStatus, NodeStatus
-from pinch.node.logs import JsonFormatter
+from pinch.server.node.logs import JsonFormatter
 from tests.support.wire import send_request
 
 

@@ -8,8 +8,8 @@ import sys
 import psutil
 import pytest
 
-from pinch.mount.mountpoint import detach_mount, is_mounted
-from pinch.mount.processes import read_start_time
+from pinch.worker.mount.mountpoint import detach_mount, is_mounted
+from pinch.worker.mount.processes import read_start_time
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.trees import create_random_bytes
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until

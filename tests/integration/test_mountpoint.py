@@ -2,7 +2,7 @@ import os
 
 import pytest
 
-from pinch.mount import mountpoint
+from pinch.worker.mount import mountpoint
 
 
 @pytest.mark.parametrize("name", ["makedirs", "listdir"])

@@ -11,11 +11,11 @@ from pathlib import Path
 
 import pytest
 
-from pinch.errors import UsageError
+from pinch.common.errors import UsageError
 from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES
 from pinch.model.manifest import MAX_INLINE_BYTES
-from pinch.publisher import batches
-from pinch.publisher.publish import publish_directory
+from pinch.tools.publisher import batches
+from pinch.tools.publisher.publish import publish_directory
 from tests.support.cluster import create_dataset_name
 from tests.support.trees import create_random_bytes, create_random_files, write_tree
 from tests.support.wire import Run, call_metadata

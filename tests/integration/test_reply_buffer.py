@@ -4,9 +4,9 @@ from tests.support.trees import create_random_bytes
 MIB = 1 << 20
 PREPARED_READS = """
     import os, random
-    from pinch.client.reader import AgentClient, VersionReader
-    from pinch.ipc.messages import AGENT_ADDRESS_VARIABLE
-    from pinch.mount.replies import ReplyBuffer
+    from pinch.worker.client.reader import AgentClient, VersionReader
+    from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE
+    from pinch.worker.mount.replies import ReplyBuffer
     reader = VersionReader(AgentClient(os.environ[AGENT_ADDRESS_VARIABLE]), "{label}")
     files = [reader.manifest.find_file(name) for name in (b"a.bin", b"b.bin")]
     contents = {{file.path: reader.read(file, 0, file.entry.size) for file in files}}

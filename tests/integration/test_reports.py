@@ -9,7 +9,7 @@ import msgspec
 import pytest
 
 from pinch.model.timeline import decode_timeline
-from pinch.reports.history import find_run
+from pinch.worker.reports.history import find_run
 from tests.support.runs import write_script
 from tests.support.trees import create_random_bytes
 

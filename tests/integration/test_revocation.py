@@ -8,8 +8,8 @@ import uuid
 import msgspec
 import pytest
 
+from pinch.common.transport.tokens import CAPABILITY_LIFETIME_SECONDS, Claims, TokenSigner, TokenVerifier
 from pinch.model.protocol import AdmissionRequest, Renewal
-from pinch.transport.tokens import CAPABILITY_LIFETIME_SECONDS, Claims, TokenSigner, TokenVerifier
 from tests.support.cluster import Cluster
 from tests.support.waiting import wait_until
 from tests.support.wire import Run, call_metadata, send_request

@@ -88,7 +88,7 @@ def test_mount_equals_the_local_copy(cluster, source, version, tmp_path, variabl
 def test_mount_works_through_fusermount(cluster, version, tmp_path):
     code = """
         import os, sys
-        from pinch.mount import mountpoint
+        from pinch.worker.mount import mountpoint
         from pinch.cli import main
         mountpoint.mount_as_root = mountpoint.mount_as_user
         main()
@@ -276,7 +276,7 @@ def test_analysis_may_end_before_the_mount_server_has_attached(cluster, version,
     code = """
         import time
         from pinch.cli import main
-        from pinch.mount import server
+        from pinch.worker.mount import server
         attach = server.VersionReader
         server.VersionReader = lambda *arguments: time.sleep(1) or attach(*arguments)
         main()

@@ -10,10 +10,10 @@ import pytest
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 
-from pinch.cluster.provisioning import load_credentials
-from pinch.node.settings import load_node_settings
-from pinch.publisher.publish import publish_directory
-from pinch.transport.status import ConflictError
+from pinch.common.transport.status import ConflictError
+from pinch.server.node.settings import load_node_settings
+from pinch.tools.cluster.provisioning import load_credentials
+from pinch.tools.publisher.publish import publish_directory
 from tests.support.cluster import create_dataset_name
 from tests.support.deployment import Deployment
 from tests.support.trees import create_random_files, write_tree

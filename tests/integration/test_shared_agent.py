@@ -10,7 +10,7 @@ import psutil
 import pytest
 
 from benchmarks.cache_sampler import find_unlinked_files, sample_cache_bytes
-from pinch.mount.processes import read_start_time
+from pinch.worker.mount.processes import read_start_time
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.runs import Analysis, write_script
 from tests.support.trees import create_random_bytes

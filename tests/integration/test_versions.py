@@ -5,9 +5,9 @@ import os
 
 import pytest
 
-from pinch.cluster import collector
-from pinch.cluster.administration import call_cluster
 from pinch.model.digest import CHUNK_BYTES, create_chunk_reference
+from pinch.tools.cluster import collector
+from pinch.tools.cluster.administration import call_cluster
 from tests.support.cluster import create_dataset_name
 from tests.support.faults import count_replicas, find_valid_copies, list_chunks
 from tests.support.trees import create_random_bytes, create_random_files, write_tree

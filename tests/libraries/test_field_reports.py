@@ -19,7 +19,7 @@ import zarr
 
 from benchmarks.libraries import cases
 from pinch.model.digest import BLOCK_BYTES
-from pinch.publisher.publish import publish_directory
+from pinch.tools.publisher.publish import publish_directory
 from tests.integration.test_budget import run_in_cgroup
 from tests.support.runs import Analysis
 from tests.support.trees import create_random_bytes, write_tree

@@ -8,20 +8,20 @@ import sys
 import uuid
 from pathlib import Path
 
-from pinch.cluster.administration import call_cluster, fetch_status, fetch_versions
-from pinch.cluster.launcher import start_cluster, stop_cluster
-from pinch.cluster.processes import (
+from pinch.common.config import load_client_config
+from pinch.common.errors import UnavailableError
+from pinch.server.node.settings import Tuning
+from pinch.tools.cluster.administration import call_cluster, fetch_status, fetch_versions
+from pinch.tools.cluster.launcher import start_cluster, stop_cluster
+from pinch.tools.cluster.processes import (
     find_process,
     load_local_cluster,
     save_local_cluster,
     start_process,
     stop_processes,
 )
-from pinch.cluster.provisioning import load_credentials
-from pinch.config import load_client_config
-from pinch.errors import UnavailableError
-from pinch.node.settings import Tuning
-from pinch.publisher.publish import publish_directory
+from pinch.tools.cluster.provisioning import load_credentials
+from pinch.tools.publisher.publish import publish_directory
 from tests.support.trees import write_tree
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 from tests.support.wire import Run

@@ -16,9 +16,9 @@ import subprocess
 from click.testing import CliRunner
 
 from pinch.cli._group import group
-from pinch.cluster.ports import reserve_port
-from pinch.config import load_client_config
-from pinch.errors import PinchError
+from pinch.common.config import load_client_config
+from pinch.common.errors import PinchError
+from pinch.tools.cluster.ports import reserve_port
 from tests.support.waiting import TIMEOUT_SECONDS
 
 

@@ -9,9 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 from msgspec.structs import replace
 
+from pinch.common.transport.addresses import parse_address
 from pinch.model.digest import DIGEST_BYTES, count_blocks, create_chunk_reference, hash_blocks
-from pinch.node.settings import SETTINGS_FILE_NAME, NodeSettings
-from pinch.transport.addresses import parse_address
+from pinch.server.node.settings import SETTINGS_FILE_NAME, NodeSettings
 from tests.support.waiting import wait_until
 from tests.support.wire import Run
 

@@ -3,12 +3,12 @@
 import os
 from pathlib import Path
 
-from pinch.inference.engine import Engine
-from pinch.inference.source import UnreadableError
-from pinch.scheduler.budget import divide_budget
-from pinch.simulator.link import PROFILES
-from pinch.simulator.simulation import Simulation
-from pinch.simulator.workload import create_manifest
+from pinch.policy.inference.engine import Engine
+from pinch.policy.inference.source import UnreadableError
+from pinch.policy.scheduler.budget import divide_budget
+from pinch.policy.simulator.link import PROFILES
+from pinch.policy.simulator.simulation import Simulation
+from pinch.policy.simulator.workload import create_manifest
 
 MIB = 1 << 20
 START_SECONDS = 0.15

@@ -14,7 +14,7 @@ import tifffile
 import zarr
 
 from benchmarks.access_log import LoggedHandles
-from pinch.simulator.workload import Read
+from pinch.policy.simulator.workload import Read
 
 PAGE_BYTES = 4096
 ROW_BYTES = 770

@@ -13,7 +13,7 @@ from pathlib import Path
 
 import psutil
 
-from pinch.mount.mountpoint import detach_mount, list_mounts
+from pinch.worker.mount.mountpoint import detach_mount, list_mounts
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.waiting import TIMEOUT_SECONDS
 

@@ -5,8 +5,8 @@ import os
 import re
 import subprocess
 
-from pinch.cluster.ports import reserve_port
-from pinch.system.files import write_private_file
+from pinch.common.system.files import write_private_file
+from pinch.tools.cluster.ports import reserve_port
 from tests.support.waiting import wait_until
 
 # The node claims more than the machine has, so that the jobs of the docs fit. A requeued job waits for

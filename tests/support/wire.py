@@ -7,12 +7,12 @@ import uuid
 
 import msgspec
 
+from pinch.common.transport.addresses import parse_address
+from pinch.common.transport.tls import create_client_context, requires_tls
 from pinch.model.digest import DIGEST_BYTES, count_blocks, create_chunk_reference, hash_blocks
 from pinch.model.manifest import Manifest, decode_page
 from pinch.model.placement import ClusterMap
 from pinch.model.protocol import Admission, AdmissionRequest
-from pinch.transport.addresses import parse_address
-from pinch.transport.tls import create_client_context, requires_tls
 from tests.support.waiting import wait_until
 
 REQUEST_TIMEOUT_SECONDS = 60

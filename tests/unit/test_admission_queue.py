@@ -7,10 +7,10 @@ import uuid
 import pytest
 from aiohttp import web
 
-from pinch.metadata import admission_queue
-from pinch.metadata.catalog import Catalog
-from pinch.metadata.run_registry import RunRegistry
 from pinch.model.protocol import AdmissionRequest
+from pinch.server.metadata import admission_queue
+from pinch.server.metadata.catalog import Catalog
+from pinch.server.metadata.run_registry import RunRegistry
 from tests.unit.test_catalog import publish_version, store  # noqa: F401
 
 

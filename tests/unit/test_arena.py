@@ -2,9 +2,9 @@ import os
 
 import pytest
 
-from pinch.ipc import arena
-from pinch.ipc.arena import ArenaReader, ArenaWriter
 from pinch.model.digest import BLOCK_BYTES, hash_block
+from pinch.worker.ipc import arena
+from pinch.worker.ipc.arena import ArenaReader, ArenaWriter
 
 SLOT_COUNT = 4
 BUCKET_COUNT = 2 * SLOT_COUNT + 1

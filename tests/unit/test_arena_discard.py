@@ -2,8 +2,8 @@
 
 import os
 
-from pinch.ipc.arena import ArenaReader, ArenaWriter
 from pinch.model.digest import BLOCK_BYTES, hash_block
+from pinch.worker.ipc.arena import ArenaReader, ArenaWriter
 
 
 def test_discarded_slots_are_freed_and_never_read():

@@ -10,12 +10,12 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from pinch.errors import UsageError
-from pinch.metadata.store.interface import MAX_TRANSACTION_BYTES
+from pinch.common.errors import UsageError
 from pinch.model.balancing import update_placement
 from pinch.model.membership import add_nodes, remove_node, set_draining
 from pinch.model.ownership import MAX_NODE_COUNT, Member, Placement
 from pinch.model.placement import OWNER_PAIR, ClusterMap, StorageNode
+from pinch.server.metadata.store.interface import MAX_TRANSACTION_BYTES
 
 
 def create_member(index, domain=None):

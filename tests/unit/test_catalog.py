@@ -6,18 +6,18 @@ import uuid
 import pytest
 from msgspec.structs import replace
 
-from pinch.errors import NotFoundError, UnavailableError
-from pinch.metadata import run_registry
-from pinch.metadata.catalog import Catalog
-from pinch.metadata.run_registry import RunRegistry
-from pinch.metadata.store.embedded import EmbeddedStore
+from pinch.common.errors import NotFoundError, UnavailableError
+from pinch.common.transport.status import ConflictError, ForbiddenError, StaleEpochError
 from pinch.model.digest import create_chunk_reference
 from pinch.model.manifest import PageReference
 from pinch.model.membership import add_nodes
 from pinch.model.messages import CommitRequest
 from pinch.model.ownership import Member
 from pinch.model.protocol import AdmissionRequest
-from pinch.transport.status import ConflictError, ForbiddenError, StaleEpochError
+from pinch.server.metadata import run_registry
+from pinch.server.metadata.catalog import Catalog
+from pinch.server.metadata.run_registry import RunRegistry
+from pinch.server.metadata.store.embedded import EmbeddedStore
 
 
 class InstrumentedStore(EmbeddedStore):

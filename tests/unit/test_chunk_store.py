@@ -10,18 +10,18 @@ from types import SimpleNamespace
 
 import pytest
 
-from pinch.errors import UnavailableError, UsageError
+from pinch.common.errors import UnavailableError, UsageError
+from pinch.common.system import synchronizer
+from pinch.common.transport.status import StaleEpochError
 from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES, create_chunk_reference, hash_blocks
 from pinch.model.membership import add_nodes
 from pinch.model.messages import Chunk, Inventory, InventoryRequest
 from pinch.model.ownership import Member, Placement
 from pinch.model.placement import get_group_index
-from pinch.node.settings import Tuning
-from pinch.storage.chunk_store import ChunkStore, get_data_size, get_file_size
-from pinch.storage.epoch import EpochFence
-from pinch.storage.reconciler import Reconciler, is_union_complete
-from pinch.system import synchronizer
-from pinch.transport.status import StaleEpochError
+from pinch.server.node.settings import Tuning
+from pinch.server.storage.chunk_store import ChunkStore, get_data_size, get_file_size
+from pinch.server.storage.epoch import EpochFence
+from pinch.server.storage.reconciler import Reconciler, is_union_complete
 from tests.support.trees import create_random_bytes, write_tree
 
 DATASET_ID = "ab" * 16
@@ -200,7 +200,7 @@ def test_slow_reader_of_a_damaged_file_does_not_quarantine_its_replacement(store
         store.write_chunks(DATASET_ID, [chunk])
         return hash_blocks(data)
 
-    monkeypatch.setattr("pinch.storage.chunk_store.hash_blocks", replace_file_before_hashing)
+    monkeypatch.setattr("pinch.server.storage.chunk_store.hash_blocks", replace_file_before_hashing)
     assert store.read_chunk(DATASET_ID, chunk.reference.digest) is None
     assert store.read_chunk(DATASET_ID, chunk.reference.digest) == chunk
     assert not store.list_quarantined_digests()

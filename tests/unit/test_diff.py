@@ -6,11 +6,11 @@ from types import SimpleNamespace
 
 import pytest
 
-from pinch.datasets.diff import iterate_changes
-from pinch.datasets.tree import VersionTree
 from pinch.model import manifest
 from pinch.model.digest import CHUNK_BYTES
 from pinch.model.manifest import Entry, build_manifest
+from pinch.tools.datasets.diff import iterate_changes
+from pinch.tools.datasets.tree import VersionTree
 
 DIRECTORY = Entry(stat.S_IFDIR | 0o755, 0, 0)
 DIRECTORIES = [b"", b"a", b"a b", b"a/a", b"a/a/\xff", b"a0", b"a\x01"]

@@ -6,11 +6,11 @@ import socket
 
 import pytest
 
-from pinch.agent.early_connection import EarlyConnection
-from pinch.agent.metadata_client import MetadataClient
-from pinch.config import ClientConfig
-from pinch.transport import connection, tls
-from pinch.transport.certificates import create_certificate_authority, issue_node_certificate
+from pinch.common.config import ClientConfig
+from pinch.common.transport import connection, tls
+from pinch.common.transport.certificates import create_certificate_authority, issue_node_certificate
+from pinch.worker.agent.early_connection import EarlyConnection
+from pinch.worker.agent.metadata_client import MetadataClient
 from tests.support.certificates import write_credentials
 
 HOST = "127.0.0.1"

@@ -7,12 +7,17 @@ import ssl
 
 import pytest
 
-from pinch.agent import admission
-from pinch.agent.metadata_client import MetadataClient
-from pinch.errors import AdmissionError, NotFoundError, UnavailableError
+from pinch.common.errors import AdmissionError, NotFoundError, UnavailableError
+from pinch.common.transport import failover
+from pinch.common.transport.failover import (
+    BusyError,
+    ConnectionFailedError,
+    NoResponseError,
+    send_with_failover,
+)
 from pinch.model.protocol import AdmissionRequest
-from pinch.transport import failover
-from pinch.transport.failover import BusyError, ConnectionFailedError, NoResponseError, send_with_failover
+from pinch.worker.agent import admission
+from pinch.worker.agent.metadata_client import MetadataClient
 
 SILENT = object()
 

@@ -1,6 +1,6 @@
 """When a silent storage node is declared dead. The timeout is 10 s, and a round of probes takes 2 s."""
 
-from pinch.metadata.failure_detector import FailureDetector
+from pinch.server.metadata.failure_detector import FailureDetector
 
 NAMES = [f"storage-{index}" for index in range(100)]
 

@@ -3,10 +3,10 @@ import socket
 import ssl
 from types import SimpleNamespace
 
-from pinch.agent.fetcher import MAX_LATENCY_SECONDS, Fetcher
-from pinch.agent.transfer import Transfer
 from pinch.model.digest import create_chunk_reference
 from pinch.model.placement import OWNER_PAIR, ClusterMap, StorageNode
+from pinch.worker.fetch.fetcher import MAX_LATENCY_SECONDS, Fetcher
+from pinch.worker.fetch.transfer import Transfer
 
 
 def test_every_replica_is_asked_before_the_stall_timeout_despite_a_high_latency_estimate():

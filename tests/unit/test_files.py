@@ -1,4 +1,4 @@
-from pinch.system.files import write_private_file
+from pinch.common.system.files import write_private_file
 
 
 def test_private_file_does_not_reuse_an_existing_temporary_path(tmp_path):

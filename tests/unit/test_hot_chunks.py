@@ -6,9 +6,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from pinch.agent.sharing import Sharing
-from pinch.agent.transfer import Transfer
-from pinch.errors import UsageError
+from pinch.common.errors import UsageError
 from pinch.model.chunk_request import (
     ACCEPTS_CACHES,
     ACCEPTS_PEERS,
@@ -20,8 +18,10 @@ from pinch.model.chunk_request import (
 from pinch.model.digest import create_chunk_reference
 from pinch.model.placement import OWNER_PAIR, ClusterMap, StorageNode
 from pinch.model.relays import CHILD_GROUP_COUNT, GROUP_SIZE, find_parent
-from pinch.storage import hot_chunks
-from pinch.storage.hot_chunks import HOT_RUN_COUNT, IDLE_SECONDS, HotChunks
+from pinch.server.storage import hot_chunks
+from pinch.server.storage.hot_chunks import HOT_RUN_COUNT, IDLE_SECONDS, HotChunks
+from pinch.worker.fetch.sharing import Sharing
+from pinch.worker.fetch.transfer import Transfer
 
 NODES = [StorageNode(f"storage-{index}", f"host-{index}:1") for index in range(1000)]
 CLUSTER_MAP = ClusterMap(1, NODES, OWNER_PAIR.pack(0, 1))

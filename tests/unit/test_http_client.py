@@ -1,9 +1,9 @@
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from pinch.config import ClientConfig
-from pinch.transport.certificates import create_certificate_authority
-from pinch.transport.client import connect_cluster
+from pinch.common.config import ClientConfig
+from pinch.common.transport.certificates import create_certificate_authority
+from pinch.common.transport.client import connect_cluster
 
 
 async def test_request_that_a_busy_replica_refuses_is_retried():

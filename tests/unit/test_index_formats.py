@@ -9,10 +9,10 @@ import numpy as np
 import pytest
 import zarr
 
-from pinch.inference.catalog import Catalog
-from pinch.inference.columns import Page, PageCache
-from pinch.inference.engine import Engine
-from pinch.inference.source import Read
+from pinch.policy.inference.catalog import Catalog
+from pinch.policy.inference.columns import Page, PageCache
+from pinch.policy.inference.engine import Engine
+from pinch.policy.inference.source import Read
 from tests.support.index_simulation import DirectorySource
 
 VALUES = np.arange(1000) ** 2

@@ -9,8 +9,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from pinch.inference.protocol import Forecast
-from pinch.simulator.workload import Read
+from pinch.policy.inference.protocol import Forecast
+from pinch.policy.simulator.workload import Read
 from tests.support.index_simulation import IndexSimulation
 from tests.support.index_workloads import WORKLOADS, Recorder, create_workload, read_unrelated_positions
 

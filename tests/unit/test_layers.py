@@ -1,17 +1,23 @@
-"""A package imports only the packages that precede it in LAYERS."""
+"""A package imports only the packages that precede it in LAYERS, and no modules import each other."""
 
 import ast
+import graphlib
 from pathlib import Path
 
 import pinch
 
 SOURCE_DIRECTORY = Path(pinch.__file__).parent
-DECISION_LAYERS = ["errors", "model", "scheduler", "inference", "predictors", "simulator"]
-SHARED_LAYERS = ["config", "system", "transport"]
-WORKER_LAYERS = ["ipc", "reports", "agent", "shared_agent", "exit_hook", "client", "mount", "launcher"]
-SERVER_LAYERS = ["node", "storage", "metadata"]
-COMMAND_LAYERS = ["cluster", "publisher", "datasets", "planning", "doctor", "demo", "cli"]
-LAYERS = [*DECISION_LAYERS, *SHARED_LAYERS, *WORKER_LAYERS, *SERVER_LAYERS, *COMMAND_LAYERS]
+LAYERS = [
+    "common.errors",
+    "model",
+    "policy",
+    "common",
+    *(f"worker.{name}" for name in ("ipc", "reports", "fetch", "lookahead", "agent", "shared_agent")),
+    *(f"worker.{name}" for name in ("exit_hook", "client", "mount", "run")),
+    *(f"server.{name}" for name in ("node", "storage", "metadata")),
+    "tools",
+    "cli",
+]
 
 
 def iterate_imported_modules(node):
@@ -19,34 +25,57 @@ def iterate_imported_modules(node):
     if isinstance(node, ast.Import):
         yield from (alias.name for alias in node.names)
     elif isinstance(node, ast.ImportFrom):
-        yield from (f"pinch.{alias.name}" if node.module == "pinch" else node.module for alias in node.names)
+        yield from (f"{node.module}.{alias.name}" for alias in node.names)
     elif not (isinstance(node, ast.If) and ast.unparse(node.test) == "TYPE_CHECKING"):
         for child in ast.iter_child_nodes(node):
             yield from iterate_imported_modules(child)
 
 
-def iterate_imports():
-    """Yield the importing package, the imported package and the imported module."""
-    for path in SOURCE_DIRECTORY.rglob("*.py"):
-        package = path.relative_to(SOURCE_DIRECTORY).parts[0].removesuffix(".py")
-        for module in iterate_imported_modules(ast.parse(path.read_bytes())):
-            if module.startswith("pinch.") and package not in ("__init__", "__main__"):
-                yield package, module.split(".")[1], module
+def read_import_graph():
+    """Map each module to the modules that it imports, all named without the prefix `pinch.`."""
+    paths = {
+        ".".join(path.relative_to(SOURCE_DIRECTORY).with_suffix("").parts): path
+        for path in SOURCE_DIRECTORY.rglob("*.py")
+        if not path.name.startswith("__")
+    }
+    graph = {}
+    for module, path in paths.items():
+        imports = iterate_imported_modules(ast.parse(path.read_bytes()))
+        names = {name.removeprefix("pinch.") for name in imports if name.startswith("pinch.")}
+        graph[module] = (names | {name.rpartition(".")[0] for name in names}) & paths.keys()
+    return graph
+
+
+def get_layer_index(module):
+    return next(index for index, layer in enumerate(LAYERS) if f"{module}.".startswith(f"{layer}."))
+
+
+def list_imports():
+    return [(module, imported) for module, imports in read_import_graph().items() for imported in imports]
 
 
 def test_packages_import_only_lower_layers():
     violations = {
-        (package, module)
-        for package, imported_package, module in iterate_imports()
-        if LAYERS.index(imported_package) > LAYERS.index(package)
+        (module, imported)
+        for module, imported in list_imports()
+        if get_layer_index(imported) > get_layer_index(module)
     }
     # At exit, the hook calls the handles' code if they were used.
-    assert violations == {("exit_hook", "pinch.client.script_run")}
+    assert violations == {("worker.exit_hook", "worker.client.script_run")}
 
 
 def test_servers_do_not_import_worker_packages():
     assert not [
-        (package, module)
-        for package, imported_package, module in iterate_imports()
-        if package in SERVER_LAYERS and imported_package in WORKER_LAYERS
+        (module, imported)
+        for module, imported in list_imports()
+        if module.startswith("server.") and imported.startswith("worker.")
     ]
+
+
+def test_modules_outside_the_handles_have_no_import_cycle():
+    graph = {
+        module: imports
+        for module, imports in read_import_graph().items()
+        if not module.startswith("worker.client.")
+    }
+    assert list(graphlib.TopologicalSorter(graph).static_order())

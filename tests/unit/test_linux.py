@@ -7,8 +7,8 @@ from pathlib import Path
 
 import pytest
 
-from pinch.storage.cached_io import CachedIO
-from pinch.system import linux
+from pinch.common.system import linux
+from pinch.server.storage.cached_io import CachedIO
 
 
 def test_constants_equal_the_standard_ones():

@@ -8,10 +8,10 @@ import weakref
 import pytest
 import uvloop
 
-from pinch.cluster.ports import reserve_port
-from pinch.transport.certificates import create_certificate_authority
-from pinch.transport.listener import Listener
-from pinch.transport.tls import create_client_context
+from pinch.common.transport.certificates import create_certificate_authority
+from pinch.common.transport.listener import Listener
+from pinch.common.transport.tls import create_client_context
+from pinch.tools.cluster.ports import reserve_port
 from tests.support.waiting import TIMEOUT_SECONDS
 from tests.unit.test_tls import create_node_context
 

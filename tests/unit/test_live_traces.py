@@ -2,11 +2,11 @@
 
 from itertools import islice
 
-from pinch.metadata import live_traces
-from pinch.metadata.live_traces import LiveTraceStore
 from pinch.model.live_trace import LiveChange, LiveRequest, LiveSegment, LiveUpload
 from pinch.model.trace import MAX_ACCESS_COUNT, Segment
-from pinch.predictors.traces import LIVE_RUN_ID, Position, TraceLibrary
+from pinch.policy.predictors.traces import LIVE_RUN_ID, Position, TraceLibrary
+from pinch.server.metadata import live_traces
+from pinch.server.metadata.live_traces import LiveTraceStore
 
 
 def upload_segment(store, run_id, access_count, index=0, command_key=b"command"):

@@ -3,9 +3,9 @@
 import pytest
 
 from pinch.model.trace import MAX_ACCESS_COUNT
-from pinch.simulator.link import PROFILES
-from pinch.simulator.simulation import Simulation
-from pinch.simulator.workload import Read
+from pinch.policy.simulator.link import PROFILES
+from pinch.policy.simulator.simulation import Simulation
+from pinch.policy.simulator.workload import Read
 from tests.unit.test_predictors import BUDGET, MANIFEST, read_large_file, sample_offsets
 
 

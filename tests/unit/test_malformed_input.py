@@ -6,13 +6,13 @@ import zlib
 import pytest
 from msgspec.msgpack import encode
 
-from pinch.errors import FormatError, UsageError
+from pinch.common.errors import FormatError, UsageError
+from pinch.common.transport.client import decode_message
 from pinch.model.digest import create_chunk_reference
 from pinch.model.manifest import Manifest, PageReference, create_entry_key, decode_page
 from pinch.model.messages import Chunks, InventoryRequest, References
 from pinch.model.protocol import AdmissionRequest
 from pinch.model.trace import FORMAT_VERSION, Segment
-from pinch.transport.client import decode_message
 
 MAX_PARSER_BYTES = 4 << 20
 REFERENCE = create_chunk_reference(b"page")

@@ -5,7 +5,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from pinch.errors import FormatError
+from pinch.common.errors import FormatError
 from pinch.model.digest import CHUNK_BYTES, count_chunks, create_chunk_reference
 from pinch.model.manifest import (
     MAX_PAGE_BYTES,
@@ -17,7 +17,7 @@ from pinch.model.manifest import (
     create_listing_prefix,
     decode_page,
 )
-from pinch.simulator.workload import create_manifest
+from pinch.policy.simulator.workload import create_manifest
 
 DIRECTORY = Entry(stat.S_IFDIR | 0o755, 0, 0)
 names = st.binary(min_size=1, max_size=200).filter(

@@ -1,9 +1,9 @@
 import pytest
 
-from pinch.agent.identity import create_trace_query
-from pinch.errors import UsageError
+from pinch.common.errors import UsageError
 from pinch.model.names import normalize_path, parse_reference, parse_size
-from pinch.scheduler.limit import resolve_max_fetch
+from pinch.policy.scheduler.limit import resolve_max_fetch
+from pinch.worker.agent.identity import create_trace_query
 
 
 @pytest.mark.parametrize(

@@ -5,13 +5,13 @@ import random
 import pytest
 
 from pinch.model.digest import BLOCK_BYTES
-from pinch.planning import sample as sample_module
-from pinch.planning.estimate import create_trace, simulate_sample
-from pinch.planning.sample import TraceSample
-from pinch.scheduler.budget import divide_budget
-from pinch.simulator.baselines import count_belady_misses
-from pinch.simulator.link import LinkProfile
-from pinch.simulator.workload import Read, create_manifest
+from pinch.policy.scheduler.budget import divide_budget
+from pinch.policy.simulator.baselines import count_belady_misses
+from pinch.policy.simulator.link import LinkProfile
+from pinch.policy.simulator.workload import Read, create_manifest
+from pinch.tools.planning import sample as sample_module
+from pinch.tools.planning.estimate import create_trace, simulate_sample
+from pinch.tools.planning.sample import TraceSample
 
 BLOCK_COUNT = 30_000
 

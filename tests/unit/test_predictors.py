@@ -3,13 +3,13 @@ import random
 
 import pytest
 
-from pinch.predictors.paths import Substitution, find_analogue, find_next_name, is_analogous
-from pinch.scheduler.budget import divide_budget
-from pinch.scheduler.scheduler import Scheduler
-from pinch.simulator.baselines import LruSimulation
-from pinch.simulator.link import PROFILES
-from pinch.simulator.simulation import Simulation
-from pinch.simulator.workload import Read, create_manifest, split_reads
+from pinch.policy.predictors.paths import Substitution, find_analogue, find_next_name, is_analogous
+from pinch.policy.scheduler.budget import divide_budget
+from pinch.policy.scheduler.scheduler import Scheduler
+from pinch.policy.simulator.baselines import LruSimulation
+from pinch.policy.simulator.link import PROFILES
+from pinch.policy.simulator.simulation import Simulation
+from pinch.policy.simulator.workload import Read, create_manifest, split_reads
 
 KIB, MIB = 1 << 10, 1 << 20
 VOLUME_BYTES = 1_347_840
@@ -233,7 +233,7 @@ def test_loop_over_unpadded_numbers_in_listing_order_ends(monkeypatch):
         names.append(find_next_name(manifest, step))
         return names[-1]
 
-    monkeypatch.setattr("pinch.predictors.transfer.find_next_name", record_next_name)
+    monkeypatch.setattr("pinch.policy.predictors.transfer.find_next_name", record_next_name)
     paths = sorted(b"channels/CSC%d.ncs" % index for index in range(96))
     simulation = Simulation(MANIFEST, BUDGET, PROFILES["wan"], predictor_names=["transfer"])
     simulation.run([Read(path, 0, 16 * KIB, 0.001) for path in paths])

@@ -4,10 +4,10 @@ from types import SimpleNamespace
 
 import pytest
 
-from pinch.agent.proxies import DEFAULT_PROXY_COUNT, ProxyGroup
-from pinch.errors import UsageError
+from pinch.common.errors import UsageError
+from pinch.common.transport.sources import SourcePool
 from pinch.model.placement import ClusterMap, StorageNode
-from pinch.transport.sources import SourcePool
+from pinch.worker.fetch.proxies import DEFAULT_PROXY_COUNT, ProxyGroup
 
 NODES = [StorageNode(f"node-{index}", f"10.0.0.{index}:7000") for index in range(200)]
 CLUSTER_MAP = ClusterMap(1, NODES, b"")

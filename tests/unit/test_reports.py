@@ -9,19 +9,24 @@ from html.parser import HTMLParser
 
 import pytest
 
-from pinch.agent import timeline as recorder_module
-from pinch.agent.record import RunRecord
-from pinch.agent.timeline import MAX_ACCESS_COUNT, MAX_COUNTERS_COUNT, MAX_ENCODED_BYTES, TimelineRecorder
-from pinch.errors import NotFoundError, UsageError
-from pinch.ipc.messages import MissingChunk, Report
+from pinch.common.errors import NotFoundError, UsageError
 from pinch.model.timeline import AccessSample, Counters, SampledAccess, Timeline, decode_timeline
-from pinch.reports import history
-from pinch.reports.advice import create_advice
-from pinch.reports.history import RecordedRun, find_run, iterate_runs, record_run
-from pinch.reports.page import render_page
-from pinch.scheduler.budget import divide_budget
-from pinch.scheduler.scheduler import Scheduler
-from pinch.simulator.workload import create_manifest
+from pinch.policy.scheduler.budget import divide_budget
+from pinch.policy.scheduler.scheduler import Scheduler
+from pinch.policy.simulator.workload import create_manifest
+from pinch.worker.agent import timeline as recorder_module
+from pinch.worker.agent.record import RunRecord
+from pinch.worker.agent.timeline import (
+    MAX_ACCESS_COUNT,
+    MAX_COUNTERS_COUNT,
+    MAX_ENCODED_BYTES,
+    TimelineRecorder,
+)
+from pinch.worker.ipc.messages import MissingChunk, Report
+from pinch.worker.reports import history
+from pinch.worker.reports.advice import create_advice
+from pinch.worker.reports.history import RecordedRun, find_run, iterate_runs, record_run
+from pinch.worker.reports.page import render_page
 
 MIB = 1 << 20
 MARKUP = "</title></code><script>alert(1)</script><img src=x>\"'&amp;{{ 7 * 7 }}"

@@ -2,7 +2,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from pinch.model.chunk_request import RangeRequest
-from pinch.storage.request_queue import LOOKAHEAD_BLOCKS, RequestQueue
+from pinch.server.storage.request_queue import LOOKAHEAD_BLOCKS, RequestQueue
 
 OTHER_REQUEST = b"GET /v1/map HTTP/1.1\r\nAuthorization: Bearer token\r\n\r\n"
 REQUESTS = st.builds(

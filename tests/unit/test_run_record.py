@@ -2,7 +2,7 @@ import time
 
 import pytest
 
-from pinch.agent.record import RunRecord
+from pinch.worker.agent.record import RunRecord
 
 
 def test_stall_starts_at_the_readers_time_and_is_counted_once(monkeypatch):

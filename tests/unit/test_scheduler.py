@@ -4,19 +4,19 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from pinch.errors import AdmissionError
+from pinch.common.errors import AdmissionError
 from pinch.model.access import Access, get_block_keys
 from pinch.model.digest import BLOCK_BYTES
-from pinch.predictors.base import Context
-from pinch.predictors.ensemble import PREDICTOR_NAMES, Ensemble
-from pinch.predictors.traces import TraceLibrary
-from pinch.scheduler.budget import MIN_BUDGET_BYTES, SLOT_OVERHEAD_BYTES, divide_budget
-from pinch.scheduler.instructions import Fetch, Load, Reply, Spill
-from pinch.scheduler.scheduler import Scheduler
-from pinch.simulator.baselines import LruSimulation, count_belady_misses, get_read_keys
-from pinch.simulator.link import PROFILES
-from pinch.simulator.simulation import Simulation
-from pinch.simulator.workload import Read, create_manifest
+from pinch.policy.predictors.base import Context
+from pinch.policy.predictors.ensemble import PREDICTOR_NAMES, Ensemble
+from pinch.policy.predictors.traces import TraceLibrary
+from pinch.policy.scheduler.budget import MIN_BUDGET_BYTES, SLOT_OVERHEAD_BYTES, divide_budget
+from pinch.policy.scheduler.instructions import Fetch, Load, Reply, Spill
+from pinch.policy.scheduler.scheduler import Scheduler
+from pinch.policy.simulator.baselines import LruSimulation, count_belady_misses, get_read_keys
+from pinch.policy.simulator.link import PROFILES
+from pinch.policy.simulator.simulation import Simulation
+from pinch.policy.simulator.workload import Read, create_manifest
 
 MIB = 1 << 20
 WAN = PROFILES["wan"]

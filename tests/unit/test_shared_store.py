@@ -4,11 +4,11 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from pinch.agent.scratch import ScratchFile
-from pinch.errors import AdmissionError
+from pinch.common.errors import AdmissionError
 from pinch.model.digest import BLOCK_BYTES, hash_block
-from pinch.shared_agent.layout import create_layout
-from pinch.shared_agent.store import SLOT_TABLE_BYTES, Block, BlockStore, Lane, create_block_name
+from pinch.worker.agent.scratch import ScratchFile
+from pinch.worker.shared_agent.layout import create_layout
+from pinch.worker.shared_agent.store import SLOT_TABLE_BYTES, Block, BlockStore, Lane, create_block_name
 
 SLOT_COUNT = 128
 

@@ -8,9 +8,9 @@ import shutil
 import pytest
 import pytest_asyncio
 
-from pinch.errors import UsageError
-from pinch.metadata.store.embedded import EmbeddedStore
-from pinch.metadata.store.interface import ABSENT, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS
+from pinch.common.errors import UsageError
+from pinch.server.metadata.store.embedded import EmbeddedStore
+from pinch.server.metadata.store.interface import ABSENT, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS
 from tests.store_cluster import create_settings, wait_until
 from tests.store_replica import start_stores
 from tests.support.waiting import TIMEOUT_SECONDS
@@ -50,7 +50,7 @@ class RoundRobinStore:
 @pytest_asyncio.fixture(loop_scope="module")
 async def store(replicas, monkeypatch):
     # No fault is injected, so the default timeout would only assert the speed of the disk.
-    monkeypatch.setattr("pinch.metadata.store.records.OPERATION_TIMEOUT_SECONDS", TIMEOUT_SECONDS)
+    monkeypatch.setattr("pinch.server.metadata.store.records.OPERATION_TIMEOUT_SECONDS", TIMEOUT_SECONDS)
     store = RoundRobinStore(replicas)
     yield store
     await store.commit(deletes=[record.key for record in await store.get_range("")])
@@ -150,7 +150,7 @@ async def test_invalid_transaction_is_a_usage_error(store, arguments, message):
 
 
 async def test_range_of_many_pages_is_read_at_one_revision(store, monkeypatch):
-    monkeypatch.setattr("pinch.metadata.store.records._PAGE_SIZE", 2)
+    monkeypatch.setattr("pinch.server.metadata.store.records._PAGE_SIZE", 2)
     keys = [f"key/{index:02}" for index in range(21)]
     await store.commit(puts=dict.fromkeys(keys, b""))
     reading = asyncio.create_task(store.get_range("key/"))

@@ -5,10 +5,10 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from pinch.metadata.store.gate import Join, MemberReport, Recover, Wait, decide_action
-from pinch.metadata.store.gateway import Member
-from pinch.metadata.store.settings import MemberSettings
-from pinch.metadata.store.wal import EMPTY_POSITION, LogPosition
+from pinch.server.metadata.store.gate import Join, MemberReport, Recover, Wait, decide_action
+from pinch.server.metadata.store.gateway import Member
+from pinch.server.metadata.store.settings import MemberSettings
+from pinch.server.metadata.store.wal import EMPTY_POSITION, LogPosition
 
 
 def decide(own, *peers):

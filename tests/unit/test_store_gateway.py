@@ -3,7 +3,7 @@ import time
 
 import pytest
 
-from pinch.metadata.store.gateway import EtcdGateway
+from pinch.server.metadata.store.gateway import EtcdGateway
 
 
 async def test_cancellation_survives_a_pause_in_which_the_request_times_out(tmp_path, monkeypatch):

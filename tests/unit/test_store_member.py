@@ -11,19 +11,19 @@ import pytest
 from aiohttp import test_utils
 from msgspec.structs import replace
 
-from pinch.errors import UnavailableError, UsageError
-from pinch.metadata.store import directory as directory_module
-from pinch.metadata.store import wal
-from pinch.metadata.store.directory import MemberDirectory
-from pinch.metadata.store.embedded import EmbeddedStore
-from pinch.metadata.store.gateway import EtcdGateway, MessageTooLargeError
-from pinch.metadata.store.interface import ABSENT, get_key_range
-from pinch.metadata.store.peers import PEER_PATH
-from pinch.metadata.store.process import EtcdProcess, find_etcd
-from pinch.metadata.store.records import RecordClient
-from pinch.metadata.store.replicated import EtcdStore
-from pinch.transport.certificates import Credentials, issue_node_certificate
-from pinch.transport.tls import create_client_context
+from pinch.common.errors import UnavailableError, UsageError
+from pinch.common.transport.certificates import Credentials, issue_node_certificate
+from pinch.common.transport.tls import create_client_context
+from pinch.server.metadata.store import directory as directory_module
+from pinch.server.metadata.store import wal
+from pinch.server.metadata.store.directory import MemberDirectory
+from pinch.server.metadata.store.embedded import EmbeddedStore
+from pinch.server.metadata.store.gateway import EtcdGateway, MessageTooLargeError
+from pinch.server.metadata.store.interface import ABSENT, get_key_range
+from pinch.server.metadata.store.peers import PEER_PATH
+from pinch.server.metadata.store.process import EtcdProcess, find_etcd
+from pinch.server.metadata.store.records import RecordClient
+from pinch.server.metadata.store.replicated import EtcdStore
 from tests.store_cluster import create_settings, wait_until
 from tests.store_replica import create_application, get_host
 from tests.support.certificates import write_credentials

@@ -6,9 +6,9 @@ from functools import partial
 
 import pytest
 
-from pinch.errors import UnavailableError
-from pinch.metadata.store import quota
-from pinch.metadata.store.records import RecordClient
+from pinch.common.errors import UnavailableError
+from pinch.server.metadata.store import quota
+from pinch.server.metadata.store.records import RecordClient
 from tests.store_cluster import create_settings, wait_until
 from tests.store_replica import start_stores
 from tests.unit.test_store_member import run_member

@@ -4,11 +4,11 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from pinch.predictors.table import match_paths
-from pinch.scheduler.budget import divide_budget
-from pinch.simulator.link import PROFILES
-from pinch.simulator.simulation import Simulation
-from pinch.simulator.workload import Read, create_manifest
+from pinch.policy.predictors.table import match_paths
+from pinch.policy.scheduler.budget import divide_budget
+from pinch.policy.simulator.link import PROFILES
+from pinch.policy.simulator.simulation import Simulation
+from pinch.policy.simulator.workload import Read, create_manifest
 
 FILE_BYTES = 80_000
 GENERATOR = random.Random(1)

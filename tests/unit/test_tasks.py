@@ -1,7 +1,7 @@
 import asyncio
 import gc
 
-from pinch.transport.tasks import capture_error
+from pinch.common.transport.tasks import capture_error
 
 
 async def test_task_that_is_cancelled_before_its_first_step_causes_no_warning(recwarn):

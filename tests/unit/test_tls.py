@@ -7,9 +7,9 @@ from datetime import UTC, datetime, timedelta
 import pytest
 from cryptography import x509
 
-from pinch.errors import UsageError
-from pinch.transport.certificates import create_certificate_authority, issue_node_certificate
-from pinch.transport.tls import create_client_context, create_server_context, requires_tls
+from pinch.common.errors import UsageError
+from pinch.common.transport.certificates import create_certificate_authority, issue_node_certificate
+from pinch.common.transport.tls import create_client_context, create_server_context, requires_tls
 from tests.support.certificates import write_credentials
 
 
@@ -93,5 +93,5 @@ def test_invalid_host_is_a_usage_error(authority):
 
 
 def test_tls_module_does_not_import_cryptography():
-    code = "import sys, pinch.transport.tls; print({'aiohttp', 'cryptography'} & set(sys.modules))"
+    code = "import sys, pinch.common.transport.tls; print({'aiohttp', 'cryptography'} & set(sys.modules))"
     assert subprocess.check_output([sys.executable, "-c", code], text=True).strip() == "set()"

@@ -7,11 +7,11 @@ import uuid
 import pytest
 from msgspec.structs import replace
 
-from pinch.errors import UnavailableError
-from pinch.metadata.trace_store import CANDIDATES_PER_KEY, TraceStore
+from pinch.common.errors import UnavailableError
 from pinch.model.messages import TraceCursor
 from pinch.model.protocol import TraceQuery, TraceSummary
-from pinch.node.settings import Tuning
+from pinch.server.metadata.trace_store import CANDIDATES_PER_KEY, TraceStore
+from pinch.server.node.settings import Tuning
 
 DATASET_ID = "ab" * 16
 DISTINCT_BYTES = itertools.count()

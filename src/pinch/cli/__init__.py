@@ -4,7 +4,7 @@ import gc
 import io
 import sys
 
-from pinch.errors import PinchError
+from pinch.common.errors import PinchError
 
 
 def buffer_standard_output() -> None:
@@ -18,7 +18,7 @@ def main() -> None:
     buffer_standard_output()
     if sys.argv[1:2] == ["run"]:
         gc.disable()  # Until the imports are done.
-        from pinch.launcher.spare_agent import fork_spare_agent
+        from pinch.worker.run.spare_agent import fork_spare_agent
 
         fork_spare_agent()
     from pinch.cli._group import group

@@ -9,14 +9,14 @@ import click
 from rich.console import Console
 from rich.progress import BarColumn, DownloadColumn, Progress, TimeRemainingColumn, TransferSpeedColumn
 
-from pinch.cluster.administration import call_cluster
-from pinch.cluster.process_pool import ProcessPool, get_default_process_count
-from pinch.config import load_client_config
-from pinch.datasets.fetcher import open_fetcher
-from pinch.datasets.tree import VersionTree
-from pinch.publisher.publish import DEFAULT_TIMEOUT_SECONDS, ProgressCallback
-from pinch.system.interruption import interrupt_on_sigterm
-from pinch.transport.client import MetadataClient
+from pinch.common.config import load_client_config
+from pinch.common.system.interruption import interrupt_on_sigterm
+from pinch.common.transport.client import MetadataClient
+from pinch.tools.cluster.administration import call_cluster
+from pinch.tools.datasets.fetcher import open_fetcher
+from pinch.tools.datasets.tree import VersionTree
+from pinch.tools.process_pool import ProcessPool, get_default_process_count
+from pinch.tools.publisher.publish import DEFAULT_TIMEOUT_SECONDS, ProgressCallback
 
 T = TypeVar("T")
 

@@ -4,15 +4,15 @@ import contextlib
 import os
 from collections.abc import Iterator
 
-from pinch.agent.resources import get_memory_limit
-from pinch.client.dataset import Dataset
-from pinch.client.reader import AgentClient, VersionReader
-from pinch.config import load_client_config
-from pinch.errors import NotFoundError
-from pinch.ipc.settings import AgentSettings
-from pinch.launcher.agents import start_agent
+from pinch.common.config import load_client_config
+from pinch.common.errors import NotFoundError
+from pinch.common.system.resources import get_memory_limit
 from pinch.model.manifest import File
 from pinch.model.names import parse_location
+from pinch.worker.client.dataset import Dataset
+from pinch.worker.client.reader import AgentClient, VersionReader
+from pinch.worker.ipc.settings import AgentSettings
+from pinch.worker.run.agents import start_agent
 
 BUDGET_BYTES = 64 << 20
 

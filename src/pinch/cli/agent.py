@@ -6,11 +6,11 @@ import socket
 import click
 import msgspec
 
-from pinch.errors import UnavailableError
-from pinch.ipc.messages import Done
+from pinch.common.errors import UnavailableError
 from pinch.model.names import format_size, parse_size
-from pinch.shared_agent.address import connect_to_shared_agent
-from pinch.shared_agent.protocol import GetStatus, Status, StatusReply, Stop, call_shared_agent
+from pinch.worker.ipc.messages import Done
+from pinch.worker.shared_agent.address import connect_to_shared_agent
+from pinch.worker.shared_agent.protocol import GetStatus, Status, StatusReply, Stop, call_shared_agent
 
 
 @click.group()
@@ -32,7 +32,7 @@ def command() -> None:
 @click.option("--detach", is_flag=True, help="Return when ready, and serve in the background.")
 def serve_runs(cache_budget: str | None, max_runs: int | None, detach: bool) -> None:
     """Start the shared agent. Runs that give no cache budget of their own then use it."""
-    from pinch.shared_agent.supervisor import Supervisor
+    from pinch.worker.shared_agent.supervisor import Supervisor
 
     supervisor = Supervisor(None if cache_budget is None else parse_size(cache_budget), max_runs)
     if detach and os.fork():

@@ -6,7 +6,7 @@ import sys
 import click
 
 from pinch.cli._paths import open_location
-from pinch.errors import UsageError
+from pinch.common.errors import UsageError
 from pinch.model.digest import CHUNK_BYTES
 
 

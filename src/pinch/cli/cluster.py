@@ -9,10 +9,17 @@ import click
 
 from pinch.cli._output import print_json, print_table
 from pinch.cli._status import print_cluster_status, print_replicas
-from pinch.cluster.administration import call_cluster, probe_cluster
-from pinch.cluster.launcher import DEFAULT_HOST, DEFAULT_STORAGE_NODE_COUNT, start_cluster, stop_cluster
-from pinch.cluster.monitoring import write_prometheus_files
-from pinch.cluster.provisioning import (
+from pinch.common.config import load_client_config
+from pinch.common.errors import UsageError
+from pinch.common.system.files import lock_directory, report_file_errors
+from pinch.common.system.interruption import interrupt_on_sigterm
+from pinch.model.ownership import MAX_NODE_COUNT, REPLICA_COUNT
+from pinch.server.metadata.store.settings import MEMBER_COUNT
+from pinch.server.node.settings import Tuning
+from pinch.tools.cluster.administration import call_cluster, probe_cluster
+from pinch.tools.cluster.launcher import DEFAULT_HOST, DEFAULT_STORAGE_NODE_COUNT, start_cluster, stop_cluster
+from pinch.tools.cluster.monitoring import write_prometheus_files
+from pinch.tools.cluster.provisioning import (
     CLIENT_CONFIG_FILE_NAME,
     check_replica_addresses,
     create_cluster_directory,
@@ -20,13 +27,6 @@ from pinch.cluster.provisioning import (
     get_node_directory,
     rotate_keys,
 )
-from pinch.config import load_client_config
-from pinch.errors import UsageError
-from pinch.metadata.store.settings import MEMBER_COUNT
-from pinch.model.ownership import MAX_NODE_COUNT, REPLICA_COUNT
-from pinch.node.settings import Tuning
-from pinch.system.files import lock_directory, report_file_errors
-from pinch.system.interruption import interrupt_on_sigterm
 
 STATUS_POLL_SECONDS = 0.5
 DIRECTORY = click.Path(path_type=Path, file_okay=False)

@@ -2,9 +2,9 @@
 
 import click
 
-from pinch.cluster.administration import call_cluster
-from pinch.errors import UsageError
+from pinch.common.errors import UsageError
 from pinch.model.names import parse_reference
+from pinch.tools.cluster.administration import call_cluster
 
 
 @click.command()

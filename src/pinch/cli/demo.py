@@ -5,7 +5,7 @@ from pathlib import Path
 
 import click
 
-from pinch.system.interruption import interrupt_on_sigterm
+from pinch.common.system.interruption import interrupt_on_sigterm
 
 
 @click.command()
@@ -15,7 +15,7 @@ def command() -> None:
     It publishes a dataset, runs an analysis twice, compares with the local copy, and cleans up. It needs
     about 1.2 GiB in the temporary directory.
     """
-    from pinch.demo.steps import run_demo
+    from pinch.tools.demo.steps import run_demo
 
     interrupt_on_sigterm()
     with tempfile.TemporaryDirectory(prefix="pinch-demo-") as directory:

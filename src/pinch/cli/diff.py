@@ -9,12 +9,12 @@ import click
 
 from pinch.cli._datasets import call_with_version, json_option, timeout_option
 from pinch.cli._output import RecordPrinter, quote_path
-from pinch.cluster.process_pool import ProcessPool
-from pinch.datasets.diff import ChangeKind, iterate_changes
-from pinch.datasets.fetcher import open_fetcher
-from pinch.datasets.tree import VersionTree
 from pinch.model.manifest import Entry
 from pinch.model.names import normalize_path
+from pinch.tools.datasets.diff import ChangeKind, iterate_changes
+from pinch.tools.datasets.fetcher import open_fetcher
+from pinch.tools.datasets.tree import VersionTree
+from pinch.tools.process_pool import ProcessPool
 
 
 def describe_entry(entry: Entry | None) -> dict[str, object] | None:

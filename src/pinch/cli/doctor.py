@@ -21,8 +21,8 @@ def command(reference: str | None, cache_budget: str | None, no_mount: bool, as_
     It checks FUSE, scratch space, the token and the connection to every node. With NAME, the token must grant
     that dataset. The exit status is 1 if a run would fail.
     """
-    from pinch.doctor.cluster import check_cluster
-    from pinch.doctor.machine import check_cache, check_history, check_mount
+    from pinch.tools.doctor.cluster import check_cluster
+    from pinch.tools.doctor.machine import check_cache, check_history, check_mount
 
     dataset_name = None if reference is None else parse_reference(reference)[0]
     findings = [] if no_mount else [check_mount()]

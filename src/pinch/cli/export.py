@@ -16,12 +16,12 @@ from pinch.cli._datasets import (
     timeout_option,
 )
 from pinch.cli._output import print_json
-from pinch.cluster.process_pool import ProcessPool
-from pinch.datasets.directory import create_selection
-from pinch.datasets.export import export_selection
-from pinch.datasets.tree import VersionTree
 from pinch.model.names import format_size, parse_location
-from pinch.publisher.source import create_exclusion_filter
+from pinch.tools.datasets.directory import create_selection
+from pinch.tools.datasets.export import export_selection
+from pinch.tools.datasets.tree import VersionTree
+from pinch.tools.process_pool import ProcessPool
+from pinch.tools.publisher.source import create_exclusion_filter
 
 
 @click.command()

@@ -4,11 +4,11 @@ import sys
 
 import click
 
-from pinch.cluster.administration import call_cluster, fetch_datasets, parse_dataset_name
-from pinch.cluster.collector import collect_garbage
+from pinch.common.transport.client import MetadataClient
+from pinch.common.transport.status import ConflictError
 from pinch.model.names import format_size
-from pinch.transport.client import MetadataClient
-from pinch.transport.status import ConflictError
+from pinch.tools.cluster.administration import call_cluster, fetch_datasets, parse_dataset_name
+from pinch.tools.cluster.collector import collect_garbage
 
 
 @click.command()

@@ -2,9 +2,9 @@
 
 import click
 
-from pinch.errors import NotFoundError
-from pinch.ipc.channel import AgentLostError, Channel
-from pinch.ipc.messages import Done, SetLimit
+from pinch.common.errors import NotFoundError
+from pinch.worker.ipc.channel import AgentLostError, Channel
+from pinch.worker.ipc.messages import Done, SetLimit
 
 
 @click.command()

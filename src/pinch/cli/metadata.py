@@ -6,17 +6,22 @@ from pathlib import Path
 
 import click
 
-from pinch.cluster.administration import call_cluster
-from pinch.cluster.backup import fetch_backup, restore_backup
-from pinch.cluster.provisioning import get_node_directory, move_replica
-from pinch.errors import UsageError
-from pinch.metadata.backup import Backup
-from pinch.metadata.catalog import PLACEMENT_KEY
-from pinch.metadata.restores import get_first_version_number
-from pinch.metadata.server import serve_metadata
-from pinch.node.runner import run_node
-from pinch.node.settings import load_node_settings
-from pinch.system.files import lock_directory, read_checked_file, report_file_errors, write_checked_file
+from pinch.common.errors import UsageError
+from pinch.common.system.files import (
+    lock_directory,
+    read_checked_file,
+    report_file_errors,
+    write_checked_file,
+)
+from pinch.server.metadata.backup import Backup
+from pinch.server.metadata.catalog import PLACEMENT_KEY
+from pinch.server.metadata.restores import get_first_version_number
+from pinch.server.metadata.server import serve_metadata
+from pinch.server.node.runner import run_node
+from pinch.server.node.settings import load_node_settings
+from pinch.tools.cluster.administration import call_cluster
+from pinch.tools.cluster.backup import fetch_backup, restore_backup
+from pinch.tools.cluster.provisioning import get_node_directory, move_replica
 
 
 @click.group()

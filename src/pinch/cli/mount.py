@@ -9,17 +9,17 @@ import time
 
 import click
 
-from pinch.agent.identity import create_trace_query
-from pinch.agent.record import print_notice
-from pinch.config import load_client_config
-from pinch.ipc.channel import Channel, finish_agent
-from pinch.ipc.messages import OpenedVersion, OpenVersion, Report
-from pinch.ipc.settings import AgentSettings
-from pinch.launcher.agents import start_agent
+from pinch.common.config import load_client_config
+from pinch.common.system.notices import print_notice
 from pinch.model.names import parse_reference, parse_size
-from pinch.mount.process import Mount
-from pinch.reports.history import record_run
-from pinch.scheduler.limit import resolve_max_fetch
+from pinch.policy.scheduler.limit import resolve_max_fetch
+from pinch.worker.agent.identity import create_trace_query
+from pinch.worker.ipc.channel import Channel, finish_agent
+from pinch.worker.ipc.messages import OpenedVersion, OpenVersion, Report
+from pinch.worker.ipc.settings import AgentSettings
+from pinch.worker.mount.process import Mount
+from pinch.worker.reports.history import record_run
+from pinch.worker.run.agents import start_agent
 
 POLL_SECONDS = 0.2
 

@@ -7,17 +7,17 @@ from typing import TextIO
 
 import click
 
-from pinch.cluster.administration import call_cluster
-from pinch.cluster.installation import install_node
-from pinch.cluster.provisioning import add_node_directories, get_node_directory, load_credentials
-from pinch.errors import NotFoundError, UsageError
+from pinch.common.errors import NotFoundError, UsageError
+from pinch.common.system.files import report_file_errors
+from pinch.common.transport.addresses import format_address, parse_address
+from pinch.common.transport.client import MetadataClient
 from pinch.model.names import NAME_PATTERN
 from pinch.model.ownership import MAX_NODE_COUNT, Member, Placement
-from pinch.node.settings import SETTINGS_FILE_NAME, load_node_settings
-from pinch.storage.client import fetch_placement
-from pinch.system.files import report_file_errors
-from pinch.transport.addresses import format_address, parse_address
-from pinch.transport.client import MetadataClient
+from pinch.server.node.settings import SETTINGS_FILE_NAME, load_node_settings
+from pinch.server.storage.client import fetch_placement
+from pinch.tools.cluster.administration import call_cluster
+from pinch.tools.cluster.installation import install_node
+from pinch.tools.cluster.provisioning import add_node_directories, get_node_directory, load_credentials
 
 
 def validate_name(context: click.Context, parameter: click.Parameter, value: str | None) -> str | None:

@@ -6,20 +6,20 @@ from typing import TYPE_CHECKING
 
 import click
 
-from pinch.agent.identity import create_trace_query
-from pinch.agent.scratch import resolve_budget
 from pinch.cli._output import print_json
-from pinch.errors import FormatError, UsageError
+from pinch.common.errors import FormatError, UsageError
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.names import format_size, parse_size
 from pinch.model.timeline import decode_timeline
-from pinch.reports.formatting import format_duration, format_share, print_fields
-from pinch.reports.history import iterate_runs
-from pinch.scheduler.limit import resolve_max_fetch
-from pinch.scheduler.link import INITIAL_BLOCKS_PER_SECOND
+from pinch.policy.scheduler.limit import resolve_max_fetch
+from pinch.policy.scheduler.link import INITIAL_BLOCKS_PER_SECOND
+from pinch.worker.agent.identity import create_trace_query
+from pinch.worker.agent.scratch import resolve_budget
+from pinch.worker.reports.formatting import format_duration, format_share, print_fields
+from pinch.worker.reports.history import iterate_runs
 
 if TYPE_CHECKING:
-    from pinch.planning.estimate import Estimate
+    from pinch.tools.planning.estimate import Estimate
 
 MIN_BYTES_PER_SECOND = 1_000_000
 RECENT_RUN_COUNT = 20
@@ -57,10 +57,10 @@ def command(
     Pass the arguments of `pinch run`. It simulates the trace of the most similar earlier run, by any user,
     starting from an empty cache.
     """
-    from pinch.cluster.administration import call_cluster
-    from pinch.planning.download import download_trace
-    from pinch.planning.estimate import create_estimate
-    from pinch.simulator.link import LinkProfile
+    from pinch.policy.simulator.link import LinkProfile
+    from pinch.tools.cluster.administration import call_cluster
+    from pinch.tools.planning.download import download_trace
+    from pinch.tools.planning.estimate import create_estimate
 
     budget = resolve_budget(None if cache_budget is None else parse_size(cache_budget))
     resolve_max_fetch(max_fetch, 0, 0)

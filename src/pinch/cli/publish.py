@@ -15,10 +15,10 @@ from pinch.cli._datasets import (
     timeout_option,
 )
 from pinch.cli._output import print_json, quote_path, summarize_paths
-from pinch.config import load_client_config
+from pinch.common.config import load_client_config
+from pinch.common.system.interruption import interrupt_on_sigterm
 from pinch.model.names import format_size
-from pinch.publisher.publish import PublishResult, publish_directory
-from pinch.system.interruption import interrupt_on_sigterm
+from pinch.tools.publisher.publish import PublishResult, publish_directory
 
 
 @click.command()

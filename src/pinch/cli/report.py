@@ -2,8 +2,8 @@
 
 import click
 
-from pinch.errors import UsageError
-from pinch.reports.history import find_run
+from pinch.common.errors import UsageError
+from pinch.worker.reports.history import find_run
 
 
 @click.command()
@@ -17,7 +17,7 @@ def command(selector: str | None, output: str | None) -> None:
     RUN is the start of an ID from `pinch runs`, or a file from `pinch run --report`. The default is the last
     run. It prints the page's path. The page shows the run's command and some of the paths that it read.
     """
-    from pinch.reports.page import render_page
+    from pinch.worker.reports.page import render_page
 
     run = find_run(selector)
     page = render_page(run)

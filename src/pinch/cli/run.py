@@ -8,15 +8,15 @@ from typing import BinaryIO
 import click
 import msgspec
 
-from pinch.agent.identity import create_trace_query
-from pinch.errors import PinchError, UsageError
-from pinch.ipc.messages import Failure, Report
-from pinch.ipc.settings import DEFAULT_STALL_TIMEOUT_SECONDS, AgentSettings
-from pinch.launcher.run import DATA_PLACEHOLDER, launch_run
-from pinch.launcher.spare_agent import load_config_once
+from pinch.common.errors import PinchError, UsageError
 from pinch.model.names import parse_reference, parse_size
-from pinch.reports.history import record_run
-from pinch.scheduler.limit import resolve_max_fetch
+from pinch.policy.scheduler.limit import resolve_max_fetch
+from pinch.worker.agent.identity import create_trace_query
+from pinch.worker.ipc.messages import Failure, Report
+from pinch.worker.ipc.settings import DEFAULT_STALL_TIMEOUT_SECONDS, AgentSettings
+from pinch.worker.reports.history import record_run
+from pinch.worker.run.run import DATA_PLACEHOLDER, launch_run
+from pinch.worker.run.spare_agent import load_config_once
 
 
 @click.command()

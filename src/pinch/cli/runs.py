@@ -8,15 +8,15 @@ import msgspec
 from pinch.cli._output import print_json, print_table
 from pinch.model.names import format_size
 from pinch.model.timeline import decode_timeline
-from pinch.reports.advice import create_advice
-from pinch.reports.formatting import (
+from pinch.worker.reports.advice import create_advice
+from pinch.worker.reports.formatting import (
     format_command,
     format_duration,
     format_share,
     format_time,
     print_fields,
 )
-from pinch.reports.history import RecordedRun, find_run, iterate_runs
+from pinch.worker.reports.history import RecordedRun, find_run, iterate_runs
 
 MAX_COMMAND_WIDTH = 60
 

@@ -5,9 +5,9 @@ from pathlib import Path
 
 import click
 
-from pinch.node.runner import run_node
-from pinch.node.settings import load_node_settings
-from pinch.storage.server import serve_storage
+from pinch.server.node.runner import run_node
+from pinch.server.node.settings import load_node_settings
+from pinch.server.storage.server import serve_storage
 
 
 @click.group()

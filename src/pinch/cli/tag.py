@@ -2,12 +2,12 @@
 
 import click
 
-from pinch.cluster.administration import call_cluster
-from pinch.errors import UsageError
+from pinch.common.errors import UsageError
+from pinch.common.transport.client import decode_message
 from pinch.model.messages import TagRequest
 from pinch.model.names import parse_reference, validate_tag
 from pinch.model.protocol import Version
-from pinch.transport.client import decode_message
+from pinch.tools.cluster.administration import call_cluster
 
 
 @click.command()

@@ -9,14 +9,14 @@ import click
 import msgspec
 
 from pinch.cli._output import print_json, print_table
-from pinch.cluster.administration import call_cluster, create_token, parse_dataset_name
-from pinch.cluster.provisioning import load_credentials
-from pinch.config import load_client_config
-from pinch.errors import UsageError
+from pinch.common.config import load_client_config
+from pinch.common.errors import UsageError
+from pinch.common.system.files import report_file_errors, write_private_file
+from pinch.common.transport.client import decode_message
+from pinch.common.transport.revocations import RevocationRequest, RevocationResult, TokenStatus
 from pinch.model.messages import Role, TokenRequest
-from pinch.system.files import report_file_errors, write_private_file
-from pinch.transport.client import decode_message
-from pinch.transport.revocations import RevocationRequest, RevocationResult, TokenStatus
+from pinch.tools.cluster.administration import call_cluster, create_token, parse_dataset_name
+from pinch.tools.cluster.provisioning import load_credentials
 
 
 class TokenSummary(msgspec.Struct, frozen=True):

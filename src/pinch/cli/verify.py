@@ -17,12 +17,12 @@ from pinch.cli._datasets import (
     timeout_option,
 )
 from pinch.cli._output import RecordPrinter, quote_path, summarize_paths
-from pinch.cluster.process_pool import ProcessPool
-from pinch.datasets.directory import FileState, compare_directory, create_selection
-from pinch.datasets.replicas import Problem, ProblemKind, verify_replicas
-from pinch.datasets.tree import VersionTree
 from pinch.model.names import format_size, parse_location
-from pinch.publisher.source import create_exclusion_filter, is_git_repository
+from pinch.tools.datasets.directory import FileState, compare_directory, create_selection
+from pinch.tools.datasets.replicas import Problem, ProblemKind, verify_replicas
+from pinch.tools.datasets.tree import VersionTree
+from pinch.tools.process_pool import ProcessPool
+from pinch.tools.publisher.source import create_exclusion_filter, is_git_repository
 
 
 async def print_bad_replicas(

@@ -5,10 +5,15 @@ import time
 import click
 
 from pinch.cli._output import print_json, print_table
-from pinch.cluster.administration import call_cluster, fetch_datasets, fetch_versions, parse_dataset_name
+from pinch.common.transport.client import MetadataClient, decode_message
 from pinch.model.names import format_size
 from pinch.model.protocol import Version
-from pinch.transport.client import MetadataClient, decode_message
+from pinch.tools.cluster.administration import (
+    call_cluster,
+    fetch_datasets,
+    fetch_versions,
+    parse_dataset_name,
+)
 
 
 async def fetch_tagged_versions(

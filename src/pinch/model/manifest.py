@@ -16,7 +16,7 @@ from typing import Annotated, NamedTuple
 
 import msgspec
 
-from pinch.errors import FormatError
+from pinch.common.errors import FormatError
 from pinch.model.digest import (
     BLOCK_BYTES,
     CHUNK_BYTES,

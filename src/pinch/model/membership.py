@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from pinch.errors import NotFoundError, UsageError
+from pinch.common.errors import NotFoundError, UsageError
 from pinch.model.balancing import count_failure_domains, remove_member, update_placement
 from pinch.model.ownership import MAX_NODE_COUNT, REPLICA_COUNT, Member, Placement
 

@@ -5,7 +5,7 @@ import posixpath
 import re
 from decimal import Decimal
 
-from pinch.errors import UsageError
+from pinch.common.errors import UsageError
 
 NAME_PATTERN = r"[A-Za-z0-9][A-Za-z0-9._-]{0,127}"
 LATEST_TAG = "latest"

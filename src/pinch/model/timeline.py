@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from pinch.errors import FormatError
+from pinch.common.errors import FormatError
 
 MAX_DECODED_BYTES = 4 << 20
 

@@ -7,7 +7,7 @@ from typing import Annotated
 
 import msgspec
 
-from pinch.errors import FormatError
+from pinch.common.errors import FormatError
 from pinch.model.access import Access
 from pinch.model.digest import BLOCK_SHIFT
 from pinch.model.manifest import MAX_FILE_BYTES

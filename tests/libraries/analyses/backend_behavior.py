@@ -12,8 +12,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 import pinch
-from pinch.config import load_client_config
-from pinch.publisher.publish import publish_directory
+from pinch.common.config import load_client_config
+from pinch.tools.publisher.publish import publish_directory
 from tests.support.cluster import create_dataset_name
 from tests.support.trees import create_random_bytes, write_tree
 

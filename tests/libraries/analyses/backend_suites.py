@@ -15,9 +15,9 @@ from zarr.core.buffer import cpu
 from zarr.testing import store as zarr_suite
 
 import pinch
-from pinch.client.zarr_store import PinchStore
-from pinch.config import load_client_config
-from pinch.publisher.publish import publish_directory
+from pinch.common.config import load_client_config
+from pinch.tools.publisher.publish import publish_directory
+from pinch.worker.client.zarr_store import PinchStore
 from tests.support.cluster import create_dataset_name
 from tests.support.trees import write_tree
 

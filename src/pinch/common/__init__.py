@@ -1,0 +1,1 @@
+"""What every role uses: errors, configuration, operating-system services and the transport."""

@@ -1,0 +1,57 @@
+"""A forked helper process. Forking shares the parent's memory and saves an interpreter start."""
+
+import contextlib
+import gc
+import os
+import socket
+import sys
+from collections.abc import Callable
+from itertools import pairwise
+
+from pinch.common.system.signals import ignore_job_signals
+
+
+class Child:
+    """A process in its own session, so that it outlives a killed job and cleans up.
+
+    `main` gets a descriptor that reaches its end when the parent calls `stop` or dies.
+    """
+
+    def __init__(self, main: Callable[[int], None], *kept_descriptors: int) -> None:
+        # A standard stream that is closed must not lend its number to the connection.
+        while (null_descriptor := os.open(os.devnull, os.O_RDWR)) <= 2:
+            pass
+        child_end, self.connection = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+        self.connection.settimeout(None)
+        child_end.settimeout(None)
+        gc.freeze()  # A collection would copy every shared page.
+        self.pid = os.fork()
+        if self.pid:
+            child_end.close()
+            os.close(null_descriptor)
+            return
+        exit_status = os.EX_SOFTWARE
+        try:
+            os.setsid()
+            ignore_job_signals()
+            owner_descriptor = child_end.detach()
+            for descriptor in (0, 1):
+                os.dup2(null_descriptor, descriptor)
+            boundaries = sorted((2, owner_descriptor, *kept_descriptors, os.sysconf("SC_OPEN_MAX")))
+            for low, high in pairwise(boundaries):
+                os.closerange(low + 1, high)
+            main(owner_descriptor)
+            exit_status = 0
+        except BaseException:
+            sys.excepthook(*sys.exc_info())
+        finally:
+            os._exit(exit_status)
+
+    def send(self, data: bytes) -> None:
+        with contextlib.suppress(ConnectionError):  # `stop` returns the status of a child that has died.
+            self.connection.send(data)
+
+    def stop(self) -> int:
+        """Return the exit status."""
+        self.connection.close()
+        return os.waitstatus_to_exitcode(os.waitpid(self.pid, 0)[1])

@@ -1,0 +1,146 @@
+"""The aiohttp client of publishers, administrators and nodes. Workers use `connection` instead."""
+
+import asyncio
+import io
+import math
+import resource
+import ssl
+from collections.abc import AsyncIterator, Callable, Mapping
+from contextlib import asynccontextmanager
+from typing import Any, TypeVar
+
+import aiohttp
+import msgspec
+
+from pinch.common.config import ClientConfig
+from pinch.common.errors import UnavailableError, UsageError
+from pinch.common.transport.addresses import parse_address
+from pinch.common.transport.failover import BusyError, ConnectionFailedError, send_with_failover
+from pinch.common.transport.status import create_error
+from pinch.common.transport.tls import create_client_context, requires_tls
+
+CONNECT_TIMEOUT_SECONDS = 10
+REQUEST_TIMEOUT_SECONDS = 120.0
+MAX_WRITE_BYTES = 256 << 10
+FAILOVER_DELAY_SECONDS = 1.0
+
+T = TypeVar("T")
+
+
+def decode_message(data: bytes | bytearray, message_type: type[T]) -> T:
+    try:
+        return msgspec.msgpack.decode(data, type=message_type)
+    except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as error:
+        raise UsageError(f"malformed message: {error}") from None
+
+
+class HttpClient:
+    """Sends single requests with one token. Every failure is a PinchError."""
+
+    def __init__(self, session: aiohttp.ClientSession, tls_context: ssl.SSLContext, token: str) -> None:
+        self.tls_context = tls_context
+        self._session = session
+        self._headers = {"Authorization": f"Bearer {token}"}
+
+    def with_token(self, token: str) -> "HttpClient":
+        return HttpClient(self._session, self.tls_context, token)
+
+    async def send_request(
+        self,
+        address: str,
+        method: str,
+        path: str,
+        message: Any = None,
+        *,
+        query: Mapping[str, str | int] | None = None,
+        timeout_seconds: float = REQUEST_TIMEOUT_SECONDS,
+    ) -> bytes:
+        """Send `message`, encoded unless it is bytes, and return the response's body."""
+        scheme = "https" if requires_tls(parse_address(address)[0]) else "http"
+        body = message if message is None or isinstance(message, bytes) else msgspec.msgpack.encode(message)
+        try:
+            async with (
+                asyncio.timeout(timeout_seconds),
+                self._session.request(
+                    method,
+                    f"{scheme}://{address}{path}",
+                    params=query,
+                    # Sent in parts, since a TLS connection keeps a buffer as large as its largest write.
+                    data=io.BytesIO(body) if body and len(body) > MAX_WRITE_BYTES else body,
+                    headers=self._headers,
+                    allow_redirects=False,
+                ) as response,
+            ):
+                data = await response.read()
+        except aiohttp.ClientConnectorError as error:
+            raise ConnectionFailedError(f"cannot connect to {address}: {error.os_error}") from None
+        except TimeoutError:
+            raise UnavailableError(f"the request to {address} timed out") from None
+        except (aiohttp.ClientError, OSError) as error:
+            raise UnavailableError(f"the request to {address} failed: {error}") from None
+        if response.status == 200:
+            return data
+        text = data[:2000].decode(errors="replace")
+        if response.status == 429:
+            delay = response.headers.get("Retry-After", "")
+            raise BusyError(text, int(delay) if delay.isdecimal() else 1)
+        raise create_error(response.status, text)
+
+
+class MetadataClient:
+    """Sends idempotent requests to whichever metadata replica answers."""
+
+    def __init__(
+        self, http: HttpClient, addresses: list[str], get_min_backoff_seconds: Callable[[], float] = lambda: 0
+    ) -> None:
+        if not addresses:
+            raise UsageError("metadata_addresses is empty")
+        self.http = http
+        self.addresses = list(addresses)
+        self.get_min_backoff_seconds = get_min_backoff_seconds
+        self._has_contact = False
+
+    async def send_request(
+        self,
+        method: str,
+        path: str,
+        message: Any = None,
+        *,
+        query: Mapping[str, str | int] | None = None,
+        retry_seconds: float = 30,
+        hedge_delay_seconds: float = FAILOVER_DELAY_SECONDS,
+    ) -> bytes:
+        """Retry for retry_seconds, or fail at once if no replica has ever accepted a connection."""
+        body = await send_with_failover(
+            self.addresses,
+            lambda address: self.http.send_request(address, method, path, message, query=query),
+            retry_seconds + hedge_delay_seconds,
+            hedge_delay_seconds,
+            unreachable_timeout_seconds=math.inf if self._has_contact else 0,
+            min_backoff_seconds=self.get_min_backoff_seconds(),
+        )
+        self._has_contact = True
+        return body
+
+
+@asynccontextmanager
+async def connect_cluster(
+    config: ClientConfig, keepalive_seconds: float = 60
+) -> AsyncIterator[MetadataClient]:
+    # There may be a connection to each of 2,048 nodes.
+    _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
+    try:
+        context = create_client_context(config.ca_certificate)
+    except (ssl.SSLError, ValueError, TypeError) as error:
+        raise UsageError(f"ca_certificate is not a PEM certificate: {error}") from None
+    if not (config.token.isascii() and config.token.isprintable()):
+        raise UsageError("token has characters that no token contains")
+    async with aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(ssl=context, limit=0, keepalive_timeout=keepalive_seconds),
+        timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT_SECONDS),
+        cookie_jar=aiohttp.DummyCookieJar(),
+        skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),
+        read_bufsize=1 << 20,
+    ) as session:
+        yield MetadataClient(HttpClient(session, context, config.token), config.metadata_addresses)

@@ -1,0 +1,117 @@
+"""Sends an idempotent request to whichever metadata replica answers. Workers import this: no aiohttp."""
+
+import asyncio
+import random
+import time
+from collections.abc import Callable, Coroutine
+from typing import Any
+
+from pinch.common.errors import AdmissionError, UnavailableError
+from pinch.common.transport.retries import draw_backoff_seconds
+from pinch.common.transport.status import StaleEpochError
+
+MIN_BACKOFF_SECONDS = 0.05
+MAX_BACKOFF_SECONDS = 0.5
+BUSY_HEDGE_DELAY_SECONDS = 3
+MAX_BUSY_SECONDS = 120
+
+
+class ConnectionFailedError(UnavailableError):
+    """Nothing accepts connections at the address."""
+
+
+class NoResponseError(UnavailableError):
+    """A request timed out and no replica reported an error, as when they are behind with their handshakes."""
+
+
+class BusyError(UnavailableError):
+    """The replica's admission queue is full."""
+
+    def __init__(self, message: str, retry_after_seconds: float) -> None:
+        super().__init__(message)
+        self.retry_after_seconds = retry_after_seconds
+
+
+async def send_with_failover(
+    addresses: list[str],
+    send_request: Callable[[str], Coroutine[Any, Any, bytes]],
+    timeout_seconds: float,
+    hedge_delay_seconds: float,
+    unreachable_timeout_seconds: float,
+    min_backoff_seconds: float = 0,
+) -> bytes:
+    """Return the first response, or raise the first error that another replica would repeat.
+
+    The replica that answers moves to the front of `addresses`. A slow attempt stays open while the next
+    replica is tried. If every replica refuses connections, this fails after unreachable_timeout_seconds. A
+    busy replica is asked again when it says, for MAX_BUSY_SECONDS; then this raises AdmissionError.
+    """
+    busy_deadline = time.monotonic() + MAX_BUSY_SECONDS
+    while True:
+        try:
+            return await _send_hedged(
+                addresses,
+                send_request,
+                timeout_seconds,
+                hedge_delay_seconds,
+                unreachable_timeout_seconds,
+                min_backoff_seconds,
+            )
+        except BusyError as error:
+            if time.monotonic() > busy_deadline:
+                raise AdmissionError(
+                    f"the cluster is overloaded and has not admitted the run in {MAX_BUSY_SECONDS} s "
+                    f"({error}): submit it again later"
+                ) from None
+            await asyncio.sleep(min(error.retry_after_seconds, MAX_BUSY_SECONDS) * random.uniform(0.5, 1))
+            # The other replicas are as busy, and a new connection costs them more than the request.
+            hedge_delay_seconds = max(hedge_delay_seconds, BUSY_HEDGE_DELAY_SECONDS)
+
+
+async def _send_hedged(
+    addresses: list[str],
+    send_request: Callable[[str], Coroutine[Any, Any, bytes]],
+    timeout_seconds: float,
+    hedge_delay_seconds: float,
+    unreachable_timeout_seconds: float,
+    min_backoff_seconds: float,
+) -> bytes:
+    started_at = time.monotonic()
+    deadline = started_at + timeout_seconds
+    untried = list(addresses)
+    attempts: dict[asyncio.Task[bytes], str] = {}
+    errors = {address: f"the request to {address} timed out" for address in addresses}
+    round_count = 0
+    has_contact = False
+    try:
+        while time.monotonic() < deadline:
+            if untried:
+                address = untried.pop(0)
+                attempts[asyncio.create_task(send_request(address))] = address
+            done, _ = await asyncio.wait(
+                attempts,
+                timeout=min(hedge_delay_seconds, deadline - time.monotonic()),
+                return_when=asyncio.FIRST_COMPLETED,
+            )
+            for task in sorted(done, key=lambda task: task.exception() is not None):
+                address, error = attempts.pop(task), task.exception()
+                if not isinstance(error, UnavailableError) or isinstance(error, StaleEpochError | BusyError):
+                    addresses.sort(key=address.__ne__)
+                    return task.result()
+                errors[address] = str(error)
+                has_contact |= not isinstance(error, ConnectionFailedError)
+            if untried:
+                continue
+            if not (has_contact or attempts) and time.monotonic() - started_at >= unreachable_timeout_seconds:
+                break
+            if untried := [address for address in addresses if address not in attempts.values()]:
+                backoff_seconds = draw_backoff_seconds(MIN_BACKOFF_SECONDS, round_count, MAX_BACKOFF_SECONDS)
+                backoff_seconds = max(backoff_seconds, min_backoff_seconds)
+                await asyncio.sleep(min(backoff_seconds, deadline - time.monotonic()))
+                round_count += 1
+    finally:
+        for task in attempts:
+            if not task.cancel() and not task.cancelled():
+                task.exception()
+    error_type = NoResponseError if attempts and not has_contact else UnavailableError
+    raise error_type(f"no metadata replica is available: {'; '.join(dict.fromkeys(errors.values()))}")

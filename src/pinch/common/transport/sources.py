@@ -1,0 +1,85 @@
+"""The storage nodes and peers that a process fetches chunks from: their connections, queues and failures."""
+
+import ssl
+import time
+from dataclasses import dataclass
+
+from pinch.common.transport.connection import Connection
+from pinch.common.transport.retries import draw_backoff_seconds
+from pinch.common.transport.tls import create_pinning_context
+
+MAX_IDLE_CONNECTION_COUNT = 96
+MAX_SOURCE_COUNT = 4096
+
+
+@dataclass(slots=True, eq=False)
+class Source:
+    address: str
+    fingerprint: bytes  # A peer's. Empty for a node of the cluster.
+    connection: Connection | None = None
+    queued_blocks: int = 0
+    failure_count: int = 0
+    avoid_until: float = 0
+
+    @property
+    def is_warm(self) -> bool:
+        return self.connection is not None and not self.connection.is_closed
+
+    def is_avoided(self, now: float) -> bool:
+        """A node that has failed gets one request at a time until it answers."""
+        return self.failure_count > 0 and (self.avoid_until > now or self.queued_blocks > 0)
+
+    def extend_avoidance(self, deadline: float) -> None:
+        self.avoid_until = max(self.avoid_until, deadline)
+
+    def record_failure(self, now: float) -> None:
+        if self.avoid_until <= now or not self.failure_count:
+            self.failure_count += 1
+            self.avoid_until = now + draw_backoff_seconds(0.25, self.failure_count, 30)
+
+
+class SourcePool:
+    def __init__(self, tls_context: ssl.SSLContext) -> None:
+        self._tls_context = tls_context
+        self._peer_tls_context: ssl.SSLContext | None = None
+        self._sources: dict[tuple[str, bytes], Source] = {}
+        self._connections: dict[Source, Connection] = {}  # Least recently used first.
+
+    def get_source(self, address: str, fingerprint: bytes = b"") -> Source:
+        key = address, fingerprint
+        if key not in self._sources:
+            if len(self._sources) >= MAX_SOURCE_COUNT:
+                self._sources = {
+                    other: source
+                    for other, source in self._sources.items()
+                    if source.is_warm or source.queued_blocks
+                }
+            self._sources[key] = Source(address, fingerprint)
+        return self._sources[key]
+
+    def get_connection(self, source: Source) -> Connection:
+        self._connections.pop(source, None)
+        if source.connection is None or source.connection.is_closed:
+            self._close_idle_connections()
+            if source.fingerprint:
+                self._peer_tls_context = context = self._peer_tls_context or create_pinning_context()
+            else:
+                context = self._tls_context
+            source.connection = Connection(source.address, context, source.fingerprint)
+        self._connections[source] = source.connection
+        return source.connection
+
+    def list_silences(self) -> list[tuple[Source, Connection, float]]:
+        """Return each connection that owes a response, with the seconds since it last received anything."""
+        now = time.monotonic()
+        return [
+            (source, connection, now - connection.last_activity)
+            for source, connection in self._connections.items()
+            if connection.handlers
+        ]
+
+    def _close_idle_connections(self) -> None:
+        idle_sources = [source for source, connection in self._connections.items() if not connection.handlers]
+        for source in idle_sources[:-MAX_IDLE_CONNECTION_COUNT]:
+            self._connections.pop(source).close("idle")
+            source.connection = None

@@ -1,0 +1,40 @@
+"""Errors that only the cluster raises, and the HTTP status of every error."""
+
+from pinch.common.errors import AuthorizationError, NotFoundError, PinchError, UnavailableError, UsageError
+
+
+class ForbiddenError(AuthorizationError):
+    """The token is valid but does not grant the operation."""
+
+
+class ConflictError(PinchError):
+    """The cluster's state does not allow the operation."""
+
+
+class StaleEpochError(UnavailableError):
+    """The request's placement epoch is older than the server's."""
+
+
+class DiskError(PinchError):
+    """A node's disk is full or failing."""
+
+
+# Subclasses precede their base classes.
+ERROR_TYPES: dict[int, type[PinchError]] = {
+    404: NotFoundError,
+    400: UsageError,
+    403: ForbiddenError,
+    401: AuthorizationError,
+    409: ConflictError,
+    421: StaleEpochError,
+    503: UnavailableError,
+    507: DiskError,
+}
+
+
+def get_error_status(error: PinchError) -> int:
+    return next((status for status, type_ in ERROR_TYPES.items() if isinstance(error, type_)), 400)
+
+
+def create_error(status: int, message: str) -> PinchError:
+    return ERROR_TYPES.get(status, UnavailableError if status >= 500 else UsageError)(message)

@@ -1,0 +1,222 @@
+"""Queues reads for `pinch.policy.inference`, and turns its forecasts into plans."""
+
+import functools
+from collections import OrderedDict, deque
+from collections.abc import Callable, Iterator
+
+from pinch.model.access import Access, Extent
+from pinch.model.digest import CHUNK_BYTES, count_blocks
+from pinch.model.manifest import MAX_PATH_BYTES, Entry, File
+from pinch.policy.inference import source
+from pinch.policy.inference.protocol import (
+    HDF5_SUFFIXES,
+    INDEX_SUFFIXES,
+    PATH_ENCODING,
+    ZARR_SUFFIXES,
+    Forecast,
+)
+from pinch.policy.predictors.base import Context, Priority, is_covered, wait_for_pages
+from pinch.policy.predictors.lru import touch_entry
+from pinch.policy.predictors.paths import get_target_key
+from pinch.policy.predictors.transfer import OFFSETS_SUFFIX
+from pinch.policy.scheduler.plan import Plan, Prediction
+from pinch.policy.scheduler.scheduler import SourceStatistics
+
+MAX_QUEUED_READ_COUNT = 1024
+MAX_INDEX_FILE_COUNT = 32
+MAX_PLAN_COUNT = 8
+MAX_INITIAL_BLOCKS = 256
+DIVERGENCE_JUMP_COUNT = 1.5  # Above this many recent unexplained jumps, a replay plan is not enough.
+JUMP_DECAY = 0.99  # For each read that a replay plan explains.
+CARRIED_CREDIT_ACCURACY = 0.9
+EXTRA_WINDOW_FRACTION = 0.08  # Of the blocks predicted so far, beyond what the reader's pace needs.
+MAX_METADATA_READ_BYTES = 8 << 10
+MIN_WASTED_BLOCKS = 512
+RETRY_BLOCKS_PER_ACCESS = 1 / 8  # So that forecasts resume in a later phase of the analysis.
+TRUSTED_BLOCKS = 128
+MIN_FOLLOWING_ACCURACY = 0.5
+SWITCH_ACCESS_COUNT = 24
+LEAD_LATENCY_MULTIPLE = 4
+
+
+class IndexPredictor:
+    def __init__(self, context: Context) -> None:
+        # Called when there are reads to take, with whether one of them was not predicted.
+        self.on_reads: Callable[[bool], None] = lambda is_urgent: None
+        # Called when an index has been read, but nothing yet that it could explain.
+        self.on_index: Callable[[], None] = lambda: None
+        self._context = context
+        self._file = File(-1, b"", Entry(0, 0, 0))  # The last that was read.
+        self._path = ""
+        self._queue: deque[source.Read] = deque(maxlen=MAX_QUEUED_READ_COUNT)
+        self._index_reads: OrderedDict[str, source.Read] = OrderedDict()  # They outlast a full queue.
+        self._has_index = False
+        self._has_zarr_metadata = False
+        self._zarr_target_key: bytes | None = None  # Of the first array whose chunks were read.
+        self._is_useful = False
+        self._jump_count = 0.0
+        self._last_match = b"", 0  # The target's key and the access index.
+        self._plans: dict[int, Plan] = {}
+
+    def observe(self, access: Access, matched_plans: list[Plan]) -> None:
+        own_plans = [plan for plan in matched_plans if plan.prediction.priority == Priority.INDEX]
+        if is_covered(matched_plans, Priority.INDEX):
+            self._jump_count *= JUMP_DECAY
+            self._queue_read(access, None)
+            return
+        # A plan that names a read without having fetched it has lost its position or its credit.
+        is_predicted = bool(own_plans) and not self._context.scheduler.was_read_absent
+        self._queue_read(access, is_predicted)
+        for plan in own_plans:
+            self._limit_credit(plan)
+            if plan.credit >= TRUSTED_BLOCKS // 2 and plan.accuracy > MIN_FOLLOWING_ACCURACY:
+                self._last_match = get_target_key(access.file.path), self._context.scheduler.access_index
+                self._cancel_spurious_plans(matched_plans)
+        if not self._is_useful and self._has_index and self._context.runs.current.access_count == 1:
+            # Zarr's chunks and an HDF5 file's header start at offset 0.
+            path = self._path
+            self._jump_count += access.offset > 0 or path[-1].isdigit() or path.endswith(HDF5_SUFFIXES)
+            is_replaying = any(
+                plan.is_trusted and plan.prediction.priority < Priority.READ
+                for plan in self._context.scheduler.plans
+            )
+            self._is_useful = self._jump_count >= (DIVERGENCE_JUMP_COUNT if is_replaying else 1)
+            if not is_replaying:
+                self.on_index()
+        if self._is_useful:
+            # The start of another file may be the next subject's, whose forecast is needed at once.
+            self.on_reads(not is_predicted or (not access.offset and self._path in self._index_reads))
+
+    def is_following(self, file: File) -> bool:
+        """Whether an index has just explained this target's reads, so that a miss may start a new group."""
+        key, access_index = self._last_match
+        is_recent = self._context.scheduler.access_index - access_index <= SWITCH_ACCESS_COUNT
+        return is_recent and get_target_key(file.path) == key
+
+    def observe_repeat(self, access: Access) -> None:
+        """See a read that touches no new block."""
+        self._queue_read(access, None)
+
+    def observe_same_blocks(self, offset: int, length: int, stream: int) -> None:
+        if self._is_useful:
+            self._queue.append(source.Read(self._path, self._file.entry.size, offset, length, stream, None))
+
+    def observe_inline_file(self, file: File) -> None:
+        """See a read of a file whose content is in the manifest."""
+        last = self._file, self._path
+        self._queue_read(Access(0, file, 0, file.entry.size, 0), None)
+        self._file, self._path = last
+
+    def take_reads(self) -> list[source.Read]:
+        reads = list(self._queue)
+        if len(reads) == MAX_QUEUED_READ_COUNT:
+            reads[:0] = self._index_reads.values()
+        self._queue.clear()
+        self._index_reads.clear()
+        return reads
+
+    def apply_forecast(self, forecast: Forecast) -> None:
+        scheduler, source = self._context.scheduler, "grid" if forecast.is_shift else "index"
+        # Most forecast blocks go unused if the right rows are read in another order.
+        if scheduler.is_wasteful(
+            source, 1, MIN_WASTED_BLOCKS + RETRY_BLOCKS_PER_ACCESS * scheduler.access_index
+        ):
+            for plan in self._plans.values():
+                if plan.prediction.source == source:
+                    scheduler.cancel_plan(plan)
+            return
+        extents, confident_count = self._skip_read_extents(forecast.extents), forecast.confident_count
+        blocks = sum(count_blocks(min(length, CHUNK_BYTES)) + 1 for _, _, length in extents[:confident_count])
+        # A new group starts with little evidence, but a wrong guess costs less than the misses that test it.
+        used_blocks = scheduler.statistics.get(source, SourceStatistics()).used_blocks
+        blocks = max(
+            blocks, int(min(used_blocks * EXTRA_WINDOW_FRACTION, scheduler.link.round_trip_blocks / 3))
+        )
+        prediction = Prediction(
+            source,
+            Priority.INDEX,
+            self._resolve_extents(extents),
+            min(blocks, MAX_INITIAL_BLOCKS),
+            is_exhaustive=True,
+            ignores_source_accuracy=True,  # Being replaced early says nothing against a forecast.
+            min_reorder_count=forecast.reorder_count,
+        )
+        replaced = [self._plans.pop(key) for key in forecast.replaced_ids if key in self._plans]
+        self._plans = {key: plan for key, plan in self._plans.items() if plan.is_active}
+        if len(self._plans) >= MAX_PLAN_COUNT:
+            replaced.append(self._plans.pop(next(iter(self._plans))))
+        plan = self._plans[forecast.forecast_id] = self._context.start_plan(prediction)
+        for other in replaced:
+            if forecast.is_continuation and other.accuracy > CARRIED_CREDIT_ACCURACY:
+                plan.credit = max(plan.credit, other.credit)
+                plan.confirmed_count = other.confirmed_count
+            self._context.scheduler.cancel_plan(other)
+
+    def _queue_read(self, access: Access, is_predicted: bool | None) -> None:
+        if access.file is not self._file:
+            self._file, self._path = access.file, access.file.path.decode(PATH_ENCODING)
+            self._has_index = self._has_index or self._detect_index(access.file)
+        # Only a shard is read in parts, and it starts or ends with an index of its chunks.
+        if self._zarr_target_key and is_predicted is False and self._context.scheduler.was_read_absent:
+            self._has_index |= access.offset > 0 and self._context.runs.current.access_count == 1
+        size = access.file.entry.size
+        read = source.Read(self._path, size, access.offset, access.length, access.stream, is_predicted)
+        self._queue.append(read)
+        if access.offset == 0 and self._path.lower().endswith(INDEX_SUFFIXES):
+            touch_entry(self._index_reads, self._path, lambda: read, MAX_INDEX_FILE_COUNT)
+
+    def _detect_index(self, file: File) -> bool:
+        """Return whether an index may have been read. A Zarr array is an index only for another target."""
+        name = self._path.lower()
+        if name.endswith(ZARR_SUFFIXES):
+            self._has_zarr_metadata = True
+            return False
+        if self._has_zarr_metadata and self._zarr_target_key is None and name[-1].isdigit():
+            self._zarr_target_key = get_target_key(file.path)
+        return name.endswith(INDEX_SUFFIXES) or self._zarr_target_key not in (None, get_target_key(file.path))
+
+    def _cancel_spurious_plans(self, matched_plans: list[Plan]) -> None:
+        """Popular chunks keep confirming replay plans, and dense reads keep confirming patterns."""
+        for plan in matched_plans:
+            source = plan.prediction.source
+            is_pattern = source in ("readahead", "stream", "stride") or source.endswith(OFFSETS_SUFFIX)
+            if is_pattern or (plan.prediction.priority == Priority.REPLAY and not plan.is_trusted):
+                self._context.scheduler.cancel_plan(plan)
+
+    def _limit_credit(self, plan: Plan) -> None:
+        """Bound what is wasted if the analysis stops before the index ends."""
+        scheduler = self._context.scheduler
+        confirmed_blocks = scheduler.statistics[plan.prediction.source].used_blocks
+        required_blocks = plan.get_required_blocks(LEAD_LATENCY_MULTIPLE * scheduler.link.latency_seconds)
+        plan.credit = min(
+            plan.credit, max(required_blocks + confirmed_blocks * EXTRA_WINDOW_FRACTION, TRUSTED_BLOCKS)
+        )
+
+    def _skip_read_extents(self, extents: list[source.Extent]) -> list[source.Extent]:
+        """Drop what the analysis has read while the forecast was computed, and mark it as predicted."""
+        head_count = 2 * len(self._queue) + 8
+        head = extents[:head_count]
+        reached_index = 0
+        reads = list(self._queue)
+        for read_index, read in enumerate(reads):
+            if read.is_predicted is None:
+                continue
+            # A library reads a node of its chunk index earlier than the forecast names it.
+            stop = reached_index + (32 if read.length > MAX_METADATA_READ_BYTES else 4)
+            for index in range(max(reached_index - 8, 0), min(stop, len(head))):
+                path, offset, length = head[index]
+                if path == read.path and offset < read.offset + read.length and read.offset < offset + length:
+                    reads[read_index] = read._replace(is_predicted=True)
+                    reached_index = max(reached_index, index)
+                    break
+        self._queue.clear()
+        self._queue.extend(reads)
+        return extents[reached_index:]
+
+    def _resolve_extents(self, extents: list[source.Extent]) -> Iterator[Extent | None]:
+        find_file = functools.lru_cache(16)(self._context.manifest.find_file)
+        for path, offset, length in extents:
+            if len(path) > MAX_PATH_BYTES:
+                return
+            if file := (yield from wait_for_pages(find_file, path.encode(PATH_ENCODING, "replace"))):
+                yield file, offset, length

@@ -1,0 +1,247 @@
+"""Replays the reads of one subject, session or file on another.
+
+The template is the previous iteration of a loop in this run, or another run's trace. Headers, trailers and
+files that are read whole transfer almost always, and the other offsets only if the data does not choose
+them, so the two are separate plans that earn their windows separately.
+"""
+
+import functools
+from collections import OrderedDict
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
+
+from pinch.model.access import Access, Extent
+from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES
+from pinch.model.manifest import File, join_path
+from pinch.model.trace import Segment
+from pinch.policy.predictors.base import Context, Priority, is_covered, wait_for_pages
+from pinch.policy.predictors.lru import touch_entry
+from pinch.policy.predictors.paths import (
+    Substitution,
+    find_analogue,
+    find_next_name,
+    find_substitution,
+    get_kind,
+    get_target_key,
+    is_analogous,
+    iterate_row_starts,
+    shift_path,
+)
+from pinch.policy.predictors.sequential import is_start_of_whole_read
+from pinch.policy.scheduler.plan import Plan, Prediction
+
+MAX_FILE_COUNT = 512
+SEARCHED_PATH_COUNT = 128
+MAX_STRUCTURE_READ_BYTES = 4 * BLOCK_BYTES
+MAX_STRUCTURE_DISTANCE_BYTES = CHUNK_BYTES // 4
+MAX_WHOLE_FILE_BYTES = 4 * CHUNK_BYTES
+STRUCTURE_BLOCKS = 64
+BODY_BLOCKS = 16
+MAX_INTERLEAVED_COUNT = 8
+STRUCTURE_REORDER_COUNT = 12
+MAX_PERSISTENT_DEPTH = 3
+MAX_KIND_COUNT = 64
+MAX_TOKENS = 8.0
+TOKENS_PER_FILE = 1 / 32
+TOKENS_PER_PREDICTED_FILE = 1
+OFFSETS_SUFFIX = "-offsets"
+
+
+class TemplateRead(NamedTuple):
+    path: bytes
+    file_size: int
+    offset: int
+    length: int
+
+    @property
+    def is_structural(self) -> bool:
+        distance = min(self.offset, self.file_size - self.offset)
+        is_edge = self.length <= MAX_STRUCTURE_READ_BYTES and distance <= MAX_STRUCTURE_DISTANCE_BYTES
+        return is_edge or self.length == self.file_size
+
+    def map_to_file(self, file: File) -> Extent:
+        size = file.entry.size
+        if self.length == self.file_size:
+            return file, 0, min(size, 4 * self.length)
+        if self.file_size - self.offset < min(self.offset, MAX_STRUCTURE_DISTANCE_BYTES):
+            return file, size - (self.file_size - self.offset), self.length
+        return file, self.offset, self.length
+
+
+def read_template(segment: Segment, start: int) -> list[TemplateRead]:
+    """Return the reads from index `start` on, with the pieces of a small file that is read whole merged."""
+    reads: list[TemplateRead] = []
+    prefixes: dict[bytes, tuple[list[int], int]] = {}  # Path -> the reads from offset 0 on, and their end.
+    for index in range(start, len(segment)):
+        path_index = segment.path_indexes[index]
+        read = TemplateRead(
+            segment.paths[path_index],
+            segment.file_sizes[path_index],
+            segment.offsets[index],
+            segment.lengths[index],
+        )
+        reads.append(read)
+        indexes, end = prefixes.get(read.path, ([], 0))
+        if read.offset <= end + BLOCK_BYTES and read.file_size <= MAX_WHOLE_FILE_BYTES:
+            indexes.append(len(reads) - 1)
+            prefixes[read.path] = indexes, max(end, read.offset + read.length)
+    for path, (indexes, end) in prefixes.items():
+        size = reads[indexes[0]].file_size
+        is_whole = end + BLOCK_BYTES > size and (end >= size or len(indexes) > 1)
+        # In a thread pool, the next file is opened before the rest of this one is read.
+        if is_whole or is_start_of_whole_read(0, end, size):
+            for index in indexes:
+                reads[index] = TemplateRead(path, size, 0, size if index == indexes[0] else 0)
+    return [read for read in reads if read.length]
+
+
+def find_last_visit(segment: Segment, step: Substitution) -> int:
+    """Return the index at which the reader last entered the subtree that `step` replaces."""
+    is_covered_path = functools.cache(lambda path_index: step.covers(segment.paths[path_index]))
+    start, foreign_count = len(segment), 0
+    for index in reversed(range(len(segment))):
+        if is_covered_path(segment.path_indexes[index]):
+            start, foreign_count = index, 0
+        elif start < len(segment) and (foreign_count := foreign_count + 1) > MAX_INTERLEAVED_COUNT:
+            break
+    return start
+
+
+class TransferPredictor:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._arrival_count = 0
+        self._seen_ordinals: OrderedDict[int, None] = OrderedDict()
+        self._tokens: OrderedDict[bytes, float] = OrderedDict()  # By kind of file.
+        self._plans: dict[
+            tuple[str, int, bytes], Plan
+        ] = {}  # By source, the loop's depth and its directory's kind.
+
+    def observe(self, access: Access, matched_plans: list[Plan]) -> None:
+        scheduler = self._context.scheduler
+        for plan in matched_plans:
+            # Popular chunks keep confirming another subject's order.
+            if plan.prediction.source == "transfer" and scheduler.is_wasteful(
+                "transfer", 1, STRUCTURE_BLOCKS
+            ):
+                scheduler.cancel_plan(plan)
+        is_seen = access.file.ordinal in self._seen_ordinals
+        touch_entry(self._seen_ordinals, access.file.ordinal, lambda: None, MAX_FILE_COUNT)
+        has_new_trace = self._arrival_count != self._context.traces.arrival_count
+        self._arrival_count = self._context.traces.arrival_count
+        if (is_seen and not has_new_trace) or is_covered(matched_plans, Priority.INDEX):
+            return
+        # Starting plans takes milliseconds, which a reader of many small files would wait for.
+        is_proven = any(
+            plan.is_proven and plan.prediction.priority == Priority.STRIDE for plan in matched_plans
+        )
+        if is_proven or (access.length == access.file.entry.size and self._context.has_confident_plan()):
+            return
+        sources = {plan.prediction.source.removesuffix(OFFSETS_SUFFIX) for plan in matched_plans}
+        if not (self._spend_token(access.file, sources) or has_new_trace):
+            return
+        if not is_seen and sources.isdisjoint(("iteration", "loop")):
+            self._follow_loop(access.file)
+        if sources.isdisjoint(("iteration", "loop", "transfer")):
+            self._follow_other_run(access.file)
+
+    def _spend_token(self, file: File, sources: set[str]) -> bool:
+        """Starting plans takes milliseconds, so files of a kind that they fail to predict rarely do it."""
+        kind = get_kind(file.path)
+        tokens = touch_entry(self._tokens, kind, lambda: MAX_TOKENS, MAX_KIND_COUNT)
+        is_predicted = not sources.isdisjoint(("iteration", "loop", "transfer"))
+        tokens = min(tokens + (TOKENS_PER_PREDICTED_FILE if is_predicted else TOKENS_PER_FILE), MAX_TOKENS)
+        self._tokens[kind] = tokens - (tokens >= 1 and not is_predicted)
+        return tokens >= 1
+
+    def _follow_loop(self, file: File) -> None:
+        """Find the last analogous file of this run, and repeat the reads of its subtree."""
+        segment = self._context.traces.open_segment
+        paths = [path for path in reversed(segment.paths[-SEARCHED_PATH_COUNT:]) if path != file.path]
+        # A loop may alternate between analogous directories, such as images and their masks.
+        kind = get_kind(file.path)
+        previous_path = next((path for path in paths if get_kind(path) == kind), None) or next(
+            (path for path in paths if is_analogous(path, file.path)), None
+        )
+        step = find_substitution(previous_path, file.path) if previous_path else None
+        if step is None:
+            return
+        reads = read_template(segment, find_last_visit(segment, step))
+        template = [read for read in reads if step.covers(read.path)]
+        depth = join_path(step.directory, step.old).count(b"/")
+        # That this iteration resembles the last is far more certain than which one comes next.
+        loop = depth, get_kind(step.directory)
+        self._start_plans("iteration", loop, template, functools.partial(self._iterate_template, step.apply))
+        self._start_plans("loop", loop, template, functools.partial(self._iterate_loop, step))
+
+    def _follow_other_run(self, file: File) -> None:
+        traces = self._context.traces
+        segments = [item[1:] for item in traces.get_loaded_segments() if item[0] != traces.run_id]
+        if any(file.path in segment.index_by_path for _, segment in segments):
+            return  # Replay has a better template.
+        for segment in (segment for segment_index, segment in segments if not segment_index):
+            for path_index, path in enumerate(segment.paths[:SEARCHED_PATH_COUNT]):
+                if get_target_key(path) == get_target_key(file.path):
+                    return  # Another chunk of the same array is no other subject.
+                if is_analogous(path, file.path) and (step := find_substitution(path, file.path)):
+                    template = read_template(segment, segment.path_indexes.index(path_index))
+                    substitute = functools.partial(shift_path, self._context.manifest, step)
+                    self._start_plans(
+                        "transfer", (0, b""), template, functools.partial(self._iterate_template, substitute)
+                    )
+                    return
+
+    def _start_plans(
+        self,
+        source: str,
+        loop: tuple[int, bytes],
+        template: list[TemplateRead],
+        iterate: Callable[[list[TemplateRead]], Iterator[Extent | None]],
+    ) -> None:
+        if structure := [read for read in template if read.is_structural]:
+            prediction = Prediction(
+                source, Priority.TRANSFER, iterate(structure), STRUCTURE_BLOCKS, waste_penalty=1
+            )
+            prediction.is_persistent = source != "iteration" and loop[0] < MAX_PERSISTENT_DEPTH
+            prediction.min_reorder_count = STRUCTURE_REORDER_COUNT
+            prediction.min_window_blocks = STRUCTURE_BLOCKS
+            self._replace_plan(prediction, loop)
+        if body := [read for read in template if not read.is_structural]:
+            self._replace_plan(
+                Prediction(source + OFFSETS_SUFFIX, Priority.TRANSFER, iterate(body), BODY_BLOCKS), loop
+            )
+
+    def _replace_plan(self, prediction: Prediction, loop: tuple[int, bytes]) -> None:
+        if previous := self._plans.get((prediction.source, *loop)):
+            self._context.scheduler.cancel_plan(previous)
+        self._plans[prediction.source, *loop] = self._context.start_plan(prediction)
+
+    def _iterate_loop(self, step: Substitution, template: list[TemplateRead]) -> Iterator[Extent | None]:
+        manifest = self._context.manifest
+        current = step
+        # Numeric order and listing order can form a cycle: CSC9 -> CSC10 ... CSC32 -> CSC4 ... CSC9.
+        visited_names = {step.old, step.new}
+        while True:
+            name = yield from wait_for_pages(functools.partial(find_next_name, manifest), current)
+            if name in visited_names:
+                return
+            names = [name] if name else list(iterate_row_starts(current.new))
+            if not (
+                names and (yield from wait_for_pages(manifest.find_file, join_path(step.directory, names[0])))
+            ):
+                return
+            visited_names.update(names)
+            for name in names:
+                current = Substitution(step.directory, current.new, name)
+                yield from self._iterate_template(step._replace(new=name).apply, template)
+
+    def _iterate_template(
+        self, substitute: Callable[[bytes], bytes], template: list[TemplateRead]
+    ) -> Iterator[Extent | None]:
+        find_file = functools.lru_cache(64)(
+            lambda path: find_analogue(self._context.manifest, substitute(path))
+        )
+        for read in template:
+            file = yield from wait_for_pages(find_file, read.path)
+            # Yielding for an absent file too bounds the work of one step.
+            yield read.map_to_file(file) if file else None

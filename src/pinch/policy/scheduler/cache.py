@@ -1,0 +1,195 @@
+"""Which block is in which slot of the two tiers. Every transfer gets its slot here before it starts."""
+
+from collections.abc import Callable
+from operator import length_hint
+
+from pinch.model.digest import BLOCKS_PER_CHUNK
+from pinch.policy.scheduler.budget import Budget
+from pinch.policy.scheduler.eviction import EvictionQueue
+from pinch.policy.scheduler.instructions import Fetch, Instruction, Load, Spill
+
+
+class FreeList:
+    """A stack of free slots that takes no time or memory for the slots that were never used."""
+
+    def __init__(self, slot_count: int) -> None:
+        self._unused = iter(range(slot_count))
+        self._returned: list[int] = []
+        self.append = self._returned.append
+
+    def __len__(self) -> int:
+        return len(self._returned) + length_hint(self._unused)
+
+    def pop(self) -> int:
+        return self._returned.pop() if self._returned else next(self._unused)
+
+
+class Cache:
+    """A block is in memory, in flight to memory, on disk or absent. A pinned block is never evicted."""
+
+    def __init__(self, budget: Budget, get_next_use: Callable[[int], int | None]) -> None:
+        self.instructions: list[Instruction] = []
+        self.slots: dict[int, int] = {}  # Resident and in flight.
+        self.in_flight: set[int] = set()
+        self.disk_slots: dict[int, int] = {}
+        self.unread: set[int] = set()  # Prefetched, and not read since.
+        self.free_slots = list(reversed(range(budget.memory_slot_count)))
+        self.evictable = EvictionQueue(budget.memory_slot_count)
+        self.spilling: dict[int, int] = {}  # Key to disk slot.
+        self.loading: dict[int, int] = {}
+        # Free slots to keep ready, so that no transfer waits for a disk write.
+        self.free_target = max(budget.max_request_blocks, budget.memory_slot_count // 16) * (
+            budget.disk_slot_count > 0
+        )
+        self.peak_slot_count = 0
+        self._slot_count = budget.memory_slot_count + budget.disk_slot_count
+        self._get_next_use = get_next_use
+        self._pin_counts: dict[int, int] = {}
+        self._frequent: set[int] = set()
+        self._free_disk_slots = FreeList(budget.disk_slot_count)
+        self._disk_evictable = EvictionQueue(budget.disk_slot_count)
+
+    @property
+    def available_count(self) -> int:
+        return len(self.free_slots) + len(self.evictable)
+
+    @property
+    def frequent_count(self) -> int:
+        return len(self._frequent)
+
+    def count_required_slots(self, keys: range) -> int:
+        """Return how far `available_count` can fall when all of `keys` are pinned and in memory."""
+        return sum(key not in self.slots or key not in self._pin_counts for key in keys)
+
+    def is_uncached(self, key: int) -> bool:
+        """Whether a read of the block needs a fetch, or would but for a prefetch."""
+        return key in self.unread or not (key in self.slots or key in self.disk_slots)
+
+    def has_read_blocks(self, keys: range) -> bool:
+        """Whether all of `keys` are in memory and have been read since they came."""
+        return all(map(self.slots.__contains__, keys)) and self.unread.isdisjoint(keys)
+
+    def pin(self, key: int) -> None:
+        count = self._pin_counts.get(key, 0)
+        self._pin_counts[key] = count + 1
+        if not count and key in self.slots:
+            self.evictable.discard(key)
+
+    def unpin(self, key: int) -> None:
+        count = self._pin_counts.pop(key) - 1
+        if count:
+            self._pin_counts[key] = count
+        else:
+            self._make_evictable(key)
+
+    def record_read(self, key: int, counts_reuse: bool) -> None:
+        if key in self.unread or not counts_reuse:
+            self.unread.discard(key)
+        elif key in self.slots or (
+            self.evictable.record_miss(key) | self._disk_evictable.record_miss(key) or key in self.disk_slots
+        ):
+            self._frequent.add(key)
+
+    def update_next_use(self, key: int) -> None:
+        if key in self.slots:
+            queue = self.evictable
+        elif key in self.disk_slots:
+            queue = self._disk_evictable
+        else:
+            return
+        if queue.discard(key):
+            self._enqueue_block(queue, key)
+
+    def start_transfer(self, key: int, is_demand: bool) -> None:
+        """Bring an absent block to memory. `available_count` must be positive."""
+        if not self.free_slots:
+            self._drop(self.evictable.evict()[0])
+        slot = self.slots[key] = self.free_slots.pop()
+        self.in_flight.add(key)
+        if key in self.disk_slots:
+            self._disk_evictable.discard(key)
+            self.loading[key] = self.disk_slots.pop(key)
+            self.instructions.append(Load(key, slot, self.loading[key]))
+            return
+        if not is_demand:
+            self.unread.add(key)
+        last = self.instructions[-1] if self.instructions else None
+        if (
+            isinstance(last, Fetch)
+            and last.first_key + len(last.slots) == key
+            and last.is_demand == is_demand
+            and key % BLOCKS_PER_CHUNK
+        ):
+            last.slots.append(slot)
+        else:
+            self.instructions.append(Fetch(key, [slot], is_demand))
+
+    def complete_transfer(self, key: int) -> None:
+        self.in_flight.remove(key)
+        if key not in self._pin_counts:
+            self._make_evictable(key)
+
+    def abort_transfer(self, key: int) -> None:
+        self.in_flight.remove(key)
+        self._drop(key)
+
+    def release_loaded_slot(self, key: int) -> None:
+        self._free_disk_slots.append(self.loading.pop(key))
+
+    def spill_victims(self, keeps_unpredicted: bool) -> None:
+        """Evict ahead of need, moving the victims that may be read again to disk."""
+        used_count = self._slot_count - len(self.free_slots) - len(self._free_disk_slots)
+        self.peak_slot_count = max(self.peak_slot_count, used_count)
+        while len(self.free_slots) + len(self.spilling) < self.free_target and self.evictable:
+            key, next_use = self.evictable.evict()
+            # A block that was prefetched and not read is worth a free disk slot, but no other block's.
+            is_useful = next_use is not None or (
+                keeps_unpredicted and (key not in self.unread or bool(self._free_disk_slots))
+            )
+            if is_useful and self._make_disk_room(next_use):
+                self.spilling[key] = self._free_disk_slots.pop()
+                self.instructions.append(Spill(key, self.slots[key], self.spilling[key]))
+            else:
+                self._drop(key)
+
+    def complete_spill(self, key: int, is_written: bool) -> None:
+        disk_slot = self.spilling.pop(key)
+        if is_written and key not in self._pin_counts:
+            self.free_slots.append(self.slots.pop(key))
+            self.disk_slots[key] = disk_slot
+            self._enqueue_block(self._disk_evictable, key)
+            return
+        self._free_disk_slots.append(disk_slot)
+        if key not in self._pin_counts:
+            self._drop(key)
+
+    def _make_disk_room(self, next_use: int | None) -> bool:
+        if self._free_disk_slots:
+            return True
+        if not self._disk_evictable:
+            return False
+        victim_next_use = self._disk_evictable.get_victim()[1]
+        if victim_next_use is not None and (next_use is None or victim_next_use < next_use):
+            return False
+        victim = self._disk_evictable.evict()[0]
+        self._free_disk_slots.append(self.disk_slots.pop(victim))
+        self._forget(victim)
+        return True
+
+    def _make_evictable(self, key: int) -> None:
+        if key not in self.slots:
+            if key not in self.disk_slots:
+                self._forget(key)
+        elif key not in self.in_flight and key not in self.spilling:
+            self._enqueue_block(self.evictable, key)
+
+    def _enqueue_block(self, queue: EvictionQueue, key: int) -> None:
+        queue.add(key, self._get_next_use(key), key in self._frequent)
+
+    def _drop(self, key: int) -> None:
+        self.free_slots.append(self.slots.pop(key))
+        self._forget(key)
+
+    def _forget(self, key: int) -> None:
+        self._frequent.discard(key)
+        self.unread.discard(key)

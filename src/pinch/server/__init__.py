@@ -1,0 +1,1 @@
+"""Code that runs on storage nodes and metadata replicas."""

@@ -1,0 +1,48 @@
+"""Exports the store's records, and imports them into a catalog that has no placement yet."""
+
+import logging
+import time
+
+from aiohttp import web
+
+from pinch.common.transport.server import create_response, get_claims, read_message, require_role
+from pinch.common.transport.status import ConflictError
+from pinch.server.metadata.backup import Backup
+from pinch.server.metadata.catalog import PLACEMENT_KEY
+from pinch.server.metadata.restores import COLLECTION_HOLD_KEY
+from pinch.server.metadata.store.interface import ABSENT, MAX_TRANSACTION_BYTES, KeyValueStore
+
+logger = logging.getLogger(__name__)
+
+
+class BackupEndpoints:
+    def __init__(self, store: KeyValueStore, cluster_id: str) -> None:
+        self._store = store
+        self._cluster_id = cluster_id
+
+    def get_routes(self) -> list[web.RouteDef]:
+        return require_role(
+            "admin",
+            web.get("/v1/records", self._export_records),
+            web.post("/v1/records", self._import_records),
+            web.delete("/v1/collection-hold", self._release_collection_hold),
+        )
+
+    async def _export_records(self, request: web.Request) -> web.Response:
+        records = {record.key: record.value for record in await self._store.get_range("")}
+        return create_response(Backup(self._cluster_id, int(time.time()), records))
+
+    async def _import_records(self, request: web.Request) -> web.Response:
+        """A value of nil deletes its key."""
+        records = await read_message(request, dict[str, bytes | None], 2 * MAX_TRANSACTION_BYTES)
+        puts = {key: value for key, value in records.items() if value is not None}
+        if not await self._store.commit({PLACEMENT_KEY: ABSENT}, puts, records.keys() - puts.keys()):
+            placement = await self._store.get(PLACEMENT_KEY)
+            if not (placement and placement.value == puts.get(PLACEMENT_KEY)):  # Otherwise it is a retry.
+                raise ConflictError("the catalog got a placement during the restore")
+        return create_response()
+
+    async def _release_collection_hold(self, request: web.Request) -> web.Response:
+        await self._store.commit(deletes=[COLLECTION_HOLD_KEY])
+        logger.info("allowed garbage collection", extra={"requester": get_claims(request).subject})
+        return create_response()

@@ -1,0 +1,342 @@
+"""Datasets, versions, runs and the placement, as records in the key-value store.
+
+Every change is one transaction that compares the revisions it read. Any change to a dataset's versions
+also rewrites its `datasets/` record, whose revision therefore validates a whole DatasetSnapshot.
+"""
+
+import asyncio
+import functools
+import time
+import uuid
+import weakref
+from collections.abc import Awaitable, Callable, Collection, Coroutine, Mapping
+from typing import Any, Concatenate, Literal, NamedTuple, ParamSpec, TypeVar
+
+import msgspec
+from msgspec.structs import replace
+
+from pinch.common.errors import FormatError, NotFoundError
+from pinch.common.transport.status import ConflictError, StaleEpochError
+from pinch.model import messages
+from pinch.model.messages import CommitRequest, CommitResult, TagRequest
+from pinch.model.ownership import Placement
+from pinch.model.protocol import Version
+from pinch.server.metadata.restores import check_collection_hold, get_first_version_number
+from pinch.server.metadata.store.interface import ABSENT, MAX_TRANSACTION_KEYS, KeyValueStore, Record
+
+PLACEMENT_KEY = "placement"
+MAX_PUBLISH_COUNT = 1024
+MAX_TAG_COUNT = 1024
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+
+class PublishRecord(msgspec.Struct, frozen=True):
+    first_number: int
+    subject: str
+    started_at: float  # Unix time, for people only.
+
+
+class DatasetRecord(msgspec.Struct, frozen=True):
+    dataset_id: str
+    next_number: int = 1
+    collection_epoch: int = 0  # The epoch in which garbage collection last began.
+    publishes: dict[str, PublishRecord] = {}
+    # Those that a forced collection unregistered. A retry still has to recognize its own version.
+    evicted_publishes: dict[str, PublishRecord] = {}
+    tags: dict[str, int] = {}  # Tag -> version number.
+    format_version: Literal[1] = 1
+
+
+class VersionRecord(msgspec.Struct, frozen=True):
+    version: Version
+    epoch: int  # No earlier placement locates all of the version's chunks.
+    format_version: Literal[1] = 1
+
+
+class RunRecord(msgspec.Struct, frozen=True):
+    version_number: int
+    subject: str
+    started_at: float  # Unix time, for people only.
+    format_version: Literal[1] = 1
+
+
+class DatasetSnapshot(NamedTuple):
+    name: str
+    revision: int
+    record: DatasetRecord
+    versions: dict[int, VersionRecord]
+
+    @property
+    def key(self) -> str:
+        return f"datasets/{self.name}"
+
+    def get_version_key(self, number: int) -> str:
+        return f"versions/{self.record.dataset_id}/{number:012}"
+
+    def get_run_key(self, run_id: str) -> str:
+        return f"runs/{self.record.dataset_id}/{run_id}"
+
+    def find_version(self, version: str) -> VersionRecord:
+        if not self.versions:
+            raise NotFoundError(f"the dataset {self.name!r} does not exist or has no versions")
+        if not version:
+            return self.versions[max(self.versions)]
+        if self.record.tags.get(version) in self.versions:
+            return self.versions[self.record.tags[version]]
+        if version.isascii() and version.isdigit() and len(version) < 19 and int(version) in self.versions:
+            return self.versions[int(version)]
+        raise NotFoundError(
+            f"the version {self.name}@{version[:128]} does not exist; "
+            f"the latest is {self.name}@{max(self.versions)}"
+        )
+
+
+def decode_record(record: Record, record_type: type[T]) -> T:
+    try:
+        return msgspec.msgpack.decode(record.value, type=record_type)
+    except msgspec.DecodeError as error:
+        raise FormatError(f"the record {record.key!r} has an unsupported format: {error}") from None
+
+
+def _serialize_by_dataset(
+    method: Callable[Concatenate["Catalog", str, P], Coroutine[Any, Any, T]],
+) -> Callable[Concatenate["Catalog", str, P], Coroutine[Any, Any, T]]:
+    """Let one request of this replica at a time compete for a dataset's record.
+
+    Transactions are safe without this, but n competing ones cost n^2 retries.
+    """
+
+    @functools.wraps(method)
+    async def call_locked(catalog: "Catalog", name: str, /, *args: P.args, **kwargs: P.kwargs) -> T:
+        async with catalog._locks.setdefault(name, asyncio.Lock()):
+            return await method(catalog, name, *args, **kwargs)
+
+    return call_locked
+
+
+class Catalog:
+    def __init__(self, store: KeyValueStore) -> None:
+        self._store = store
+        self._snapshots: dict[str, DatasetSnapshot] = {}
+        self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
+        self._placement = (ABSENT, Placement())
+
+    async def read_placement(self) -> Placement:
+        return (await self._load_placement())[1]
+
+    async def change_placement(self, change: Callable[[Placement], Placement | None]) -> Placement:
+        """Commit change(current placement), unless it returns None. Return the resulting placement."""
+        while True:
+            revision, placement = await self._load_placement()
+            if (changed := change(placement)) is None:
+                return placement
+            if await self._commit({PLACEMENT_KEY: revision}, {PLACEMENT_KEY: changed}):
+                return changed
+
+    async def list_datasets(self) -> list[DatasetSnapshot]:
+        records = await self._store.get_range("datasets/")
+        return [
+            await self._create_snapshot(record.key.removeprefix("datasets/"), record) for record in records
+        ]
+
+    async def load_dataset(self, name: str) -> DatasetSnapshot:
+        """An unknown dataset has the revision ABSENT and a new ID."""
+        return await self._create_snapshot(name, await self._store.get(f"datasets/{name}"))
+
+    @_serialize_by_dataset
+    async def register_publish(
+        self, name: str, publish_id: str, subject: str
+    ) -> tuple[DatasetRecord, Placement]:
+        """Exclude garbage collection, and move to an epoch in which no earlier collection can delete."""
+        while True:
+            dataset = await self.load_dataset(name)
+            placement_revision, placement = await self._load_placement()
+            if not placement.groups:
+                raise ConflictError("publishing needs storage nodes in at least 2 failure domains")
+            publishes = dict(dataset.record.publishes)
+            evicted = dict(dataset.record.evicted_publishes)
+            new_publish = PublishRecord(dataset.record.next_number, subject, time.time())
+            publishes.setdefault(publish_id, evicted.pop(publish_id, new_publish))
+            if len(publishes) > MAX_PUBLISH_COUNT:
+                del publishes[next(iter(publishes))]
+            record = replace(dataset.record, publishes=publishes, evicted_publishes=evicted)
+            expected_revisions = {dataset.key: dataset.revision}
+            puts: dict[str, object] = {dataset.key: record}
+            if placement.epoch <= record.collection_epoch:
+                expected_revisions[PLACEMENT_KEY] = placement_revision
+                puts[PLACEMENT_KEY] = placement = replace(placement, epoch=placement.epoch + 1)
+            if await self._commit(expected_revisions, puts):
+                return record, placement
+
+    @_serialize_by_dataset
+    async def end_publish(self, name: str, publish_id: str) -> None:
+        while True:
+            dataset = await self.load_dataset(name)
+            publishes, evicted = dict(dataset.record.publishes), dict(dataset.record.evicted_publishes)
+            if not (publishes.pop(publish_id, None) or evicted.pop(publish_id, None)):
+                return
+            record = replace(dataset.record, publishes=publishes, evicted_publishes=evicted)
+            if await self._commit({dataset.key: dataset.revision}, {dataset.key: record}):
+                return
+
+    @_serialize_by_dataset
+    async def commit_version(
+        self, name: str, request: CommitRequest, replicate_manifest: Callable[[str], Awaitable[None]]
+    ) -> CommitResult:
+        """replicate_manifest receives the dataset ID, and makes the manifest durable on a majority."""
+        while True:
+            dataset = await self.load_dataset(name)
+            if dataset.revision == ABSENT:
+                raise NotFoundError(f"no publish of {name!r} was registered")
+            first_number = min(request.first_number, max(dataset.versions, default=0))
+            for number, existing in reversed(dataset.versions.items()):
+                if number >= first_number and existing.version.root == request.root:
+                    return CommitResult(existing.version, is_new=False)
+            if not request.collection_epoch == dataset.record.collection_epoch < request.epoch:
+                raise ConflictError(f"garbage collection of {name!r} began after this publish registered")
+            placement_revision, placement = await self._load_placement()
+            if placement.epoch != request.epoch:
+                raise StaleEpochError(f"epoch {request.epoch} is stale; the latest is {placement.epoch}")
+            await replicate_manifest(dataset.record.dataset_id)
+            number = max(dataset.record.next_number, get_first_version_number(placement.epoch))
+            version = Version(
+                name,
+                dataset.record.dataset_id,
+                number,
+                request.root,
+                request.size,
+                request.file_count,
+                time.time(),
+            )
+            if await self._commit(
+                {dataset.key: dataset.revision, PLACEMENT_KEY: placement_revision},
+                {
+                    dataset.key: replace(dataset.record, next_number=number + 1),
+                    dataset.get_version_key(number): VersionRecord(version, placement.epoch),
+                },
+            ):
+                return CommitResult(version, is_new=True)
+
+    @_serialize_by_dataset
+    async def set_tag(self, name: str, tag: str, request: TagRequest) -> Version:
+        while True:
+            dataset = await self.load_dataset(name)
+            version = dataset.find_version(request.version).version
+            tags = dataset.record.tags | {tag: version.number}
+            if (
+                number := dataset.record.tags.get(tag, version.number)
+            ) != version.number and not request.force:
+                raise ConflictError(f"the tag {name}@{tag} names {name}@{number}: pass --force to move it")
+            if len(tags) > MAX_TAG_COUNT:
+                raise ConflictError(
+                    f"a dataset may have at most {MAX_TAG_COUNT} tags: delete one of {name!r}"
+                )
+            if await self._commit_tags(dataset, tags):
+                return version
+
+    @_serialize_by_dataset
+    async def delete_tag(self, name: str, tag: str) -> None:
+        """Deleting a tag that does not exist succeeds, so that a retry does."""
+        while True:
+            dataset = await self.load_dataset(name)
+            dataset.find_version("")
+            tags = dict(dataset.record.tags)
+            if not tags.pop(tag, None) or await self._commit_tags(dataset, tags):
+                return
+
+    async def _commit_tags(self, dataset: DatasetSnapshot, tags: dict[str, int]) -> bool:
+        record = replace(dataset.record, tags=tags)
+        return await self._commit({dataset.key: dataset.revision}, {dataset.key: record})
+
+    async def delete_version(self, name: str, number: int, force: bool) -> None:
+        """Deleting a version that is already deleted succeeds, so that a retry does."""
+        while True:
+            dataset = await self.load_dataset(name)
+            if number not in dataset.versions and 0 < number < dataset.record.next_number:
+                return
+            dataset.find_version(str(number))
+            if tags := [tag for tag, target in dataset.record.tags.items() if target == number]:
+                raise ConflictError(
+                    f"{name}@{number} is tagged {', '.join(tags[:10])}: "
+                    f"first run `pinch tag --delete {name}@{tags[0]}`"
+                )
+            admission_key = f"admissions/{dataset.record.dataset_id}"
+            admission = await self._store.get(admission_key)
+            runs = {
+                record.key: run
+                for record in await self._store.get_range(f"runs/{dataset.record.dataset_id}/")
+                if (run := decode_record(record, RunRecord)).version_number == number
+            }
+            if runs and not force:
+                raise ConflictError(
+                    f"{name}@{number} has {len(runs)} registered run(s), of "
+                    f"{_list_subjects(runs.values())}: "
+                    "wait for them, or pass --force, after which they may fail"
+                )
+            expected_revisions = {dataset.key: dataset.revision}
+            if not force:
+                expected_revisions[admission_key] = admission.revision if admission else ABSENT
+            if await self._commit(
+                expected_revisions, {dataset.key: dataset.record}, [dataset.get_version_key(number)]
+            ):
+                keys = list(runs)
+                for start in range(0, len(keys), MAX_TRANSACTION_KEYS):
+                    await self._store.commit(deletes=keys[start : start + MAX_TRANSACTION_KEYS])
+                return
+
+    async def begin_collection(self, name: str, ignore_publishes: bool) -> messages.Collection:
+        await check_collection_hold(self._store)
+        while True:
+            dataset = await self.load_dataset(name)
+            if dataset.revision == ABSENT:
+                raise NotFoundError(f"the dataset {name!r} does not exist")
+            if (publishes := dataset.record.publishes) and not ignore_publishes:
+                raise ConflictError(
+                    f"{name!r} has {len(publishes)} unfinished publish(es), "
+                    f"of {_list_subjects(publishes.values())}: "
+                    "wait for them, or pass --force, after which they upload their chunks again"
+                )
+            placement_revision, placement = await self._load_placement()
+            evicted = dict(list((dataset.record.evicted_publishes | publishes).items())[-MAX_PUBLISH_COUNT:])
+            record = replace(
+                dataset.record, collection_epoch=placement.epoch, publishes={}, evicted_publishes=evicted
+            )
+            if await self._commit(
+                {dataset.key: dataset.revision, PLACEMENT_KEY: placement_revision}, {dataset.key: record}
+            ):
+                versions = [item.version for item in dataset.versions.values()]
+                return messages.Collection(record.dataset_id, versions, placement)
+
+    async def _load_placement(self) -> tuple[int, Placement]:
+        record = await self._store.get(PLACEMENT_KEY)
+        if record is None:
+            return ABSENT, Placement()
+        if record.revision != self._placement[0]:
+            self._placement = (record.revision, decode_record(record, Placement))
+        return self._placement
+
+    async def _create_snapshot(self, name: str, record: Record | None) -> DatasetSnapshot:
+        if record is None:
+            return DatasetSnapshot(name, ABSENT, DatasetRecord(uuid.uuid4().hex), {})
+        snapshot = self._snapshots.get(name)
+        if snapshot is None or snapshot.revision != record.revision:
+            dataset = decode_record(record, DatasetRecord)
+            records = await self._store.get_range(f"versions/{dataset.dataset_id}/")
+            versions = [decode_record(item, VersionRecord) for item in records]
+            snapshot = DatasetSnapshot(
+                name, record.revision, dataset, {item.version.number: item for item in versions}
+            )
+            self._snapshots[name] = snapshot
+        return snapshot
+
+    async def _commit(
+        self, expected_revisions: Mapping[str, int], puts: Mapping[str, object], deletes: Collection[str] = ()
+    ) -> bool:
+        values = {key: msgspec.msgpack.encode(value) for key, value in puts.items()}
+        return await self._store.commit(expected_revisions, values, deletes)
+
+
+def _list_subjects(records: Collection[RunRecord] | Collection[PublishRecord]) -> str:
+    return ", ".join(sorted({record.subject or "an unnamed user" for record in records})[:10])

@@ -1,0 +1,113 @@
+"""The placement, cluster status and storage node membership."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from functools import partial
+
+from aiohttp import web
+
+from pinch.common.transport.client import HttpClient
+from pinch.common.transport.server import (
+    NAME,
+    create_response,
+    get_claims,
+    get_integer_parameter,
+    read_message,
+    require_role,
+)
+from pinch.common.transport.tasks import gather_all
+from pinch.model.membership import add_nodes, remove_node, set_draining
+from pinch.model.messages import ReplicaStatus
+from pinch.model.ownership import Member, Placement
+from pinch.server.metadata.catalog import Catalog
+from pinch.server.metadata.client import probe_replica
+from pinch.server.metadata.health import create_cluster_status
+from pinch.server.metadata.monitor import Monitor
+from pinch.server.metadata.restores import check_placement_confirmed
+from pinch.server.metadata.store.interface import KeyValueStore
+from pinch.server.node.settings import NodeSettings
+from pinch.server.storage.epoch import EpochFence
+
+logger = logging.getLogger(__name__)
+
+
+class ClusterEndpoints:
+    def __init__(
+        self,
+        settings: NodeSettings,
+        store: KeyValueStore,
+        catalog: Catalog,
+        fence: EpochFence,
+        monitor: Monitor,
+        http: HttpClient,
+    ) -> None:
+        self._settings = settings
+        self._store = store
+        self._catalog = catalog
+        self._fence = fence
+        self._monitor = monitor
+        self._http = http
+
+    def get_routes(self) -> list[web.RouteDef]:
+        admin_routes = [
+            web.get("/v1/status", self._get_status),
+            web.post("/v1/nodes", self._add_nodes),
+            web.put(f"/v1/nodes/{NAME}/draining", self._set_draining),
+            web.delete(f"/v1/nodes/{NAME}", self._remove_node),
+            web.get("/v1/replica/state", self._get_replica_state),
+            web.get("/v1/replica/nodes", self._list_responsive_nodes),
+            *self._store.get_routes(),
+        ]
+        return [web.get("/v1/placement", self._get_placement), *require_role("admin", *admin_routes)]
+
+    async def _get_placement(self, request: web.Request) -> web.Response:
+        return create_response(await self._fence.refresh_placement())
+
+    async def _get_status(self, request: web.Request) -> web.Response:
+        placement = await self._fence.refresh_placement()
+        if not placement.members:
+            await check_placement_confirmed(self._store)
+        heartbeats, replicas = await asyncio.gather(
+            self._monitor.probe_nodes(placement),
+            gather_all(
+                probe_replica(self._http, replica.name, replica.address)
+                for replica in self._settings.replicas
+            ),
+        )
+        return create_response(create_cluster_status(placement, heartbeats, replicas))
+
+    async def _add_nodes(self, request: web.Request) -> web.Response:
+        members = await read_message(request, list[Member], 1 << 20)
+        return await self._change_placement(request, partial(add_nodes, new_members=members))
+
+    async def _set_draining(self, request: web.Request) -> web.Response:
+        name, is_draining = request.match_info["name"], await read_message(request, bool)
+        return await self._change_placement(
+            request, partial(set_draining, name=name, is_draining=is_draining)
+        )
+
+    async def _remove_node(self, request: web.Request) -> web.Response:
+        name, force = request.match_info["name"], bool(get_integer_parameter(request, "force", 0))
+        return await self._change_placement(request, partial(remove_node, name=name, force=force))
+
+    async def _change_placement(
+        self, request: web.Request, change: Callable[[Placement], Placement | None]
+    ) -> web.Response:
+        await check_placement_confirmed(self._store)
+        placement = await self._catalog.change_placement(change)
+        details = {"epoch": placement.epoch, "requester": get_claims(request).subject}
+        logger.info("applied %s %s", request.method, request.path_qs, extra=details)
+        await self._fence.refresh_placement()
+        return create_response()
+
+    async def _get_replica_state(self, request: web.Request) -> web.Response:
+        state = self._store.get_state()
+        return create_response(
+            ReplicaStatus(
+                self._settings.name, self._settings.address, state.phase, state.is_leader, state.detail
+            )
+        )
+
+    async def _list_responsive_nodes(self, request: web.Request) -> web.Response:
+        return create_response(self._monitor.list_responsive_names())

@@ -1,0 +1,172 @@
+"""Publishing, listing, tagging and deleting versions, and the start of garbage collection."""
+
+import asyncio
+from functools import partial
+
+from aiohttp import web
+
+from pinch.common.errors import PinchError, UnavailableError
+from pinch.common.transport.client import HttpClient
+from pinch.common.transport.server import (
+    DATASET_ID,
+    NAME,
+    create_response,
+    get_claims,
+    get_integer_parameter,
+    read_message,
+)
+from pinch.common.transport.tasks import capture_error
+from pinch.common.transport.tokens import TokenSigner
+from pinch.model.messages import CommitRequest, PublishRegistration, Role, TagRequest
+from pinch.model.names import validate_tag
+from pinch.server.metadata.catalog import Catalog, DatasetSnapshot
+from pinch.server.metadata.manifests import ManifestStore
+
+MANIFEST_COPY_TIMEOUT_SECONDS = 3600
+
+
+class DatasetEndpoints:
+    def __init__(
+        self,
+        catalog: Catalog,
+        manifests: ManifestStore,
+        signer: TokenSigner,
+        http: HttpClient,
+        addresses: list[str],
+    ) -> None:
+        """`addresses` are those of all replicas, this one included."""
+        self._catalog = catalog
+        self._manifests = manifests
+        self._signer = signer
+        self._http = http
+        self._addresses = addresses
+
+    def get_routes(self) -> list[web.RouteDef]:
+        publish_path = f"/v1/datasets/{NAME}/publishes/{{publish_id:[0-9a-f]{{32}}}}"
+        return [
+            web.get("/v1/datasets", self._list_datasets),
+            web.get(f"/v1/datasets/{NAME}/versions", self._list_versions),
+            web.post(f"/v1/datasets/{NAME}/versions", self._commit_version),
+            web.delete(f"/v1/datasets/{NAME}/versions/{{number:[0-9]{{1,18}}}}", self._delete_version),
+            web.get("/v1/tags", self._list_tags),
+            web.put(f"/v1/datasets/{NAME}/tags/{{tag}}", self._set_tag),
+            web.delete(f"/v1/datasets/{NAME}/tags/{{tag}}", self._delete_tag),
+            web.put(publish_path, self._register_publish),
+            web.delete(publish_path, self._end_publish),
+            web.post(f"/v1/datasets/{NAME}/collections", self._begin_collection),
+            web.post(f"/v1/replica/manifests/{DATASET_ID}", self._store_manifest),
+        ]
+
+    async def _list_datasets(self, request: web.Request) -> web.Response:
+        return create_response(
+            {
+                dataset.name: [record.version for record in dataset.versions.values()]
+                for dataset in await self._list_granted_datasets(request)
+            }
+        )
+
+    async def _list_tags(self, request: web.Request) -> web.Response:
+        return create_response(
+            {dataset.name: dataset.record.tags for dataset in await self._list_granted_datasets(request)}
+        )
+
+    async def _list_granted_datasets(self, request: web.Request) -> list[DatasetSnapshot]:
+        claims = get_claims(request)
+        claims.require_role("read")
+        return [item for item in await self._catalog.list_datasets() if claims.grants_dataset_name(item.name)]
+
+    async def _set_tag(self, request: web.Request) -> web.Response:
+        name, tag = _authorize_dataset(request, "publish"), validate_tag(request.match_info["tag"])
+        return create_response(
+            await self._catalog.set_tag(name, tag, await read_message(request, TagRequest))
+        )
+
+    async def _delete_tag(self, request: web.Request) -> web.Response:
+        await self._catalog.delete_tag(_authorize_dataset(request, "publish"), request.match_info["tag"])
+        return create_response()
+
+    async def _list_versions(self, request: web.Request) -> web.Response:
+        dataset = await self._catalog.load_dataset(_authorize_dataset(request, "read"))
+        dataset.find_version("")
+        return create_response([record.version for record in dataset.versions.values()])
+
+    async def _register_publish(self, request: web.Request) -> web.Response:
+        name, publish_id = _authorize_dataset(request, "publish"), request.match_info["publish_id"]
+        dataset, placement = await self._catalog.register_publish(
+            name, publish_id, get_claims(request).subject
+        )
+        return create_response(
+            PublishRegistration(
+                dataset.dataset_id,
+                self._signer.create_capability("publish", dataset.dataset_id, holder=get_claims(request)),
+                placement,
+                dataset.collection_epoch,
+                dataset.publishes[publish_id].first_number,
+            )
+        )
+
+    async def _end_publish(self, request: web.Request) -> web.Response:
+        await self._catalog.end_publish(
+            _authorize_dataset(request, "publish"), request.match_info["publish_id"]
+        )
+        return create_response()
+
+    async def _commit_version(self, request: web.Request) -> web.Response:
+        name = _authorize_dataset(request, "publish")
+        commit = await read_message(request, CommitRequest)
+        replicate_manifest = partial(self._replicate_manifest, commit)
+        return create_response(await self._catalog.commit_version(name, commit, replicate_manifest))
+
+    async def _replicate_manifest(self, commit: CommitRequest, dataset_id: str) -> None:
+        """Return once a majority of the replicas each hold the whole manifest. The rest keep copying."""
+        tasks = [
+            asyncio.create_task(
+                capture_error(
+                    self._http.send_request(
+                        address,
+                        "POST",
+                        f"/v1/replica/manifests/{dataset_id}",
+                        commit,
+                        timeout_seconds=MANIFEST_COPY_TIMEOUT_SECONDS,
+                    )
+                )
+            )
+            for address in self._addresses
+        ]
+        majority = len(tasks) // 2 + 1
+        errors: list[PinchError] = []
+        try:
+            for finished_count, task in enumerate(asyncio.as_completed(tasks), 1):
+                if isinstance(result := await task, PinchError):
+                    errors.append(result)
+                if finished_count - len(errors) >= majority:
+                    return
+                if len(errors) > len(tasks) - majority:
+                    break
+        finally:
+            for pending_task in tasks:
+                pending_task.cancel()
+        raise next((error for error in errors if not isinstance(error, UnavailableError)), errors[0])
+
+    async def _store_manifest(self, request: web.Request) -> web.Response:
+        get_claims(request).require_role("admin")
+        commit = await read_message(request, CommitRequest)
+        await self._manifests.store_manifest(request.match_info["dataset_id"], commit)
+        return create_response()
+
+    async def _delete_version(self, request: web.Request) -> web.Response:
+        name = _authorize_dataset(request, "admin")
+        force = bool(get_integer_parameter(request, "force", 0))
+        await self._catalog.delete_version(name, int(request.match_info["number"]), force)
+        return create_response()
+
+    async def _begin_collection(self, request: web.Request) -> web.Response:
+        name = _authorize_dataset(request, "admin")
+        force = bool(get_integer_parameter(request, "force", 0))
+        return create_response(await self._catalog.begin_collection(name, force))
+
+
+def _authorize_dataset(request: web.Request, role: Role) -> str:
+    name = request.match_info["name"]
+    get_claims(request).require_dataset_name(role, name)
+    return name

@@ -1,0 +1,73 @@
+"""Derives the cluster's status from the placement and fresh heartbeats."""
+
+from collections import Counter
+
+from pinch.model.messages import ClusterStatus, Heartbeat, NodeState, NodeStatus, ReplicaStatus
+from pinch.model.ownership import REPLICA_COUNT, Member, Placement
+from pinch.server.metadata.monitor import count_reconciled_owners
+
+
+def create_cluster_status(
+    placement: Placement, heartbeats: dict[str, Heartbeat], replicas: list[ReplicaStatus]
+) -> ClusterStatus:
+    under_replicated_count = sum(
+        not _is_replicated(placement, index, heartbeats) for index in range(len(placement.groups))
+    )
+    migrating_count = sum(bool(group.sources) for group in placement.groups)
+    owned_counts = Counter(index for group in placement.groups for index in group.owners)
+    holders = {index for group in placement.groups for index in group.holders}
+    nodes = [
+        _create_node_status(member, heartbeats.get(member.name), owned_counts[index], index in holders)
+        for index, member in enumerate(placement.members)
+    ]
+    is_healthy = (
+        bool(placement.groups)
+        and under_replicated_count == migrating_count == 0
+        and all(node.state in ("live", "drained") and not node.quarantined_chunk_count for node in nodes)
+        and all(replica.phase == "serving" for replica in replicas)
+    )
+    return ClusterStatus(
+        is_healthy,
+        placement.epoch,
+        len(placement.groups),
+        under_replicated_count,
+        migrating_count,
+        replicas,
+        nodes,
+    )
+
+
+def _is_replicated(placement: Placement, group_index: int, heartbeats: dict[str, Heartbeat]) -> bool:
+    """A migrating group is fully replicated as long as no holder has lost what it acknowledged."""
+    if count_reconciled_owners(placement, group_index, heartbeats) == REPLICA_COUNT:
+        return True
+    holders = (
+        heartbeats.get(placement.members[index].name) for index in placement.groups[group_index].holders
+    )
+    return all(heartbeat and group_index not in heartbeat.damaged_groups for heartbeat in holders)
+
+
+def _create_node_status(
+    member: Member, heartbeat: Heartbeat | None, group_count: int, is_holder: bool
+) -> NodeStatus:
+    reconciled_count = len(heartbeat.reconciled_groups) if heartbeat else 0
+    state: NodeState
+    if member.is_draining and not is_holder:
+        state = "drained"
+    elif heartbeat is None:
+        state = "unreachable" if member.is_live else "dead"
+    elif member.is_draining:
+        state = "draining"
+    else:
+        state = "live" if member.is_live and reconciled_count == group_count else "reconciling"
+    return NodeStatus(
+        member.name,
+        member.address,
+        member.failure_domain,
+        state,
+        group_count,
+        reconciled_count,
+        heartbeat.free_bytes if heartbeat else None,
+        heartbeat.quarantined_chunk_count if heartbeat else 0,
+        heartbeat.error if heartbeat else "",
+    )

@@ -1,0 +1,205 @@
+"""A metadata replica's manifest pages, which it copies from storage nodes and from its peers."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Sequence
+from operator import attrgetter
+
+from pinch.common.errors import FormatError, PinchError, UnavailableError
+from pinch.common.transport.client import HttpClient
+from pinch.common.transport.failover import ConnectionFailedError
+from pinch.common.transport.tasks import capture_error, gather_all, run_for_each, wait_for_event
+from pinch.model.digest import ChunkReference
+from pinch.model.manifest import MAX_PAGE_BYTES, decode_page
+from pinch.model.messages import CommitRequest, Inventory, InventoryRequest
+from pinch.server.metadata.catalog import Catalog
+from pinch.server.node.settings import Tuning
+from pinch.server.storage.chunk_store import ChunkStore
+from pinch.server.storage.client import ChunkClient, split_into_batches
+from pinch.server.storage.epoch import EpochFence
+from pinch.server.storage.replication import pull_missing_chunks
+
+FETCH_TIMEOUT_SECONDS = 30
+HEDGE_DELAY_SECONDS = 1
+INVENTORY_TIMEOUT_SECONDS = 10
+CATCH_UP_SLICE_COUNT = 16
+COPY_CONCURRENCY = 4
+COPY_BATCH_BYTES = 2 << 20
+COPY_RETENTION_SECONDS = 60
+MIN_REPAIR_INTERVAL_SECONDS = 60
+
+
+class ManifestStore:
+    def __init__(
+        self,
+        store: ChunkStore,
+        fence: EpochFence,
+        http: HttpClient,
+        peer_addresses: list[str],
+        tuning: Tuning,
+    ) -> None:
+        self._store = store
+        self._fence = fence
+        self._http = http
+        self._peer_addresses = peer_addresses
+        self._tuning = tuning
+        self._copies: dict[tuple[str, ChunkReference, int], asyncio.Task[PinchError | None]] = {}
+        self._root_pages: dict[tuple[str, ChunkReference], bytes] = {}
+        self._verified_versions: set[tuple[str, int]] = set()
+        self._verified_since = time.monotonic()
+        self._needs_repair = False
+        self._next_repair_time = 0.0
+        store.on_quarantine = store.on_missing = self._schedule_repair
+
+    def _schedule_repair(self, digest: bytes) -> None:
+        self._needs_repair = True
+
+    async def get_root_page(self, dataset_id: str, root: ChunkReference) -> bytes:
+        if (dataset_id, root) not in self._root_pages:
+            if len(self._root_pages) >= 256:
+                self._root_pages.clear()
+            self._root_pages[dataset_id, root] = (await self._load_pages(dataset_id, [root]))[root]
+        return self._root_pages[dataset_id, root]
+
+    async def store_manifest(self, dataset_id: str, commit: CommitRequest) -> None:
+        """Make every page durable here, after fencing off the last garbage collection.
+
+        A recent copy is not repeated, so a commit that loses a race with an epoch change retries quickly.
+        """
+        await self._fence.reach_epoch(commit.epoch)
+        key = (dataset_id, commit.root.chunk, commit.collection_epoch)
+
+        async def copy_manifest() -> PinchError | None:
+            retention_seconds = 0
+            try:
+                error = await capture_error(self._copy_tree(dataset_id, commit.root.chunk, set()))
+                retention_seconds = 0 if error else COPY_RETENTION_SECONDS
+                return error
+            finally:
+                asyncio.get_running_loop().call_later(retention_seconds, self._copies.pop, key)
+
+        if key not in self._copies:
+            self._copies[key] = asyncio.create_task(copy_manifest())
+        if error := await asyncio.shield(self._copies[key]):
+            raise error
+
+    async def copy_peer_pages(self) -> None:
+        """Copy every page of every running peer. Needs no quorum, so it can precede a join."""
+        peers = [ChunkClient(self._http, address) for address in self._peer_addresses]
+        for index in range(CATCH_UP_SLICE_COUNT):
+            selection = InventoryRequest(index, CATCH_UP_SLICE_COUNT)
+            results = await gather_all(
+                capture_error(peer.list_chunks(selection, timeout_seconds=INVENTORY_TIMEOUT_SECONDS))
+                for peer in peers
+            )
+            inventories = {
+                peer: result
+                for peer, result in zip(peers, results, strict=True)
+                if isinstance(result, Inventory)
+            }
+            for result in results:
+                if isinstance(result, PinchError) and not (
+                    inventories and isinstance(result, ConnectionFailedError)
+                ):
+                    raise UnavailableError(f"cannot copy manifest pages from a peer: {result}")
+            await pull_missing_chunks(self._store, inventories)
+            peers = list(inventories)
+
+    async def verify_versions(self, catalog: Catalog) -> None:
+        """Copy the manifests of new versions, and verify all after damage and in each scrub interval."""
+        now = time.monotonic()
+        is_repair_due = self._needs_repair and now >= self._next_repair_time
+        if is_repair_due or now - self._verified_since > self._tuning.scrub_interval_seconds:
+            self._verified_versions.clear()
+            self._verified_since = now
+            self._needs_repair = False
+            self._next_repair_time = now + MIN_REPAIR_INTERVAL_SECONDS
+        errors = []
+        for dataset in await catalog.list_datasets():
+            dataset_id = dataset.record.dataset_id
+            visited: set[ChunkReference] = set()
+            for number, record in dataset.versions.items():
+                if (dataset_id, number) not in self._verified_versions:
+                    await self._fence.reach_epoch(record.epoch)
+                    if error := await capture_error(
+                        self._copy_tree(dataset_id, record.version.root.chunk, visited)
+                    ):
+                        errors.append(error)
+                        visited.clear()
+                    else:
+                        self._verified_versions.add((dataset_id, number))
+        if errors:
+            raise errors[0]
+
+    async def _copy_tree(self, dataset_id: str, root: ChunkReference, visited: set[ChunkReference]) -> None:
+        level = {root}
+        children: set[ChunkReference] = set()
+
+        async def copy_pages(batch: list[ChunkReference]) -> None:
+            for data in (await self._load_pages(dataset_id, batch)).values():
+                children.update(child.chunk for child in decode_page(data).children)
+                await asyncio.sleep(0)  # Decoding a whole batch would delay admissions.
+            if await asyncio.to_thread(self._store.confirm_chunks, dataset_id, batch):
+                raise UnavailableError(f"a page of manifest {root.digest.hex()} was deleted during the copy")
+
+        while level:
+            if any(reference.size > MAX_PAGE_BYTES for reference in level):
+                raise FormatError(f"manifest {root.digest.hex()} has a page of over {MAX_PAGE_BYTES} bytes")
+            visited |= level
+            # In digest order, a batch has few owners and few directories.
+            await run_for_each(
+                copy_pages,
+                split_into_batches(sorted(level, key=attrgetter("digest")), COPY_BATCH_BYTES),
+                COPY_CONCURRENCY,
+            )
+            level = children - visited
+            children.clear()
+
+    async def _load_pages(
+        self, dataset_id: str, references: Sequence[ChunkReference]
+    ) -> dict[ChunkReference, bytes]:
+        """Return the verified pages, having stored those that were missing or damaged."""
+
+        def read_pages() -> dict[ChunkReference, bytes]:
+            chunks = (self._store.read_chunk(dataset_id, reference.digest) for reference in references)
+            return {chunk.reference: bytes(chunk.data) for chunk in chunks if chunk}
+
+        async def fetch_pages(address: str, requested: list[ChunkReference], delay_seconds: float) -> None:
+            await wait_for_event(has_failure, delay_seconds)
+            if requested := [reference for reference in requested if reference not in pages]:
+                with contextlib.suppress(PinchError):
+                    chunks = await ChunkClient(self._http, address).fetch_chunks(dataset_id, requested)
+                    chunks = [chunk for chunk in chunks if chunk.reference not in pages]
+                    await asyncio.to_thread(self._store.write_chunks, dataset_id, chunks)
+                    pages.update((chunk.reference, bytes(chunk.data)) for chunk in chunks)
+                if not pages.keys() >= set(requested):
+                    has_failure.set()
+
+        pages = await asyncio.to_thread(read_pages)
+        missing = [reference for reference in references if reference not in pages]
+        has_failure = asyncio.Event()
+        placement = self._fence.placement
+        # (address, delay) -> pages. Each later source is asked only if the earlier ones fail or are slow.
+        sources: dict[tuple[str, float], list[ChunkReference]] = {}
+        for reference in missing:
+            nodes = placement.cluster_map.get_read_nodes(reference.digest) if placement.groups else []
+            for rank, address in enumerate([*(node.address for node in nodes), *self._peer_addresses]):
+                sources.setdefault((address, rank * HEDGE_DELAY_SECONDS), []).append(reference)
+        tasks = [
+            asyncio.create_task(fetch_pages(address, requested, delay))
+            for (address, delay), requested in sources.items()
+        ]
+        try:
+            with contextlib.suppress(TimeoutError):
+                for task in asyncio.as_completed(tasks, timeout=FETCH_TIMEOUT_SECONDS):
+                    await task
+                    if pages.keys() >= set(missing):
+                        break
+        finally:
+            for pending_task in tasks:
+                pending_task.cancel()
+        for reference in missing:
+            if reference not in pages:
+                raise UnavailableError(f"no node supplied the manifest page {reference.digest.hex()}")
+        return pages

@@ -1,0 +1,136 @@
+"""Failure detection. Every replica probes every storage node, and any of them may change the placement.
+
+A wrong verdict costs repair traffic, never data, so the replicas need no leader.
+"""
+
+import asyncio
+import logging
+import time
+
+from msgspec.structs import replace
+
+from pinch.common.errors import PinchError
+from pinch.common.transport.client import HttpClient, decode_message
+from pinch.common.transport.tasks import capture_error, gather_all, repeat_forever
+from pinch.model.balancing import update_placement
+from pinch.model.messages import Heartbeat
+from pinch.model.ownership import Placement
+from pinch.server.metadata.catalog import Catalog
+from pinch.server.metadata.failure_detector import FailureDetector
+from pinch.server.metadata.prober import Prober
+from pinch.server.node.settings import NodeSettings
+from pinch.server.storage.epoch import EpochFence
+
+MAX_PROBES_PER_SECOND = 500
+SETTLING_INTERVAL_SECONDS = 10
+MIN_PROBE_TIMEOUT_SECONDS = 2
+MAX_PROBE_TIMEOUT_SECONDS = 5
+
+logger = logging.getLogger(__name__)
+
+
+def count_reconciled_owners(placement: Placement, group_index: int, heartbeats: dict[str, Heartbeat]) -> int:
+    return sum(
+        heartbeat.reconciled_groups.get(group_index) == owner_epoch
+        for index, owner_epoch in placement.groups[group_index].owners.items()
+        if (heartbeat := heartbeats.get(placement.members[index].name))
+        and heartbeat.group_count == len(placement.groups)
+    )
+
+
+class Monitor:
+    def __init__(
+        self,
+        catalog: Catalog,
+        fence: EpochFence,
+        http: HttpClient,
+        peer_addresses: list[str],
+        settings: NodeSettings,
+    ) -> None:
+        self.heartbeats: dict[str, Heartbeat] = {}  # Of the nodes that answered the last probe.
+        self._catalog = catalog
+        self._fence = fence
+        self._http = http
+        self._peer_addresses = peer_addresses
+        self._timeout_seconds = settings.tuning.failure_timeout_seconds
+        self._probe_timeout_seconds = min(
+            max(self._timeout_seconds / 4, MIN_PROBE_TIMEOUT_SECONDS), MAX_PROBE_TIMEOUT_SECONDS
+        )
+        self._prober = Prober(settings, self._probe_timeout_seconds)
+        self._detector = FailureDetector(self._timeout_seconds)
+        self._epoch = 0
+        self._next_settling_time = 0.0
+
+    async def run(self) -> None:
+        await repeat_forever(self._check_nodes, min(self._timeout_seconds / 10, 1))
+
+    async def probe_nodes(self, placement: Placement) -> dict[str, Heartbeat]:
+        """A node answers only once it has reached placement.epoch."""
+        return await self._prober.probe_nodes(placement)
+
+    def list_responsive_names(self) -> list[str]:
+        """Return the nodes that have answered within the failure timeout, in time or late."""
+        since = time.monotonic() - self._timeout_seconds
+        return [name for name, answered_at in self._prober.answer_times.items() if answered_at > since]
+
+    async def _check_nodes(self) -> None:
+        try:
+            placement = await self._fence.refresh_placement()
+        except PinchError:
+            self.heartbeats = {}
+            self._detector.clear_failures()  # Without a quorum, nodes cannot reach the current epoch.
+            raise
+        started_at = time.monotonic()
+        if placement.epoch != self._epoch:
+            self._epoch, self._next_settling_time = placement.epoch, started_at + SETTLING_INTERVAL_SECONDS
+        self.heartbeats = await self.probe_nodes(placement)
+        silent_names = {
+            member.name for member in placement.members if member.is_live
+        } - self.heartbeats.keys()
+        dead_names = self._detector.record_round(
+            silent_names, self._prober.answer_times, started_at, time.monotonic()
+        )
+        if dead_names:
+            dead_names -= await self._fetch_names_seen_by_peers()
+        members = [
+            replace(
+                member,
+                is_live=member.name in self.heartbeats or (member.is_live and member.name not in dead_names),
+            )
+            for member in placement.members
+        ]
+        settled_groups = {
+            index
+            for index, group in enumerate(placement.groups)
+            if group.sources
+            and count_reconciled_owners(placement, index, self.heartbeats) == len(group.owners)
+        }
+        # An epoch change makes publishers and nodes retry, so a long migration settles in batches.
+        is_settling_due = started_at >= self._next_settling_time or len(settled_groups) == sum(
+            bool(group.sources) for group in placement.groups
+        )
+        if members != placement.members or (settled_groups and is_settling_due):
+            await self._catalog.change_placement(
+                lambda current: (
+                    update_placement(current, members, settled_groups)
+                    if current.epoch == placement.epoch
+                    else None
+                )
+            )
+            for member in set(members).difference(placement.members):
+                level, state = (logging.INFO, "live") if member.is_live else (logging.WARNING, "dead")
+                logger.log(level, "%s is %s", member.name, state, extra={"storage_node": member.name})
+        await asyncio.sleep(started_at + len(members) / MAX_PROBES_PER_SECOND - time.monotonic())
+
+    async def _fetch_names_seen_by_peers(self) -> set[str]:
+        results = await gather_all(
+            capture_error(
+                self._http.send_request(
+                    address, "GET", "/v1/replica/nodes", timeout_seconds=self._probe_timeout_seconds
+                )
+            )
+            for address in self._peer_addresses
+        )
+        return {
+            name for body in results if isinstance(body, bytes) for name in decode_message(body, list[str])
+        }

@@ -1,0 +1,55 @@
+"""Sends heartbeat requests to all storage nodes, over connections that stay open."""
+
+import asyncio
+import contextlib
+import time
+
+from pinch.common.errors import PinchError
+from pinch.common.transport.client import decode_message
+from pinch.common.transport.pipelined_client import PipelinedClient
+from pinch.common.transport.tasks import run_for_each
+from pinch.common.transport.tls import create_client_context
+from pinch.model.messages import Heartbeat
+from pinch.model.ownership import Member, Placement
+from pinch.server.node.settings import NodeSettings
+
+# A probe may make its node connect and fetch the placement. The window paces that work to what the replicas
+# can do, and keeps the probes' answers from delaying admissions.
+WINDOW_PROBE_COUNT = 32
+MAX_WINDOW_SECONDS = 0.25  # A silent node leaves the window after this long.
+SILENCE_TIMEOUT_FACTOR = 3
+
+
+class Prober:
+    def __init__(self, settings: NodeSettings, timeout_seconds: float) -> None:
+        self.answer_times: dict[str, float] = {}  # By node name. Includes answers after the timeout.
+        self._token = settings.token
+        self._timeout_seconds = timeout_seconds
+        tls_context = create_client_context(settings.create_client_config().ca_certificate)
+        self._client = PipelinedClient(tls_context, SILENCE_TIMEOUT_FACTOR * timeout_seconds)
+        self._probes: set[asyncio.Task[None]] = set()
+
+    async def probe_nodes(self, placement: Placement) -> dict[str, Heartbeat]:
+        """Return the heartbeats that arrive in time. A node answers once it has reached placement.epoch."""
+        heartbeats: dict[str, Heartbeat] = {}
+        probes = []
+
+        async def probe_node(member: Member) -> None:
+            target = f"/v1/heartbeat?epoch={placement.epoch}"
+            with contextlib.suppress(PinchError):
+                body = await self._client.send_request(member.address, "GET", target, self._token)
+                if (heartbeat := decode_message(body, Heartbeat)).name == member.name:
+                    heartbeats[member.name] = heartbeat
+                    self.answer_times[member.name] = time.monotonic()
+
+        async def start_probe(member: Member) -> None:
+            probes.append(probe := asyncio.create_task(probe_node(member)))
+            self._probes.add(probe)
+            probe.add_done_callback(self._probes.remove)
+            await asyncio.wait([probe], timeout=MAX_WINDOW_SECONDS)
+
+        self._client.close_connections({member.address for member in placement.members})
+        await run_for_each(start_probe, placement.members, WINDOW_PROBE_COUNT)
+        if pending := [probe for probe in probes if not probe.done()]:
+            await asyncio.wait(pending, timeout=self._timeout_seconds)
+        return dict(heartbeats)

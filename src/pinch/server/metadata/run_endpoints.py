@@ -1,0 +1,97 @@
+"""What workers call: admission, renewal and the end of a run."""
+
+import asyncio
+import contextlib
+import time
+from collections import deque
+
+from aiohttp import web
+
+from pinch.common.errors import UnavailableError
+from pinch.common.transport.server import DATASET_ID, RUN_ID, create_response, get_claims, read_message
+from pinch.common.transport.tokens import Claims, TokenSigner
+from pinch.model.names import parse_reference
+from pinch.model.protocol import Admission, AdmissionRequest, Renewal
+from pinch.server.metadata.admission_queue import AdmissionQueue
+from pinch.server.metadata.manifests import ManifestStore
+from pinch.server.metadata.run_registry import RunRegistry
+from pinch.server.metadata.trace_store import TraceStore
+from pinch.server.storage.epoch import EpochFence
+
+TRACE_SEARCH_TIMEOUT_SECONDS = 2
+# A crowd is this many runs of one command on one dataset, admitted by this replica within the time. Runs with
+# other arguments may share no blocks, and relays would then only delay them (journal/hot-chunks.md).
+CROWD_RUN_COUNT = 16
+CROWD_SECONDS = 5
+
+
+class RunEndpoints:
+    def __init__(
+        self,
+        registry: RunRegistry,
+        fence: EpochFence,
+        manifests: ManifestStore,
+        traces: TraceStore,
+        signer: TokenSigner,
+    ) -> None:
+        self._registry = registry
+        self._fence = fence
+        self._manifests = manifests
+        self._traces = traces
+        self._signer = signer
+        self._queue = AdmissionQueue()
+        self._recent_runs: deque[tuple[tuple[str, bytes], float]] = deque(maxlen=8 * CROWD_RUN_COUNT)
+
+    def get_routes(self) -> list[web.RouteDef]:
+        return [
+            web.post("/v1/runs", self._admit_run),
+            web.post(f"/v1/runs/{DATASET_ID}/{RUN_ID}/renew", self._renew_run),
+            web.delete(f"/v1/runs/{DATASET_ID}/{RUN_ID}", self._end_run),
+        ]
+
+    async def _admit_run(self, request: web.Request) -> web.Response:
+        claims = get_claims(request)
+        claims.require_role("read")
+        admission = await read_message(request, AdmissionRequest)
+        parse_reference(admission.dataset_name[:300])
+        claims.require_dataset_name("read", admission.dataset_name)
+        async with self._queue.hold_slot(admission.run_id):
+            return create_response(await self._create_admission(admission, claims))
+
+    async def _create_admission(self, admission: AdmissionRequest, claims: Claims) -> Admission:
+        record = await self._registry.admit_run(admission, claims.subject)
+        dataset_id = record.version.dataset_id
+        await self._fence.reach_epoch(record.epoch)
+        root_page = await self._manifests.get_root_page(dataset_id, record.version.root.chunk)
+        traces = []
+        if admission.trace_query is not None:
+            with contextlib.suppress(UnavailableError, OSError):  # Traces only affect speed.
+                async with asyncio.timeout(TRACE_SEARCH_TIMEOUT_SECONDS):
+                    traces = await self._traces.search_traces(dataset_id, admission.trace_query)
+        capability = self._signer.create_capability("read", dataset_id, admission.run_id, holder=claims)
+        cluster_map = self._fence.placement.cluster_map
+        query = admission.trace_query
+        is_crowded = query is not None and self._detect_crowd((dataset_id, query.command_key))
+        return Admission(record.version, capability, cluster_map, root_page, traces, is_crowded)
+
+    def _detect_crowd(self, key: tuple[str, bytes]) -> bool:
+        now = time.monotonic()
+        self._recent_runs.append((key, now))
+        run_count = sum(other == key and now - start < CROWD_SECONDS for other, start in self._recent_runs)
+        return run_count >= CROWD_RUN_COUNT
+
+    async def _renew_run(self, request: web.Request) -> web.Response:
+        dataset_id, run_id = _authorize_run(request)
+        await self._registry.renew_run(dataset_id, run_id)
+        capability = self._signer.create_capability("read", dataset_id, run_id, holder=get_claims(request))
+        return create_response(Renewal(capability))
+
+    async def _end_run(self, request: web.Request) -> web.Response:
+        await self._registry.end_run(*_authorize_run(request))
+        return create_response()
+
+
+def _authorize_run(request: web.Request) -> tuple[str, str]:
+    dataset_id, run_id = request.match_info["dataset_id"], request.match_info["run_id"]
+    get_claims(request).require_run(dataset_id, run_id)
+    return dataset_id, run_id

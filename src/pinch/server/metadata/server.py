@@ -1,0 +1,168 @@
+"""A metadata replica."""
+
+import asyncio
+import logging
+from functools import partial
+from pathlib import Path
+
+from pinch.common.errors import NotFoundError, PinchError, UnavailableError, UsageError
+from pinch.common.system.files import sync_path
+from pinch.common.transport.addresses import parse_address
+from pinch.common.transport.client import HttpClient, connect_cluster
+from pinch.common.transport.metrics import MetricSource
+from pinch.common.transport.tasks import gather_all, repeat_forever
+from pinch.common.transport.tokens import TokenSigner, TokenVerifier
+from pinch.model.chunk_request import RangeRequest
+from pinch.server.metadata.backup_endpoints import BackupEndpoints
+from pinch.server.metadata.catalog import PLACEMENT_KEY, Catalog
+from pinch.server.metadata.cluster_endpoints import ClusterEndpoints
+from pinch.server.metadata.dataset_endpoints import DatasetEndpoints
+from pinch.server.metadata.health import create_cluster_status
+from pinch.server.metadata.live_trace_endpoints import LiveTraceEndpoints
+from pinch.server.metadata.manifests import ManifestStore
+from pinch.server.metadata.metrics import collect_replica_metrics
+from pinch.server.metadata.monitor import Monitor
+from pinch.server.metadata.placement_endpoints import PlacementEndpoints
+from pinch.server.metadata.restores import UNCONFIRMED_PLACEMENT_KEY
+from pinch.server.metadata.run_endpoints import RunEndpoints
+from pinch.server.metadata.run_registry import RunRegistry
+from pinch.server.metadata.store.embedded import EmbeddedStore
+from pinch.server.metadata.store.interface import KeyValueStore
+from pinch.server.metadata.store.replicated import EtcdStore
+from pinch.server.metadata.store.settings import JoinHook, MemberSettings
+from pinch.server.metadata.token_endpoints import TokenEndpoints
+from pinch.server.metadata.trace_endpoints import TraceEndpoints
+from pinch.server.metadata.trace_store import TraceStore
+from pinch.server.node.runner import BOOTSTRAP_FILE_NAME
+from pinch.server.node.server import serve_routes
+from pinch.server.node.settings import NodeSettings
+from pinch.server.storage.checkpoint import CheckpointFile
+from pinch.server.storage.chunk_store import ChunkStore
+from pinch.server.storage.endpoints import ChunkEndpoints
+from pinch.server.storage.epoch import EpochFence
+from pinch.server.storage.metrics import collect_node_metrics
+from pinch.server.storage.read_protocol import ReadProtocol
+from pinch.server.storage.reader import ChunkReader
+
+MANIFEST_CHECK_INTERVAL_SECONDS = 2
+RUN_EXPIRY_INTERVAL_SECONDS = 3600
+STATE_POLL_SECONDS = 0.1
+
+logger = logging.getLogger(__name__)
+
+
+def create_store(
+    settings: NodeSettings, directory: Path, http: HttpClient, before_join: JoinHook, bootstrap: bool
+) -> KeyValueStore:
+    etcd_addresses = {
+        replica.name: replica.etcd_address for replica in settings.replicas if replica.etcd_address
+    }
+    if not etcd_addresses:
+        if len(settings.replicas) != 1:
+            raise UsageError("every replica needs an etcd_address, unless there is only one")
+        return EmbeddedStore(directory)
+    addresses = {replica.name: replica.address for replica in settings.replicas}
+    member_settings = MemberSettings(
+        name=settings.name,
+        data_directory=directory,
+        cluster_id=settings.cluster_id,
+        peer_addresses=etcd_addresses,
+        ca_certificate_file=settings.ca_certificate_file,
+        certificate_file=settings.certificate_file,
+        key_file=settings.key_file,
+        listen_host=parse_address(settings.listen_address)[0] if settings.listen_address else None,
+        recovery_renames={PLACEMENT_KEY: UNCONFIRMED_PLACEMENT_KEY},
+    )
+    return EtcdStore(
+        member_settings,
+        lambda name, path, body: http.send_request(addresses[name], "POST", path, body),
+        before_join,
+        bootstrap,
+    )
+
+
+def create_missing_error(store: KeyValueStore, request: RangeRequest) -> PinchError:
+    """A majority stored each committed page, so one that every replica reports as absent is lost."""
+    if store.get_state().phase == "serving":
+        return NotFoundError("the replica does not have the page")
+    return UnavailableError("the replica lacks the page and has not caught up")
+
+
+async def finish_start(store: KeyValueStore, bootstrap_file: Path) -> None:
+    while store.get_state().phase != "serving":
+        await asyncio.sleep(STATE_POLL_SECONDS)
+    logger.info("joined the quorum")
+    if bootstrap_file.exists():
+        bootstrap_file.unlink()
+        sync_path(bootstrap_file.parent)
+
+
+async def serve_metadata(settings: NodeSettings, data_directory: Path, bootstrap: bool) -> None:
+    """Serve until cancelled."""
+    if settings.signing_key is None:
+        raise UsageError(f"the configuration of {settings.name} has no signing_key")
+    signer = TokenSigner(settings.signing_key)
+    verifier = TokenVerifier(settings.public_key)
+    peer_addresses = [replica.address for replica in settings.replicas if replica.name != settings.name]
+    bootstrap_file = data_directory / BOOTSTRAP_FILE_NAME
+    bootstrap |= bootstrap_file.exists()
+    async with connect_cluster(settings.create_client_config()) as metadata:
+        http = metadata.http
+        store = create_store(
+            settings, data_directory / "store", http, lambda: manifests.copy_peer_pages(), bootstrap
+        )
+        catalog = Catalog(store)
+        fence = EpochFence(catalog.read_placement)
+        pages = ChunkStore(data_directory)
+        manifests: ManifestStore = ManifestStore(pages, fence, http, peer_addresses, settings.tuning)
+        traces = TraceStore(data_directory / "traces", settings.tuning)
+        monitor = Monitor(catalog, fence, http, peer_addresses, settings)
+        reader = ChunkReader(pages, verifier, partial(create_missing_error, store))
+        registry = RunRegistry(store, catalog)
+        trace_endpoints = TraceEndpoints(traces, http, peer_addresses)
+        checkpoints = CheckpointFile(data_directory, fence, verifier)
+        tokens = TokenEndpoints(settings, store, catalog, signer, verifier)
+        live_trace_endpoints = LiveTraceEndpoints(http, peer_addresses)
+        routes = [
+            *RunEndpoints(registry, fence, manifests, traces, signer).get_routes(),
+            *PlacementEndpoints(fence).get_routes(),
+            *trace_endpoints.get_routes(),
+            *live_trace_endpoints.get_routes(),
+            *ChunkEndpoints(pages, reader, fence).get_routes(),
+            *DatasetEndpoints(catalog, manifests, signer, http, metadata.addresses).get_routes(),
+            *ClusterEndpoints(settings, store, catalog, fence, monitor, http).get_routes(),
+            *BackupEndpoints(store, settings.cluster_id).get_routes(),
+            *tokens.get_routes(),
+        ]
+        metric_sources: list[MetricSource] = [
+            partial(collect_node_metrics, data_directory, fence, reader, verifier),
+            lambda: collect_replica_metrics(
+                store.get_state(), create_cluster_status(fence.placement, monitor.heartbeats, [])
+            ),
+        ]
+        async with serve_routes(
+            settings,
+            verifier,
+            map(tokens.require_lease, routes),
+            partial(ReadProtocol, reader),
+            metric_sources,
+        ):
+            await store.start()
+            try:
+                logger.info("serving %s on %s", data_directory, settings.address)
+                await gather_all(
+                    [
+                        finish_start(store, bootstrap_file),
+                        monitor.run(),
+                        tokens.run(),
+                        checkpoints.run(),
+                        trace_endpoints.run(),
+                        live_trace_endpoints.run(),
+                        repeat_forever(
+                            partial(manifests.verify_versions, catalog), MANIFEST_CHECK_INTERVAL_SECONDS
+                        ),
+                        repeat_forever(registry.expire_runs, RUN_EXPIRY_INTERVAL_SECONDS),
+                    ]
+                )
+            finally:
+                await store.stop()

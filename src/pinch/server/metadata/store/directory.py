@@ -1,0 +1,174 @@
+"""A member's data directory.
+
+member.json     names the current copy
+copy-<id>/      an etcd data directory; a second one exists while the member catches up
+corrupt-<id>/   a quarantined copy, kept for the operator
+client:0        etcd's client socket, which the directory's mode 0700 protects
+"""
+
+import asyncio
+import fcntl
+import functools
+import logging
+import os
+import secrets
+import shutil
+import time
+import zlib
+from collections.abc import Callable, Coroutine
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, Concatenate, ParamSpec, TypeVar
+
+import msgspec
+
+from pinch.common.errors import FormatError, UsageError
+from pinch.common.system.files import sync_path, write_private_file
+from pinch.server.metadata.store import wal
+
+FORMAT_VERSION = 1
+SOCKET_NAME = "client:0"  # etcd requires host:port syntax, and resolves it against its working directory.
+LOCK_TIMEOUT_SECONDS = 5.0  # The etcd process of a killed supervisor holds the lock until it has exited.
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+logger = logging.getLogger(__name__)
+
+
+class _MemberFile(msgspec.Struct, frozen=True):
+    format_version: int
+    cluster_id: str
+    current_copy: str | None = None
+    reserved_term: int = 0
+    checksum: int | None = None  # Tells damage from the directory of another cluster or format version.
+
+
+def _run_in_disk_thread(
+    method: Callable[Concatenate["MemberDirectory", P], T],
+) -> Callable[Concatenate["MemberDirectory", P], Coroutine[Any, Any, T]]:
+    """One thread runs all disk operations in order, so a cancelled one ends before the lock is released."""
+
+    async def run_method(self: "MemberDirectory", /, *args: P.args, **kwargs: P.kwargs) -> T:
+        function = functools.partial(method, self, *args, **kwargs)
+        return await asyncio.get_running_loop().run_in_executor(self._executor, function)
+
+    return run_method
+
+
+class MemberDirectory:
+    def __init__(self, path: Path, cluster_id: str) -> None:
+        self.path = path.absolute()
+        self.descriptor = -1
+        """Holds the lock. etcd inherits it, so whoever has the lock knows that no earlier etcd runs."""
+        self._content = _MemberFile(FORMAT_VERSION, cluster_id)
+        self._executor = ThreadPoolExecutor(max_workers=1, thread_name_prefix="etcd-directory")
+
+    @property
+    def socket_path(self) -> str:
+        """A path to the client socket that fits the 107-byte limit whatever the directory's length."""
+        return f"/proc/self/fd/{self.descriptor}/{SOCKET_NAME}"
+
+    @property
+    def reserved_term(self) -> int:
+        return self._content.reserved_term
+
+    @_run_in_disk_thread
+    def open(self) -> None:
+        try:
+            self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+            self.path.chmod(0o700)
+            self.descriptor = os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)
+            self._acquire_lock()
+            self._read_member_file()
+        except OSError as error:
+            raise UsageError(f"cannot use data directory {self.path}: {error}") from error
+
+    @_run_in_disk_thread
+    def close(self) -> None:
+        if self.descriptor >= 0:
+            os.close(self.descriptor)
+            self.descriptor = -1
+
+    @_run_in_disk_thread
+    def read_log_tail(self) -> wal.LogTail | None:
+        name = self._content.current_copy
+        return wal.read_log_tail(self.path / name) if name else None
+
+    @_run_in_disk_thread
+    def seal_log(self, tail: wal.LogTail, term: int) -> None:
+        wal.seal_log(tail, term)
+
+    @_run_in_disk_thread
+    def delete_other_copies(self) -> None:
+        for copy in self.path.glob("copy-*"):
+            if copy.name != self._content.current_copy:
+                shutil.rmtree(copy, ignore_errors=True)
+
+    async def allocate_copy(self) -> Path:
+        """Return the path for a new copy, having deleted those of earlier attempts."""
+        await self.delete_other_copies()
+        return self.path / f"copy-{secrets.token_hex(6)}"
+
+    @_run_in_disk_thread
+    def adopt_copy(self, copy: Path) -> None:
+        """Durably make copy the one that a recovery uses."""
+        for path in copy / "member" / "snap", copy / "member", copy:
+            sync_path(path)  # etcd does not sync the directories it creates.
+        self._write_member_file(msgspec.structs.replace(self._content, current_copy=copy.name))
+
+    @_run_in_disk_thread
+    def quarantine_copy(self, copy: Path) -> None:
+        _quarantine_copy(copy)
+
+    @_run_in_disk_thread
+    def reserve_term(self, term: int) -> None:
+        """Durably record that a recovery may use term, so that no later one uses it or a lower one."""
+        if term > self.reserved_term:
+            self._write_member_file(msgspec.structs.replace(self._content, reserved_term=term))
+
+    def _acquire_lock(self) -> None:
+        deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
+        while True:
+            try:
+                return fcntl.flock(self.descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                if time.monotonic() >= deadline:
+                    raise UsageError(f"data directory {self.path} is in use by another process") from None
+                time.sleep(0.02)
+
+    def _read_member_file(self) -> None:
+        path = self.path / "member.json"
+        try:
+            content = msgspec.json.decode(path.read_bytes(), type=_MemberFile)
+            if content.checksum not in (None, _compute_checksum(content)):
+                raise msgspec.DecodeError("checksum mismatch")
+        except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
+            for copy in self.path.glob("copy-*"):
+                _quarantine_copy(copy)
+            self._write_member_file(self._content)
+            return
+        if content.format_version != FORMAT_VERSION:
+            raise FormatError(
+                f"{path} has format version {content.format_version}, expected {FORMAT_VERSION}"
+            )
+        if content.cluster_id != self._content.cluster_id:
+            raise UsageError(
+                f"{path} belongs to cluster {content.cluster_id!r}, expected {self._content.cluster_id!r}"
+            )
+        self._content = content
+
+    def _write_member_file(self, content: _MemberFile) -> None:
+        checked_content = msgspec.structs.replace(content, checksum=_compute_checksum(content))
+        write_private_file(self.path / "member.json", msgspec.json.encode(checked_content))
+        self._content = content
+
+
+def _compute_checksum(content: _MemberFile) -> int:
+    return zlib.crc32(msgspec.json.encode(msgspec.structs.replace(content, checksum=None)))
+
+
+def _quarantine_copy(copy: Path) -> None:
+    destination = copy.with_name(copy.name.replace("copy-", "corrupt-"))
+    logger.error("moving unusable etcd data directory to %s", destination)
+    copy.rename(destination)

@@ -1,0 +1,80 @@
+"""The start gate: what a member whose etcd is stopped does next. No I/O.
+
+A disk cannot reveal that it was rolled back, so no member resumes voting from its own disk:
+
+- Where a cluster is running, the member joins it under a new ID, as a learner.
+- Where none is, all three members stop and compare logs. An acknowledged write is on two disks, so with at
+  most one of them damaged, the newest log holds it. That member restarts as the only voter, and serves
+  nothing until another has joined.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import msgspec
+
+from pinch.server.metadata.store.gateway import Member
+from pinch.server.metadata.store.settings import MemberSettings
+from pinch.server.metadata.store.wal import EMPTY_POSITION, LogPosition
+
+
+class MemberReport(msgspec.Struct, frozen=True):
+    name: str
+    incarnation: str
+    """Changes whenever is_stopped does, and with every new supervisor process."""
+    is_stopped: bool
+    """True if etcd neither runs nor is about to start."""
+    position: LogPosition | None = None
+    """The end of a stopped member's log. None until the log has been read."""
+    highest_term: int = 0
+    may_bootstrap: bool = False
+    members: list[Member] = []
+    """The membership, if this member is a voter that knows a leader. Otherwise empty."""
+
+
+@dataclass(frozen=True)
+class Wait:
+    reason: str
+
+
+@dataclass(frozen=True)
+class Join:
+    sponsors: list[MemberReport]
+    """The peers that can add a learner."""
+
+
+@dataclass(frozen=True)
+class Recover:
+    term: int
+    """Greater than every term that an earlier cluster or recovery has used."""
+
+
+def decide_action(
+    own: MemberReport, peers: Sequence[MemberReport], settings: MemberSettings
+) -> Wait | Join | Recover:
+    """Decide from this member's report and those of the peers that answered."""
+    if sponsors := [peer for peer in peers if peer.members]:
+        own_url = settings.get_peer_url(own.name)
+        members = [member for sponsor in sponsors for member in sponsor.members]
+        if any(member.is_learner and own_url not in member.peer_urls for member in members):
+            return Wait("waiting for another member to catch up, since etcd allows one learner")
+        return Join(sponsors)
+    if missing_names := sorted(set(settings.peer_names) - {peer.name for peer in peers}):
+        return Wait(f"no quorum is running; recovery needs an answer from {' and '.join(missing_names)}")
+    reports = [own, *peers]
+    for report in reports:
+        if not report.is_stopped:
+            return Wait(f"waiting for {report.name} to find a leader or stop")
+        if report.position is None:
+            return Wait(f"waiting for {report.name} to read its log")
+    newest = max(reports, key=lambda report: (report.position, report.may_bootstrap, report.name))
+    empty_names = sorted(report.name for report in reports if report.position == EMPTY_POSITION)
+    if len(empty_names) > 1 and not newest.may_bootstrap:
+        return Wait(
+            f"{', '.join(empty_names)} have no data; restore their disks, or bootstrap {newest.name} "
+            "to continue with the records it has"
+        )
+    if newest.name != own.name:
+        return Wait(f"waiting for {newest.name}, which has the newest log, to start")
+    # A recovery writes entries in its own term, and then in the next as leader.
+    return Recover(term=max(report.highest_term for report in reports) + 2)

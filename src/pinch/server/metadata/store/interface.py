@@ -1,0 +1,105 @@
+"""The key-value interface that both stores implement."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Collection, Mapping
+from typing import Literal
+
+import msgspec
+from aiohttp import web
+
+from pinch.common.errors import UsageError
+
+ABSENT = 0
+"""The revision to expect for a key that must not exist."""
+
+MAX_TRANSACTION_KEYS = 1024
+MAX_TRANSACTION_BYTES = 1024 * 1024
+
+
+class Record(msgspec.Struct, frozen=True):
+    key: str
+    value: bytes
+    revision: int
+    """The revision of the transaction that last wrote the key. Revisions only increase."""
+
+
+class StoreState(msgspec.Struct, frozen=True):
+    """One replica's state, for `pinch cluster status` and readiness checks."""
+
+    phase: Literal["stopped", "waiting", "joining", "serving"]
+    """Only a `serving` replica answers, and only while it reaches a quorum."""
+    is_leader: bool = False
+    detail: str = ""
+    """What the replica is waiting for, if anything."""
+
+    @property
+    def has_quorum(self) -> bool:
+        return self.phase == "serving" and not self.detail
+
+
+class KeyValueStore(ABC):
+    """A linearizable store of small records.
+
+    Reads and commits raise UnavailableError when there is no quorum. A commit that raises it has an
+    unknown outcome, and may still take effect later: read the keys back, or retry with the same
+    expected_revisions.
+    """
+
+    @abstractmethod
+    async def start(self) -> None:
+        """Take the data directory and return. A replica then joins its cluster in the background."""
+
+    @abstractmethod
+    async def stop(self) -> None:
+        """Release the data directory and end every process and task of the store."""
+
+    @abstractmethod
+    def get_state(self) -> StoreState:
+        """Return this replica's state. Needs no quorum."""
+
+    def get_routes(self) -> list[web.RouteDef]:
+        """Return the POST routes that other replicas call. Mount them behind the node token."""
+        return []
+
+    @abstractmethod
+    async def get(self, key: str) -> Record | None:
+        """Return the record of key, or None if it does not exist."""
+
+    @abstractmethod
+    async def get_range(self, prefix: str) -> list[Record]:
+        """Return the records whose key starts with prefix, as of one revision, in UTF-8 key order."""
+
+    async def commit(
+        self,
+        expected_revisions: Mapping[str, int] | None = None,
+        puts: Mapping[str, bytes] | None = None,
+        deletes: Collection[str] = (),
+    ) -> bool:
+        """Apply puts and deletes atomically if every key in expected_revisions has that revision.
+
+        Returns False, having changed nothing, if a revision differs.
+        """
+        expected_revisions, puts, deletes = expected_revisions or {}, puts or {}, set(deletes)
+        keys = [*expected_revisions, *puts, *deletes]
+        size_bytes = sum(len(key.encode()) for key in keys) + sum(map(len, puts.values()))
+        if len(keys) > MAX_TRANSACTION_KEYS or size_bytes > MAX_TRANSACTION_BYTES:
+            raise UsageError(
+                f"transaction has {len(keys)} keys and {size_bytes} bytes; "
+                f"the limits are {MAX_TRANSACTION_KEYS} and {MAX_TRANSACTION_BYTES}"
+            )
+        if "" in keys:
+            raise UsageError("transaction has an empty key")
+        if overlap := deletes & puts.keys():
+            raise UsageError(f"transaction both puts and deletes {sorted(overlap)}")
+        return await self._apply_transaction(expected_revisions, puts, deletes)
+
+    @abstractmethod
+    async def _apply_transaction(
+        self, expected_revisions: Mapping[str, int], puts: Mapping[str, bytes], deletes: Collection[str]
+    ) -> bool:
+        """Implement commit for validated arguments."""
+
+
+def get_key_range(prefix: str) -> tuple[bytes, bytes]:
+    """Return the half-open range of encoded keys that start with prefix. UTF-8 never contains 0xFF."""
+    return prefix.encode(), prefix.encode() + b"\xff"

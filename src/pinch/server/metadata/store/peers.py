@@ -1,0 +1,85 @@
+"""The requests that supervisors send to each other."""
+
+import asyncio
+from typing import TypeVar
+
+import msgspec
+
+from pinch.common.errors import FormatError, PinchError, UnavailableError
+from pinch.server.metadata.store.gate import MemberReport
+from pinch.server.metadata.store.settings import MemberSettings, PeerCaller
+
+PEER_PATH = "/v1/store/peer"
+REPORT_TIMEOUT_SECONDS = 3.0
+CHANGE_TIMEOUT_SECONDS = 12.0
+
+T = TypeVar("T")
+
+
+class GetReport(msgspec.Struct, tag=True):
+    """Returns a MemberReport."""
+
+    reserve_term: int = 0
+    """A term for the peer to record durably first, for the sender's recovery."""
+
+
+class SponsorRequest(msgspec.Struct, tag=True):
+    incarnation: str
+    """The sponsor's. A request that was delayed across a recovery is refused."""
+
+
+class AddLearner(SponsorRequest):
+    """Returns the new membership."""
+
+    name: str
+    previous_id: int | None
+    """The sender's ID before it stopped, to remove first. The sender chooses it, so that a delayed
+    request cannot remove a running member."""
+
+
+class CommitBarrier(SponsorRequest):
+    """Returns a log index that no write acknowledged so far exceeds."""
+
+
+class PromoteLearner(SponsorRequest):
+    member_id: int
+
+
+PeerRequest = GetReport | AddLearner | CommitBarrier | PromoteLearner
+
+
+class PeerResponse(msgspec.Struct):
+    result: msgspec.Raw = msgspec.Raw(b"null")
+    error: str | None = None
+
+
+class PeerClient:
+    def __init__(self, settings: MemberSettings, call_peer: PeerCaller) -> None:
+        self._names = settings.peer_names
+        self._call_peer = call_peer
+
+    async def send_request(self, name: str, request: PeerRequest, result_type: type[T]) -> T:
+        timeout_seconds = REPORT_TIMEOUT_SECONDS if isinstance(request, GetReport) else CHANGE_TIMEOUT_SECONDS
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                body = await self._call_peer(name, PEER_PATH, msgspec.json.encode(request))
+            response = msgspec.json.decode(body, type=PeerResponse)
+            if response.error is not None:
+                raise UnavailableError(f"{name}: {response.error}")
+            return msgspec.json.decode(response.result, type=result_type)
+        except TimeoutError as error:
+            raise UnavailableError(f"{name} did not answer in {timeout_seconds:g} s") from error
+        except msgspec.DecodeError as error:
+            raise FormatError(f"{name} sent a malformed response: {error}") from error
+
+    async def collect_reports(self, reserve_term: int = 0) -> list[MemberReport]:
+        """Return the reports of the peers that answer, in name order."""
+
+        async def get_report(name: str) -> MemberReport | None:
+            try:
+                report = await self.send_request(name, GetReport(reserve_term), MemberReport)
+            except PinchError:
+                return None
+            return report if report.name == name else None
+
+        return [report for report in await asyncio.gather(*map(get_report, self._names)) if report]

@@ -1,0 +1,251 @@
+"""Records in etcd: checksummed values, and retries that apply a transaction at most once.
+
+etcd drops a proposal that was forwarded to a failed leader, and reports that only after 6 seconds. So a
+transaction is sent again after a short timeout, which is safe because it also compares and writes a
+*receipt*: a key that one commit at a time owns, holding that commit's token and outcome. A duplicate
+fails the comparison and reads the outcome from the receipt.
+
+etcd's own linearizable reads can be stale after a process pause (3.4.20 to 3.4.41, and early 3.5 and 3.6).
+So a read waits for a *barrier*, a log entry that changes nothing, and then reads the local copy.
+"""
+
+import asyncio
+import contextlib
+import logging
+import os
+import zlib
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping
+from dataclasses import dataclass
+from functools import partial
+from typing import Any, TypeVar
+
+import msgspec
+
+from pinch.common.errors import UnavailableError
+from pinch.server.metadata.store.gateway import EtcdGateway, Header, MessageTooLargeError
+from pinch.server.metadata.store.interface import ABSENT, Record
+
+FORMAT_VERSION = 1
+OPERATION_TIMEOUT_SECONDS = 5.0
+FIRST_ATTEMPT_TIMEOUT_SECONDS = 1.0
+MAX_CONCURRENT_COMMITS = 64
+
+_INTERNAL_PREFIX = b"\xff"  # Outside every range that get_key_range returns.
+_BARRIER_REQUEST = {"key": _INTERNAL_PREFIX}  # Deletes a key that never exists.
+_VALUE_HEADER_BYTES = 5
+_PAGE_SIZE = 8192  # For each page, etcd walks the index of all remaining keys.
+
+T = TypeVar("T")
+
+logger = logging.getLogger(__name__)
+
+
+class CorruptRecordError(UnavailableError):
+    """This member's copy of a record fails its checksum. etcd's database has none of its own."""
+
+
+class _KeyValue(msgspec.Struct):
+    key: bytes = b""
+    value: bytes = b""
+    mod_revision: int = 0
+
+
+class _RangeResponse(msgspec.Struct):
+    header: Header = msgspec.field(default_factory=Header)
+    kvs: list[_KeyValue] = []
+    more: bool = False
+
+
+class _NestedResponse(msgspec.Struct):
+    succeeded: bool = False
+
+
+class _OperationResponse(msgspec.Struct):
+    response_range: _RangeResponse = msgspec.field(default_factory=_RangeResponse)
+    response_txn: _NestedResponse = msgspec.field(default_factory=_NestedResponse)
+
+
+class _TransactionResponse(msgspec.Struct):
+    header: Header
+    responses: list[_OperationResponse]
+    succeeded: bool = False
+
+
+@dataclass
+class _Receipt:
+    key: bytes
+    revision: int = ABSENT
+
+
+class RecordClient:
+    def __init__(self, gateway: EtcdGateway, member_name: str, get_incarnation: Callable[[], str]) -> None:
+        """get_incarnation identifies the serving etcd process, or raises UnavailableError if none serves."""
+        self._get_incarnation = get_incarnation
+        self._gateway = gateway
+        self._barrier_lock = asyncio.Lock()
+        self._last_started_barrier = self._last_applied_barrier = 0
+        self._free_receipts: asyncio.LifoQueue[_Receipt] = asyncio.LifoQueue()
+        for index in range(MAX_CONCURRENT_COMMITS):
+            key = _INTERNAL_PREFIX + f"receipts/{member_name}/{index}".encode()
+            self._free_receipts.put_nowait(_Receipt(key))
+
+    async def read_range(self, start: bytes, end: bytes) -> list[Record]:
+        """Read the keys in [start, end) linearizably."""
+        if end == b"\0":  # The range holds only the empty key, but etcd would take it for "all keys".
+            return []
+        async with _limit_duration():
+            await self._wait_for_barrier()
+
+        async def read_page(request: dict[str, Any]) -> _RangeResponse:
+            async with _limit_duration():
+                return await self._call_with_retries("kv/range", request, _RangeResponse)
+
+        return [
+            Record(key.decode(), value, revision)
+            async for key, value, revision in _iterate_range(read_page, start or b"\0", end, is_snapshot=True)
+        ]
+
+    async def apply_transaction(
+        self, expected_revisions: Mapping[str, int], puts: Mapping[str, bytes], deletes: Collection[str]
+    ) -> bool:
+        comparisons = [_create_comparison(key.encode(), value) for key, value in expected_revisions.items()]
+        operations = [_create_put(key.encode(), value) for key, value in puts.items()]
+        operations += [{"request_delete_range": {"key": key.encode()}} for key in deletes]
+        async with _limit_duration():
+            receipt = await self._free_receipts.get()
+            try:
+                return await self._apply_once(receipt, comparisons, operations)
+            finally:
+                self._free_receipts.put_nowait(receipt)
+
+    async def commit_barrier(self) -> int:
+        """Commit a barrier, whether or not this member serves. Returns a log index at or after it."""
+        await self._gateway.call("kv/deleterange", _BARRIER_REQUEST, dict)
+        return (await self._gateway.get_status()).applied_index
+
+    async def rename_record(self, key: str, new_key: str) -> None:
+        """Rename key, if it exists. Only for a member that is the only voter, and does not serve yet."""
+        response = await self._gateway.call("kv/range", {"key": key.encode()}, _RangeResponse)
+        for item in response.kvs:
+            put = _create_put(new_key.encode(), _decode_value(item))
+            await self._gateway.call(
+                "kv/txn", {"success": [put, {"request_delete_range": {"key": item.key}}]}, dict
+            )
+
+    async def verify_records(self) -> None:
+        """Raise CorruptRecordError if any of this member's records fails its checksum. Needs no quorum."""
+        read_page = partial(self._gateway.call, "kv/range", response_type=_RangeResponse, timeout_seconds=30)
+        async for _ in _iterate_range(read_page, b"\0", b"\0", is_snapshot=False):
+            pass
+
+    async def _wait_for_barrier(self) -> None:
+        """Wait until this member applies a barrier sent after this call. Concurrent reads share one."""
+        last_earlier_barrier = self._last_started_barrier
+        async with self._barrier_lock:
+            if self._last_applied_barrier <= last_earlier_barrier:
+                self._last_started_barrier += 1
+                await self._call_with_retries("kv/deleterange", _BARRIER_REQUEST, dict)
+                self._last_applied_barrier = self._last_started_barrier
+
+    async def _apply_once(
+        self, receipt: _Receipt, comparisons: list[dict[str, Any]], operations: list[dict[str, Any]]
+    ) -> bool:
+        token = os.urandom(12)
+        outcomes = {True: token + b"\1", False: token + b"\0"}
+        transaction = {
+            "compare": comparisons,
+            "success": [*operations, _create_put(receipt.key, outcomes[True])],
+            "failure": [_create_put(receipt.key, outcomes[False])],
+        }
+        while True:
+            request = {
+                "compare": [_create_comparison(receipt.key, receipt.revision)],
+                "success": [{"request_txn": transaction}],
+                "failure": [{"request_range": {"key": receipt.key}}],
+            }
+            response = await self._call_with_retries("kv/txn", request, _TransactionResponse)
+            if response.succeeded:
+                receipt.revision = response.header.revision
+                return response.responses[0].response_txn.succeeded
+            stored = response.responses[0].response_range.kvs
+            receipt.revision = stored[0].mod_revision if stored else ABSENT
+            if stored and (outcome := _decode_value(stored[0])).startswith(token):
+                return outcome == outcomes[True]
+            # An earlier process or a commit that timed out wrote the receipt. No attempt of this one applied.
+
+    async def _call_with_retries(self, method: str, request: dict[str, Any], response_type: type[T]) -> T:
+        attempt_seconds = FIRST_ATTEMPT_TIMEOUT_SECONDS
+        while True:
+            incarnation = self._get_incarnation()
+            try:
+                response = await self._gateway.call(method, request, response_type, attempt_seconds)
+            except MessageTooLargeError:
+                raise
+            except UnavailableError as error:
+                logger.debug("retrying: %s", error)
+                if isinstance(error.__cause__, TimeoutError):
+                    attempt_seconds *= 1.5  # A slow disk must not fail every attempt.
+                else:
+                    await asyncio.sleep(0.05)
+            else:
+                # A later process may be a cluster's only voter, whose commits are on one disk.
+                if self._get_incarnation() == incarnation:
+                    return response
+
+
+async def _iterate_range(
+    read_page: Callable[[dict[str, Any]], Awaitable[_RangeResponse]],
+    start: bytes,
+    end: bytes,
+    is_snapshot: bool,
+) -> AsyncIterator[tuple[bytes, bytes, int]]:
+    """Yield each key with its verified value and its revision, from this member's copy.
+
+    With is_snapshot, all pages are read at the first one's revision, which compaction may remove.
+    """
+    request: dict[str, Any] = {"key": start, "range_end": end, "serializable": True, "limit": _PAGE_SIZE}
+    while True:
+        try:
+            response = await read_page(request)
+        except MessageTooLargeError:
+            request["limit"] //= 2
+            if not request["limit"]:  # etcd would take 0 for "no limit".
+                raise
+            continue
+        for item in response.kvs:
+            yield item.key, _decode_value(item), item.mod_revision
+        if not response.more:
+            return
+        request["key"] = response.kvs[-1].key + b"\0"
+        if is_snapshot:
+            request.setdefault("revision", str(response.header.revision))
+
+
+@contextlib.asynccontextmanager
+async def _limit_duration() -> AsyncIterator[None]:
+    try:
+        async with asyncio.timeout(OPERATION_TIMEOUT_SECONDS):
+            yield
+    except TimeoutError as error:
+        raise UnavailableError(
+            f"no quorum of metadata replicas answered in {OPERATION_TIMEOUT_SECONDS:g} s"
+        ) from error
+
+
+def _create_comparison(key: bytes, revision: int) -> dict[str, Any]:
+    return {"key": key, "target": "MOD", "result": "EQUAL", "mod_revision": str(revision)}
+
+
+def _create_put(key: bytes, value: bytes) -> dict[str, Any]:
+    return {"request_put": {"key": key, "value": _create_value_header(key, value) + value}}
+
+
+def _create_value_header(key: bytes, value: bytes) -> bytes:
+    return bytes([FORMAT_VERSION]) + zlib.crc32(value, zlib.crc32(key)).to_bytes(4, "little")
+
+
+def _decode_value(item: _KeyValue) -> bytes:
+    header, value = item.value[:_VALUE_HEADER_BYTES], item.value[_VALUE_HEADER_BYTES:]
+    if header != (expected := _create_value_header(item.key, value)):
+        raise CorruptRecordError(f"record {item.key!r} has header {header.hex()}, expected {expected.hex()}")
+    return value

@@ -1,0 +1,346 @@
+"""Runs one etcd member: carries out the start gate's decisions, and answers the other supervisors."""
+
+import asyncio
+import contextlib
+import functools
+import logging
+import random
+import secrets
+import time
+from collections.abc import Awaitable, Callable
+
+from pinch.common.errors import PinchError, UnavailableError
+from pinch.common.transport.retries import draw_backoff_seconds
+from pinch.common.transport.tasks import repeat_forever
+from pinch.server.metadata.store.directory import MemberDirectory
+from pinch.server.metadata.store.gate import Join, MemberReport, Recover, Wait, decide_action
+from pinch.server.metadata.store.gateway import EtcdGateway, Member
+from pinch.server.metadata.store.interface import StoreState
+from pinch.server.metadata.store.peers import (
+    AddLearner,
+    CommitBarrier,
+    GetReport,
+    PeerClient,
+    PeerRequest,
+    PromoteLearner,
+)
+from pinch.server.metadata.store.process import EtcdExitedError, EtcdProcess, StartMode
+from pinch.server.metadata.store.quota import CHECK_INTERVAL_SECONDS, reclaim_space
+from pinch.server.metadata.store.records import CorruptRecordError, RecordClient
+from pinch.server.metadata.store.settings import JoinHook, MemberSettings
+from pinch.server.metadata.store.wal import EMPTY_POSITION, LogTail
+
+POLL_SECONDS = 0.025
+MONITOR_SECONDS = 0.2
+QUIET_RETRY_COUNT = 7
+STEP_TIMEOUT_SECONDS = 300.0
+SCRUB_INTERVAL_SECONDS = 600.0
+CRASHES_BEFORE_QUARANTINE = 2
+
+logger = logging.getLogger(__name__)
+
+
+class Supervisor:
+    def __init__(
+        self,
+        settings: MemberSettings,
+        directory: MemberDirectory,
+        peers: PeerClient,
+        before_join: JoinHook | None,
+        may_bootstrap: bool,
+    ) -> None:
+        self.gateway = EtcdGateway(directory.socket_path)
+        self.records = RecordClient(self.gateway, settings.name, self._get_serving_incarnation)
+        self.state = StoreState("waiting")
+        self.corruption: CorruptRecordError | None = None
+        """Set this to make the member replace its copy."""
+        self._settings = settings
+        self._directory = directory
+        self._peers = peers
+        self._before_join = before_join
+        self._may_bootstrap = may_bootstrap
+        self._incarnation = secrets.token_hex(8)
+        self._is_stopped = True
+        self._is_voter = False
+        self._tail_task: asyncio.Task[LogTail | None] | None = None
+        self._membership_lock = asyncio.Lock()
+        self._crash_count = 0
+
+    async def run(self) -> None:
+        """Keep the member in the cluster until cancelled."""
+        retry_count = 0
+        while True:
+            try:
+                await self._run_member()
+            except Exception as error:
+                is_expected = isinstance(error, PinchError | OSError)
+                # Members that start together compete to join, and the loser retries.
+                is_lost_race = (
+                    type(error) is UnavailableError
+                    and self.state.phase != "serving"
+                    and retry_count < QUIET_RETRY_COUNT
+                )
+                level = logging.DEBUG if is_lost_race else logging.WARNING
+                logger.log(level, "%s: %s", self._settings.name, error, exc_info=not is_expected)
+                if self.state.phase == "serving":
+                    retry_count = 0
+                self.state = StoreState("waiting", detail=str(error))
+            await asyncio.sleep(draw_backoff_seconds(POLL_SECONDS, retry_count))
+            retry_count += 1
+
+    async def handle_request(self, request: PeerRequest) -> object:
+        if isinstance(request, GetReport):
+            if request.reserve_term:
+                with contextlib.suppress(OSError):  # The report shows that the reservation failed.
+                    await self._directory.reserve_term(request.reserve_term)
+            return await self._create_report()
+        async with self._membership_lock:  # Raft drops a change, with no error, while another is pending.
+            if request.incarnation != self._incarnation:
+                raise UnavailableError("etcd has restarted since the join began")
+            if isinstance(request, CommitBarrier):
+                return await self.records.commit_barrier()
+            return await self._change_membership(request)
+
+    async def _change_membership(self, request: AddLearner | PromoteLearner) -> list[Member] | None:
+        if isinstance(request, AddLearner):
+            if request.name not in self._settings.peer_names:
+                raise UnavailableError(f"{request.name!r} is not one of {self._settings.peer_names}")
+            if request.previous_id is not None:
+                await self.gateway.remove_member(request.previous_id)
+            return await self.gateway.add_learner(self._settings.get_peer_url(request.name))
+        members = await self.gateway.list_members()
+        if not any(member.id == request.member_id and not member.is_learner for member in members):
+            await self.gateway.promote_learner(request.member_id)
+        return None
+
+    def _get_serving_incarnation(self) -> str:
+        if self.state.phase != "serving" or not self._is_voter:
+            raise UnavailableError(
+                f"metadata replica {self._settings.name} is not serving: {self.state.detail or 'starting'}"
+            )
+        return self._incarnation
+
+    async def _create_report(self) -> MemberReport:
+        name, incarnation = self._settings.name, self._incarnation
+        if not self._is_stopped:
+            members = []
+            with contextlib.suppress(UnavailableError):
+                if self._is_voter and (await self.gateway.get_status()).leader:
+                    members = await self.gateway.list_members()
+            return MemberReport(name, incarnation, is_stopped=False, members=members)
+        if self._tail_task is None or not self._tail_task.done():
+            return MemberReport(name, incarnation, is_stopped=True)
+        try:
+            tail = self._tail_task.result()
+        except OSError as error:
+            self._tail_task = None
+            raise UnavailableError(f"cannot read etcd's log: {error}") from error
+        return MemberReport(
+            name,
+            incarnation,
+            is_stopped=True,
+            position=tail.position if tail else EMPTY_POSITION,
+            highest_term=max(self._directory.reserved_term, tail.highest_term if tail else 0),
+            may_bootstrap=self._may_bootstrap,
+        )
+
+    async def _run_member(self) -> None:
+        """Pass the gate, then run etcd until it fails."""
+        await self._wait_for_gate()
+        if self._before_join is not None:
+            self.state = StoreState("joining", detail="catching up on manifest pages")
+            await self._before_join()
+        action, reports = await self._wait_for_gate()
+        self._set_stopped(False)
+        try:
+            if isinstance(action, Join):
+                await self._join_cluster(random.choice(action.sponsors))
+            else:
+                await self._recover_cluster(action.term, reports)
+        finally:
+            self._set_stopped(True)
+
+    def _set_stopped(self, is_stopped: bool) -> None:
+        self._is_stopped, self._incarnation = is_stopped, secrets.token_hex(8)
+        self._is_voter, self._tail_task, self.corruption = False, None, None
+
+    async def _wait_for_gate(self) -> tuple[Join | Recover, list[MemberReport]]:
+        start = time.monotonic()
+        while True:
+            reports = await self._peers.collect_reports()
+            action = decide_action(await self._create_report(), reports, self._settings)
+            if not isinstance(action, Wait):
+                return action, reports
+            self.state = StoreState("waiting", detail=action.reason)
+            if self._tail_task is None:  # A plain restart never reads the log.
+                self._tail_task = asyncio.create_task(self._directory.read_log_tail())
+            await asyncio.sleep(POLL_SECONDS if time.monotonic() - start < 5 else MONITOR_SECONDS)
+
+    async def _join_cluster(self, sponsor: MemberReport) -> None:
+        """Replace this member with a learner that has a new ID and a new copy, and then promote it."""
+        self.state = StoreState("joining", detail=f"catching up from {sponsor.name} as a learner")
+        name, own_url = self._settings.name, self._settings.get_peer_url(self._settings.name)
+        previous_id = next((member.id for member in sponsor.members if own_url in member.peer_urls), None)
+        request = AddLearner(sponsor.incarnation, name, previous_id)
+        members = await self._peers.send_request(sponsor.name, request, list[Member])
+        member_id = next(member.id for member in members if own_url in member.peer_urls)
+        urls = {url for member in members for url in member.peer_urls}
+        names = [name for name in self._settings.peer_addresses if self._settings.get_peer_url(name) in urls]
+        copy = await self._directory.allocate_copy()
+
+        async def check_sponsor() -> None:
+            report = await self._peers.send_request(sponsor.name, GetReport(), MemberReport)
+            if report.incarnation != sponsor.incarnation or not report.members:
+                raise UnavailableError(f"{sponsor.name} lost its quorum during the join")
+
+        async def has_started_or_received_snapshot() -> bool:
+            return process.has_snapshot() or await self._is_answering()
+
+        async def has_applied(index: int) -> bool:
+            status = await self.gateway.get_status()
+            return status.header.member_id == member_id and status.applied_index >= index
+
+        async def promote_learner() -> bool:
+            request = PromoteLearner(sponsor.incarnation, member_id)
+            await self._peers.send_request(sponsor.name, request, type(None))
+            return not (await self.gateway.get_status()).is_learner
+
+        async with EtcdProcess(self._settings, self._directory, copy, "join", names) as process:
+            await _wait_until(process, has_started_or_received_snapshot, check_sponsor)
+            if not await self._is_answering():
+                # etcd opens its gateway when it applies a log entry that announces its start. If the
+                # snapshot included that entry, it sends another only after 6 s, or after a restart.
+                await process.restart()
+            # etcd applies a batch of entries while it syncs them, so the second barrier shows that the
+            # first is durable. Until then the previous copy may be one of only two that hold a write.
+            for _ in range(2):
+                barrier = CommitBarrier(sponsor.incarnation)
+                index = await self._peers.send_request(sponsor.name, barrier, int)
+                await _wait_until(process, functools.partial(has_applied, index), check_sponsor)
+            await self.records.verify_records()
+            await self._directory.adopt_copy(copy)
+            await _wait_until(process, promote_learner, check_sponsor)
+            self._is_voter = True
+            await self._serve(process)
+
+    async def _recover_cluster(self, term: int, reports: list[MemberReport]) -> None:
+        """Start a cluster with this member as its only voter, and serve once a second has joined."""
+        self.state = StoreState("joining", detail="starting the cluster from this member's log")
+        # This member already reports that it is not stopped, so no peer can pass the gate from now on.
+        # Unchanged incarnations show that none passed it since the reports that the decision used.
+        await self._directory.reserve_term(term)
+        confirmations = await self._peers.collect_reports(reserve_term=term)
+        if [report.incarnation for report in confirmations] != [report.incarnation for report in reports]:
+            raise UnavailableError("a peer changed state during the recovery")
+        if all(report.highest_term < term for report in confirmations):
+            raise UnavailableError(f"neither peer could write term {term} to its disk")
+
+        tail = await self._directory.read_log_tail()
+        mode: StartMode
+        if tail is None:
+            copy, mode = await self._directory.allocate_copy(), "create"
+        else:
+            await self._directory.seal_log(tail, term)
+            copy, mode = tail.etcd_directory, "recover"
+        try:
+            async with EtcdProcess(self._settings, self._directory, copy, mode) as process:
+                await _wait_until(process, self._is_only_voter)
+                await self.records.verify_records()
+                if all(report.position == EMPTY_POSITION for report in reports):
+                    for key, new_key in self._settings.recovery_renames.items():
+                        await self.records.rename_record(key, new_key)
+                await self._directory.adopt_copy(copy)
+                self._is_voter, self._crash_count = True, 0
+                self.state = StoreState("joining", detail="waiting for a second member to catch up")
+                await _wait_until(process, self._has_second_voter)
+                await self._serve(process)
+        except (EtcdExitedError, CorruptRecordError) as error:
+            # If a peer has no data either, this copy may be the only one that holds a write.
+            is_replaceable = all(report.position != EMPTY_POSITION for report in reports)
+            if is_replaceable and not self._is_voter and await self._is_caused_by_copy(error):
+                await self._directory.quarantine_copy(copy)
+            raise
+
+    async def _is_caused_by_copy(self, error: EtcdExitedError | CorruptRecordError) -> bool:
+        """Tell a corrupt copy from a port in use or a full disk, by starting etcd on an empty one."""
+        if isinstance(error, CorruptRecordError):
+            return True
+        self._crash_count += not error.was_killed
+        if self._crash_count < CRASHES_BEFORE_QUARANTINE:
+            return False
+        self._crash_count = 0
+        empty_copy = await self._directory.allocate_copy()
+        async with EtcdProcess(self._settings, self._directory, empty_copy, "create") as process:
+            await _wait_until(process, self._is_only_voter)
+        return True
+
+    async def _serve(self, process: EtcdProcess) -> None:
+        """Serve until etcd exits, a record is corrupt, or both peers wait for this member to stop."""
+        self.state, self._may_bootstrap = StoreState("serving"), False
+        scrub_task = asyncio.create_task(self._scrub_records())
+        quota_task = asyncio.create_task(
+            repeat_forever(functools.partial(reclaim_space, self.gateway), CHECK_INTERVAL_SECONDS)
+        )
+        try:
+            await self._directory.delete_other_copies()
+            while self.corruption is None:
+                process.check_running()
+                leader_id = own_id = 0
+                with contextlib.suppress(UnavailableError):
+                    status = await self.gateway.get_status()
+                    leader_id, own_id = status.leader, status.header.member_id
+                if leader_id:
+                    self.state = StoreState("serving", is_leader=leader_id == own_id)
+                else:
+                    self.state = StoreState("serving", detail="no leader")
+                    reports = await self._peers.collect_reports()
+                    if sum(report.is_stopped for report in reports) == len(self._settings.peer_names):
+                        raise UnavailableError("both peers have stopped; stopping etcd for the recovery")
+                await asyncio.sleep(MONITOR_SECONDS)
+            raise self.corruption
+        finally:
+            scrub_task.cancel()
+            quota_task.cancel()
+
+    async def _scrub_records(self) -> None:
+        while True:
+            await asyncio.sleep(SCRUB_INTERVAL_SECONDS)
+            try:
+                await self.records.verify_records()
+            except CorruptRecordError as error:
+                self.corruption = error
+            except UnavailableError as error:
+                logger.warning("%s: scrub failed: %s", self._settings.name, error)
+
+    async def _is_answering(self) -> bool:
+        with contextlib.suppress(UnavailableError):
+            await self.gateway.get_status(timeout_seconds=0.2)
+            return True
+        return False
+
+    async def _count_voters(self) -> int:
+        return sum(not member.is_learner for member in await self.gateway.list_members())
+
+    async def _is_only_voter(self) -> bool:
+        return bool((await self.gateway.get_status()).leader) and await self._count_voters() == 1
+
+    async def _has_second_voter(self) -> bool:
+        return await self._count_voters() > 1
+
+
+async def _wait_until(
+    process: EtcdProcess,
+    condition: Callable[[], Awaitable[bool]],
+    check: Callable[[], Awaitable[None]] | None = None,
+) -> None:
+    """Poll condition, ignoring its UnavailableErrors, until it holds, etcd exits, or check raises."""
+    deadline = time.monotonic() + STEP_TIMEOUT_SECONDS
+    while time.monotonic() < deadline:
+        with contextlib.suppress(UnavailableError):
+            if await condition():
+                return
+        process.check_running()
+        if check is not None:
+            await check()
+        await asyncio.sleep(POLL_SECONDS)
+    raise UnavailableError(f"etcd did not catch up or find a second member in {STEP_TIMEOUT_SECONDS:g} s")

@@ -1,0 +1,194 @@
+"""Creates, lists and revokes tokens. journal/revocation.md has the design.
+
+A replica accepts a token only under a lease on its copy of the revocations, and a revocation is
+acknowledged only after every lease that precedes it has ended.
+"""
+
+import asyncio
+import logging
+import re
+import time
+
+import msgspec
+from aiohttp import web
+from blake3 import blake3
+
+from pinch.common.errors import AuthorizationError, NotFoundError, UsageError
+from pinch.common.transport.revocations import (
+    RevocationRequest,
+    RevocationResult,
+    RevocationUpdate,
+    TokenStatus,
+)
+from pinch.common.transport.server import create_response, get_claims, read_message, require_role
+from pinch.common.transport.tasks import CoalescedCall, repeat_forever
+from pinch.common.transport.tokens import (
+    TOKEN_ID_BYTES,
+    Claims,
+    Revocations,
+    TokenSigner,
+    TokenVerifier,
+    create_token_id,
+    get_user_key,
+)
+from pinch.model.messages import TokenRequest
+from pinch.server.metadata.catalog import Catalog, decode_record
+from pinch.server.metadata.store.interface import ABSENT, KeyValueStore
+from pinch.server.node.settings import NodeSettings
+
+LEASE_SECONDS = 2
+CLOCK_RATE_MARGIN = 1.05
+TOKEN_PREFIX = "tokens/"
+REVOCATION_PREFIX = "revocations/"
+REVOCATION_REVISION_KEY = "revocation-revision"  # Rewritten with every revocation.
+# Replicas call these on each other in order to form a quorum, so they cannot wait for one.
+_LEASE_EXEMPT_PATHS = ("/v1/replica/", "/v1/store/", "/v1/chunks/", "/v1/inventory")
+
+logger = logging.getLogger(__name__)
+
+
+def encode_revocations(revocations: Revocations) -> dict[str, bytes]:
+    return {REVOCATION_PREFIX + key: msgspec.msgpack.encode(at) for key, at in revocations.items()}
+
+
+async def wait_for_lease_expiry() -> None:
+    """Return once no replica accepts a token whose revocation was committed before this call."""
+    await asyncio.sleep(LEASE_SECONDS * CLOCK_RATE_MARGIN)
+
+
+class TokenEndpoints:
+    def __init__(
+        self,
+        settings: NodeSettings,
+        store: KeyValueStore,
+        catalog: Catalog,
+        signer: TokenSigner,
+        verifier: TokenVerifier,
+    ) -> None:
+        self._replica_names = {replica.name for replica in settings.replicas}
+        # A rotation of the keys invalidates all tokens, so it starts a new list.
+        self._token_prefix = TOKEN_PREFIX + (f"{settings.public_key}/" if settings.first_public_key else "")
+        self._store = store
+        self._catalog = catalog
+        self._signer = signer
+        self._verifier = verifier
+        self._renew_lease = CoalescedCall(self._load_revocations)
+        self._lease_deadline = 0.0
+        self._revision = -1
+        self._digest = ""
+
+    def get_routes(self) -> list[web.RouteDef]:
+        return [
+            *require_role(
+                "admin",
+                web.post("/v1/tokens", self._create_token),
+                web.get("/v1/tokens", self._list_tokens),
+                web.post("/v1/revocations", self._revoke_tokens),
+            ),
+            *require_role("node", web.get("/v1/revocations", self._get_revocations)),
+        ]
+
+    def require_lease(self, route: web.RouteDef) -> web.RouteDef:
+        """Capabilities need no lease, so that running jobs need no quorum."""
+
+        async def handle_request(request: web.Request) -> web.StreamResponse:
+            if time.monotonic() > self._lease_deadline and get_claims(request).dataset_id is None:
+                await self._renew_lease()
+                get_claims(request)
+            return await route.handler(request)
+
+        if route.path.startswith(_LEASE_EXEMPT_PATHS):
+            return route
+        return web.route(route.method, route.path, handle_request, **route.kwargs)
+
+    async def run(self) -> None:
+        await repeat_forever(self._renew_lease, LEASE_SECONDS / 2)
+
+    async def _load_revocations(self) -> None:
+        started_at = time.monotonic()
+        record = await self._store.get(REVOCATION_REVISION_KEY)
+        if (revision := record.revision if record else ABSENT) != self._revision:
+            self._verifier.add_revocations(
+                {
+                    item.key.removeprefix(REVOCATION_PREFIX): decode_record(item, int)
+                    for item in await self._store.get_range(REVOCATION_PREFIX)
+                }
+            )
+            encoded = msgspec.msgpack.encode(self._verifier.revocations, order="sorted")
+            self._revision, self._digest = revision, blake3(encoded).hexdigest(16)
+        self._lease_deadline = started_at + LEASE_SECONDS
+
+    async def _get_revocations(self, request: web.Request) -> web.Response:
+        is_known = request.query.get("base") == self._digest
+        return create_response(RevocationUpdate(self._digest, {} if is_known else self._verifier.revocations))
+
+    async def _create_token(self, request: web.Request) -> web.Response:
+        """A retry that has the same `id` gets the same token."""
+        message = await read_message(request, TokenRequest)
+        token_id = request.query.get("id") or create_token_id()
+        if not re.fullmatch(f"[0-9a-f]{{{2 * TOKEN_ID_BYTES}}}", token_id):
+            raise UsageError(f"id must have {2 * TOKEN_ID_BYTES} hexadecimal digits")
+        if message.role not in ("read", "publish") and message.dataset_names is not None:
+            raise UsageError(f"a token with the role {message.role!r} cannot be limited to datasets")
+        if message.subject in self._replica_names or not message.subject.isprintable():
+            raise UsageError(f"the user {message.subject!r} is unprintable, or names a metadata replica")
+        now = int(time.time())
+        claims = Claims(
+            message.role,
+            message.dataset_names,
+            subject=message.subject,
+            expires_at=message.lifetime_seconds and now + message.lifetime_seconds,
+            token_id=token_id,
+            issued_at=max(now, self._verifier.revocations.get(get_user_key(message.subject), 0) + 1),
+        )
+        key = self._token_prefix + token_id
+        if await self._store.commit({key: ABSENT}, {key: msgspec.msgpack.encode(claims)}):
+            details = {"token_id": token_id, "role": claims.role, "user": claims.subject}
+            logger.info("created a token", extra={**details, "requester": get_claims(request).subject})
+        elif record := await self._store.get(key):
+            claims = decode_record(record, Claims)
+        return create_response(self._signer.sign_claims(claims))
+
+    async def _load_tokens(self) -> dict[str, Claims]:
+        records = await self._store.get_range(self._token_prefix)
+        tokens = (decode_record(record, Claims) for record in records)
+        return {claims.token_id: claims for claims in tokens}
+
+    async def _list_tokens(self, request: web.Request) -> web.Response:
+        tokens = (await self._load_tokens()).values()
+        revocations = self._verifier.revocations
+        return create_response([TokenStatus(claims, claims.is_revoked(revocations)) for claims in tokens])
+
+    async def _revoke_tokens(self, request: web.Request) -> web.Response:
+        message = await read_message(request, RevocationRequest)
+        requester = get_claims(request)
+        listed = await self._load_tokens()
+        if unknown_ids := set(message.token_ids) - listed.keys():
+            raise NotFoundError(f"no token has the ID {min(unknown_ids)[:32]!r}: see `pinch token list`")
+        try:
+            presented = [self._verifier.decode_token(token) for token in message.tokens]
+        except AuthorizationError:
+            raise UsageError("the token to revoke was not issued by this cluster") from None
+        revocations = {}
+        now = int(time.time())
+        for subject in message.subjects:
+            # Another replica's clock may be ahead.
+            issue_times = (claims.issued_at for claims in listed.values() if claims.subject == subject)
+            key = get_user_key(subject)
+            revocations[key] = max(now, self._verifier.revocations.get(key, 0), *issue_times)
+        revocations |= dict.fromkeys([*message.token_ids, *(claims.token_id for claims in presented)], now)
+        if requester.is_revoked(revocations):
+            raise UsageError("this would revoke the token in use: create another admin token, and use that")
+        if names := self._replica_names & {*message.subjects, *(claims.subject for claims in presented)}:
+            raise UsageError(f"{min(names)} is a metadata replica, which holds the signing key")
+        members = (await self._catalog.read_placement()).member_indexes
+        if names := members.keys() & {claims.subject for claims in presented if claims.role == "node"}:
+            raise UsageError(f"{min(names)} is a storage node of the cluster: remove it first")
+        await self._store.commit(puts={**encode_revocations(revocations), REVOCATION_REVISION_KEY: b""})
+        logger.info("revoked tokens", extra={"revoked": list(revocations), "requester": requester.subject})
+        await wait_for_lease_expiry()
+        selected = (claims for claims in (*listed.values(), *presented) if claims.is_revoked(revocations))
+        unlisted_subjects = set(message.subjects) - {claims.subject for claims in listed.values()}
+        return create_response(
+            RevocationResult(sorted({claims.token_id for claims in selected}), sorted(unlisted_subjects))
+        )

@@ -1,0 +1,81 @@
+"""A node's configuration directory: node.toml and its certificate files."""
+
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+
+from pinch.common.config import ClientConfig
+from pinch.common.errors import UsageError
+from pinch.model.ownership import Address, Name
+
+SETTINGS_FILE_NAME = "node.toml"
+
+NodeRole = Literal["storage", "metadata"]
+Positive = Annotated[float, msgspec.Meta(gt=0)]
+HexKey = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{64}$")]
+
+
+class Tuning(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    """docs/operations.md describes each setting."""
+
+    failure_timeout_seconds: Positive = 10
+    repair_bytes_per_second: Positive = 24 << 20
+    reconcile_interval_seconds: Positive = 3600
+    revocation_interval_seconds: Positive = 10
+    scrub_bytes_per_second: Positive = 16 << 20
+    scrub_interval_seconds: Positive = 86400
+    trace_retention_bytes: Positive = 8 << 30
+    trace_retention_seconds: Positive = 180 * 86400
+
+
+class Replica(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
+    name: Name
+    address: Address
+    etcd_address: Address | None = None  # None for the single embedded replica.
+
+
+class NodeSettings(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True, forbid_unknown_fields=True):
+    format_version: Literal[1]
+    name: Name
+    role: NodeRole
+    address: Address
+    listen_address: Address | None = None  # By default `address`.
+    public_key: HexKey  # Verifies tokens.
+    first_public_key: HexKey | None = None  # Set once the keys have been rotated.
+    signing_key: HexKey | None = None  # Metadata replicas only.
+    token: str
+    replicas: list[Replica]
+    tuning: Tuning = Tuning()
+    directory: str = ""  # Set on loading.
+
+    @property
+    def cluster_id(self) -> str:
+        return self.first_public_key or self.public_key
+
+    @property
+    def ca_certificate_file(self) -> Path:
+        return Path(self.directory, "ca.pem")
+
+    @property
+    def certificate_file(self) -> Path:
+        return Path(self.directory, "certificate.pem")
+
+    @property
+    def key_file(self) -> Path:
+        return Path(self.directory, "key.pem")
+
+    def create_client_config(self) -> ClientConfig:
+        addresses = [replica.address for replica in self.replicas]
+        return ClientConfig(addresses, self.token, self.ca_certificate_file.read_text())
+
+
+def load_node_settings(directory: Path, role: NodeRole | None = None) -> NodeSettings:
+    path = directory / SETTINGS_FILE_NAME
+    try:
+        settings = msgspec.toml.decode(path.read_bytes(), type=NodeSettings)
+    except (OSError, ValueError) as error:
+        raise UsageError(f"cannot read the node configuration {path}: {error}") from None
+    if role not in (None, settings.role):
+        raise UsageError(f"{path} configures a {settings.role} node: use `pinch {settings.role} serve`")
+    return msgspec.structs.replace(settings, directory=str(directory.resolve()))

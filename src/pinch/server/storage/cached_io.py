@@ -1,0 +1,58 @@
+"""File operations that succeed from the kernel's caches or raise BlockingIOError, without disk I/O."""
+
+import ctypes
+import errno
+import os
+from pathlib import Path
+
+from pinch.common.system.linux import RWF_NOWAIT
+from pinch.common.system.synchronizer import get_filesystem_type
+
+_SYS_OPENAT2 = 437  # The same on every architecture that Python supports, except MIPS.
+_AT_FDCWD = -100
+_RESOLVE_CACHED = 0x20
+_OPEN_HOW = (ctypes.c_uint64 * 3)(os.O_RDONLY | os.O_CLOEXEC, 0, _RESOLVE_CACHED)
+
+_syscall = ctypes.CDLL(None).syscall
+_syscall.argtypes = (ctypes.c_long, ctypes.c_long, ctypes.c_char_p, ctypes.c_void_p, ctypes.c_size_t)
+
+
+class CachedIO:
+    def __init__(self, directory: Path) -> None:
+        # tmpfs has no disk to wait for, and rejects RWF_NOWAIT.
+        self._read_flags = 0 if get_filesystem_type(directory) == "tmpfs" else RWF_NOWAIT
+
+    def open_file(self, path: str) -> int:
+        """Any failure, such as a kernel before Linux 5.12, is left for a blocking `open` to classify."""
+        descriptor: int = _syscall(_SYS_OPENAT2, _AT_FDCWD, os.fsencode(path), _OPEN_HOW, 24)
+        if descriptor < 0:
+            raise BlockingIOError
+        return descriptor
+
+    def read_into(self, descriptor: int, buffer: memoryview, offset: int) -> None:
+        try:
+            if os.preadv(descriptor, (buffer,), offset, self._read_flags) == len(buffer):
+                return
+        except NotImplementedError:  # conda's builds of Python take no flags.
+            pass
+        except OSError as error:
+            if error.errno != errno.EOPNOTSUPP:
+                raise
+        raise BlockingIOError
+
+    def read_ahead(self, descriptor: int, offset: int, length: int) -> None:
+        """Submitting disk reads can block, so it is left to the thread."""
+
+
+class BlockingIO:
+    """The same operations, for a thread."""
+
+    def open_file(self, path: str) -> int:
+        return os.open(path, os.O_RDONLY)
+
+    def read_into(self, descriptor: int, buffer: memoryview, offset: int) -> None:
+        if os.preadv(descriptor, (buffer,), offset) != len(buffer):
+            raise OSError(errno.EIO, "the file is truncated")
+
+    def read_ahead(self, descriptor: int, offset: int, length: int) -> None:
+        os.posix_fadvise(descriptor, offset, length, os.POSIX_FADV_WILLNEED)

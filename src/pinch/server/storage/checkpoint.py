@@ -1,0 +1,61 @@
+"""The latest placement and the revocations that a node knows, saved in its data directory.
+
+The revocations apply after a restart without metadata replicas. The placement serves only a restore.
+"""
+
+import asyncio
+import logging
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from pinch.common.errors import FormatError
+from pinch.common.system.files import read_checked_file, write_checked_file
+from pinch.common.transport.tasks import repeat_forever
+from pinch.common.transport.tokens import Revocations, TokenVerifier
+from pinch.model.ownership import Placement
+from pinch.server.storage.epoch import EpochFence
+
+SAVE_INTERVAL_SECONDS = 1
+
+logger = logging.getLogger(__name__)
+
+
+class Checkpoint(msgspec.Struct, frozen=True):
+    placement: Placement
+    revocations: Revocations
+    format_version: Literal[1] = 1
+
+
+class CheckpointFile:
+    def __init__(self, data_directory: Path, fence: EpochFence, verifier: TokenVerifier) -> None:
+        """Add the saved revocations to `verifier`."""
+        self._path = data_directory / "checkpoint.bin"
+        self._fence = fence
+        self._verifier = verifier
+        self._saved = Checkpoint(Placement(), {})
+        try:
+            self._saved = read_checked_file(self._path, Checkpoint)
+        except FileNotFoundError:
+            pass
+        except (OSError, FormatError) as error:
+            logger.warning("the checkpoint will be replaced: %s", error)
+        verifier.add_revocations(self._saved.revocations)
+        self._saved = self.get_checkpoint()
+
+    def get_checkpoint(self) -> Checkpoint:
+        placement = max(self._saved.placement, self._fence.placement, key=lambda item: item.epoch)
+        return Checkpoint(placement, self._verifier.revocations)
+
+    async def run(self) -> None:
+        await repeat_forever(self._save_changes, SAVE_INTERVAL_SECONDS)
+
+    async def _save_changes(self) -> None:
+        checkpoint = self.get_checkpoint()
+        if (
+            checkpoint.placement is not self._saved.placement
+            or checkpoint.revocations is not self._saved.revocations
+        ):
+            await asyncio.to_thread(write_checked_file, self._path, checkpoint)
+            self._saved = checkpoint

@@ -1,0 +1,106 @@
+"""The client of the chunk endpoints."""
+
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+
+from pinch.common.transport.client import REQUEST_TIMEOUT_SECONDS, HttpClient, MetadataClient, decode_message
+from pinch.model.digest import ChunkReference
+from pinch.model.messages import (
+    MAX_BATCH_BYTES,
+    MAX_BATCH_CHUNK_COUNT,
+    MAX_REFERENCE_COUNT,
+    Chunk,
+    Inventory,
+    InventoryRequest,
+    VerificationResult,
+)
+from pinch.model.ownership import Placement
+
+
+def split_into_batches(
+    references: Iterable[ChunkReference], max_bytes: int = MAX_BATCH_BYTES
+) -> Iterator[list[ChunkReference]]:
+    batch: list[ChunkReference] = []
+    size = 0
+    for reference in references:
+        if batch and (size + reference.size > max_bytes or len(batch) == MAX_BATCH_CHUNK_COUNT):
+            yield batch
+            batch, size = [], 0
+        batch.append(reference)
+        size += reference.size
+    if batch:
+        yield batch
+
+
+async def fetch_placement(metadata: MetadataClient) -> Placement:
+    """Return a placement that was current at some time during this call."""
+    return decode_message(await metadata.send_request("GET", "/v1/placement"), Placement)
+
+
+def group_by_owner(
+    placement: Placement, references: Iterable[ChunkReference]
+) -> dict[int, list[ChunkReference]]:
+    """Return the references that each member owns."""
+    owned: dict[int, list[ChunkReference]] = {}
+    for reference in references:
+        for index in placement.get_group(reference.digest).owners:
+            owned.setdefault(index, []).append(reference)
+    return owned
+
+
+class ChunkClient:
+    """Requests to one node. Those with an epoch raise StaleEpochError if the node has a later one."""
+
+    def __init__(self, http: HttpClient, address: str) -> None:
+        self._http = http
+        self._address = address
+
+    async def confirm_chunks(
+        self, dataset_id: str, references: Sequence[ChunkReference], epoch: int
+    ) -> list[ChunkReference]:
+        """Return the references that the node lacks. It holds all the others durably."""
+        missing = []
+        for start in range(0, len(references), MAX_REFERENCE_COUNT):
+            batch = references[start : start + MAX_REFERENCE_COUNT]
+            body = await self._post(f"/v1/chunks/{dataset_id}/confirm", batch, epoch)
+            missing += decode_message(body, list[ChunkReference])
+        return missing
+
+    async def write_chunks(self, dataset_id: str, chunks: Mapping[ChunkReference, Chunk], epoch: int) -> None:
+        for batch in split_into_batches(chunks):
+            await self._post(f"/v1/chunks/{dataset_id}/write", [chunks[item] for item in batch], epoch)
+
+    async def fetch_chunks(
+        self,
+        dataset_id: str,
+        batch: Sequence[ChunkReference],
+        timeout_seconds: float = REQUEST_TIMEOUT_SECONDS,
+    ) -> list[Chunk]:
+        """Return the chunks of one batch that the node holds. The caller verifies them."""
+        body = await self._post(f"/v1/chunks/{dataset_id}/fetch", batch, timeout_seconds=timeout_seconds)
+        return decode_message(body, list[Chunk])
+
+    async def verify_chunks(
+        self, dataset_id: str, batch: Sequence[ChunkReference], timeout_seconds: float
+    ) -> VerificationResult:
+        """Have the node hash its copies of one batch, and repair those that fail."""
+        body = await self._post(f"/v1/chunks/{dataset_id}/verify", batch, timeout_seconds=timeout_seconds)
+        return decode_message(body, VerificationResult)
+
+    async def delete_chunks(self, dataset_id: str, references: Sequence[ChunkReference], epoch: int) -> None:
+        # A deletion delays the node's next epoch, so each is short.
+        for start in range(0, len(references), MAX_BATCH_CHUNK_COUNT):
+            batch = references[start : start + MAX_BATCH_CHUNK_COUNT]
+            await self._post(f"/v1/chunks/{dataset_id}/delete", batch, epoch)
+
+    async def list_chunks(
+        self, selection: InventoryRequest, epoch: int = 0, timeout_seconds: float = REQUEST_TIMEOUT_SECONDS
+    ) -> Inventory:
+        """An epoch of 0 accepts any."""
+        return decode_message(await self._post("/v1/inventory", selection, epoch, timeout_seconds), Inventory)
+
+    async def _post(
+        self, path: str, message: object, epoch: int = 0, timeout_seconds: float = REQUEST_TIMEOUT_SECONDS
+    ) -> bytes:
+        return await self._http.send_request(
+            self._address, "POST", path, message, query={"epoch": epoch}, timeout_seconds=timeout_seconds
+        )

@@ -1,0 +1,39 @@
+"""Converts a node's state to Prometheus metrics. docs/monitoring.md lists them."""
+
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+from prometheus_client import Metric
+from prometheus_client.core import CounterMetricFamily as CounterFamily
+from prometheus_client.core import GaugeMetricFamily as Gauge
+
+from pinch.common.transport.tokens import TokenVerifier
+from pinch.model.messages import Heartbeat
+from pinch.server.storage.epoch import EpochFence
+from pinch.server.storage.reader import ChunkReader
+
+
+def collect_node_metrics(
+    data_directory: Path, fence: EpochFence, reader: ChunkReader, verifier: TokenVerifier
+) -> Iterator[Metric]:
+    usage = shutil.disk_usage(data_directory)
+    yield Gauge(
+        "pinch_disk_size_bytes", "Used and free space, without reserved blocks.", usage.used + usage.free
+    )
+    yield Gauge("pinch_disk_free_bytes", "Free space on the data directory's file system.", usage.free)
+    yield Gauge("pinch_placement_epoch", "The node's epoch.", fence.placement.epoch)
+    yield Gauge("pinch_revocations", "Revoked tokens and users known here.", len(verifier.revocations))
+    yield Gauge("pinch_read_waiting_responses", "Chunk reads in progress.", reader.active_response_count)
+    for name, value in msgspec.structs.asdict(reader.statistics).items():
+        suffix = name.replace("_count", "s")
+        yield CounterFamily(f"pinch_read_{suffix}", f"Chunk reads: {suffix.replace('_', ' ')}.", value)
+
+
+def collect_storage_metrics(heartbeat: Heartbeat) -> Iterator[Metric]:
+    yield Gauge("pinch_reconciled_groups", "Groups that are complete here.", len(heartbeat.reconciled_groups))
+    yield Gauge("pinch_damaged_groups", "Groups that may lack chunks here.", len(heartbeat.damaged_groups))
+    yield Gauge(
+        "pinch_quarantined_chunks", "Corrupt chunks awaiting repair.", heartbeat.quarantined_chunk_count
+    )

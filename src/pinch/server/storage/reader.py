@@ -1,0 +1,202 @@
+"""Answers block range requests from chunk files. The bytes are not rehashed: workers verify them."""
+
+import asyncio
+import contextlib
+import errno
+import os
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, TypeVar
+
+import msgspec
+
+from pinch.common.errors import PinchError, UnavailableError, UsageError
+from pinch.common.transport.tokens import TokenVerifier
+from pinch.model.chunk_request import IS_WHOLE_CHUNK, RangeRequest
+from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES, count_blocks
+from pinch.model.protocol import PADDING_DIGEST_HEX
+from pinch.model.token_bucket import TokenBucket
+from pinch.server.storage.cached_io import BlockingIO, CachedIO
+from pinch.server.storage.chunk_store import HEADER, MAGIC, ChunkStore, get_data_size, get_file_size
+from pinch.server.storage.forwarder import Forwarder
+from pinch.server.storage.hot_chunks import HotChunks
+from pinch.server.storage.remote_cache import CachedChunk, RemoteCache
+
+READ_THREAD_COUNT = 32
+MAX_READAHEAD_CALL_COUNT = 24
+MAX_ACTIVE_RESPONSES = 1024
+MAX_ACTIVE_RESPONSES_FOR_PREFETCH = 256
+MAX_ACTIVE_RESPONSES_FOR_FORWARDING = 16
+# Zeros, with which a worker opens a new connection's congestion window. A herd gets little of them.
+PADDING = CachedChunk(b"", memoryview(bytes(CHUNK_BYTES)))
+PADDING_BURST_BLOCKS = 256
+PADDING_BLOCKS_PER_SECOND = 32
+
+T = TypeVar("T")
+FileIO = CachedIO | BlockingIO
+
+
+class ReadStatistics(msgspec.Struct):
+    """Counters since the node started."""
+
+    request_count: int = 0
+    sent_bytes: int = 0
+    cached_bytes: int = 0  # The part of sent_bytes that came from copies of other nodes' hot chunks.
+    forwarded_bytes: int = 0  # The part of sent_bytes that this node fetched as a proxy.
+    redirect_count: int = 0
+    shed_request_count: int = 0
+
+
+def locate_blocks(request: RangeRequest, chunk_size: int) -> range:
+    """Return the offsets in the chunk that the request covers."""
+    if request.sharing == IS_WHOLE_CHUNK:
+        return range(chunk_size)
+    stop_block = request.first_block + request.block_count
+    if request.block_count < 1 or stop_block > count_blocks(chunk_size):
+        raise UsageError(
+            f"first={request.first_block} and count={request.block_count} are outside the "
+            f"{count_blocks(chunk_size)} blocks of chunk {request.digest_hex}"
+        )
+    return range(request.first_block * BLOCK_BYTES, min(stop_block * BLOCK_BYTES, chunk_size))
+
+
+class BlockRange:
+    """An open chunk file and the part of it that remains to be sent."""
+
+    __slots__ = ("block_table", "descriptor", "offset", "remaining_bytes")
+
+    def __init__(self, io: FileIO, path: str, request: RangeRequest) -> None:
+        self.descriptor = -1
+        self.descriptor = io.open_file(path)
+        file_size = os.fstat(self.descriptor).st_size
+        size = get_data_size(file_size)
+        if get_file_size(size) != file_size:
+            raise OSError(errno.EIO, "the chunk file has an invalid size")
+        header = memoryview(bytearray(file_size - size))
+        offsets = locate_blocks(request, size)
+        io.read_ahead(self.descriptor, len(header) + offsets.start, len(offsets))  # Beside the header's read.
+        io.read_into(self.descriptor, header, 0)
+        if HEADER.unpack_from(header) != (MAGIC, size):
+            raise OSError(errno.EIO, "the chunk file has an invalid header")
+        self.block_table = bytes(header[HEADER.size :])
+        self.offset = len(header) + offsets.start
+        self.remaining_bytes = len(offsets)
+
+    def __del__(self) -> None:
+        # A thread may still be reading when the connection closes, so the last reference closes the file.
+        if self.descriptor >= 0:
+            os.close(self.descriptor)
+
+    def read_data(self, io: FileIO, prefix: bytes, max_bytes: int) -> bytearray:
+        """Return `prefix` followed by the next max_bytes of data."""
+        size = min(self.remaining_bytes, max_bytes)
+        buffer = bytearray(len(prefix) + size)
+        buffer[: len(prefix)] = prefix
+        if size < self.remaining_bytes:
+            io.read_ahead(self.descriptor, self.offset, self.remaining_bytes)
+        io.read_into(self.descriptor, memoryview(buffer)[len(prefix) :], self.offset)
+        self.offset += size
+        self.remaining_bytes -= size
+        return buffer
+
+
+class MemoryRange(BlockRange):
+    """Blocks of a cached chunk, or of padding."""
+
+    def __init__(self, chunk: CachedChunk, request: RangeRequest) -> None:
+        self.descriptor = -1
+        self.block_table, self._data = chunk
+        offsets = locate_blocks(request, len(chunk.data))
+        self.offset, self.remaining_bytes = offsets.start, len(offsets)
+
+    def read_data(self, io: FileIO, prefix: bytes, max_bytes: int) -> bytearray:
+        size = min(self.remaining_bytes, max_bytes)
+        buffer = bytearray(prefix)
+        buffer += self._data[self.offset : self.offset + size]
+        self.offset += size
+        self.remaining_bytes -= size
+        return buffer
+
+
+class ChunkReader:
+    """The state that all connections of a node share."""
+
+    def __init__(
+        self,
+        store: ChunkStore,
+        verifier: TokenVerifier,
+        create_missing_error: Callable[[RangeRequest], PinchError],
+        hot_chunks: HotChunks | None = None,
+        remote_cache: RemoteCache | None = None,
+        forwarder: Forwarder | None = None,
+    ) -> None:
+        self.hot_chunks = hot_chunks
+        self.remote_cache = remote_cache
+        self.forwarder = forwarder
+        self.statistics = ReadStatistics()
+        self._padding_blocks = TokenBucket(PADDING_BURST_BLOCKS, PADDING_BLOCKS_PER_SECOND)
+        self.cached_io = CachedIO(store.data_directory)
+        self.blocking_io = BlockingIO()
+        self.active_response_count = 0  # Responses that are waiting for the disk or for their client.
+        self._store = store
+        self._verifier = verifier
+        self._create_missing_error = create_missing_error
+        # Separate from the default executor, so that reads never queue behind fsync.
+        self._executor = ThreadPoolExecutor(READ_THREAD_COUNT, "read")
+        self._thread_calls: set[asyncio.Future[Any]] = set()
+
+    def authorize_request(self, authorization: str, request: RangeRequest) -> None:
+        self._verifier.verify_header(authorization).require_dataset_id("read", request.dataset_id)
+
+    def request_fill(
+        self, cache: RemoteCache, authorization: str, request: RangeRequest
+    ) -> "asyncio.Task[CachedChunk | None]":
+        return cache.request_fill(request, self._verifier.verify_header(authorization).role == "node")
+
+    def admit_request(self, authorization: str, request: RangeRequest) -> None:
+        self.authorize_request(authorization, request)
+        self.statistics.request_count += 1
+
+    def admit_response(self, request: RangeRequest) -> None:
+        """Shed padding and forwarding first, then prefetch. A redirect costs less than a refusal."""
+        limit = MAX_ACTIVE_RESPONSES_FOR_PREFETCH if request.is_prefetch else MAX_ACTIVE_RESPONSES
+        if request.replica_index is not None:
+            limit = MAX_ACTIVE_RESPONSES_FOR_FORWARDING
+        if self.active_response_count >= limit or (
+            request.digest_hex == PADDING_DIGEST_HEX
+            and not self._padding_blocks.take_tokens(request.block_count, time.monotonic())
+        ):
+            self.statistics.shed_request_count += 1
+            raise UnavailableError(f"the node is busy: {self.active_response_count} responses are waiting")
+
+    def open_range(self, io: FileIO, request: RangeRequest) -> BlockRange:
+        if request.digest_hex == PADDING_DIGEST_HEX:
+            return MemoryRange(PADDING, request)
+        return BlockRange(io, self._store.get_path(request.dataset_id, request.digest_hex), request)
+
+    def read_ahead(self, request: RangeRequest) -> None:
+        """Bring a queued request's blocks into the page cache, unless that would delay a current request."""
+
+        def open_range() -> None:
+            with contextlib.suppress(OSError, PinchError):
+                self.open_range(self.blocking_io, request)
+
+        if len(self._thread_calls) < MAX_READAHEAD_CALL_COUNT:
+            self.run_in_thread(open_range)
+
+    def run_in_thread(self, function: Callable[[], T]) -> "asyncio.Future[T]":
+        future = asyncio.get_running_loop().run_in_executor(self._executor, function)
+        self._thread_calls.add(future)
+        future.add_done_callback(self._thread_calls.remove)
+        return future
+
+    def convert_error(self, request: RangeRequest, error: OSError) -> PinchError:
+        if isinstance(error, FileNotFoundError):
+            return self._create_missing_error(request)
+        if error.errno == errno.EIO:
+            # Verification quarantines the file, which starts its repair.
+            self._executor.submit(
+                self._store.read_chunk, request.dataset_id, bytes.fromhex(request.digest_hex)
+            )
+        return UnavailableError(f"cannot read chunk {request.digest_hex}: {error.strerror}")

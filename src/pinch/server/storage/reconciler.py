@@ -1,0 +1,228 @@
+"""Keeps a storage node's groups complete. journal/repair.md has the safety argument."""
+
+import asyncio
+import time
+
+from pinch.common.errors import NotFoundError, PinchError, UnavailableError
+from pinch.common.transport.client import HttpClient
+from pinch.common.transport.server import convert_disk_error
+from pinch.common.transport.status import StaleEpochError
+from pinch.common.transport.tasks import (
+    FailureLog,
+    RateLimiter,
+    capture_error,
+    gather_all,
+    run_for_each,
+    wait_for_event,
+)
+from pinch.model.chunk_request import RangeRequest
+from pinch.model.messages import Heartbeat, Inventory, InventoryRequest
+from pinch.model.ownership import Placement
+from pinch.model.placement import get_group_index
+from pinch.server.node.settings import NodeSettings
+from pinch.server.storage.chunk_store import ChunkStore
+from pinch.server.storage.client import ChunkClient
+from pinch.server.storage.epoch import EpochFence
+from pinch.server.storage.handoff import hand_off_surplus_chunks
+from pinch.server.storage.replication import pull_missing_chunks
+
+GROUP_CONCURRENCY = 4
+RETRY_SECONDS = 0.5
+
+
+def is_union_complete(is_intact: bool, inventories: list[Inventory], silent_holder_count: int) -> bool:
+    """Decide whether this node's chunks and `inventories` include every committed chunk that survives.
+
+    Each committed chunk was acknowledged by two of the group's holders.
+    """
+    damaged_count = (not is_intact) + sum(not inventory.is_intact for inventory in inventories)
+    return (
+        silent_holder_count == 0
+        or silent_holder_count + damaged_count <= 1
+        or any(inventory.is_reconciled for inventory in inventories)
+    )
+
+
+class Reconciler:
+    """Its state is never stored, because a disk cannot reveal that it was rolled back."""
+
+    def __init__(
+        self, settings: NodeSettings, store: ChunkStore, fence: EpochFence, http: HttpClient
+    ) -> None:
+        self._reconciled_groups: dict[int, int] = {}
+        self._damaged_groups: set[int] = set()
+        self._error = ""
+        self._failures = FailureLog("reconciliation")
+        self._settings = settings
+        self._store = store
+        self._fence = fence
+        self._http = http
+        self._limiter = RateLimiter(settings.tuning.repair_bytes_per_second)
+        self._held_groups: set[int] = set()
+        self._owned_groups: dict[int, int] = {}  # Group index -> this node's value in `Group.owners`.
+        self._pending_groups: set[int] = set()
+        self._damage_count = 0
+        self._has_surplus = False
+        self._has_work = asyncio.Event()
+        self._current_pass: asyncio.Task[None] | None = None
+        loop = asyncio.get_running_loop()
+        fence.on_change = self._apply_placement
+        store.on_quarantine = lambda digest: loop.call_soon_threadsafe(self._record_damage, digest)
+        store.on_missing = lambda digest: loop.call_soon_threadsafe(
+            self._schedule_group, get_group_index(digest, len(fence.placement.groups))
+        )
+
+    def describe_group(self, selection: InventoryRequest) -> Inventory:
+        if selection.group_count != len(self._fence.placement.groups):
+            return Inventory({})
+        index = selection.group_index
+        return Inventory({}, index in self._reconciled_groups, index not in self._damaged_groups)
+
+    def create_heartbeat(self) -> Heartbeat:
+        placement = self._fence.placement
+        quarantined_groups = [
+            get_group_index(digest, len(placement.groups))
+            for digest in self._store.list_quarantined_digests()
+        ]
+        return Heartbeat(
+            self._settings.name,
+            len(placement.groups),
+            self._reconciled_groups,
+            sorted(self._damaged_groups),
+            self._store.free_bytes,
+            sum(index in self._held_groups for index in quarantined_groups),
+            self._error,
+        )
+
+    def create_missing_error(self, request: RangeRequest) -> PinchError:
+        placement = self._fence.placement
+        if request.epoch < placement.epoch:
+            return StaleEpochError(f"epoch {request.epoch} is stale; the node is at epoch {placement.epoch}")
+        index = get_group_index(bytes.fromhex(request.digest_hex), len(placement.groups))
+        if request.epoch > placement.epoch or index not in self._reconciled_groups:
+            return UnavailableError("the node lacks the chunk and has not reconciled its group")
+        self._schedule_group(index)  # The file may have been deleted from outside.
+        return NotFoundError("the node does not have the chunk")
+
+    async def run(self) -> None:
+        interval = self._settings.tuning.reconcile_interval_seconds
+        full_pass_time = time.monotonic() + interval
+        while True:
+            await wait_for_event(self._has_work, full_pass_time - time.monotonic())
+            self._has_work.clear()
+            if time.monotonic() >= full_pass_time:
+                full_pass_time = time.monotonic() + interval
+                self._pending_groups.update(self._owned_groups)
+                self._has_surplus = bool(self._fence.placement.groups)
+            self._current_pass = asyncio.create_task(self._run_pass())
+            try:
+                await asyncio.wait([self._current_pass])
+            finally:
+                self._current_pass.cancel()
+            if not self._current_pass.cancelled():
+                self._current_pass.result()
+                await asyncio.sleep(RETRY_SECONDS)
+            if self._pending_groups or self._has_surplus:
+                self._has_work.set()
+
+    def _apply_placement(self, previous: Placement) -> None:
+        placement = self._fence.placement
+        member_index = placement.member_indexes.get(self._settings.name, -1)
+        held_groups = {index for index, group in enumerate(placement.groups) if member_index in group.holders}
+        self._owned_groups = {
+            index: placement.groups[index].owners[member_index]
+            for index in held_groups
+            if member_index in placement.groups[index].owners
+        }
+        if not previous.groups:
+            self._damaged_groups = set(held_groups)
+            self._has_surplus = bool(placement.groups)
+        elif (factor := len(placement.groups) // len(previous.groups)) > 1:  # Groups were split.
+            self._damaged_groups = {index for index in held_groups if index // factor in self._damaged_groups}
+            self._reconciled_groups = {
+                index: epoch
+                for index in held_groups
+                if (epoch := self._reconciled_groups.get(index // factor))
+            }
+            self._damage_count += 1  # Discards the results of passes that use the old indexes.
+            self._has_surplus = True
+        self._has_surplus |= not self._held_groups <= held_groups
+        self._held_groups = held_groups
+        self._damaged_groups &= held_groups
+        self._reconciled_groups = dict(self._reconciled_groups.items() & self._owned_groups.items())
+        self._pending_groups &= self._owned_groups.keys()
+        self._pending_groups |= self._owned_groups.keys() - self._reconciled_groups.keys()
+        # The pass may be waiting for a node that is now dead. Its copies are on disk, so little is lost.
+        if self._current_pass is not None and placement.members != previous.members:
+            self._current_pass.cancel()
+        self._has_work.set()
+
+    def _record_damage(self, digest: bytes) -> None:
+        index = get_group_index(digest, len(self._fence.placement.groups))
+        if index in self._held_groups:
+            self._damaged_groups.add(index)
+            self._reconciled_groups.pop(index, None)
+            self._damage_count += 1
+            self._schedule_group(index)
+
+    def _schedule_group(self, index: int) -> None:
+        if index in self._owned_groups:
+            self._pending_groups.add(index)
+            self._has_work.set()
+
+    async def _run_pass(self) -> None:
+        errors: list[PinchError] = []
+
+        async def try_group(index: int) -> None:
+            try:
+                await self._reconcile_group(index)
+            except PinchError as error:
+                errors.append(error)
+            except OSError as error:
+                errors.append(convert_disk_error(self._settings.name, error))
+
+        await run_for_each(try_group, sorted(self._pending_groups), GROUP_CONCURRENCY)
+        if self._has_surplus:
+            epoch = self._fence.placement.epoch
+            try:
+                await hand_off_surplus_chunks(
+                    self._store, self._fence, self._http, self._held_groups, self._limiter
+                )
+                self._has_surplus = self._fence.placement.epoch != epoch
+            except PinchError as error:
+                errors.append(error)
+            except OSError as error:
+                errors.append(convert_disk_error(self._settings.name, error))
+        failure = next((error for error in errors if not isinstance(error, StaleEpochError)), None)
+        self._failures.record_outcome(failure)
+        self._error = str(failure or "")
+
+    async def _reconcile_group(self, index: int) -> None:
+        placement = self._fence.placement
+        if (owner_epoch := self._owned_groups.get(index)) is None:
+            return
+        damage_count = self._damage_count
+        members = [placement.members[holder] for holder in placement.groups[index].holders]
+        members = [member for member in members if member.name != self._settings.name]
+        peers = [ChunkClient(self._http, member.address) for member in members if member.is_live]
+        selection = InventoryRequest(index, len(placement.groups))
+        results = await gather_all(
+            capture_error(peer.list_chunks(selection, placement.epoch)) for peer in peers
+        )
+        inventories = {
+            peer: result for peer, result in zip(peers, results, strict=True) if isinstance(result, Inventory)
+        }
+        await pull_missing_chunks(self._store, inventories, self._limiter)
+        if self._owned_groups.get(index) != owner_epoch or self._damage_count != damage_count:
+            return
+        if index not in self._reconciled_groups and not is_union_complete(
+            index not in self._damaged_groups, list(inventories.values()), len(members) - len(inventories)
+        ):
+            dead_names = ", ".join(member.name for member in members if not member.is_live)
+            raise next(
+                (result for result in results if isinstance(result, PinchError)),
+                UnavailableError(f"waiting for {dead_names}, which may hold the only copy of a chunk"),
+            )
+        self._reconciled_groups[index] = owner_epoch
+        self._damaged_groups.discard(index)
+        self._pending_groups.discard(index)

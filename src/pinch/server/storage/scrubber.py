@@ -1,0 +1,50 @@
+"""Verifies every stored chunk at a limited rate. The store quarantines those that fail."""
+
+import asyncio
+import time
+
+import msgspec
+
+from pinch.common.system.files import write_private_file
+from pinch.common.transport.tasks import RateLimiter
+from pinch.model.digest import BLOCK_BYTES
+from pinch.model.messages import InventoryRequest
+from pinch.server.node.settings import Tuning
+from pinch.server.storage.chunk_store import ChunkStore
+
+
+class ScrubPosition(msgspec.Struct):
+    """Stored, so that a node that restarts often still finishes its passes."""
+
+    started_at: float = 0  # Unix time.
+    next_first_byte: int = 256
+    format_version: int = 1
+
+
+async def run_scrub_pass(store: ChunkStore, tuning: Tuning) -> None:
+    """Finish the interrupted pass, or wait until the next one is due and run it."""
+    path = store.data_directory / "scrub.json"
+    try:
+        position = msgspec.json.decode(await asyncio.to_thread(path.read_bytes), type=ScrubPosition)
+    except (FileNotFoundError, ValueError):
+        position = ScrubPosition()
+    if position.next_first_byte >= 256:
+        interval = tuning.scrub_interval_seconds
+        await asyncio.sleep(min(position.started_at + interval - time.time(), interval))
+        position = ScrubPosition(time.time(), 0)
+    limiter = RateLimiter(tuning.scrub_bytes_per_second)
+    saved_at = time.monotonic()
+    for first_byte in sorted(await asyncio.to_thread(store.list_first_bytes)):
+        if first_byte < position.next_first_byte:
+            continue
+        chunks = await asyncio.to_thread(store.list_chunks, InventoryRequest(first_byte, 256))
+        for dataset_id, references in chunks.items():
+            for reference in references:
+                await limiter.acquire_bytes(max(reference.size, BLOCK_BYTES))  # A small file costs a seek.
+                await asyncio.to_thread(store.read_chunk, dataset_id, reference.digest)
+        if time.monotonic() - saved_at > 10:
+            saved_at = time.monotonic()
+            position.next_first_byte = first_byte + 1
+            await asyncio.to_thread(write_private_file, path, msgspec.json.encode(position))
+    position.next_first_byte = 256
+    await asyncio.to_thread(write_private_file, path, msgspec.json.encode(position))

@@ -1,0 +1,119 @@
+"""A storage node."""
+
+import asyncio
+import logging
+import random
+from collections.abc import Awaitable, Callable
+from functools import partial
+from pathlib import Path
+
+from aiohttp import web
+
+from pinch.common.errors import UnavailableError
+from pinch.common.transport.client import MetadataClient, connect_cluster
+from pinch.common.transport.metrics import MetricSource
+from pinch.common.transport.revocations import RevocationFollower
+from pinch.common.transport.server import create_response, get_claims, get_integer_parameter
+from pinch.common.transport.tasks import gather_all, repeat_forever
+from pinch.common.transport.tokens import TokenVerifier
+from pinch.model.ownership import Placement
+from pinch.server.node.server import serve_routes
+from pinch.server.node.settings import NodeSettings
+from pinch.server.storage.checkpoint import Checkpoint, CheckpointFile
+from pinch.server.storage.chunk_store import ChunkStore
+from pinch.server.storage.endpoints import ChunkEndpoints
+from pinch.server.storage.epoch import EpochFence
+from pinch.server.storage.forwarder import Forwarder
+from pinch.server.storage.hot_chunks import HotChunks
+from pinch.server.storage.metrics import collect_node_metrics, collect_storage_metrics
+from pinch.server.storage.placement_follower import PlacementFollower
+from pinch.server.storage.read_protocol import ReadProtocol
+from pinch.server.storage.reader import ChunkReader
+from pinch.server.storage.reconciler import Reconciler
+from pinch.server.storage.remote_cache import RemoteCache
+from pinch.server.storage.scrubber import run_scrub_pass
+
+STATISTICS_INTERVAL_SECONDS = 5
+PLACEMENT_INTERVAL_SECONDS = 600  # For a node that was removed. Probes tell the others about new epochs.
+# Retries at a rate that is fixed for each node would keep the replicas of a large cluster too
+# busy to form a quorum (journal/control-plane.md).
+BACKOFF_SECONDS_PER_NODE = 0.005
+
+logger = logging.getLogger(__name__)
+
+
+async def serve_storage(settings: NodeSettings, data_directory: Path) -> None:
+    """Serve until cancelled. Stored chunks are served at once, even if no metadata replica answers."""
+    store = ChunkStore(data_directory)
+    verifier = TokenVerifier(settings.public_key)
+
+    def draw_backoff_seconds() -> float:
+        node_count = len(checkpoints.get_checkpoint().placement.members)
+        return random.uniform(0.5, 1.5) * node_count * BACKOFF_SECONDS_PER_NODE
+
+    async with connect_cluster(settings.create_client_config()) as cluster:
+        # All nodes ask at once after a change, so they spread over the replicas.
+        addresses = random.sample(cluster.addresses, len(cluster.addresses))
+        metadata = MetadataClient(cluster.http, addresses, draw_backoff_seconds)
+        fence = EpochFence(PlacementFollower(metadata).fetch_placement)
+        reconciler = Reconciler(settings, store, fence, metadata.http)
+        reader = ChunkReader(
+            store,
+            verifier,
+            reconciler.create_missing_error,
+            HotChunks(lambda: fence.placement.cluster_map),
+            RemoteCache(settings.name, settings.create_client_config(), lambda: fence.placement.cluster_map),
+            Forwarder(metadata.http.tls_context, lambda: fence.placement.cluster_map),
+        )
+        endpoints = ChunkEndpoints(store, reader, fence, reconciler.describe_group)
+        checkpoints = CheckpointFile(data_directory, fence, verifier)
+        revocations = RevocationFollower(metadata, verifier)
+
+        async def get_heartbeat(request: web.Request) -> web.Response:
+            get_claims(request).require_role("node")
+            await fence.reach_epoch(get_integer_parameter(request, "epoch"))
+            return create_response(reconciler.create_heartbeat())
+
+        async def get_cluster_map(request: web.Request) -> web.Response:
+            if not fence.placement.groups:
+                raise UnavailableError(f"{settings.name} has not received a cluster map")
+            return create_response(fence.placement.cluster_map)
+
+        async def get_checkpoint(request: web.Request) -> web.Response:
+            """The placement is empty unless it is later than `epoch`."""
+            get_claims(request).require_role("admin")
+            checkpoint = checkpoints.get_checkpoint()
+            is_later = checkpoint.placement.epoch > get_integer_parameter(request, "epoch")
+            return create_response(
+                checkpoint if is_later else Checkpoint(Placement(), checkpoint.revocations)
+            )
+
+        async def poll_replicas(function: Callable[[], Awaitable[object]], interval_seconds: float) -> None:
+            await asyncio.sleep(draw_backoff_seconds())
+            await repeat_forever(function, interval_seconds)
+
+        metric_sources: list[MetricSource] = [
+            partial(collect_node_metrics, data_directory, fence, reader, verifier),
+            lambda: collect_storage_metrics(reconciler.create_heartbeat()),
+        ]
+        routes = [
+            *endpoints.get_routes(),
+            *endpoints.get_upload_routes(),
+            web.get("/v1/heartbeat", get_heartbeat),
+            web.get("/v1/map", get_cluster_map),
+            web.get("/v1/checkpoint", get_checkpoint),
+        ]
+        async with serve_routes(settings, verifier, routes, partial(ReadProtocol, reader), metric_sources):
+            logger.info("serving %s on %s", data_directory, settings.address)
+            await gather_all(
+                [
+                    reconciler.run(),
+                    checkpoints.run(),
+                    poll_replicas(revocations.fetch_revocations, settings.tuning.revocation_interval_seconds),
+                    poll_replicas(fence.refresh_placement, PLACEMENT_INTERVAL_SECONDS),
+                    repeat_forever(partial(run_scrub_pass, store, settings.tuning), 1),
+                    repeat_forever(
+                        partial(asyncio.to_thread, store.refresh_statistics), STATISTICS_INTERVAL_SECONDS
+                    ),
+                ]
+            )

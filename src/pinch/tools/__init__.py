@@ -1,0 +1,1 @@
+"""Operations on versions and clusters, called by the commands."""

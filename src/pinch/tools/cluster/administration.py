@@ -1,0 +1,72 @@
+"""An administrator's requests to a running cluster."""
+
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+import uvloop
+
+from pinch.common.config import ClientConfig, load_client_config
+from pinch.common.errors import UnavailableError, UsageError
+from pinch.common.system.interruption import cancel_on_sigterm
+from pinch.common.transport.client import MetadataClient, connect_cluster, decode_message
+from pinch.common.transport.tasks import gather_all
+from pinch.common.transport.tokens import create_token_id
+from pinch.model.messages import ClusterStatus, TokenRequest
+from pinch.model.names import parse_reference
+from pinch.model.protocol import Version
+from pinch.server.metadata.client import probe_replica
+
+STATUS_TIMEOUT_SECONDS = 15  # Probing 2,048 nodes takes up to 9 s if some are silent.
+
+T = TypeVar("T")
+
+
+def parse_dataset_name(text: str) -> str:
+    name, version = parse_reference(text)
+    if version:
+        raise UsageError(f"invalid dataset name {text!r}: expected a name without @VERSION")
+    return name
+
+
+def call_cluster(function: Callable[[MetadataClient], Awaitable[T]], config: ClientConfig | None = None) -> T:
+    """Run `function` on a new event loop, connected to the cluster of `config` or $PINCH_CONFIG."""
+    client_config = config or load_client_config()
+
+    async def call_function() -> T:
+        with cancel_on_sigterm():
+            async with connect_cluster(client_config) as metadata:
+                return await function(metadata)
+
+    return uvloop.run(call_function())
+
+
+async def fetch_status(
+    metadata: MetadataClient, retry_seconds: float = STATUS_TIMEOUT_SECONDS
+) -> ClusterStatus:
+    body = await metadata.send_request("GET", "/v1/status", retry_seconds=retry_seconds)
+    return decode_message(body, ClusterStatus)
+
+
+async def probe_cluster(metadata: MetadataClient) -> tuple[ClusterStatus, UnavailableError | None]:
+    """Return the status and None or, without a quorum, only the replicas' states and the error."""
+    replicas = await gather_all(probe_replica(metadata.http, "?", address) for address in metadata.addresses)
+    error = UnavailableError("the metadata replicas have no quorum")
+    if any(replica.phase == "serving" and not replica.detail for replica in replicas):
+        try:
+            return await fetch_status(metadata), None
+        except UnavailableError as status_error:
+            error = status_error
+    return ClusterStatus(False, 0, 0, 0, 0, replicas, []), error
+
+
+async def create_token(metadata: MetadataClient, request: TokenRequest) -> str:
+    body = await metadata.send_request("POST", "/v1/tokens", request, query={"id": create_token_id()})
+    return decode_message(body, str)
+
+
+async def fetch_datasets(metadata: MetadataClient) -> dict[str, list[Version]]:
+    return decode_message(await metadata.send_request("GET", "/v1/datasets"), dict[str, list[Version]])
+
+
+async def fetch_versions(metadata: MetadataClient, name: str) -> list[Version]:
+    return decode_message(await metadata.send_request("GET", f"/v1/datasets/{name}/versions"), list[Version])

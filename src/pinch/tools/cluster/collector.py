@@ -1,0 +1,173 @@
+"""Garbage collection of one dataset. journal/garbage-collection.md has the safety argument."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+import numpy as np
+from numpy.typing import NDArray
+
+from pinch.common.errors import FormatError, PinchError, UnavailableError
+from pinch.common.transport.client import MetadataClient, decode_message
+from pinch.common.transport.status import StaleEpochError
+from pinch.common.transport.tasks import capture_error, run_for_each
+from pinch.model.digest import DIGEST_BYTES, ChunkReference, create_chunk_reference
+from pinch.model.manifest import MAX_INLINE_BYTES, SEGMENT_PREFIX, decode_page
+from pinch.model.messages import Collection, InventoryRequest
+from pinch.server.storage.client import ChunkClient, split_into_batches
+
+NODE_CONCURRENCY = 32
+MAX_ATTEMPT_COUNT = 20
+PAGE_TIMEOUT_SECONDS = 30
+PAGE_CONCURRENCY = 4
+PAGE_BATCH_BYTES = 1 << 20
+INVENTORY_PAGE_SIZE = 4096
+MIN_MERGE_COUNT = 1 << 16
+
+
+@dataclass
+class CollectionResult:
+    deleted_file_count: int = 0
+    deleted_bytes: int = 0
+    errors: list[str] = field(default_factory=list)  # One for each node that keeps its garbage for now.
+
+
+class DigestSet:
+    """Holds 8 bytes of each digest. A false positive, about one in 2^64 / len(set), only retains garbage."""
+
+    def __init__(self) -> None:
+        self._sorted = np.empty(0, np.uint64)
+        self._pending = bytearray()
+
+    def add_digests(self, digests: Iterable[bytes]) -> None:
+        """Each item may be several concatenated digests."""
+        self._pending += _get_prefixes(digests).tobytes()
+        if len(self._pending) // 8 > max(len(self._sorted) // 4, MIN_MERGE_COUNT):
+            self._merge_pending()
+
+    def find_absent(self, references: list[ChunkReference]) -> list[ChunkReference]:
+        self._merge_pending()
+        prefixes = _get_prefixes(reference.digest for reference in references)
+        is_absent = self._sorted.searchsorted(prefixes, "left") == self._sorted.searchsorted(
+            prefixes, "right"
+        )
+        return [references[index] for index in np.flatnonzero(is_absent)]
+
+    def _merge_pending(self) -> None:
+        if self._pending:
+            self._sorted = np.concatenate([self._sorted, np.frombuffer(self._pending, np.uint64)])
+            self._pending = bytearray()
+            self._sorted.sort()
+            self._sorted = self._sorted[np.append(True, self._sorted[1:] != self._sorted[:-1])]
+
+
+def _get_prefixes(digests: Iterable[bytes]) -> NDArray[np.uint64]:
+    return np.frombuffer(b"".join(digests), np.uint64)[:: DIGEST_BYTES // 8]
+
+
+async def collect_garbage(
+    metadata: MetadataClient, dataset_name: str, force: bool = False
+) -> CollectionResult:
+    """Delete the chunks that no version references. With `force`, unfinished publishes lose theirs too."""
+    result = CollectionResult()
+    for _ in range(MAX_ATTEMPT_COUNT):
+        collection = await begin_collection(metadata, dataset_name, force)
+        live_digests = await find_live_digests(metadata, collection)
+        errors = await sweep_nodes(metadata, collection, live_digests, result)
+        if not any(isinstance(error, StaleEpochError) for error in errors):
+            break
+        force = False  # A publish that registered since then keeps its chunks.
+    result.errors = [str(error) for error in errors]
+    return result
+
+
+async def begin_collection(metadata: MetadataClient, dataset_name: str, force: bool) -> Collection:
+    body = await metadata.send_request(
+        "POST", f"/v1/datasets/{dataset_name}/collections", query={"force": int(force)}
+    )
+    return decode_message(body, Collection)
+
+
+async def find_live_digests(metadata: MetadataClient, collection: Collection) -> DigestSet:
+    """Return the digests of every version's pages and chunks, or raise if any page cannot be verified."""
+    level = {version.root.chunk for version in collection.versions}
+    visited: set[ChunkReference] = set()  # Apart from live_digests, since a file's data may equal a page.
+    children: set[ChunkReference] = set()
+    live_digests = DigestSet()
+    addresses = list(metadata.addresses)
+
+    async def mark_pages(batch: list[ChunkReference]) -> None:
+        live_digests.add_digests(reference.digest for reference in batch)
+        for data in await _fetch_pages(metadata, addresses, collection.dataset_id, batch):
+            page = decode_page(data)
+            children.update(child.chunk for child in page.children)
+            contents = [
+                entry.content
+                for key, entry in zip(page.keys, page.entries, strict=False)
+                if entry.size > MAX_INLINE_BYTES or key.startswith(SEGMENT_PREFIX)
+            ]
+            if any(len(content) % DIGEST_BYTES for content in contents):
+                raise FormatError(f"a manifest page of dataset {collection.dataset_id} has a partial digest")
+            live_digests.add_digests(contents)
+
+    while level:
+        visited |= level
+        await run_for_each(mark_pages, split_into_batches(level, PAGE_BATCH_BYTES), PAGE_CONCURRENCY)
+        level = children - visited
+        children.clear()
+    return live_digests
+
+
+async def sweep_nodes(
+    metadata: MetadataClient, collection: Collection, live_digests: DigestSet, result: CollectionResult
+) -> list[PinchError]:
+    """Count the deleted files in `result`, and return the errors of the nodes that failed."""
+    epoch = collection.placement.epoch
+    errors: list[PinchError] = [
+        UnavailableError(f"{member.name} is dead")
+        for member in collection.placement.members
+        if not member.is_live
+    ]
+
+    async def sweep_page(node: ChunkClient, start_byte: int) -> int | None:
+        """Return the start of the next page, if there is one."""
+        selection = InventoryRequest(
+            dataset_id=collection.dataset_id, start_byte=start_byte, page_size=INVENTORY_PAGE_SIZE
+        )
+        inventory = await node.list_chunks(selection, epoch)
+        stored = inventory.chunks.get(collection.dataset_id, [])
+        quarantined = [ChunkReference(digest, 1) for digest in inventory.quarantined_digests]
+        garbage = live_digests.find_absent(stored + quarantined)
+        await node.delete_chunks(collection.dataset_id, garbage, epoch)
+        result.deleted_file_count += len(garbage)
+        result.deleted_bytes += sum(reference.size for reference in garbage)
+        return stored[-1].digest[0] + 1 if len(stored) >= INVENTORY_PAGE_SIZE else None
+
+    async def sweep_node(address: str) -> None:
+        start_byte: int | None = 0
+        try:
+            while start_byte is not None:
+                start_byte = await sweep_page(ChunkClient(metadata.http, address), start_byte)
+        except PinchError as error:
+            errors.append(error)
+
+    addresses = [member.address for member in collection.placement.members if member.is_live]
+    await run_for_each(sweep_node, [*addresses, *metadata.addresses], NODE_CONCURRENCY)
+    return errors
+
+
+async def _fetch_pages(
+    metadata: MetadataClient, addresses: list[str], dataset_id: str, batch: list[ChunkReference]
+) -> list[bytes]:
+    """A replica that lacks a page moves to the end of `addresses`."""
+    pages: dict[ChunkReference, bytes] = {}
+    missing = batch
+    for address in list(addresses):
+        chunks = await capture_error(
+            ChunkClient(metadata.http, address).fetch_chunks(dataset_id, missing, PAGE_TIMEOUT_SECONDS)
+        )
+        if not isinstance(chunks, PinchError):
+            pages.update((create_chunk_reference(chunk.data), bytes(chunk.data)) for chunk in chunks)
+        if not (missing := [reference for reference in missing if reference not in pages]):
+            return [pages[reference] for reference in batch]
+        addresses.sort(key=address.__eq__)
+    raise UnavailableError(f"no metadata replica supplied the manifest page {missing[0].digest.hex()}")

@@ -1,0 +1,168 @@
+"""Compares a local directory with a version, by hashing every file that has the expected size."""
+
+import contextlib
+import os
+import stat
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from enum import IntEnum
+from functools import partial
+from typing import NamedTuple
+
+from pinch.common.errors import PinchError
+from pinch.common.transport.client import MetadataClient
+from pinch.model.digest import CHUNK_BYTES, create_chunk_reference
+from pinch.model.manifest import join_path
+from pinch.tools.datasets.tree import VersionPiece, VersionTree
+from pinch.tools.process_pool import ProcessPool
+from pinch.tools.publisher.batches import create_batches
+from pinch.tools.publisher.publish import ProgressCallback
+
+
+class FileState(IntEnum):
+    """A file has the highest state of its pieces."""
+
+    EQUAL = 0
+    METADATA = 1  # Only the mode or the modification time differs.
+    MODIFIED = 2
+    MISSING = 3
+    EXTRA = 4
+
+
+class LocalDirectory(NamedTuple):
+    """The directory that corresponds to the version's directory `base`."""
+
+    path: bytes
+    base: bytes
+
+    def get_local_path(self, path: bytes) -> bytes:
+        return (
+            join_path(self.path, relative) if (relative := path[len(self.base) :].lstrip(b"/")) else self.path
+        )
+
+
+class Selection(NamedTuple):
+    """The part of a version at and below `root`, and where it is on this machine."""
+
+    tree: VersionTree
+    root: bytes
+    is_excluded: Callable[[bytes], bool]
+    directory: LocalDirectory
+    size: int  # 0 if it is unknown.
+
+    def iterate_pieces(self) -> AsyncIterator[VersionPiece]:
+        return self.tree.iterate_pieces(self.root, self.is_excluded)
+
+
+async def create_selection(
+    tree: VersionTree, root: bytes, is_excluded: Callable[[bytes], bool], directory: bytes
+) -> Selection:
+    """If `root` is a file, it corresponds to the file of that name in `directory`."""
+    entry = await tree.get_entry(root)
+    base = root if stat.S_ISDIR(entry.mode) else root.rpartition(b"/")[0]
+    local_directory = LocalDirectory(os.path.realpath(directory), base)
+    return Selection(tree, root, is_excluded, local_directory, entry.size if root else tree.version.size)
+
+
+@contextlib.contextmanager
+def convert_os_errors(action: str, path: bytes) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise PinchError(f"cannot {action} {os.fsdecode(path)!r}: {error.strerror}") from None
+
+
+def is_piece_equal(local_path: bytes, piece: VersionPiece) -> bool:
+    with open(local_path, "rb") as file:
+        file.seek(piece.chunk_index * CHUNK_BYTES)
+        data = file.read(piece.size)
+    if piece.chunk is None or not data:
+        return data == piece.content
+    return create_chunk_reference(data) == piece.chunk
+
+
+async def compare_files(
+    pool: ProcessPool,
+    selection: Selection,
+    follows_symlinks: bool,
+    record_state: Callable[[VersionPiece, FileState], None],
+    report_progress: ProgressCallback,
+) -> None:
+    """Call record_state with the last piece of each of the selection's entries, in manifest order."""
+    state = FileState.EQUAL
+    done_bytes = 0
+
+    def record_result(batch: list[VersionPiece], states: list[FileState]) -> None:
+        nonlocal state, done_bytes
+        for piece, piece_state in zip(batch, states, strict=True):
+            state = max(state, piece_state) if piece.chunk_index else piece_state
+            done_bytes += piece.size
+            if piece.is_last:
+                record_state(piece, state)
+        report_progress("comparing", done_bytes, selection.size)
+
+    create_handler = partial(_create_comparer, selection.directory, follows_symlinks)
+    await pool.run_batches(create_handler, create_batches(selection.iterate_pieces()), record_result)
+
+
+async def compare_directory(
+    pool: ProcessPool,
+    selection: Selection,
+    record_difference: Callable[[bytes, FileState], None],
+    report_progress: ProgressCallback,
+) -> None:
+    """Report each path that is not EQUAL. Symlinks are followed, as they are in a publish."""
+    unlisted_directories: dict[bytes, None] = {}
+    # A directory's children are adjacent in the manifest, so one listing is held at a time.
+    listed_directory: bytes | None = None
+    extra_paths: set[bytes] = set()
+
+    def begin_listing(directory: bytes | None) -> None:
+        nonlocal listed_directory
+        for path in sorted(extra_paths):
+            if not selection.is_excluded(path):
+                record_difference(path, FileState.EXTRA)
+        extra_paths.clear()
+        listed_directory = directory
+        if directory is not None and directory in unlisted_directories:
+            del unlisted_directories[directory]
+            with convert_os_errors("list", local_path := selection.directory.get_local_path(directory)):
+                extra_paths.update(join_path(directory, name) for name in os.listdir(local_path))
+
+    def record_state(piece: VersionPiece, state: FileState) -> None:
+        if piece.path != selection.root and (parent := piece.path.rpartition(b"/")[0]) != listed_directory:
+            begin_listing(parent)
+        extra_paths.discard(piece.path)
+        if piece.is_directory and state <= FileState.METADATA:
+            unlisted_directories[piece.path] = None
+        if state != FileState.EQUAL:
+            record_difference(piece.path, state)
+
+    await compare_files(pool, selection, True, record_state, report_progress)
+    for directory in [*unlisted_directories, None]:  # Those that are empty in the version.
+        begin_listing(directory)
+
+
+def _create_comparer(
+    directory: LocalDirectory, follows_symlinks: bool, metadata: MetadataClient
+) -> Callable[[list[VersionPiece]], Awaitable[list[FileState]]]:
+    def compare_piece(piece: VersionPiece) -> FileState:
+        entry, local_path = piece.entry, directory.get_local_path(piece.path)
+        with convert_os_errors("read", local_path):
+            try:
+                status = os.stat(local_path, follow_symlinks=follows_symlinks)
+            except (FileNotFoundError, NotADirectoryError):
+                return FileState.MISSING
+            if stat.S_IFMT(status.st_mode) != stat.S_IFMT(entry.mode):
+                return FileState.MODIFIED
+            if piece.is_directory:
+                is_equal = status.st_mode == entry.mode or piece.path == directory.base
+            elif status.st_size != entry.size or not is_piece_equal(local_path, piece):
+                return FileState.MODIFIED
+            else:
+                is_equal = (status.st_mode, status.st_mtime_ns) == (entry.mode, entry.mtime_ns)
+            return FileState.EQUAL if is_equal else FileState.METADATA
+
+    async def compare_batch(batch: list[VersionPiece]) -> list[FileState]:
+        return list(map(compare_piece, batch))
+
+    return compare_batch

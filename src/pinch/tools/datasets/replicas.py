@@ -1,0 +1,178 @@
+"""Has every node hash its replicas of a version's chunks. Nodes repair those that fail."""
+
+import asyncio
+import time
+from collections import Counter
+from collections.abc import Callable, Iterable
+from typing import Literal, NamedTuple
+
+from pinch.common.errors import AuthorizationError, PinchError, UnavailableError
+from pinch.common.transport.client import MetadataClient
+from pinch.common.transport.failover import ConnectionFailedError
+from pinch.common.transport.tasks import capture_error, run_for_each
+from pinch.model.digest import ChunkReference
+from pinch.model.messages import MAX_VERIFICATION_BYTES, VerificationResult
+from pinch.model.ownership import REPLICA_COUNT, Placement
+from pinch.server.storage.client import ChunkClient, fetch_placement, split_into_batches
+from pinch.tools.datasets.fetcher import ChunkFetcher
+from pinch.tools.datasets.tree import VersionTree
+from pinch.tools.publisher.publish import ProgressCallback
+from pinch.tools.publisher.spool import ChunkTable, open_spool
+from pinch.tools.publisher.uploader import NODE_CONCURRENCY, get_bucket_group
+
+RETRY_DELAY_SECONDS = 1
+
+ProblemKind = Literal["damaged", "missing", "lost"]
+
+
+class Problem(NamedTuple):
+    kind: ProblemKind
+    node: str | None  # None for a chunk that is lost on every node.
+    digest: bytes
+    path: bytes | None  # One file that has the chunk; None for a manifest page.
+    chunk_index: int
+
+
+class ReplicaReport(NamedTuple):
+    replica_count: int
+    replica_bytes: int
+    unchecked_nodes: dict[str, str]  # Name -> the error.
+
+
+async def verify_replicas(
+    metadata: MetadataClient,
+    tree: VersionTree,
+    root: bytes,
+    is_excluded: Callable[[bytes], bool],
+    record_problem: Callable[[Problem], None],
+    report_progress: ProgressCallback,
+) -> ReplicaReport:
+    await tree.get_entry(root)
+    report_progress("reading the manifest", 0, 0)
+    with open_spool() as database:
+        chunks = ChunkTable(database)
+        size = 0
+        async for piece in tree.iterate_pieces(root, is_excluded):
+            if piece.chunk is not None:
+                chunks.add_chunk(piece.content, piece.size, piece.path, piece.chunk_index)
+                size += piece.size
+        for page in tree.loaded_pages:
+            chunks.add_chunk(page.digest, page.size)
+        verification = _Verification(
+            tree.fetcher,
+            chunks,
+            record_problem,
+            lambda done_bytes: report_progress("verifying", done_bytes, REPLICA_COUNT * size),
+        )
+        await verification.verify_storage_nodes(await fetch_placement(metadata), tree.loaded_pages)
+        await verification.verify_metadata_replicas(metadata.addresses, tree.loaded_pages)
+        return ReplicaReport(
+            verification.replica_count, verification.replica_bytes, verification.unchecked_nodes
+        )
+
+
+class _Verification:
+    def __init__(
+        self,
+        fetcher: ChunkFetcher,
+        chunks: ChunkTable,
+        record_problem: Callable[[Problem], None],
+        report_bytes: Callable[[int], None],
+    ) -> None:
+        self.replica_count = self.replica_bytes = 0
+        self.unchecked_nodes: dict[str, str] = {}
+        self._fetcher = fetcher
+        self._chunks = chunks
+        self._record_problem = record_problem
+        self._report_bytes = report_bytes
+
+    async def verify_storage_nodes(self, placement: Placement, pages: set[ChunkReference]) -> None:
+        failure_counts: Counter[ChunkReference] = Counter()
+
+        async def verify_member(work: tuple[int, Iterable[ChunkReference]]) -> None:
+            member = placement.members[work[0]]
+            if not member.is_live:
+                self.unchecked_nodes[member.name] = "the node is dead"
+                return
+            damaged, missing = await self._verify_node(member.name, member.address, work[1])
+            failure_counts.update(damaged + missing)
+            self._record_problems("damaged", member.name, damaged)
+            self._record_problems(
+                "missing",
+                member.name,
+                (item for item in missing if work[0] in placement.get_group(item.digest).owners),
+            )
+
+        buckets: dict[int, list[int]] = {}
+        for bucket in self._chunks:
+            for index in get_bucket_group(placement, bucket).owners:
+                buckets.setdefault(index, []).append(bucket)
+        owned = (
+            (index, (item for bucket in owned_buckets for item in self._chunks[bucket]))
+            for index, owned_buckets in buckets.items()
+        )
+        await run_for_each(verify_member, owned, NODE_CONCURRENCY)
+        # During a migration, a former owner may have a chunk that both owners lack.
+        suspects: dict[int, list[ChunkReference]] = {}
+        for reference, count in failure_counts.items():
+            for index in placement.get_group(reference.digest).sources if count == REPLICA_COUNT else ():
+                suspects.setdefault(index, []).append(reference)
+        await run_for_each(verify_member, suspects.items(), NODE_CONCURRENCY)
+        lost = (
+            reference
+            for reference, count in failure_counts.items()
+            if count == len(placement.get_group(reference.digest).holders) and reference not in pages
+        )
+        self._record_problems("lost", None, lost)
+
+    async def verify_metadata_replicas(self, addresses: list[str], pages: set[ChunkReference]) -> None:
+        """A minority of the replicas may still be copying a page."""
+        missing_from: dict[ChunkReference, list[str]] = {}
+
+        async def verify_replica(address: str) -> None:
+            damaged, missing = await self._verify_node(address, address, pages)
+            self._record_problems("damaged", address, damaged)
+            for page in missing:
+                missing_from.setdefault(page, []).append(address)
+
+        await run_for_each(verify_replica, addresses, len(addresses))
+        for page, names in missing_from.items():
+            for name in names if len(names) > len(addresses) // 2 else ():
+                self._record_problems("missing", name, [page])
+
+    async def _verify_node(
+        self, name: str, address: str, references: Iterable[ChunkReference]
+    ) -> tuple[list[ChunkReference], list[ChunkReference]]:
+        """Return the damaged and the missing chunks."""
+        damaged, missing = [], []
+        for batch in split_into_batches(references, MAX_VERIFICATION_BYTES):
+            result = await capture_error(self._verify_batch(address, batch))
+            if isinstance(result, AuthorizationError):
+                raise result
+            if isinstance(result, PinchError):
+                self.unchecked_nodes[name] = str(result)
+                break
+            damaged += result.damaged
+            missing += result.missing
+            self.replica_count += len(batch)
+            self.replica_bytes += sum(reference.size for reference in batch)
+            self._report_bytes(self.replica_bytes)
+        return damaged, missing
+
+    async def _verify_batch(self, address: str, batch: list[ChunkReference]) -> VerificationResult:
+        timeout_seconds = self._fetcher.registration.timeout_seconds
+        deadline = time.monotonic() + timeout_seconds
+        while True:
+            node = ChunkClient(await self._fetcher.get_http_client(), address)
+            try:
+                return await node.verify_chunks(self._fetcher.version.dataset_id, batch, timeout_seconds)
+            except UnavailableError as error:
+                if isinstance(error, ConnectionFailedError) or time.monotonic() > deadline:
+                    raise
+            await asyncio.sleep(RETRY_DELAY_SECONDS)
+
+    def _record_problems(
+        self, kind: ProblemKind, node: str | None, references: Iterable[ChunkReference]
+    ) -> None:
+        for reference in references:
+            self._record_problem(Problem(kind, node, reference.digest, *self._chunks.get_location(reference)))

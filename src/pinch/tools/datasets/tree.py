@@ -1,0 +1,210 @@
+"""Streams ranges of a manifest in key order, fetching many pages at a time."""
+
+import contextlib
+import os
+import stat
+from bisect import bisect_right
+from collections import OrderedDict
+from collections.abc import AsyncIterator, Callable, Iterable
+from typing import NamedTuple
+
+import msgspec
+
+from pinch.common.errors import FormatError, NotFoundError
+from pinch.model.digest import CHUNK_BYTES, DIGEST_BYTES, ChunkReference, count_chunks
+from pinch.model.manifest import (
+    CHUNKS_PER_SEGMENT,
+    ENTRY_PREFIX,
+    MAX_INLINE_BYTES,
+    MAX_LEVEL,
+    MAX_PATH_BYTES,
+    SEGMENT_PREFIX,
+    Entry,
+    Page,
+    PageReference,
+    create_entry_key,
+    create_segment_key,
+    decode_page,
+    parse_entry_key,
+    validate_entry,
+)
+from pinch.tools.datasets.fetcher import ChunkFetcher
+from pinch.tools.iteration import chain_items, map_in_order
+
+PAGE_CONCURRENCY = 64
+CACHED_PAGE_COUNT = 32
+
+
+class KeyRanges:
+    """Disjoint half-open ranges of manifest keys."""
+
+    def __init__(self, ranges: Iterable[tuple[bytes, bytes]]) -> None:
+        self._bounds = sorted(bound for bounds in ranges for bound in bounds)
+
+    def __contains__(self, key: bytes) -> bool:
+        return bisect_right(self._bounds, key) % 2 == 1
+
+    def overlaps_range(self, start: bytes, stop: bytes) -> bool:
+        index = bisect_right(self._bounds, start)
+        return index % 2 == 1 or (index < len(self._bounds) and self._bounds[index] < stop)
+
+
+def _create_subtree_ranges(prefix: bytes, path: bytes) -> list[tuple[bytes, bytes]]:
+    if not path:
+        return [(prefix, prefix[:-1] + bytes([prefix[-1] + 1]))]
+    return [(prefix + path + b"\0", prefix + path + b"\1"), (prefix + path + b"/", prefix + path + b"0")]
+
+
+def create_entry_ranges(path: bytes) -> KeyRanges:
+    """Select the entries of `path` and of everything below it."""
+    if not path:
+        return KeyRanges(_create_subtree_ranges(ENTRY_PREFIX, path))
+    ranges = [(create_entry_key(path), create_entry_key(path) + b"\0")]
+    for depth in range(path.count(b"/") + 2, MAX_PATH_BYTES // 2 + 2):
+        ranges += _create_subtree_ranges(ENTRY_PREFIX + depth.to_bytes(2), path)
+    return KeyRanges(ranges)
+
+
+def create_segment_ranges(path: bytes) -> KeyRanges:
+    """Select the segments of `path` and of everything below it."""
+    return KeyRanges(_create_subtree_ranges(SEGMENT_PREFIX, path))
+
+
+class Subtree(NamedTuple):
+    start_key: bytes
+    stop_key: bytes
+    page: PageReference
+
+
+class VersionPiece(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """One chunk of a file, or the whole of an inline file, an empty file or a directory."""
+
+    path: bytes
+    entry: Entry
+    chunk_index: int
+    size: int
+    content: bytes  # The digest, or the data if the file is inline.
+
+    @property
+    def is_directory(self) -> bool:
+        return stat.S_ISDIR(self.entry.mode)
+
+    @property
+    def is_last(self) -> bool:
+        return (self.chunk_index + 1) * CHUNK_BYTES >= self.entry.size
+
+    @property
+    def chunk(self) -> ChunkReference | None:
+        return ChunkReference(self.content, self.size) if self.entry.size > MAX_INLINE_BYTES else None
+
+
+class VersionTree:
+    def __init__(self, fetcher: ChunkFetcher) -> None:
+        self.fetcher = fetcher
+        self.version = fetcher.version
+        self.root = Subtree(b"", b"\xff", self.version.root)
+        self.loaded_pages: set[ChunkReference] = set()
+        self._pages: OrderedDict[PageReference, Page] = OrderedDict()
+
+    async def load_page(self, subtree: Subtree) -> Page:
+        reference = subtree.page
+        page = self._pages.pop(reference, None)
+        if page is None:
+            page = decode_page(bytes(await self.fetcher.fetch_chunk(reference.chunk, None)))
+            self.loaded_pages.add(reference.chunk)
+        if page.keys[0] < subtree.start_key or page.keys[-1] >= subtree.stop_key:
+            raise FormatError(f"manifest page {reference.chunk.digest.hex()} does not match its parent")
+        self._pages[reference] = page
+        if len(self._pages) > CACHED_PAGE_COUNT:
+            self._pages.popitem(last=False)
+        return page
+
+    async def expand_level(self, level: list[Subtree], ranges: KeyRanges) -> list[Subtree] | None:
+        """Return the children that overlap `ranges`, or None if `level` holds leaves."""
+        if not level or not (await self.load_page(level[0])).children:
+            return None
+        children: list[Subtree] = []
+        async for parent, page in self._load_pages(level, expects_leaves=False):
+            subtrees = map(Subtree, page.keys, [*page.keys[1:], parent.stop_key], page.children)
+            children += (item for item in subtrees if ranges.overlaps_range(item.start_key, item.stop_key))
+        return children
+
+    async def iterate_items(
+        self, ranges: KeyRanges, leaves: list[Subtree] | None = None
+    ) -> AsyncIterator[tuple[bytes, Entry]]:
+        """Yield the keys and values in `ranges`, by default from all leaves."""
+        if leaves is None:
+            leaves = [self.root]
+            for _ in range(MAX_LEVEL):
+                if (children := await self.expand_level(leaves, ranges)) is None:
+                    break
+                leaves = children
+        async for _, page in self._load_pages(leaves, expects_leaves=True):
+            for item in zip(page.keys, page.entries, strict=True):
+                if item[0] in ranges:
+                    yield item
+
+    async def find_entry(self, path: bytes) -> Entry | None:
+        if len(path) > MAX_PATH_BYTES:
+            return None
+        key = create_entry_key(path)
+        entries = [entry async for _, entry in self.iterate_items(KeyRanges([(key, key + b"\0")]))]
+        return entries[0] if entries else None
+
+    async def get_entry(self, path: bytes) -> Entry:
+        if (entry := await self.find_entry(path)) is None:
+            raise NotFoundError(f"{self.version.label} has no path {os.fsdecode(path)!r}")
+        return entry
+
+    async def iterate_pieces(
+        self, root: bytes, is_excluded: Callable[[bytes], bool]
+    ) -> AsyncIterator[VersionPiece]:
+        """Yield the pieces at and below `root` in manifest order, so each directory before its children."""
+        excluded_directories = set()
+        async for key, entry in self.iterate_items(create_entry_ranges(root)):
+            validate_entry(key, entry)
+            path = parse_entry_key(key)
+            if path != root and (path.rpartition(b"/")[0] in excluded_directories or is_excluded(path)):
+                if stat.S_ISDIR(entry.mode):
+                    excluded_directories.add(path)
+            elif entry.size <= CHUNK_BYTES:
+                yield VersionPiece(path, entry, 0, entry.size, entry.content)
+            else:
+                offset = 0
+                async for digests in self._iterate_segments(path, entry):
+                    for start in range(0, len(digests), DIGEST_BYTES):
+                        size = min(CHUNK_BYTES, entry.size - offset)
+                        yield VersionPiece(
+                            path, entry, offset // CHUNK_BYTES, size, digests[start : start + DIGEST_BYTES]
+                        )
+                        offset += size
+
+    async def _iterate_segments(self, path: bytes, entry: Entry) -> AsyncIterator[bytes]:
+        if entry.content:
+            yield entry.content
+            return
+        remaining_count = count_chunks(entry.size)
+        segment_index = 0
+        async for key, segment in self.iterate_items(create_segment_ranges(path)):
+            chunk_count = min(remaining_count, CHUNKS_PER_SEGMENT)
+            if (key, len(segment.content)) != (
+                create_segment_key(path, segment_index),
+                chunk_count * DIGEST_BYTES,
+            ):
+                break
+            yield segment.content
+            remaining_count -= chunk_count
+            segment_index += 1
+        if remaining_count:
+            raise FormatError(f"manifest has no valid segment {segment_index} of {path!r}")
+
+    async def _load_pages(
+        self, level: list[Subtree], expects_leaves: bool
+    ) -> AsyncIterator[tuple[Subtree, Page]]:
+        async with contextlib.aclosing(
+            map_in_order(self.load_page, chain_items(level), PAGE_CONCURRENCY)
+        ) as pages:
+            async for subtree, page in pages:
+                if bool(page.entries) != expects_leaves:
+                    raise FormatError(f"the manifest of {self.version.label} is not a balanced tree")
+                yield subtree, page

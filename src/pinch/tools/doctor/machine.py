@@ -1,0 +1,66 @@
+"""Checks of this machine: FUSE, the cache and the history."""
+
+import os
+import tempfile
+
+from pinch.common.errors import AdmissionError, PinchError
+from pinch.common.system.resources import get_memory_limit
+from pinch.model.digest import BLOCK_BYTES
+from pinch.model.names import format_size
+from pinch.tools.doctor.finding import Finding
+from pinch.worker.agent.scratch import ScratchFile, get_cache_directory, resolve_budget
+from pinch.worker.mount.mountpoint import create_mount, remove_mount
+from pinch.worker.reports.history import create_history_directory, get_history_directory
+from pinch.worker.shared_agent.address import connect_to_shared_agent
+from pinch.worker.shared_agent.protocol import GetStatus, StatusReply, call_shared_agent
+
+
+def check_mount() -> Finding:
+    try:
+        directory, descriptor = create_mount()
+    except AdmissionError as error:
+        return Finding("FUSE", "failed", str(error))
+    os.close(descriptor)
+    remove_mount(directory)
+    return Finding("FUSE", "ok", f"mounted and unmounted in {os.path.dirname(directory)}")
+
+
+def check_cache(budget_bytes: int | None) -> Finding:
+    directory = get_cache_directory()
+    try:
+        if budget_bytes is None and (connection := connect_to_shared_agent()):
+            with connection:
+                status = call_shared_agent(connection, GetStatus(), StatusReply).status
+            detail = (
+                f"runs share an agent's {format_size(status.cache_budget_bytes)} in {status.cache_directory}"
+            )
+            return Finding("Scratch space", "ok", detail)
+        budget = resolve_budget(budget_bytes)
+        if disk_bytes := budget.disk_slot_count * BLOCK_BYTES:
+            ScratchFile(directory, disk_bytes, is_reserved=budget_bytes is not None).close()
+    except AdmissionError as error:
+        return Finding("Scratch space", "failed", str(error))
+    except PinchError as error:
+        return Finding("Scratch space", "failed", str(error), "End the process of `pinch agent serve`")
+    detail = (
+        f"a budget of {format_size(budget.total_bytes)} has {format_size(disk_bytes)} in {directory} and the "
+        f"rest in memory, whose limit is {format_size(get_memory_limit())}"
+    )
+    if budget_bytes is None and not disk_bytes:
+        remedy = "For a disk cache, set PINCH_CACHE_DIR to a writable directory on a disk with free space"
+        return Finding("Scratch space", "warning", detail, remedy)
+    return Finding("Scratch space", "ok", detail)
+
+
+def check_history() -> Finding:
+    try:
+        with tempfile.TemporaryFile(dir=create_history_directory(), buffering=0) as file:
+            file.write(b"\0")
+    except OSError as error:
+        return Finding(
+            "History",
+            "warning",
+            f"cannot write to {get_history_directory()}: {error.strerror}",
+            "For `pinch runs` to list runs, set XDG_STATE_HOME to a writable directory",
+        )
+    return Finding("History", "ok", get_history_directory())

@@ -1,0 +1,177 @@
+"""Scans and reads the source tree, and detects changes to it."""
+
+import contextlib
+import errno
+import fcntl
+import fnmatch
+import os
+import re
+import signal
+import stat
+import time
+from collections.abc import Callable, Collection, Iterable, Iterator
+from itertools import zip_longest
+
+import msgspec
+
+from pinch.common.errors import UsageError
+from pinch.common.system.linux import F_GET_SEALS
+from pinch.model.digest import CHUNK_BYTES
+from pinch.model.manifest import MAX_FILE_BYTES, MAX_PATH_BYTES
+
+TIMESTAMP_TICK_SECONDS = 0.02
+# The start of every token, which is {"alg":"EdDSA"} and {"r":" in Base64, and a part of credentials.json.
+CREDENTIALS_PATTERN = re.compile(rb'eyJhbGciOiJFZERTQSJ9\.eyJyIjoi|"authority":\{"certificate_pem":')
+
+
+class SourceError(UsageError):
+    def __init__(self, message: str) -> None:
+        super().__init__(message.encode(errors="backslashreplace").decode())
+
+
+class SourceFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A file or directory. A write changes ctime_ns, which a user cannot set, unless it uses mmap."""
+
+    path: bytes  # Relative to the root, which is empty.
+    mode: int
+    size: int
+    mtime_ns: int
+    ctime_ns: int
+    inode: int
+
+    @property
+    def is_directory(self) -> bool:
+        return stat.S_ISDIR(self.mode)
+
+
+def create_source_error(root: bytes, path: bytes, problem: str) -> SourceError:
+    return SourceError(f"cannot publish {os.fsdecode(os.path.join(root, path) if path else root)}: {problem}")
+
+
+def create_exclusion_filter(patterns: Collection[str]) -> Callable[[bytes], bool]:
+    """Return whether a relative path is excluded. A glob without an inner slash matches any name."""
+    if not patterns:
+        return lambda path: False
+
+    def compile_globs(globs: Iterable[str]) -> re.Pattern[str]:
+        return re.compile("|".join(map(fnmatch.translate, globs)) or "(?!)")
+
+    globs = [pattern.rstrip("/") for pattern in patterns]
+    names = compile_globs(glob for glob in globs if "/" not in glob)
+    paths = compile_globs(glob.removeprefix("./").lstrip("/") for glob in globs if "/" in glob)
+    return lambda path: bool(paths.match(text := os.fsdecode(path)) or names.match(text.rpartition("/")[2]))
+
+
+def is_git_repository(path: bytes) -> bool:
+    """It holds remote URLs, which may have credentials, deleted files, and every annexed file once more."""
+    return os.path.basename(path) == b".git"
+
+
+def scan_tree(root: bytes, is_excluded: Callable[[bytes], bool]) -> Iterator[SourceFile]:
+    """Yield the root and everything below it, following symlinks, depth first and sorted by name."""
+    stack: list[tuple[bytes, tuple[tuple[int, int], ...]]] = [(b"", ())]
+    while stack:
+        path, ancestors = stack.pop()
+        full_path = root + b"/" + path if path else root
+        try:
+            status = os.stat(full_path)
+            names = (
+                sorted(os.listdir(full_path), reverse=True)
+                if stat.S_ISDIR(status.st_mode) or not path
+                else None
+            )
+        except OSError as error:
+            problem = str(error.strerror)
+            if os.path.islink(full_path) and error.errno in (errno.ENOENT, errno.ELOOP):
+                problem = f"it is a {'dangling' if error.errno == errno.ENOENT else 'cyclic'} symlink"
+                if b"annex/objects/" in os.readlink(full_path):
+                    problem += " to annexed content: run `datalad get` or `git annex get`, or pass --exclude"
+            raise create_source_error(root, path, problem) from None
+        if len(path) > MAX_PATH_BYTES or status.st_size > MAX_FILE_BYTES:
+            raise create_source_error(
+                root, path, f"the limits are {MAX_PATH_BYTES} bytes of path and {MAX_FILE_BYTES} of data"
+            )
+        if names is not None:
+            identity = (status.st_dev, status.st_ino)
+            if identity in ancestors:
+                raise create_source_error(
+                    root, path, "it is a cyclic symlink to a directory that contains it"
+                )
+            ancestors = (*ancestors, identity)
+            prefix = path + b"/" if path else b""
+            stack.extend((prefix + name, ancestors) for name in names if not is_excluded(prefix + name))
+        elif not stat.S_ISREG(status.st_mode):
+            raise create_source_error(root, path, "it is a special file (a socket, device or named pipe)")
+        yield _describe_file(path, status)
+
+
+def refuse_credentials(root: bytes, file: SourceFile, data: bytes) -> None:
+    """Every reader of the dataset would get them."""
+    if CREDENTIALS_PATTERN.search(data):
+        raise create_source_error(
+            root, file.path, "it holds a Pinch token or key: move it, or pass --exclude"
+        )
+
+
+def wait_for_timestamp_tick(latest_ctime_ns: int) -> None:
+    """Ensure that any later write changes a ctime, which has the resolution of the kernel's tick."""
+    age_seconds = time.time() - latest_ctime_ns / 1e9
+    time.sleep(min(max(TIMESTAMP_TICK_SECONDS - age_seconds, 0), TIMESTAMP_TICK_SECONDS))
+
+
+def verify_tree(root: bytes, earlier_scan: Iterable[SourceFile], later_scan: Iterable[SourceFile]) -> None:
+    """Raise SourceError unless the scans are equal. It names a file rather than the file's directory."""
+    changed = None
+    for earlier, later in zip_longest(earlier_scan, later_scan):
+        if earlier != later:
+            changed = min(filter(None, (earlier, later)), key=lambda file: file.path.split(b"/"))
+            if not (changed.is_directory and earlier and later and earlier.path == later.path):
+                break
+    if changed is not None:
+        raise create_source_error(root, changed.path, "it changed during the publish")
+
+
+def read_chunk(root: bytes, file: SourceFile, chunk_index: int) -> tuple[bytes, bool]:
+    """Return the data, and whether any write after the start of the read will change the file's ctime."""
+    offset = chunk_index * CHUNK_BYTES
+    size = min(CHUNK_BYTES, file.size - offset)
+    try:
+        # O_NONBLOCK has no effect on a file, and prevents a hang if it was replaced with a named pipe.
+        descriptor = os.open(root + b"/" + file.path, os.O_RDONLY | os.O_NONBLOCK)
+        try:
+            is_tracked = _are_writes_tracked(descriptor)
+            data = os.pread(descriptor, size, offset)
+            while len(data) < size and (rest := os.pread(descriptor, size - len(data), offset + len(data))):
+                data += rest
+            status = os.fstat(descriptor)
+        finally:
+            os.close(descriptor)
+    except OSError as error:
+        raise create_source_error(root, file.path, str(error.strerror)) from None
+    if len(data) != size or _describe_file(file.path, status) != file:
+        raise create_source_error(root, file.path, "it changed during the publish")
+    return data, is_tracked
+
+
+def _are_writes_tracked(descriptor: int) -> bool:
+    """A write through a mapping changes ctime only if it causes a write fault.
+
+    The first write through a new mapping does, except on tmpfs. journal/publishing.md has the measurements.
+    """
+    with contextlib.suppress(OSError):
+        fcntl.fcntl(descriptor, F_GET_SEALS)  # Only tmpfs and hugetlbfs support it.
+        return False
+    try:
+        # A lease break sends SIGIO, which is fatal by default. SIGURG is ignored.
+        fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGURG)
+        # Refused if the file is open or mapped for writing, has another owner, or does not support leases.
+        fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+        fcntl.fcntl(descriptor, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+    except OSError:
+        return False
+    return True
+
+
+def _describe_file(path: bytes, status: os.stat_result) -> SourceFile:
+    size = 0 if stat.S_ISDIR(status.st_mode) else status.st_size
+    return SourceFile(path, status.st_mode, size, status.st_mtime_ns, status.st_ctime_ns, status.st_ino)

@@ -1,0 +1,147 @@
+"""Stores chunks on both of their owners, and follows the placement as nodes fail."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable, Iterable, Mapping
+
+from pinch.common.errors import PinchError, UnavailableError
+from pinch.common.transport.client import MetadataClient
+from pinch.common.transport.status import StaleEpochError
+from pinch.common.transport.tasks import CoalescedCall, capture_error
+from pinch.model.digest import ChunkReference
+from pinch.model.messages import Chunk, PublishRegistration
+from pinch.model.ownership import MAX_GROUP_COUNT, Group, Member, Placement
+from pinch.model.placement import get_group_index
+from pinch.server.storage.client import ChunkClient, fetch_placement
+
+PLACEMENT_CHECK_SECONDS = 2
+RETRY_DELAY_SECONDS = 0.25
+NODE_CONCURRENCY = 256
+REFERENCES_PER_OPERATION = 1024
+
+Confirmation = tuple[int, str, int]
+"""(bucket, node name, the node's value in `Group.owners`). It holds for as long as that value stays."""
+
+Buckets = Mapping[int, list[ChunkReference]]
+"""Chunks by their group at MAX_GROUP_COUNT. A retry's cost then depends on buckets, not on chunks."""
+
+NodeOperation = Callable[[ChunkClient, list[ChunkReference], int], Awaitable[None]]
+
+
+def create_buckets(references: Iterable[ChunkReference]) -> Buckets:
+    buckets: dict[int, list[ChunkReference]] = {}
+    for reference in references:
+        buckets.setdefault(get_group_index(reference.digest, MAX_GROUP_COUNT), []).append(reference)
+    return buckets
+
+
+def get_bucket_group(placement: Placement, bucket: int) -> Group:
+    return placement.groups[bucket * len(placement.groups) // MAX_GROUP_COUNT]
+
+
+class Uploader:
+    def __init__(
+        self, metadata: MetadataClient, registration: PublishRegistration, timeout_seconds: float
+    ) -> None:
+        """An operation fails when it has been retried without progress for timeout_seconds."""
+        self.placement = registration.placement
+        self.refresh_placement = CoalescedCall(self._refresh_placement)
+        self._metadata = metadata
+        self._http = metadata.http.with_token(registration.capability)
+        self._dataset_id = registration.dataset_id
+        self._timeout_seconds = timeout_seconds
+
+    async def upload_chunks(self, chunks: Mapping[ChunkReference, Chunk]) -> int:
+        """Write the chunks that an owner lacks, and return their size."""
+        uploaded: set[ChunkReference] = set()
+
+        async def upload(node: ChunkClient, references: list[ChunkReference], epoch: int) -> None:
+            missing = await node.confirm_chunks(self._dataset_id, references, epoch)
+            await node.write_chunks(self._dataset_id, {item: chunks[item] for item in missing}, epoch)
+            uploaded.update(missing)
+
+        await self._apply_to_owners(create_buckets(chunks), upload, set())
+        return sum(reference.size for reference in uploaded)
+
+    async def confirm_chunks(
+        self, buckets: Buckets, confirmations: set[Confirmation]
+    ) -> tuple[int, set[ChunkReference]]:
+        """Return an epoch, and the chunks that are not durable on both of their owners in that epoch."""
+        missing: set[ChunkReference] = set()
+
+        async def confirm(node: ChunkClient, owned: list[ChunkReference], epoch: int) -> None:
+            missing.update(await node.confirm_chunks(self._dataset_id, owned, epoch))
+
+        epoch = await self._apply_to_owners(buckets, confirm, confirmations)
+        incomplete_buckets = create_buckets(missing)
+        confirmations -= {
+            confirmation for confirmation in confirmations if confirmation[0] in incomplete_buckets
+        }
+        return epoch, missing
+
+    async def _apply_to_owners(
+        self, buckets: Buckets, operation: NodeOperation, done: set[Confirmation]
+    ) -> int:
+        """Return an epoch in which `done` covers both owners of every bucket."""
+
+        async def apply_to_node(member: Member, pending: list[Confirmation], epoch: int) -> None:
+            if not member.is_live:
+                raise UnavailableError(f"{member.name} is dead, and too few nodes are live to replace it")
+            async with node_slots:
+                while pending:
+                    confirmations = []
+                    references: list[ChunkReference] = []
+                    while pending and len(references) < REFERENCES_PER_OPERATION:
+                        confirmations.append(pending.pop())
+                        references += buckets[confirmations[-1][0]]
+                    await operation(ChunkClient(self._http, member.address), references, epoch)
+                    done.update(confirmations)
+
+        node_slots = asyncio.Semaphore(NODE_CONCURRENCY)
+        deadline = None
+        while True:
+            placement = self.placement
+            pending: dict[Member, list[Confirmation]] = {}
+            for bucket in buckets:
+                for index, owner_epoch in get_bucket_group(placement, bucket).owners.items():
+                    member = placement.members[index]
+                    if (confirmation := (bucket, member.name, owner_epoch)) not in done:
+                        pending.setdefault(member, []).append(confirmation)
+            tasks = {
+                asyncio.create_task(capture_error(apply_to_node(member, items, placement.epoch))): member.name
+                for member, items in pending.items()
+            }
+            errors = await self._wait_for_nodes(tasks)
+            if not errors:
+                return placement.epoch
+            if error := next((error for error in errors if not isinstance(error, UnavailableError)), None):
+                raise error
+            if deadline is None or len(errors) < len(tasks):
+                deadline = time.monotonic() + self._timeout_seconds
+            if time.monotonic() > deadline:
+                raise UnavailableError(
+                    f"cannot store chunks on 2 nodes within {self._timeout_seconds:g} s: {errors[0]}"
+                )
+            if not all(isinstance(error, StaleEpochError) for error in errors):
+                await asyncio.sleep(RETRY_DELAY_SECONDS)
+            await capture_error(self.refresh_placement())
+
+    async def _wait_for_nodes(self, tasks: dict[asyncio.Task[PinchError | None], str]) -> list[PinchError]:
+        """Return the errors. A silent node is abandoned as soon as the cluster declares it dead."""
+        errors: list[PinchError] = []
+        try:
+            while tasks and (await asyncio.wait(tasks, timeout=PLACEMENT_CHECK_SECONDS))[1]:
+                await capture_error(self.refresh_placement())
+                live_names = {member.name for member in self.placement.members if member.is_live}
+                for task, name in tasks.items():
+                    if name not in live_names and task.cancel():
+                        errors.append(UnavailableError(f"{name} is dead"))
+        finally:
+            for task in tasks:
+                task.cancel()
+        return errors + [error for task in tasks if not task.cancelled() and (error := task.result())]
+
+    async def _refresh_placement(self) -> None:
+        placement = await fetch_placement(self._metadata)
+        if placement.epoch > self.placement.epoch:
+            self.placement = placement

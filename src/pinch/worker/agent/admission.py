@@ -1,0 +1,63 @@
+"""Requests for admission. The first is sent while the rest of the agent is still being imported."""
+
+import asyncio
+import contextlib
+import os
+import ssl
+
+from pinch.common.errors import AdmissionError, PinchError, UsageError
+from pinch.common.transport.failover import NoResponseError
+from pinch.common.transport.tls import create_client_context
+from pinch.model.names import parse_reference
+from pinch.model.protocol import Admission, AdmissionRequest
+from pinch.worker.agent.early_connection import EarlyConnection
+from pinch.worker.agent.metadata_client import FINAL_TIMEOUT_SECONDS, MetadataClient
+from pinch.worker.ipc.settings import AgentSettings
+
+ADMISSION_TIMEOUT_SECONDS = 20
+
+
+class AdmissionClient:
+    def __init__(
+        self, settings: AgentSettings, first_reference: str | None, early_connection: EarlyConnection | None
+    ) -> None:
+        try:
+            self.tls_context = create_client_context(settings.config.ca_certificate)
+        except (ssl.SSLError, ValueError, TypeError) as error:
+            raise UsageError(f"the client configuration has an invalid ca_certificate: {error}") from None
+        self.metadata = MetadataClient(settings.config.metadata_addresses, self.tls_context)
+        if early_connection is not None:
+            self.metadata.adopt_connection(early_connection)
+        self._settings = settings
+        self._unclaimed: dict[tuple[str, str], asyncio.Task[tuple[Admission, str]]] = {}
+        if first_reference is not None:
+            reference = parse_reference(first_reference)
+            self._unclaimed[reference] = asyncio.create_task(self._request_admission(*reference))
+
+    async def get_admission(self, name: str, version: str) -> tuple[Admission, str]:
+        """Return the admission and the ID under which the run is registered."""
+        task = self._unclaimed.pop((name, version), None)
+        return await (task or self._request_admission(name, version))
+
+    async def withdraw_unclaimed(self) -> None:
+        """End the registration of a run that was refused locally or never opened its version."""
+        while self._unclaimed:
+            with contextlib.suppress(PinchError, TimeoutError):
+                async with asyncio.timeout(FINAL_TIMEOUT_SECONDS):
+                    admission, run_id = await self._unclaimed.popitem()[1]
+                    await self.metadata.end_run(admission.version.dataset_id, run_id, admission.capability)
+
+    async def _request_admission(self, name: str, version: str) -> tuple[Admission, str]:
+        run_id = os.urandom(16).hex()
+        request = AdmissionRequest(name, version, run_id, self._settings.trace_query)
+        return await request_admission(self.metadata, self._settings.config.token, request), run_id
+
+
+async def request_admission(metadata: MetadataClient, token: str, request: AdmissionRequest) -> Admission:
+    try:
+        return await metadata.call("POST", "/v1/runs", token, request, Admission, ADMISSION_TIMEOUT_SECONDS)
+    except NoResponseError as error:  # In a large burst, replicas are too late even to answer "busy".
+        raise AdmissionError(
+            f"the cluster is overloaded or cut off, and has not answered in {ADMISSION_TIMEOUT_SECONDS} s "
+            f"({error}): submit the run again later"
+        ) from None

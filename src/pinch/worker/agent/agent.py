@@ -1,0 +1,288 @@
+"""The agent: one run's opened versions, cache and record, and the dispatch of its readers' requests."""
+
+import asyncio
+import contextlib
+import functools
+import socket
+import time
+from collections.abc import Coroutine
+from typing import TYPE_CHECKING
+
+from pinch.common.errors import PinchError, UnavailableError, UsageError
+from pinch.common.transport.connection import Connection
+from pinch.model.access import MAX_OPEN_VERSION_COUNT, ORDINAL_BITS, ORDINAL_MASK
+from pinch.model.manifest import PageMissingError
+from pinch.model.names import parse_reference
+from pinch.model.protocol import Admission
+from pinch.policy.scheduler.limit import check_earlier_runs, resolve_max_fetch
+from pinch.policy.scheduler.scheduler import Scheduler
+from pinch.worker.agent.admission import AdmissionClient
+from pinch.worker.agent.disk import DiskTier
+from pinch.worker.agent.driver import Driver
+from pinch.worker.agent.guarded_arena import GuardedArena
+from pinch.worker.agent.reads import MIN_POLL_SECONDS, ReadTracker
+from pinch.worker.agent.record import RunRecord
+from pinch.worker.agent.report import create_report
+from pinch.worker.agent.scratch import resolve_budget
+from pinch.worker.agent.server import Reader, ReaderServer
+from pinch.worker.agent.session import Services, Session
+from pinch.worker.fetch.fetcher import Fetcher
+from pinch.worker.ipc import messages
+from pinch.worker.ipc.messages import Done, Failure, Request
+from pinch.worker.ipc.settings import AgentSettings
+
+if TYPE_CHECKING:
+    from pinch.worker.shared_agent.cache import Lease
+
+MAX_POLL_SECONDS = 0.05
+INTERRUPT_GRACE_SECONDS = 1
+DISCARD_BATCH_SLOTS = 8
+
+
+class Agent:
+    def __init__(
+        self,
+        settings: AgentSettings,
+        listener: socket.socket,
+        admissions: AdmissionClient,
+        lease: "Lease | None",
+    ) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._sessions: list[Session] = []
+        self._open_lock = asyncio.Lock()
+        self._pinned_references: dict[tuple[str, str], Session] = {}
+        self._is_step_scheduled = False
+        self._is_finished = False
+        self._poll_seconds = MIN_POLL_SECONDS
+        self._page_requests: set[tuple[Reader, int]] = set()
+        self._admissions = admissions
+        budget = resolve_budget(settings.budget_bytes) if lease is None else lease.budget
+        self._arena = GuardedArena(budget.memory_slot_count)
+        is_reserved = settings.budget_bytes is not None
+        disk = DiskTier(budget.disk_slot_count, is_reserved, self._arena) if budget.disk_slot_count else None
+        self._disk = disk
+        scheduler = Scheduler(budget)
+        self._services = Services(
+            settings,
+            budget,
+            scheduler,
+            Fetcher(
+                admissions.tls_context,
+                settings.stall_timeout,
+                budget.memory_slot_count,
+                scheduler.record_transfer,
+            ),
+            admissions.metadata,
+            RunRecord(self._announce_failure),
+            self._schedule_step,
+            self._start_task,
+        )
+        address = listener.getsockname()[1:].decode()
+        self._shared_cache = None if lease is None else lease.create_cache(self._arena, self._services)
+        self._driver = Driver(self._services, self._sessions, self._arena, disk, self._shared_cache)
+        self._reads = ReadTracker(self._services, self._sessions, self._driver, f"pinch limit {address} 100%")
+        self._server = ReaderServer(
+            listener, budget, self._arena.descriptor, self._handle_request, self._remove_reader
+        )
+        self._poll_logs()
+
+    async def close(self, exit_status: int) -> None:
+        """Store the traces, end the registrations and free the cache, once."""
+        if not self._is_finished:
+            self._is_finished = True
+            is_complete = exit_status == 0 and self._services.record.failure is None
+            self._services.record.fail(UnavailableError("the run has ended, so no more data can be read"))
+            # The process's exit would free the cache too, but only after the cluster has answered.
+            await asyncio.gather(
+                *(session.close(is_complete) for session in self._sessions),
+                self._free_memory_tier(),
+                *([asyncio.to_thread(self._disk.discard_blocks)] if self._disk else []),
+            )
+
+    async def _free_memory_tier(self) -> None:
+        if self._shared_cache is not None:
+            await self._shared_cache.flush_writes()
+        services = self._services
+        slots = range(min(services.budget.memory_slot_count, services.scheduler.cache.peak_slot_count))
+        with contextlib.suppress(OSError):  # A sandbox may lack MADV_REMOVE, which must not fail the run.
+            for start in slots[::DISCARD_BATCH_SLOTS]:
+                await asyncio.sleep(0)
+                self._arena.discard_slots(slots[start : start + DISCARD_BATCH_SLOTS])
+
+    def _start_task(self, coroutine: Coroutine[None, None, None]) -> asyncio.Task[None]:
+        task = self._loop.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._end_task)
+        return task
+
+    def _end_task(self, task: asyncio.Task[None]) -> None:
+        self._tasks.remove(task)
+        if not task.cancelled():
+            task.result()  # An unexpected exception reaches the loop's handler, which ends the agent.
+
+    def _schedule_step(self) -> None:
+        if not self._is_step_scheduled:
+            self._is_step_scheduled = True
+            self._loop.call_soon(self._step)
+
+    def _step(self) -> None:
+        self._is_step_scheduled = False
+        self._driver.step(self._reads.reply)
+
+    def _consume_logs(self) -> bool:
+        records = self._server.consume_records()
+        if records:
+            self._reads.add_hits(records)
+            self._schedule_step()
+        return bool(records)
+
+    def _poll_logs(self) -> None:
+        is_active = self._consume_logs()
+        self._reads.check_misses()
+        # Slow down gradually, so that a reader with pauses is still followed closely.
+        self._poll_seconds = (
+            self._reads.poll_seconds if is_active else min(self._poll_seconds * 1.02, MAX_POLL_SECONDS)
+        )
+        self._loop.call_later(self._poll_seconds, self._poll_logs)
+
+    def _announce_failure(self, error: PinchError) -> None:
+        self._arena.failure_flag[0] = 1
+        self._reads.fail_misses(Failure.from_error(error))
+        for reader, request_id in list(self._page_requests):
+            self._end_page_request(reader, request_id, Failure.from_error(error))
+
+    def _remove_reader(self, reader: Reader) -> None:
+        self._consume_logs()
+        self._reads.release_reader(reader)
+        for key in [key for key in self._page_requests if key[0] is reader]:
+            self._end_page_request(*key, Done())
+        self._schedule_step()
+
+    def _handle_request(self, reader: Reader, request_id: int, request: Request) -> None:
+        if not isinstance(request, messages.Release):  # Its order among the hits does not matter.
+            self._consume_logs()
+        self._poll_seconds = MIN_POLL_SECONDS
+        match request:
+            case messages.Demand():
+                self._reads.add_miss(reader, request_id, request)
+            case messages.Release():
+                self._reads.release_miss(reader, request_id)
+            case messages.Read():
+                self._reads.add_hits(
+                    [(request.time, request.file_id, request.offset, request.length, request.stream)]
+                )
+            case messages.InlineRead():
+                session = self._sessions[request.file_id >> ORDINAL_BITS]
+                with contextlib.suppress(PageMissingError):
+                    session.predictors.index.observe_inline_file(
+                        session.get_file(request.file_id & ORDINAL_MASK)
+                    )
+            case messages.GetPage():
+                self._page_requests.add((reader, request_id))
+                self._services.record.start_stall(time.monotonic())
+                self._send_page(reader, request_id, request)
+            case messages.Hint():
+                self._add_hints(request)
+            case messages.Interrupt():
+                self._services.fetcher.expire_awaited_transfers(INTERRUPT_GRACE_SECONDS)
+                self._reads.expire_blocked_misses()
+            case _:
+                self._start_task(self._answer_request(reader, request_id, request))
+        self._schedule_step()
+
+    def _send_page(self, reader: Reader, request_id: int, request: messages.GetPage) -> None:
+        pages = self._sessions[request.file_id_base >> ORDINAL_BITS].pages
+        if (failure := self._services.record.failure) is not None:
+            self._end_page_request(reader, request_id, Failure.from_error(failure))
+            return
+        try:
+            self._end_page_request(reader, request_id, messages.PageData(pages.get_data(request.chunk)))
+        except PageMissingError:
+            retry = functools.partial(self._send_page, reader, request_id, request)
+            pages.call_after_load(request.chunk, retry, lambda: (reader, request_id) in self._page_requests)
+
+    def _end_page_request(self, reader: Reader, request_id: int, reply: messages.Reply) -> None:
+        if (reader, request_id) in self._page_requests:
+            self._page_requests.remove((reader, request_id))
+            self._services.record.end_stall()
+            reader.send(request_id, reply)
+
+    def _add_hints(self, hint: messages.Hint) -> None:
+        predictor = self._sessions[hint.extents[0][0] >> ORDINAL_BITS].predictors.hints
+        hints = [(file_id & ORDINAL_MASK, offset, length) for file_id, offset, length in hint.extents]
+        if hint.is_certain:
+            predictor.add_read(hints)
+        elif self._services.settings.is_prefetch_enabled:
+            predictor.add_hints(hints)
+
+    async def _answer_request(self, reader: Reader, request_id: int, request: Request) -> None:
+        services = self._services
+        reply: messages.Reply = Done()
+        try:
+            if isinstance(request, messages.Finish):
+                report = create_report(services, self._sessions, self._reads.timeline, request.exit_status)
+                reply = messages.Finished(report)
+                await self.close(request.exit_status)
+            elif isinstance(request, messages.ReportFailure):
+                services.record.fail(request.failure.create_error())
+            elif services.record.failure is not None:
+                raise services.record.failure
+            elif isinstance(request, messages.OpenVersion):
+                async with self._open_lock:
+                    session = await self._open_version(*parse_reference(request.reference))
+                reply = messages.OpenedVersion(session.file_id_base, session.version)
+            elif isinstance(request, messages.SetLimit):
+                for session in self._sessions:
+                    session.max_fetch_bytes = resolve_max_fetch(request.max_fetch, session.version.size, 0)
+        except PinchError as error:
+            reply = Failure.from_error(error)
+        reader.send(request_id, reply)
+
+    async def _open_version(self, name: str, version: str) -> Session:
+        if session := self._pinned_references.get((name, version)):
+            return session
+        services = self._services
+        pinned = self._pinned_references.get((name, ""))
+        if pinned is not None and version.isdigit():
+            raise create_version_error(pinned, name, version)
+        if len(self._sessions) == MAX_OPEN_VERSION_COUNT:
+            raise UsageError(f"a run can open at most {MAX_OPEN_VERSION_COUNT} datasets")
+        admission, run_id = await self._admissions.get_admission(name, version)
+        end_run = functools.partial(
+            services.metadata.end_run, admission.version.dataset_id, run_id, admission.capability
+        )
+        if pinned is not None:
+            await end_run()
+            if admission.version != pinned.version:
+                raise create_version_error(pinned, name, version)
+            self._pinned_references[name, version] = pinned
+            return pinned
+        try:
+            session = Session(services, admission, run_id, len(self._sessions) << ORDINAL_BITS)
+            query = services.settings.trace_query
+            check_earlier_runs(admission.traces, query, session.version.number, session.max_fetch_bytes)
+        except PinchError:
+            await end_run()
+            raise
+        self._sessions.append(session)
+        for alias in (version, "", str(session.version.number)):
+            self._pinned_references[name, alias] = session
+        if admission.is_crowded:
+            services.fetcher.sharing.start_relaying(time.monotonic())
+        services.fetcher.proxies.round_trip_seconds = services.metadata.get_round_trip_seconds()
+        # The reply and the TCP handshakes precede the predictors' imports.
+        connections = services.fetcher.open_connections(session.cluster_map)
+        self._loop.call_soon(self._start_session, session, admission, connections)
+        return session
+
+    def _start_session(self, session: Session, admission: Admission, connections: list[Connection]) -> None:
+        from pinch.worker.agent.inference import InferenceHost
+
+        InferenceHost(session, self._services, self._arena).attach()
+        session.start(admission, connections, self._shared_cache is not None)
+        self._schedule_step()
+
+
+def create_version_error(pinned: Session, name: str, version: str) -> UsageError:
+    return UsageError(f"this run has pinned {pinned.version.label}, so it cannot open {name}@{version}")

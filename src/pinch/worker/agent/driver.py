@@ -1,0 +1,224 @@
+"""Executes the scheduler's instructions on the network and the two tiers, and reports the results."""
+
+import asyncio
+import functools
+import os
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from typing import TYPE_CHECKING, TypeVar
+
+from pinch.model.access import BLOCK_INDEX_BITS, BLOCK_INDEX_MASK, ORDINAL_BITS, ORDINAL_MASK
+from pinch.model.chunk_request import MAX_PEER_REQUEST_BLOCKS
+from pinch.model.digest import BLOCKS_PER_CHUNK, Buffer, ChunkReference
+from pinch.model.manifest import MAX_FILE_BYTES, File, PageMissingError
+from pinch.policy.scheduler.instructions import Fetch, Instruction, Load, Reply, Spill
+from pinch.worker.agent.disk import DiskTier
+from pinch.worker.agent.guarded_arena import GuardedArena
+from pinch.worker.agent.session import Services, Session
+from pinch.worker.fetch.transfer import Transfer
+from pinch.worker.ipc.messages import MissingChunk
+
+if TYPE_CHECKING:
+    from pinch.worker.shared_agent.cache import SharedCache
+
+# A fetch is cut into transfers of at most these sizes, so that both replicas of a chunk share it.
+DEMAND_TRANSFER_BLOCKS = 8
+MIN_SPLIT_BLOCKS = 3  # A smaller demand gains less from a second node than the request costs.
+PREFETCH_TRANSFER_BLOCKS = MAX_PEER_REQUEST_BLOCKS
+MAX_DISK_BATCH_BLOCKS = 32
+DISK_THREAD_COUNT = 4
+
+DiskInstruction = TypeVar("DiskInstruction", Load, Spill)
+
+
+def locate_block(session: Session, key: int) -> tuple[File, int, ChunkReference]:
+    """Return a block's file, chunk index and chunk."""
+    file = session.get_file(key >> BLOCK_INDEX_BITS & ORDINAL_MASK)
+    chunk_index = (key & BLOCK_INDEX_MASK) // BLOCKS_PER_CHUNK
+    return file, chunk_index, session.manifest.get_chunk(file, chunk_index)
+
+
+def describe_block(session: Session, key: int, errors: dict[str, str]) -> MissingChunk:
+    return describe_location(session, locate_block(session, key), errors)
+
+
+def describe_location(
+    session: Session, location: tuple[File, int, ChunkReference], errors: dict[str, str]
+) -> MissingChunk:
+    file, chunk_index, chunk = location
+    path = os.fsdecode(file.path).encode(errors="backslashreplace").decode()
+    return MissingChunk(session.version.label, path, chunk_index, chunk.digest.hex(), dict(errors))
+
+
+class BlockReceiver:
+    """Stores the verified blocks of one Fetch in their reserved slots."""
+
+    def __init__(self, driver: "Driver", session: Session, fetch: Fetch) -> None:
+        self.location = locate_block(session, fetch.first_key)
+        self._driver = driver
+        self._session = session
+        self._slots = fetch.slots
+        self._first_index = fetch.first_key % BLOCKS_PER_CHUNK
+        self._chunk_key = fetch.first_key - self._first_index
+
+    def receive_block(self, block_index: int, block: Buffer, digest: bytes) -> None:
+        self._driver.services.record.bytes_fetched += len(block)
+        self.store_block(block_index, block, digest, len(block))
+        if (shared_cache := self._driver.shared_cache) is not None:
+            name = self._session.dataset_id, self.location[2].digest, block_index
+            slot = self._slots[block_index - self._first_index]
+            shared_cache.add_block(name, digest, self._chunk_key + block_index, slot)
+
+    def store_block(self, block_index: int, block: Buffer, digest: bytes, fetched_bytes: int = 0) -> None:
+        key, services = self._chunk_key + block_index, self._driver.services
+        self._driver.arena.write_block(self._slots[block_index - self._first_index], key, block, digest)
+        if services.scheduler.complete_block(key, fetched_bytes):
+            services.schedule_step()
+
+    def get_block_view(self, block_index: int) -> memoryview:
+        return self._driver.arena.get_slot_view(self._slots[block_index - self._first_index])
+
+    def is_awaited(self, block_index: int) -> bool:
+        return self._driver.services.scheduler.is_awaited(self._chunk_key + block_index)
+
+    def abandon_block(self, block_index: int) -> None:
+        self._driver.services.scheduler.fail_block(self._chunk_key + block_index)
+        self._driver.services.schedule_step()
+
+    def report_stall(self, errors: dict[str, str], is_final: bool) -> None:
+        self._driver.services.record.report_stall(
+            describe_location(self._session, self.location, errors), is_final
+        )
+
+
+class Driver:
+    def __init__(
+        self,
+        services: Services,
+        sessions: list[Session],
+        arena: GuardedArena,
+        disk: DiskTier | None,
+        shared_cache: "SharedCache | None",
+    ) -> None:
+        self.services = services
+        self.arena = arena
+        self.shared_cache = shared_cache
+        self._sessions = sessions
+        self._disk = disk
+        self._guarded_sessions: list[Session] = []
+        self._loop = asyncio.get_running_loop()
+        self._disk_threads = ThreadPoolExecutor(DISK_THREAD_COUNT)
+
+    def step(self, on_reply: Callable[[int], None]) -> None:
+        self._update_guard()
+        if self._sessions:
+            self.arena.fetch_counters[0] = self._sessions[0].read_blocks.size
+            self.arena.fetch_counters[1] = min(self._sessions[0].max_fetch_bytes, 1 << 62)
+        scheduler = self.services.scheduler
+        scheduler.is_prefetch_enabled = self.services.record.failure is None and all(
+            session.fetched_blocks.size < session.max_fetch_bytes for session in self._sessions
+        )
+        # Unread bytes count towards the limit that stops all prefetch, so they get only a part of it.
+        scheduler.is_widening_enabled = all(
+            session.fetched_blocks.size - session.read_blocks.size < session.max_fetch_bytes / 2
+            for session in self._sessions
+        )
+        self._execute_instructions(scheduler.take_instructions(), on_reply)
+
+    def start_demands(self, admitted_keys: range, on_reply: Callable[[int], None]) -> None:
+        scheduler = self.services.scheduler
+        if self._guarded_sessions:
+            for key in admitted_keys:
+                if key in scheduler.cache.slots:
+                    self.arena.review_slot(scheduler.cache.slots[key])
+        self._execute_instructions(scheduler.take_demand_instructions(), on_reply)
+
+    def _update_guard(self) -> None:
+        """Once more than --max-fetch has been fetched, the first read of each block must be a demand."""
+        sessions = [
+            session for session in self._sessions if session.fetched_blocks.size > session.max_fetch_bytes
+        ]
+        if sessions != self._guarded_sessions:
+            self._guarded_sessions = sessions
+            self.arena.set_guard(self._is_withheld if sessions else None)
+
+    def _is_withheld(self, key: int) -> bool:
+        session = self._sessions[key >> BLOCK_INDEX_BITS >> ORDINAL_BITS]
+        is_unread = session.read_blocks.count_new_bytes(range(key, key + 1), MAX_FILE_BYTES) > 0
+        return is_unread and session in self._guarded_sessions
+
+    def _execute_instructions(self, instructions: list[Instruction], on_reply: Callable[[int], None]) -> None:
+        loads, spills = [], []
+        for instruction in instructions:
+            if isinstance(instruction, Reply):
+                on_reply(instruction.request_id)
+            elif isinstance(instruction, Fetch):
+                for slot in instruction.slots:
+                    self.arena.invalidate_slot(slot)
+                self._start_fetch(instruction)
+            elif isinstance(instruction, Load):
+                self.arena.invalidate_slot(instruction.slot)
+                loads.append(instruction)
+            else:
+                spills.append(instruction)
+        if self._disk is not None:
+            for load_batch in group_adjacent(loads):
+                self.services.start_task(self._load_blocks(self._disk, load_batch))
+            for spill_batch in group_adjacent(spills):
+                self.services.start_task(self._spill_blocks(self._disk, spill_batch))
+
+    def _start_fetch(self, fetch: Fetch) -> None:
+        session = self._sessions[fetch.first_key >> BLOCK_INDEX_BITS >> ORDINAL_BITS]
+        keys = range(fetch.first_key, fetch.first_key + len(fetch.slots))
+        try:
+            receiver = BlockReceiver(self, session, fetch)
+        except PageMissingError as error:
+            session.pages.call_after_load(
+                error.chunk,
+                functools.partial(self._start_fetch, fetch),
+                lambda: any(map(self.services.scheduler.is_awaited, keys)),
+            )
+            return
+        file, _, chunk = receiver.location
+        session.fetched_blocks.add_blocks(keys, file.entry.size)
+        if session.fetched_blocks.size > session.max_fetch_bytes:
+            self._update_guard()
+        if fetch.is_demand and session.warmer is not None:
+            session.warmer.note_miss()
+        max_blocks = DEMAND_TRANSFER_BLOCKS if fetch.is_demand else PREFETCH_TRANSFER_BLOCKS
+        transfer_count = -(-len(keys) // max_blocks)
+        size = -(-len(keys) // max(transfer_count, 1 + (fetch.is_demand and len(keys) >= MIN_SPLIT_BLOCKS)))
+        for start in range(0, len(keys), size):
+            indexes = {key % BLOCKS_PER_CHUNK for key in keys[start : start + size]}
+            transfer = Transfer(
+                session, chunk, indexes, receiver, fetch.is_demand, get_block_view=receiver.get_block_view
+            )
+            if self.shared_cache is None:
+                self.services.fetcher.start_transfer(transfer)
+            else:
+                self.shared_cache.start_transfer(transfer, receiver.store_block)
+
+    async def _load_blocks(self, disk: DiskTier, loads: list[Load]) -> None:
+        await self._loop.run_in_executor(self._disk_threads, disk.read_blocks, loads)
+        for load in loads:
+            self.services.scheduler.complete_load(load.key, disk.publish_block(load))
+        self.services.schedule_step()
+
+    async def _spill_blocks(self, disk: DiskTier, spills: list[Spill]) -> None:
+        is_written = await self._loop.run_in_executor(self._disk_threads, disk.write_blocks, spills)
+        for spill in spills:
+            self.services.scheduler.complete_spill(spill.key, is_written)
+        self.services.schedule_step()
+
+
+def group_adjacent(instructions: list[DiskInstruction]) -> Iterator[list[DiskInstruction]]:
+    batch: list[DiskInstruction] = []
+    for instruction in sorted(instructions, key=lambda instruction: instruction.disk_slot):
+        if batch and (
+            instruction.disk_slot != batch[-1].disk_slot + 1 or len(batch) == MAX_DISK_BATCH_BLOCKS
+        ):
+            yield batch
+            batch = []
+        batch.append(instruction)
+    if batch:
+        yield batch

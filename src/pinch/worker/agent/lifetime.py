@@ -1,0 +1,131 @@
+"""An agent's event loop, from its Launch to its owner's exit."""
+
+import asyncio
+import contextlib
+import gc
+import importlib
+import os
+import resource
+import socket
+import traceback
+from typing import TYPE_CHECKING, Any, NoReturn
+
+import uvloop
+
+from pinch.common.errors import PinchError
+from pinch.common.system.notices import print_notice
+from pinch.worker.agent.admission import AdmissionClient
+from pinch.worker.agent.early_connection import EarlyConnection
+from pinch.worker.ipc.launch import Launch
+from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES, Failure, encode_packet
+
+if TYPE_CHECKING:
+    from pinch.worker.shared_agent.cache import Lease
+
+# Each adds a few milliseconds of imports to the ones before it.
+STAGED_MODULES = (
+    "worker.agent.scratch",
+    "worker.fetch.transfer",
+    "worker.fetch.fetcher",
+    "worker.agent.pages",
+    "policy.scheduler.plan",
+    "policy.scheduler.scheduler",
+    "worker.agent.session",
+    "worker.agent.reads",
+)
+LOOP_ITERATIONS_PER_STAGE = 4
+
+
+def run_agent(
+    owner: socket.socket,
+    launch: Launch,
+    descriptors: list[int],
+    lease: "Lease | None" = None,
+    early_connection: EarlyConnection | None = None,
+) -> NoReturn:
+    """Serve one run. `lease` is its part of a shared agent."""
+    listener_descriptor, error_descriptor, *pidfds = descriptors
+    os.dup2(error_descriptor, 2)
+    os.close(error_descriptor)
+    for descriptor in (listener_descriptor, owner.fileno(), *pidfds):
+        os.set_inheritable(descriptor, False)
+    _, max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
+    loop = uvloop.new_event_loop()
+    loop.set_exception_handler(exit_on_exception)
+    end = watch_owner(loop, owner, pidfds, lease)
+    loop.run_until_complete(
+        serve(launch, socket.socket(fileno=listener_descriptor), end, lease, early_connection)
+    )
+    os._exit(0)
+
+
+def watch_owner(
+    loop: asyncio.AbstractEventLoop, owner: socket.socket, pidfds: list[int], lease: "Lease | None"
+) -> asyncio.Event:
+    """Return an event that is set when the agent is to exit."""
+    end = asyncio.Event()
+
+    def handle_event(descriptor: int) -> None:
+        loop.remove_reader(descriptor)
+        if descriptor == owner.fileno():
+            packet = b""
+            with contextlib.suppress(ConnectionError):
+                packet = owner.recv(MAX_MESSAGE_BYTES)
+            if pidfds and not packet:
+                return
+        elif descriptor not in pidfds:
+            print_notice("the shared agent has exited, so this run can read no more data")
+        end.set()
+
+    for descriptor in (owner.fileno(), *pidfds, *([lease.supervisor_descriptor] if lease else [])):
+        loop.add_reader(descriptor, handle_event, descriptor)
+    return end
+
+
+async def serve(
+    launch: Launch,
+    listener: socket.socket,
+    end: asyncio.Event,
+    lease: "Lease | None",
+    early_connection: EarlyConnection | None,
+) -> None:
+    async with contextlib.AsyncExitStack() as stack:
+        try:
+            admissions = AdmissionClient(launch.settings, launch.reference, early_connection)
+            stack.push_async_callback(admissions.withdraw_unclaimed)
+            await import_modules()
+            from pinch.worker.agent.agent import Agent
+
+            gc.freeze()
+            gc.set_threshold(20_000)
+            gc.enable()
+            agent = Agent(launch.settings, listener, admissions, lease)
+            stack.push_async_callback(agent.close, exit_status=1)
+        except PinchError as error:
+            loop = asyncio.get_running_loop()
+            loop.add_reader(listener.fileno(), refuse_reader, listener, Failure.from_error(error))
+        await end.wait()
+
+
+async def import_modules() -> None:
+    """Import most of the agent during admission. A thread is slower (journal/launch.md)."""
+    for name in STAGED_MODULES:
+        for _ in range(LOOP_ITERATIONS_PER_STAGE):
+            await asyncio.sleep(0)
+        importlib.import_module(f"pinch.{name}")
+
+
+def refuse_reader(listener: socket.socket, failure: Failure) -> None:
+    with contextlib.suppress(ConnectionError), listener.accept()[0] as connection:
+        connection.send(encode_packet((0, failure)), socket.MSG_NOSIGNAL)
+
+
+def exit_on_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """After an unexpected exception the state is unknown, and a reader could wait forever."""
+    error = context.get("exception")
+    if error is None or (isinstance(error, OSError) and "transport" in context):
+        return
+    details = str(error) if isinstance(error, PinchError) else "".join(traceback.format_exception(error))
+    print_notice(f"the agent failed: {details}")
+    os._exit(os.EX_SOFTWARE)

@@ -1,0 +1,208 @@
+"""Turns the readers' hits and misses into scheduler events, in order, and enforces --max-fetch."""
+
+import functools
+import itertools
+import math
+import time
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from pinch.common.system.notices import print_notice
+from pinch.model.access import ORDINAL_BITS, ORDINAL_MASK, Access, get_block_keys
+from pinch.model.manifest import PageMissingError
+from pinch.model.names import format_size
+from pinch.worker.agent.driver import Driver, describe_block
+from pinch.worker.agent.server import Reader
+from pinch.worker.agent.session import Services, Session
+from pinch.worker.agent.timeline import TimelineRecorder
+from pinch.worker.ipc.access_log import Record
+from pinch.worker.ipc.messages import Demand, Done, Failure
+
+# A reader that is paused after its reply must not hold slots that others need.
+PIN_LEASE_SECONDS = 2
+MAX_DEFERRED_RECORD_COUNT = 4096
+MAX_BATCH_RECORD_COUNT = 96
+MIN_POLL_SECONDS = 0.002
+MAX_ACTIVE_POLL_SECONDS = 0.01
+
+
+@dataclass(slots=True, eq=False)
+class Miss:
+    reader: Reader
+    request_id: int
+    demand: Demand
+    scheduler_id: int | None = None  # Set while the scheduler has the request.
+    reply_time: float | None = None
+    limit_deadline: float | None = None  # Set while --max-fetch blocks it.
+    is_released: bool = False
+
+
+class ReadTracker:
+    def __init__(
+        self, services: Services, sessions: list[Session], driver: Driver, raise_command: str
+    ) -> None:
+        self._driver = driver
+        self.timeline = TimelineRecorder(services.record, services.scheduler, services.budget)
+        self.poll_seconds = MIN_POLL_SECONDS  # How long hits may wait in the readers' logs.
+        self._services = services
+        self._sessions = sessions
+        self._raise_command = raise_command
+        self._misses: dict[tuple[Reader, int], Miss] = {}
+        self._scheduled_misses: dict[int, Miss] = {}
+        self._scheduler_ids = itertools.count()
+        self._deferred_records: deque[Record] = deque(maxlen=MAX_DEFERRED_RECORD_COUNT)
+        self._last_keys = range(0)
+
+    def add_hits(self, records: list[Record]) -> None:
+        record = self._services.record
+        record.read_count += len(records)
+        record.bytes_read += sum(item[3] for item in records)
+        # Larger batches cost less CPU for each hit, and a window covers several round trips.
+        max_seconds = min(self._services.scheduler.link.round_trip_seconds / 2, MAX_ACTIVE_POLL_SECONDS)
+        self.poll_seconds = max(min(self.poll_seconds * 1.1, max_seconds), MIN_POLL_SECONDS)
+        if len(records) > MAX_BATCH_RECORD_COUNT:
+            self.poll_seconds = MIN_POLL_SECONDS
+            # The reader outruns the predictors. Dropping its repeated reads keeps it from waiting for them.
+            is_repeat = self._services.scheduler.cache.has_read_blocks
+            records = [item for item in records if not is_repeat(get_block_keys(item[1], item[2], item[3]))]
+        pending = self._deferred_records
+        for item in records:
+            if len(pending) == pending.maxlen:
+                self._observe_hits()
+            pending.append(item)
+        self._observe_hits()
+
+    def add_miss(self, reader: Reader, request_id: int, demand: Demand) -> None:
+        record = self._services.record
+        if record.failure is not None:
+            reader.send(request_id, Failure.from_error(record.failure))
+            return
+        if not demand.is_retry:
+            record.read_count += 1
+            record.miss_count += 1
+            record.bytes_read += demand.length
+        record.start_stall(demand.time)
+        self.poll_seconds = MIN_POLL_SECONDS
+        miss = self._misses[reader, request_id] = Miss(reader, request_id, demand)
+        self._admit_miss(miss)
+
+    def reply(self, scheduler_id: int) -> None:
+        if miss := self._scheduled_misses.get(scheduler_id):
+            miss.reply_time = time.monotonic()
+            miss.reader.send(miss.request_id, Done())
+            self._services.record.end_stall()
+
+    def release_miss(self, reader: Reader, request_id: int) -> None:
+        miss = self._misses.pop((reader, request_id), None)
+        if miss is None:
+            return
+        miss.is_released = True
+        if miss.reply_time is None:
+            self._services.record.end_stall()
+        if miss.scheduler_id is not None:
+            del self._scheduled_misses[miss.scheduler_id]
+            self._services.scheduler.release_request(miss.scheduler_id)
+
+    def release_reader(self, reader: Reader) -> None:
+        for key in [key for key in self._misses if key[0] is reader]:
+            self.release_miss(*key)
+
+    def fail_misses(self, failure: Failure) -> None:
+        for miss in list(self._misses.values()):
+            if miss.reply_time is None:
+                miss.reader.send(miss.request_id, failure)
+                self.release_miss(miss.reader, miss.request_id)
+
+    def expire_blocked_misses(self) -> None:
+        for miss in self._misses.values():
+            if miss.limit_deadline is not None:
+                miss.limit_deadline = 0
+
+    def check_misses(self) -> None:
+        """Take back old pins, and retry or fail the misses that --max-fetch blocks."""
+        self.timeline.poll_counters()
+        now = time.monotonic()
+        for miss in list(self._misses.values()):
+            if miss.reply_time is not None and now - miss.reply_time > PIN_LEASE_SECONDS:
+                self.release_miss(miss.reader, miss.request_id)
+                self._services.schedule_step()
+            elif miss.limit_deadline is not None:
+                self._admit_miss(miss)
+
+    def _observe_hits(self) -> None:
+        pending = self._deferred_records
+        while pending:
+            try:
+                self._observe_read(*pending[0])
+            except PageMissingError:
+                return
+            pending.popleft()
+
+    def _observe_read(
+        self,
+        wall_time: float,
+        file_id: int,
+        offset: int,
+        length: int,
+        stream: int,
+        send_demand: Callable[[], None] | None = None,
+    ) -> None:
+        keys = get_block_keys(file_id, offset, length)
+        session = self._sessions[file_id >> ORDINAL_BITS]
+        if keys == self._last_keys and send_demand is None:
+            session.predictors.observe_same_blocks(offset, length, stream)
+            return
+        file = session.get_file(file_id & ORDINAL_MASK)
+        self._last_keys = keys
+        self.timeline.add_access(wall_time, file, offset, keys, send_demand is not None)
+        session.read_blocks.add_blocks(keys, file.entry.size)
+        compute_time = self._services.record.get_compute_seconds(wall_time)
+        session.predictors.observe(Access(stream, file, offset, length, compute_time), send_demand)
+        session.traces.note_file(file.path)
+
+    def _admit_miss(self, miss: Miss) -> None:
+        if miss.is_released:
+            return
+        demand = miss.demand
+        session = self._sessions[demand.file_id >> ORDINAL_BITS]
+        keys = get_block_keys(demand.file_id, demand.offset, demand.length)
+        try:
+            file = session.get_file(demand.file_id & ORDINAL_MASK)
+            new_bytes = session.read_blocks.count_new_bytes(keys, file.entry.size)
+            if new_bytes and session.read_blocks.size + new_bytes > session.max_fetch_bytes:
+                session.blocked_bytes = session.read_blocks.size + new_bytes
+                self._block_miss(miss, session, keys)
+                return
+        except PageMissingError as error:
+            miss.limit_deadline = None
+            retry = functools.partial(self._admit_miss, miss)
+            session.pages.call_after_load(error.chunk, retry, lambda: not miss.is_released)
+            return
+        miss.limit_deadline = None
+        send_demand = functools.partial(self._send_demand, miss, keys)
+        self._observe_read(
+            demand.time, demand.file_id, demand.offset, demand.length, demand.stream, send_demand
+        )
+        self._services.schedule_step()
+
+    def _send_demand(self, miss: Miss, keys: range) -> None:
+        miss.scheduler_id = next(self._scheduler_ids)
+        self._scheduled_misses[miss.scheduler_id] = miss
+        self._services.scheduler.request_blocks(miss.scheduler_id, keys)
+        self._driver.start_demands(keys, self.reply)
+
+    def _block_miss(self, miss: Miss, session: Session, keys: range) -> None:
+        chunk = describe_block(session, keys[-1], {})
+        limit = f"the --max-fetch limit of {format_size(session.max_fetch_bytes)}"
+        if miss.limit_deadline is None:
+            timeout = self._services.settings.stall_timeout
+            if not any(other.limit_deadline is not None for other in self._misses.values()):
+                deadline = f" within {timeout:g} s" if math.isfinite(timeout) else ""
+                print_notice(
+                    f"reads of {session.version.label} have reached {limit} and are stalled. "
+                    f"To raise it, run{deadline}: {self._raise_command}"
+                )
+            miss.limit_deadline = time.monotonic() + timeout
+        elif time.monotonic() > miss.limit_deadline:
+            self._services.record.fail_chunk(chunk, f"was not fetched, because the run reached {limit}")

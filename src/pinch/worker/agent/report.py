@@ -1,0 +1,45 @@
+"""Builds the run's final record."""
+
+import time
+
+from pinch.worker.agent.session import Services, Session
+from pinch.worker.agent.timeline import TimelineRecorder
+from pinch.worker.ipc.messages import Failure, PredictorReport, Report
+
+
+def create_report(
+    services: Services, sessions: list[Session], timeline: TimelineRecorder, exit_status: int
+) -> Report:
+    record, scheduler = services.record, services.scheduler
+    version = sessions[0].version if sessions else None
+    report = Report(
+        version=version.label if version else None,
+        manifest_digest=version.manifest_digest if version else None,
+        version_bytes=sum(session.version.size for session in sessions),
+        status="failed" if exit_status else "succeeded",
+        exit_status=exit_status,
+        missing_chunks=record.missing_chunks,
+        read_count=record.read_count,
+        miss_count=record.miss_count,
+        bytes_read=record.bytes_read,
+        bytes_fetched=record.bytes_fetched,
+        bytes_from_peers=services.fetcher.sharing.bytes_from_peers,
+        bytes_from_caches=services.fetcher.sharing.bytes_from_caches,
+        bytes_reused=record.bytes_reused,
+        distinct_bytes_read=sum(session.read_blocks.size for session in sessions),
+        distinct_bytes_fetched=sum(session.fetched_blocks.size for session in sessions),
+        unused_prefetch_bytes=scheduler.unused_prefetch_bytes,
+        stall_seconds=record.get_stall_seconds(time.monotonic()),
+        cache_budget_bytes=services.budget.total_bytes,
+        peak_cache_bytes=services.budget.get_used_bytes(scheduler.cache.peak_slot_count),
+        predictors={
+            source: PredictorReport(statistics.prefetched_blocks, statistics.used_blocks)
+            for source, statistics in scheduler.statistics.items()
+        },
+        timeline=timeline.encode_timeline(
+            sum(session.max_fetch_bytes for session in sessions), services.settings.is_prefetch_enabled
+        ),
+    )
+    if record.failure is not None:
+        report.mark_unavailable(Failure.from_error(record.failure).text)
+    return report

@@ -1,0 +1,125 @@
+"""Scratch space: where it is, how much of it a cache takes by default, and the cache's file in it."""
+
+import contextlib
+import fcntl
+import io
+import os
+import tempfile
+from pathlib import Path
+
+from pinch.common.errors import AdmissionError
+from pinch.common.system.linux import F_GET_SEALS
+from pinch.common.system.resources import get_memory_limit
+from pinch.model.names import format_size
+from pinch.policy.scheduler.budget import MIN_BUDGET_BYTES, Budget, divide_budget
+
+MAX_DEFAULT_MEMORY_BYTES = 2 << 30
+# The tables of a disk tier this many times the memory take an eighth of that memory.
+MAX_DEFAULT_DISK_RATIO = 16
+DIRECTORY_VARIABLES = ("SLURM_TMPDIR", "TMPDIR")
+FALLBACK_DIRECTORY = Path("/var/tmp")
+
+
+def get_cache_directory() -> Path:
+    """Return $PINCH_CACHE_DIR, or else the job's temporary directory if that is on a disk."""
+    if directory := os.environ.get("PINCH_CACHE_DIR"):
+        return Path(directory)
+    candidates = (Path(os.environ[name]) for name in DIRECTORY_VARIABLES if os.environ.get(name))
+    return next(filter(get_free_disk_bytes, candidates), FALLBACK_DIRECTORY)
+
+
+def get_default_budget_bytes() -> int:
+    """Return a quarter of the memory limit plus half of the free scratch space, each up to its maximum."""
+    memory_bytes = get_default_memory_bytes()
+    directory = get_cache_directory()
+    with contextlib.suppress(OSError):
+        directory.mkdir(parents=True, exist_ok=True)
+    return memory_bytes + min(get_free_disk_bytes(directory) // 2, MAX_DEFAULT_DISK_RATIO * memory_bytes)
+
+
+def get_default_memory_bytes() -> int:
+    return max(min(get_memory_limit() // 4, MAX_DEFAULT_MEMORY_BYTES), MIN_BUDGET_BYTES)
+
+
+def resolve_budget(budget_bytes: int | None) -> Budget:
+    """Return the budget of a private agent. None stands for the default."""
+    if budget_bytes is None:
+        return divide_budget(get_default_budget_bytes(), get_default_memory_bytes())
+    return divide_budget(budget_bytes, get_memory_limit() // 4)
+
+
+def get_free_disk_bytes(directory: Path) -> int:
+    """Return 0 if the directory is not writable or is in memory."""
+    try:
+        with tempfile.TemporaryFile(dir=directory, buffering=0) as file:
+            return 0 if is_in_memory(file.fileno()) else get_free_bytes(file.fileno())
+    except OSError:
+        return 0
+
+
+def get_free_bytes(descriptor: int) -> int:
+    status = os.fstatvfs(descriptor)
+    return status.f_bavail * status.f_frsize
+
+
+def is_in_memory(descriptor: int) -> bool:
+    try:
+        fcntl.fcntl(descriptor, F_GET_SEALS)  # Only tmpfs and hugetlbfs have seals.
+    except OSError:
+        return False
+    return True
+
+
+class ScratchFile:
+    """A file that bypasses the page cache. It has no name, so no way of ending a process leaves it behind.
+
+    A budget that the user gave is reserved at once. A default one takes space as it fills, and stops
+    growing before the disk is full, since the analysis and other jobs write there too.
+    """
+
+    def __init__(self, directory: Path, size: int, is_reserved: bool) -> None:
+        self._min_free_bytes = 0 if is_reserved else size // 2
+        self._written_bytes = size if is_reserved else 0
+        try:
+            directory.mkdir(parents=True, exist_ok=True)
+            self._file: io.FileIO = tempfile.TemporaryFile(dir=directory, buffering=0)  # noqa: SIM115
+            self.descriptor = self._file.fileno()
+            if (free_bytes := get_free_bytes(self.descriptor)) < size and is_reserved:
+                raise OSError(0, f"only {format_size(free_bytes)} are free")
+            if is_in_memory(self.descriptor) and size > get_memory_limit() // 4:
+                raise OSError(0, "it is a tmpfs, whose files count towards the memory limit")
+            if is_reserved:
+                os.posix_fallocate(self.descriptor, 0, size)
+        except OSError as error:
+            raise AdmissionError(
+                f"the cache budget needs {format_size(size)} of scratch space in {directory}: "
+                f"{error.strerror}. Lower --cache-budget, or set PINCH_CACHE_DIR to another directory"
+            ) from None
+        with contextlib.suppress(OSError):  # Some file systems have no direct I/O.
+            fcntl.fcntl(self.descriptor, fcntl.F_SETFL, os.O_DIRECT)
+
+    def close(self) -> None:
+        self._file.close()
+
+    def discard_content(self) -> None:
+        """Free the space. Unlike `close`, this is safe while other threads use the descriptor."""
+        with contextlib.suppress(OSError):
+            os.ftruncate(self.descriptor, 0)
+
+    def write_views(self, views: list[memoryview], offset: int) -> bool:
+        """Return whether everything was written."""
+        end = offset + sum(map(len, views))
+        try:
+            if end > self._written_bytes:
+                is_growing = end > os.fstat(self.descriptor).st_size
+                if is_growing and get_free_bytes(self.descriptor) < self._min_free_bytes:
+                    return False
+                self._written_bytes = end
+            return offset + os.pwritev(self.descriptor, views, offset) == end
+        except OSError:
+            return False
+
+    def read_views(self, views: list[memoryview], offset: int) -> None:
+        """The caller verifies what was read, which also detects an error."""
+        with contextlib.suppress(OSError):
+            os.preadv(self.descriptor, views, offset)

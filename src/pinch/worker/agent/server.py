@@ -1,0 +1,129 @@
+"""The agent's Unix socket, and the readers connected to it."""
+
+import asyncio
+import contextlib
+import mmap
+import os
+import socket
+from collections import deque
+from collections.abc import Callable
+
+from pinch.common.system.linux import create_memory_file
+from pinch.policy.scheduler.budget import Budget
+from pinch.worker.ipc.access_log import LOG_BYTES, AccessLog, Record
+from pinch.worker.ipc.credentials import is_same_user
+from pinch.worker.ipc.messages import (
+    MAX_MESSAGE_BYTES,
+    Greeting,
+    Reply,
+    Request,
+    decode_request,
+    encode_packet,
+)
+
+MAX_MESSAGES_PER_EVENT = 64
+
+
+class Reader:
+    def __init__(self, connection: socket.socket, log_index: int | None) -> None:
+        self.connection = connection
+        self.log_index = log_index
+        self.is_closed = False
+        self._unsent: deque[bytes] = deque()
+
+    def send(self, request_id: int, reply: Reply) -> None:
+        if not self.is_closed:
+            self._unsent.append(encode_packet((request_id, reply)))
+            if len(self._unsent) == 1:
+                self._flush(is_waiting=False)
+
+    def _flush(self, is_waiting: bool) -> None:
+        loop = asyncio.get_running_loop()
+        while self._unsent:
+            try:
+                self.connection.send(self._unsent[0], socket.MSG_NOSIGNAL)
+            except BlockingIOError:
+                loop.add_writer(self.connection.fileno(), self._flush, True)
+                return
+            except ConnectionError:
+                pass
+            self._unsent.popleft()
+        if is_waiting:
+            loop.remove_writer(self.connection.fileno())
+
+
+class ReaderServer:
+    def __init__(
+        self,
+        listener: socket.socket,
+        budget: Budget,
+        arena_descriptor: int,
+        on_request: Callable[[Reader, int, Request], None],
+        on_disconnect: Callable[[Reader], None],
+    ) -> None:
+        self.readers: set[Reader] = set()
+        self._listener = listener
+        self._budget = budget
+        self._on_request = on_request
+        self._on_disconnect = on_disconnect
+        self._loop = asyncio.get_running_loop()
+        log_descriptor = create_memory_file("pinch-access-logs")
+        log_count = budget.log_bytes // LOG_BYTES
+        os.ftruncate(log_descriptor, log_count * LOG_BYTES)
+        self._log_memory = memoryview(mmap.mmap(log_descriptor, 0))
+        self._descriptors = [arena_descriptor, log_descriptor]
+        self._free_log_indexes = list(reversed(range(log_count)))
+        self._logs: dict[int, AccessLog] = {}
+        listener.setblocking(False)
+        self._loop.add_reader(listener.fileno(), self._accept_reader)
+
+    def consume_records(self) -> list[Record]:
+        """Return the hits logged since the last call, oldest first."""
+        records = []
+        for log in self._logs.values():
+            records += log.consume()
+        records.sort()
+        return records
+
+    def _accept_reader(self) -> None:
+        try:
+            connection, _ = self._listener.accept()
+        except (BlockingIOError, ConnectionError):
+            return
+        if not is_same_user(connection):
+            connection.close()
+            return
+        connection.setblocking(False)
+        log_index = self._free_log_indexes.pop() if self._free_log_indexes else None
+        if log_index is not None:
+            self._logs[log_index] = AccessLog(self._log_memory, log_index)
+        greeting = Greeting(self._budget.memory_slot_count, self._budget.max_request_blocks, log_index)
+        with contextlib.suppress(ConnectionError):
+            socket.send_fds(connection, [encode_packet((0, greeting))], self._descriptors)
+        reader = Reader(connection, log_index)
+        self.readers.add(reader)
+        self._loop.add_reader(connection.fileno(), self.receive_requests, reader)
+
+    def receive_requests(self, reader: Reader) -> None:
+        for _ in range(MAX_MESSAGES_PER_EVENT):
+            try:
+                packet = reader.connection.recv(MAX_MESSAGE_BYTES)
+            except BlockingIOError:
+                return
+            except ConnectionError:
+                packet = b""
+            if not packet:
+                self._close_reader(reader)
+                return
+            self._on_request(reader, *decode_request(packet))
+
+    def _close_reader(self, reader: Reader) -> None:
+        reader.is_closed = True
+        self._on_disconnect(reader)
+        self.readers.remove(reader)
+        self._loop.remove_reader(reader.connection.fileno())
+        self._loop.remove_writer(reader.connection.fileno())
+        reader.connection.close()
+        if reader.log_index is not None:
+            del self._logs[reader.log_index]
+            self._free_log_indexes.append(reader.log_index)

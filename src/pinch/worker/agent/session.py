@@ -1,0 +1,188 @@
+"""One version that the run has opened: its authority, manifest, limit, traces and predictors."""
+
+import asyncio
+import contextlib
+import functools
+import random
+import time
+from collections.abc import Callable, Coroutine
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, cast
+
+from pinch.common.errors import FormatError, PinchError
+from pinch.common.transport.connection import Connection
+from pinch.model.manifest import File, Manifest, PageMissingError
+from pinch.model.placement import ClusterMap
+from pinch.model.protocol import RENEWAL_INTERVAL_SECONDS, Admission, Renewal
+from pinch.policy.scheduler.budget import Budget
+from pinch.policy.scheduler.limit import BlockSet, resolve_max_fetch
+from pinch.policy.scheduler.scheduler import Scheduler
+from pinch.worker.agent.metadata_client import MetadataClient
+from pinch.worker.agent.pages import PageStore
+from pinch.worker.agent.record import RunRecord
+from pinch.worker.agent.trace_exchange import TraceExchange
+from pinch.worker.agent.warmup import ConnectionWarmer
+from pinch.worker.fetch.fetcher import Fetcher
+from pinch.worker.ipc.settings import AgentSettings
+
+if TYPE_CHECKING:
+    from pinch.policy.predictors.ensemble import Ensemble
+
+FILE_CACHE_SIZE = 256
+DIRECTORY_CACHE_SIZE = 64
+MAP_REFRESH_SECONDS = 2
+MAP_POLL_SECONDS = 60
+MAP_TIMEOUT_SECONDS = 4
+BACKGROUND_TIMEOUT_SECONDS = 10
+
+
+@dataclass
+class Services:
+    """The parts of the agent that all sessions share."""
+
+    settings: AgentSettings
+    budget: Budget
+    scheduler: Scheduler
+    fetcher: Fetcher
+    metadata: MetadataClient
+    record: RunRecord
+    schedule_step: Callable[[], None]
+    start_task: Callable[[Coroutine[None, None, None]], asyncio.Task[None]]
+
+
+class Session:
+    def __init__(self, services: Services, admission: Admission, run_id: str, file_id_base: int) -> None:
+        settings = services.settings
+        self.version = admission.version
+        self.dataset_id = self.version.dataset_id
+        self.capability = admission.capability
+        self.cluster_map = admission.cluster_map
+        self.file_id_base = file_id_base
+        self.max_fetch_bytes = resolve_max_fetch(
+            settings.max_fetch, self.version.size, services.budget.total_bytes
+        )
+        self.read_blocks = BlockSet()
+        self.fetched_blocks = BlockSet()
+        self.read_blocks.size = self.fetched_blocks.size = settings.earlier_read_bytes
+        self.blocked_bytes = 0  # The distinct bytes that the run would have read but for the limit.
+        self._services = services
+        self._run_id = run_id
+        self._next_refresh_time = 0.0
+        self.warmer: ConnectionWarmer | None = None
+        self.pages = PageStore(
+            admission,
+            self,
+            services.fetcher,
+            services.record,
+            services.metadata.addresses,
+            services.budget.page_bytes,
+            services.schedule_step,
+        )
+        self.manifest = Manifest(self.version.root, self.pages.get_page)
+        self.get_file = functools.lru_cache(FILE_CACHE_SIZE)(self._get_file)
+        self._load_directory = functools.lru_cache(DIRECTORY_CACHE_SIZE)(self._load_directory_pages)
+        self.traces = TraceExchange(self, services, run_id)
+
+    @functools.cached_property
+    def predictors(self) -> "Ensemble":
+        """The analysis starts without waiting for these imports."""
+        from pinch.policy.predictors.base import Context
+        from pinch.policy.predictors.ensemble import PREDICTOR_NAMES, Ensemble
+
+        services = self._services
+        context = Context(
+            self.manifest,
+            self.traces.library,
+            services.scheduler,
+            self.file_id_base,
+            services.record.report_predictor_error,
+        )
+        return Ensemble(context, PREDICTOR_NAMES if services.settings.is_prefetch_enabled else ())
+
+    @property
+    def distinct_bytes(self) -> int:
+        return max(self.read_blocks.size, self.blocked_bytes)
+
+    def start(self, admission: Admission, connections: list[Connection], has_shared_cache: bool) -> None:
+        services = self._services
+        services.start_task(self._renew_registration())
+        services.start_task(self._follow_map())
+        if not services.settings.is_prefetch_enabled:
+            return
+        self.traces.library.add_summaries(admission.traces)
+        self.traces.start_live_exchange()
+        is_same_command = False
+        self.pages.start_prefetch()
+        query = services.settings.trace_query
+        if query and (best := next(iter(self.traces.library.summaries.values()), None)):
+            is_same_command = best.query.command_key == query.command_key
+            self.predictors.start_trace(best, is_same_command)
+        if query:  # Other runs read one file.
+            self.warmer = ConnectionWarmer(
+                connections, self, services.record, self.version.size, services.start_task
+            )
+            if not (is_same_command and has_shared_cache):  # Such a rerun may need no fetch.
+                self.warmer.open_windows()
+
+    def refresh_map(self) -> None:
+        if time.monotonic() >= self._next_refresh_time:
+            self._next_refresh_time = time.monotonic() + MAP_REFRESH_SECONDS * random.uniform(0.5, 1)
+            self._services.start_task(self._fetch_map())
+
+    async def close(self, is_complete: bool) -> None:
+        await asyncio.gather(
+            self.traces.upload_last_segment(is_complete),
+            self._services.metadata.end_run(self.dataset_id, self._run_id, self.capability),
+        )
+
+    def _get_file(self, ordinal: int) -> File:
+        file = self.manifest.get_file(ordinal)
+        if file is None:
+            raise FormatError(f"{self.version.label} has no file with ordinal {ordinal}")
+        self._load_directory(file.path.rpartition(b"/")[0])
+        return file
+
+    def _load_directory_pages(self, path: bytes) -> None:
+        """The mount looks up each directory of a path, whose entry is in another page than the file's."""
+        if path and self._services.settings.is_prefetch_enabled:
+            with contextlib.suppress(PageMissingError):
+                self.manifest.find_file(path)
+            self._load_directory(path.rpartition(b"/")[0])
+
+    async def _fetch_map(self) -> None:
+        """Ask the metadata replicas, and then some storage nodes, so that a running job needs no replica."""
+        nodes = self.cluster_map.nodes
+        storage = self._services.metadata.with_addresses(
+            [node.address for node in random.sample(nodes, min(len(nodes), 3))]
+        )
+        with contextlib.closing(storage):
+            for client in (self._services.metadata, storage):
+                with contextlib.suppress(PinchError):
+                    target = f"/v1/map?epoch={self.cluster_map.epoch}"
+                    reply_type = cast(type[ClusterMap | None], ClusterMap | None)
+                    cluster_map = await client.call(
+                        "GET", target, self.capability, None, reply_type, MAP_TIMEOUT_SECONDS
+                    )
+                    if cluster_map is not None and cluster_map.epoch >= self.cluster_map.epoch:
+                        self.cluster_map = cluster_map
+                    return
+
+    async def _follow_map(self) -> None:
+        """No error announces a node that has joined or returned."""
+        while True:
+            await asyncio.sleep(MAP_POLL_SECONDS * random.uniform(0.5, 1.5))
+            self.refresh_map()
+
+    async def _renew_registration(self) -> None:
+        while True:
+            await asyncio.sleep(RENEWAL_INTERVAL_SECONDS * random.uniform(0.8, 1))
+            with contextlib.suppress(PinchError):
+                renewal = await self._services.metadata.call(
+                    "POST",
+                    f"/v1/runs/{self.dataset_id}/{self._run_id}/renew",
+                    self.capability,
+                    None,
+                    Renewal,
+                    BACKGROUND_TIMEOUT_SECONDS,
+                )
+                self.capability = renewal.capability

@@ -1,0 +1,189 @@
+"""The handle on one version of a dataset."""
+
+import errno
+import math
+import os
+from collections.abc import Iterable, Iterator
+from itertools import islice
+from types import TracebackType
+from typing import Any, Self
+
+from pinch.common.errors import UsageError
+from pinch.model.access import Extent
+from pinch.model.manifest import File
+from pinch.model.names import normalize_path, parse_reference, parse_size
+from pinch.worker.client.attachment import get_reader
+from pinch.worker.client.file import LazyFile
+from pinch.worker.client.reader import HINT_BATCH_SIZE, VersionReader
+
+PathLike = str | bytes | os.PathLike[str]
+
+
+class Dataset:
+    """One pinned version. It may be shared by threads, inherited by fork and pickled.
+
+    Paths are relative to the version's root. FileNotFoundError always means that the version has no such
+    path; data that cannot be fetched raises ChunkUnavailableError and fails the run.
+    """
+
+    def __init__(self, reader: VersionReader) -> None:
+        self.reader = reader
+
+    def __repr__(self) -> str:
+        return f"<Dataset {self.version}>"
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(
+        self,
+        error_type: type[BaseException] | None,
+        error: BaseException | None,
+        traceback: TracebackType | None,
+    ) -> None:
+        if error is None:
+            self.close()
+
+    @property
+    def version(self) -> str:
+        """NAME@NUMBER."""
+        return self.reader.version.label
+
+    @property
+    def manifest_digest(self) -> str:
+        return self.reader.version.manifest_digest
+
+    def close(self) -> None:
+        """Raise if the run has failed. The agent and its cache last until the process exits."""
+        self.reader.client.check_run()
+
+    def open(self, path: PathLike, mode: str = "rb") -> LazyFile:
+        if mode != "rb":
+            raise ValueError(f"mode must be 'rb', not {mode!r}; wrap the file in io.TextIOWrapper for text")
+        return LazyFile(self.reader, self.get_regular_file(path))
+
+    def exists(self, path: PathLike) -> bool:
+        return self.find_file(path) is not None
+
+    def stat(self, path: PathLike) -> os.stat_result:
+        file = self.get_file(path)
+        mode, size, mtime_ns = file.entry.mode, file.entry.size, file.entry.mtime_ns
+        fields = (mode, file.ordinal + 1, 0, 1, os.getuid(), os.getgid(), size, *(mtime_ns // 10**9,) * 3)
+        return os.stat_result((*fields, *(mtime_ns / 1e9,) * 3, *(mtime_ns,) * 3))
+
+    def listdir(self, path: PathLike = "") -> list[str]:
+        """Return the names in a directory, sorted by their bytes."""
+        children = self.iterate_children(self.get_directory(path))
+        return [os.fsdecode(file.path.rpartition(b"/")[2]) for file in children]
+
+    def prefetch(
+        self,
+        path: PathLike | Iterable[PathLike | tuple[PathLike, int, int]],
+        offset: int = 0,
+        length: int | None = None,
+    ) -> None:
+        """Announce reads in the order in which they will happen, and return at once.
+
+        Pass one path, optionally with a byte range, or an iterable of paths and (path, offset, length).
+        They are fetched as the reader approaches them, within the cache budget.
+        """
+        if isinstance(path, str | bytes | os.PathLike):
+            self.reader.send_hints([self._create_extent(path, offset, length)])
+        else:
+            ranges = (item if isinstance(item, tuple) else (item, 0, None) for item in path)
+            self.reader.send_hints(self._create_extent(*item) for item in ranges)
+
+    def get_store(self, path: PathLike = "") -> Any:
+        """Return a read-only store for the installed zarr package, rooted at the directory `path`."""
+        import zarr
+
+        root = os.fsdecode(self.get_directory(path).path)
+        if zarr.__version__.startswith("2."):
+            from pinch.worker.client.filesystem import PinchFileSystem
+
+            return PinchFileSystem().get_mapper(f"{self.version}/{root}")
+        from pinch.worker.client.zarr_store import PinchStore
+
+        return PinchStore(self, root)
+
+    def read_extents(self, extents: Iterable[Extent]) -> Iterator[bytes]:
+        """Yield each extent's bytes. A miss announces the extents after it, so that their fetches overlap."""
+        iterator = iter(extents)
+        while batch := list(islice(iterator, HINT_BATCH_SIZE)):
+            for index, extent in enumerate(batch):
+                if (data := self.reader.read_if_cached(*extent)) is None:
+                    if len(remainder := batch[index:]) > 1:
+                        self.reader.send_hints(remainder, is_certain=True)
+                    yield from (self.reader.read(*extent) for extent in remainder)
+                    break
+                yield data
+
+    def find_file(self, path: PathLike) -> File | None:
+        self.reader.client.check_run()
+        return self.reader.manifest.find_file(normalize_path(path))
+
+    def get_file(self, path: PathLike) -> File:
+        file = self.find_file(path)
+        if file is None:
+            raise create_os_error(errno.ENOENT, path)
+        return file
+
+    def get_regular_file(self, path: PathLike) -> File:
+        file = self.get_file(path)
+        if file.is_directory:
+            raise create_os_error(errno.EISDIR, path)
+        return file
+
+    def get_directory(self, path: PathLike) -> File:
+        file = self.get_file(path)
+        if not file.is_directory:
+            raise create_os_error(errno.ENOTDIR, path)
+        return file
+
+    def iterate_children(self, directory: File) -> Iterator[File]:
+        manifest = self.reader.manifest
+        return manifest.iterate_files(manifest.get_child_ordinals(directory.path))
+
+    def iterate_descendants(self, directory: File) -> Iterator[File]:
+        """Yield everything below `directory`, each directory before its contents."""
+        for file in self.iterate_children(directory):
+            yield file
+            if file.is_directory:
+                yield from self.iterate_descendants(file)
+
+    def _create_extent(self, path: PathLike, offset: int, length: int | None) -> Extent:
+        file = self.get_regular_file(path)
+        if offset < 0 or (length is not None and length < 0):
+            raise ValueError(f"offset {offset} and length {length} must not be negative")
+        size = file.entry.size
+        return file, min(int(offset), size), size if length is None else min(int(length), size)
+
+
+def create_os_error(error_number: int, path: PathLike) -> OSError:
+    return OSError(error_number, os.strerror(error_number), os.fspath(path))
+
+
+def open_dataset(
+    reference: str | None = None,
+    *,
+    cache_budget: int | str | None = None,
+    max_fetch: int | str | None = None,
+    stall_timeout: float | None = None,
+) -> Dataset:
+    """Open NAME or NAME@VERSION. Inside `pinch run`, the default is the run's version.
+
+    A process and its children share one agent. The options mean what those of `pinch run` do, and apply
+    only when this call starts that agent: outside `pinch run`, at the first open.
+    """
+    reference = reference or os.environ.get("PINCH_VERSION")
+    if not reference:
+        raise UsageError("pinch.open needs a dataset name outside `pinch run`")
+    parse_reference(reference)
+    budget_bytes = None if cache_budget is None else parse_size(str(cache_budget))
+    if max_fetch is not None:
+        from pinch.policy.scheduler.limit import resolve_max_fetch
+
+        resolve_max_fetch(max_fetch := str(max_fetch), 0, 0)
+    if stall_timeout is not None and not 0 < stall_timeout < math.inf:
+        raise UsageError(f"stall_timeout must be a positive number of seconds, not {stall_timeout}")
+    return Dataset(get_reader(reference, budget_bytes, max_fetch, stall_timeout))

@@ -1,0 +1,174 @@
+"""The fsspec file system for pinch://NAME[@VERSION]/PATH."""
+
+import errno
+import os
+import re
+from collections import defaultdict
+from collections.abc import Iterable
+from datetime import UTC, datetime
+from typing import Any
+
+from fsspec import AbstractFileSystem
+from fsspec.utils import tokenize
+
+from pinch.common.errors import UsageError
+from pinch.model.access import Extent
+from pinch.model.manifest import File
+from pinch.worker.client.attachment import restore_reader
+from pinch.worker.client.dataset import Dataset, create_os_error, open_dataset
+from pinch.worker.client.file import LazyFile
+
+# A path up to the end of its last component with a wildcard.
+WILDCARD_PREFIX_PATTERN = re.compile(r".*[*?\[][^/]*", re.DOTALL)
+
+
+class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
+    """Read-only. Storage options are the keyword arguments of `pinch.open`."""
+
+    protocol = "pinch"
+    root_marker = ""
+
+    def __init__(
+        self,
+        cache_budget: int | str | None = None,
+        max_fetch: int | str | None = None,
+        stall_timeout: float | None = None,
+        **kwargs: Any,
+    ) -> None:
+        super().__init__(**kwargs)
+        self._options: dict[str, Any] = {
+            "cache_budget": cache_budget,
+            "max_fetch": max_fetch,
+            "stall_timeout": stall_timeout,
+        }
+        self._datasets: dict[str, Dataset] = {}
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        # A worker on another machine must not resolve a name without a version to a later one.
+        versions = {dataset.version: dataset.manifest_digest for dataset in list(self._datasets.values())}
+        return *super().__reduce__(), versions
+
+    def __setstate__(self, versions: dict[str, str]) -> None:
+        for label, manifest_digest in versions.items():
+            self._resolve_path(label)
+            restore_reader(label, manifest_digest)
+
+    def info(self, path: str, **kwargs: Any) -> dict[str, Any]:
+        dataset, reference, relative_path = self._resolve_path(path)
+        return describe_file(reference, dataset.get_file(relative_path))
+
+    def exists(self, path: str, **kwargs: Any) -> bool:
+        # The base class answers False for every exception.
+        dataset, _, relative_path = self._resolve_path(path)
+        return dataset.exists(relative_path)
+
+    def isfile(self, path: str) -> bool:
+        dataset, _, relative_path = self._resolve_path(path)
+        file = dataset.find_file(relative_path)
+        return file is not None and not file.is_directory
+
+    def ls(self, path: str, detail: bool = True, **kwargs: Any) -> list[Any]:
+        dataset, reference, relative_path = self._resolve_path(path)
+        target = dataset.get_file(relative_path)
+        files = dataset.iterate_children(target) if target.is_directory else [target]
+        entries = [describe_file(reference, file) for file in files]
+        return entries if detail else [entry["name"] for entry in entries]
+
+    def modified(self, path: str) -> datetime:
+        return datetime.fromtimestamp(self.info(path)["mtime"], UTC)
+
+    def ukey(self, path: str) -> str:
+        dataset, _, relative_path = self._resolve_path(path)
+        return f"{dataset.manifest_digest}-{dataset.get_file(relative_path).ordinal}"
+
+    def checksum(self, path: str) -> int:
+        """The base class hashes `info`, which is equal for two versions with the same size and mtime."""
+        return int(tokenize(self.ukey(path)), 16)
+
+    def cat_file(self, path: str, start: int | None = None, end: int | None = None, **kwargs: Any) -> bytes:
+        dataset, extent = self._resolve_range(path, start, end)
+        return dataset.reader.read(*extent)
+
+    def cat_ranges(
+        self,
+        paths: list[str],
+        starts: Any,
+        ends: Any,
+        max_gap: int | None = None,
+        on_error: str = "return",
+        **kwargs: Any,
+    ) -> list[bytes | OSError]:
+        """Fetch the ranges concurrently. Unavailable data raises, whatever `on_error` is."""
+        if isinstance(paths, str):
+            raise TypeError(f"paths must be a list, not the string {paths!r}")
+        starts, ends = (
+            bound if isinstance(bound, Iterable) else [bound] * len(paths) for bound in (starts, ends)
+        )
+        results: dict[int, bytes | OSError] = {}
+        extents: dict[Dataset, dict[int, Extent]] = defaultdict(dict)
+        for index, request in enumerate(zip(paths, starts, ends, strict=True)):
+            try:
+                dataset, extent = self._resolve_range(*request)
+                extents[dataset][index] = extent
+            except OSError as error:
+                if on_error == "raise":
+                    raise
+                results[index] = error
+        for dataset, batch in extents.items():
+            results.update(zip(batch, dataset.read_extents(batch.values()), strict=True))
+        return [results[index] for index in range(len(paths))]
+
+    def cat(self, path: Any, recursive: bool = False, on_error: str = "raise", **kwargs: Any) -> Any:
+        """Fetch several files concurrently. zarr 2 reads the chunks of a selection with this."""
+        if recursive or kwargs:
+            return super().cat(path, recursive, on_error, **kwargs)
+        patterns = self._strip_protocol(path if isinstance(path, list) else [path])
+        paths = sorted({name for pattern in patterns for name in self._expand_pattern(pattern)})
+        if not isinstance(path, list) and paths in ([], patterns):
+            return self.cat_file(path)
+        results = zip(paths, self.cat_ranges(paths, None, None, on_error=on_error), strict=True)
+        return {name: data for name, data in results if on_error != "omit" or isinstance(data, bytes)}
+
+    def _open(self, path: str, mode: str = "rb", **kwargs: Any) -> LazyFile:
+        if mode != "rb":
+            raise create_os_error(errno.EROFS, path)
+        dataset, _, relative_path = self._resolve_path(path)
+        return dataset.open(relative_path)
+
+    def _refuse_write(self, path: str, *args: Any, **kwargs: Any) -> None:
+        raise create_os_error(errno.EROFS, path)
+
+    # The base class lets some of these do nothing.
+    mkdir = makedirs = rmdir = rm_file = cp_file = _refuse_write
+
+    def _resolve_path(self, path: str) -> tuple[Dataset, str, str]:
+        """Return the dataset, the reference as it was written, and the path inside the version."""
+        reference, _, relative_path = self._strip_protocol(path).lstrip("/").partition("/")
+        if reference not in self._datasets:
+            if not reference:
+                raise UsageError(f"{path!r} names no dataset: expected pinch://NAME[@VERSION]/PATH")
+            self._datasets[reference] = open_dataset(reference, **self._options)
+        return self._datasets[reference], reference, relative_path
+
+    def _expand_pattern(self, pattern: str) -> list[str]:
+        """An existing name such as `power[1]` is no pattern: zarr 2 would use fill values below it."""
+        prefix = WILDCARD_PREFIX_PATTERN.match(pattern)
+        if prefix is None or self.exists(prefix[0]):
+            return [pattern]
+        return [name for name, entry in self.glob(pattern, detail=True).items() if entry["type"] == "file"]
+
+    def _resolve_range(self, path: str, start: int | None, end: int | None) -> tuple[Dataset, Extent]:
+        dataset, _, relative_path = self._resolve_path(path)
+        file = dataset.get_regular_file(relative_path)
+        start, end, _ = slice(start, end).indices(file.entry.size)
+        return dataset, (file, start, max(end - start, 0))
+
+
+def describe_file(reference: str, file: File) -> dict[str, Any]:
+    return {
+        "name": f"{reference}/{os.fsdecode(file.path)}".rstrip("/"),
+        "size": file.entry.size,
+        "type": "directory" if file.is_directory else "file",
+        "mode": file.entry.mode,
+        "mtime": file.entry.mtime_ns / 1e9,
+    }

@@ -1,0 +1,259 @@
+"""Reads through the agent. The handles and the mount both get every byte from here."""
+
+import contextvars
+import functools
+import io
+import mmap
+import os
+import threading
+import time
+import weakref
+from collections.abc import Callable, Iterable
+from itertools import islice
+from typing import TypeVar
+
+from pinch.common.errors import FormatError, PinchError
+from pinch.model.access import Extent
+from pinch.model.digest import BLOCK_BYTES, ChunkReference
+from pinch.model.manifest import File, Manifest, Page, PageMissingError, decode_page
+from pinch.worker.ipc.access_log import AccessLog
+from pinch.worker.ipc.arena import ArenaReader
+from pinch.worker.ipc.channel import Channel
+from pinch.worker.ipc.messages import (
+    Demand,
+    Done,
+    Failure,
+    GetFailure,
+    GetPage,
+    Hint,
+    InlineRead,
+    OpenedVersion,
+    OpenVersion,
+    PageData,
+    Read,
+    Release,
+    ReportFailure,
+)
+
+DECODED_PAGE_COUNT = 16
+HINT_BATCH_SIZE = 2048
+
+Result = TypeVar("Result")
+join_pieces = b"".join
+# While it is false, a manifest query raises PageMissingError instead of asking the agent for a page.
+may_wait_for_pages = contextvars.ContextVar("may_wait_for_pages", default=True)
+
+
+class ThreadState:
+    def __init__(self, client: "AgentClient") -> None:
+        self.channel = Channel(client.address, client.on_wait, client.handle_error)
+        self.stream = threading.get_native_id()
+        greeting = self.channel.greeting
+        try:
+            client.map_memory(self.channel.descriptors[0], self.channel.descriptors[1], greeting.slot_count)
+        finally:
+            self.channel.close_descriptors()
+        self.log = None if greeting.log_index is None else AccessLog(client.log_memory, greeting.log_index)
+
+
+class AgentClient:
+    """A process's attachment to an agent. It owns no threads and no locks, so it survives fork."""
+
+    arena: ArenaReader
+    log_memory: memoryview
+
+    def __init__(self, address: str, on_wait: Callable[[], None] | None = None) -> None:
+        self.address = address
+        self.on_wait = on_wait
+        self._local = threading.local()
+        # A piece that starts in the middle of a block touches one block more.
+        self.max_piece_bytes = (self.get_thread_state().channel.greeting.max_request_blocks - 1) * BLOCK_BYTES
+        _clients.add(self)
+
+    def handle_error(self, error: PinchError) -> None:
+        """Called with each error of a channel before it is raised. The handles' subclass records it."""
+
+    def map_memory(self, arena_descriptor: int, log_descriptor: int, slot_count: int) -> None:
+        if not hasattr(self, "arena"):
+            self.log_memory = memoryview(mmap.mmap(log_descriptor, 0))
+            self.arena = ArenaReader(arena_descriptor, slot_count)
+
+    def get_thread_state(self) -> ThreadState:
+        try:
+            state: ThreadState = self._local.state
+        except AttributeError:
+            state = self._local.state = ThreadState(self)
+        return state
+
+    def forget_threads(self) -> None:
+        self._local = threading.local()
+
+    def check_run(self) -> None:
+        """Raise the run's failure, if it has one."""
+        if self.arena.failure_flag[0]:
+            self.get_thread_state().channel.call(GetFailure(), Done)
+
+    def read_cached_piece(
+        self, file_id: int, offset: int, length: int, copy: Callable[[list[memoryview]], Result], stream: int
+    ) -> Result | None:
+        result = self.arena.copy_range(file_id, offset, length, copy)
+        if result is not None:
+            state = self.get_thread_state()
+            stream = stream or state.stream
+            if state.log is None or not state.log.append(time.monotonic(), file_id, offset, length, stream):
+                state.channel.send(Read(file_id, offset, length, stream, time.monotonic()))
+        return result
+
+    def read_piece(
+        self, file_id: int, offset: int, length: int, copy: Callable[[list[memoryview]], Result], stream: int
+    ) -> Result:
+        result = self.read_cached_piece(file_id, offset, length, copy, stream)
+        if result is not None:
+            return result
+        state = self.get_thread_state()
+        stream = stream or state.stream
+        is_retry = False
+        # The agent takes pins back from a reader that is paused for long, so one demand may not suffice.
+        while result is None:
+            request_id = state.channel.create_request_id()
+            try:
+                demand = Demand(file_id, offset, length, stream, time.monotonic(), is_retry)
+                state.channel.call(demand, Done, request_id)
+                result = self.arena.copy_range(file_id, offset, length, copy)
+            finally:
+                state.channel.send(Release(), request_id)
+            is_retry = True
+        return result
+
+
+_clients: "weakref.WeakSet[AgentClient]" = weakref.WeakSet()
+
+
+def forget_parent_threads() -> None:
+    for client in _clients:
+        client.forget_threads()
+
+
+os.register_at_fork(after_in_child=forget_parent_threads)
+
+
+class VersionReader:
+    """One pinned version. Reads are complete or raise; they are short only at the end of a file."""
+
+    def __init__(self, client: AgentClient, reference: str) -> None:
+        self.client = client
+        opened = client.get_thread_state().channel.call(OpenVersion(reference), OpenedVersion)
+        self.version = opened.version
+        self._file_id_base = opened.file_id_base
+        self.manifest = Manifest(
+            self.version.root, functools.lru_cache(DECODED_PAGE_COUNT)(self._fetch_page), self._report_error
+        )
+
+    def __reduce__(self) -> tuple[Callable[[str, str], "VersionReader"], tuple[str, str]]:
+        from pinch.worker.client.attachment import restore_reader
+
+        return restore_reader, (self.version.label, self.version.manifest_digest)
+
+    def read(self, file: File, offset: int, length: int, stream: int = 0) -> bytes:
+        client = self.client
+        client.check_run()
+        length = min(length, file.entry.size - offset)
+        if length <= 0:
+            return b""
+        if file.is_inline:
+            return self._read_inline_file(file, offset, length)
+        if length <= client.max_piece_bytes:
+            return client.read_piece(self._file_id_base + file.ordinal, offset, length, join_pieces, stream)
+        # BytesIO hands over its buffer without a copy, so a large read needs its memory once.
+        output = io.BytesIO(bytes(length))
+        with output.getbuffer() as view:
+            self.read_into(file, offset, view, stream)
+        return output.getvalue()
+
+    def read_if_cached(self, file: File, offset: int, length: int, stream: int = 0) -> bytes | None:
+        """Like `read`, but return None instead of waiting."""
+        length = min(length, file.entry.size - offset)
+        if length <= 0 or file.is_inline:
+            return self.read(file, offset, length)
+        if length > self.client.max_piece_bytes:
+            return None
+        self.client.check_run()
+        return self.client.read_cached_piece(
+            self._file_id_base + file.ordinal, offset, length, join_pieces, stream
+        )
+
+    def read_into_if_cached(
+        self, file: File, offset: int, destination: memoryview, stream: int, peeked_bytes: int = 0
+    ) -> int | None:
+        """Like `read_into`, but return None instead of waiting. `destination` is then undefined.
+
+        The first `peeked_bytes` of `destination` are from `peek_into`, and are not copied again.
+        """
+        client, length = self.client, min(len(destination), file.entry.size - offset)
+        if not 0 < length <= client.max_piece_bytes or file.is_inline or client.arena.failure_flag[0]:
+            return None
+        copy = functools.partial(copy_pieces, destination, 0, skipped_bytes=peeked_bytes)
+        return client.read_cached_piece(self._file_id_base + file.ordinal, offset, length, copy, stream)
+
+    def peek_into(self, file: File, offset: int, destination: memoryview) -> int | None:
+        """Like `read_into_if_cached`, but record no access."""
+        length = min(len(destination), file.entry.size - offset)
+        copy = functools.partial(copy_pieces, destination, 0)
+        return (
+            self.client.arena.copy_range(self._file_id_base + file.ordinal, offset, length, copy)
+            if length > 0
+            else None
+        )
+
+    def read_into(self, file: File, offset: int, destination: memoryview, stream: int = 0) -> int:
+        client = self.client
+        client.check_run()
+        length = min(len(destination), file.entry.size - offset)
+        if length <= 0:
+            return 0
+        if file.is_inline:
+            destination[:length] = self._read_inline_file(file, offset, length)
+            return length
+        piece_bytes = client.max_piece_bytes
+        if length > piece_bytes:
+            self.send_hints([(file, offset, length)], is_certain=True)
+        for start in range(0, length, piece_bytes):
+            copy = functools.partial(copy_pieces, destination, start)
+            piece_length = min(piece_bytes, length - start)
+            client.read_piece(self._file_id_base + file.ordinal, offset + start, piece_length, copy, stream)
+        return length
+
+    def send_hints(self, extents: Iterable[Extent], is_certain: bool = False) -> None:
+        self.client.check_run()
+        ranges = ((self._file_id_base + file.ordinal, offset, length) for file, offset, length in extents)
+        while batch := list(islice(ranges, HINT_BATCH_SIZE)):
+            self.client.get_thread_state().channel.send(Hint(batch, is_certain))
+
+    def _read_inline_file(self, file: File, offset: int, length: int) -> bytes:
+        if offset == 0:
+            self.client.get_thread_state().channel.send(InlineRead(self._file_id_base + file.ordinal))
+        return file.entry.content[offset : offset + length]
+
+    def _fetch_page(self, chunk: ChunkReference) -> Page:
+        if not may_wait_for_pages.get():
+            raise PageMissingError(chunk)
+        channel = self.client.get_thread_state().channel
+        data = channel.call(GetPage(self._file_id_base, chunk), PageData).data
+        try:
+            return decode_page(data)
+        except FormatError as error:
+            self._report_error(error)
+            raise
+
+    def _report_error(self, error: FormatError) -> None:
+        self.client.get_thread_state().channel.call(ReportFailure(Failure.from_error(error)), Done)
+        self.client.handle_error(error)
+
+
+def copy_pieces(destination: memoryview, start: int, pieces: list[memoryview], skipped_bytes: int = 0) -> int:
+    for piece in pieces:
+        end = start + len(piece)
+        if end > skipped_bytes:
+            destination[start:end] = piece
+        start = end
+    return start

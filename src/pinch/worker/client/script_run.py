@@ -1,0 +1,152 @@
+"""The run of a script without a launcher: starts its agent, and ends it with the right exit status."""
+
+import contextlib
+import errno
+import math
+import os
+import socket
+import subprocess
+import sys
+import time
+from typing import Any
+
+import msgspec
+
+from pinch.common.config import load_client_config
+from pinch.common.system.linux import open_pidfd
+from pinch.common.system.notices import print_notice
+from pinch.worker.agent.identity import create_trace_query
+from pinch.worker.client import failures
+from pinch.worker.client.process_tree import find_main_pid, get_tree_address, read_command
+from pinch.worker.client.reader import AgentClient
+from pinch.worker.client.script_record import AgentStarted, Failed, find_record
+from pinch.worker.ipc.channel import finish_agent
+from pinch.worker.ipc.credentials import is_same_user
+from pinch.worker.ipc.launch import AgentHandle, Launch
+from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE
+from pinch.worker.ipc.settings import AgentSettings
+from pinch.worker.reports.history import record_run
+from pinch.worker.shared_agent.protocol import launch_shared_run
+
+# By process ID, since a fork inherits the table and owns no agent.
+_owned_agents: dict[int, tuple[AgentStarted, AgentHandle]] = {}
+
+
+def attach_to_script_run(reference: str, options: dict[str, Any]) -> AgentClient:
+    """`options` are fields of AgentSettings. They apply if no process of the script has started an agent."""
+    main_pid = find_main_pid()
+    return join_tree_run(main_pid) or start_agent(main_pid, reference, options)
+
+
+def join_tree_run(main_pid: int) -> AgentClient | None:
+    """Return None unless another process of the script has started an agent."""
+    address = get_tree_address(main_pid)
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as probe:
+        if probe.connect_ex("\0" + address) or not is_same_user(probe):
+            return None
+    return join_run(main_pid, address)
+
+
+def start_agent(main_pid: int, reference: str, options: dict[str, Any]) -> AgentClient:
+    """The agent lives as long as the script's main process, whichever process of the script starts it."""
+    is_main, agent = main_pid == os.getpid(), None
+    command = sys.orig_argv if is_main else read_command(main_pid)
+    record = find_record(main_pid)
+    if hasattr(sys, "ps1"):  # Interactive sessions have the same command line, but are not identical runs.
+        command = [*command, os.urandom(8).hex()]
+    if record is None or not record.sets_exit_status:
+        options = options | {"stall_timeout": math.inf}
+    settings = msgspec.structs.replace(
+        AgentSettings(load_client_config(), create_trace_query(command)),
+        **{name: value for name, value in options.items() if value is not None},
+    )
+    launch, start = Launch(settings, reference), AgentStarted(get_tree_address(main_pid), time.time())
+    pidfds = [] if is_main else [open_pidfd(main_pid)]
+    try:
+        if shared := launch_shared_run(launch, start.address, pidfds):
+            agent = shared[0]
+        else:
+            agent = spawn_private_agent()
+            agent.launch(launch, start.address, pidfds)
+        client = join_run(main_pid, start.address)
+    except BaseException as error:
+        if agent is not None:
+            agent.stop()
+        is_taken = isinstance(error, OSError) and error.errno == errno.EADDRINUSE
+        if is_taken and (joined_client := join_tree_run(main_pid)):
+            return joined_client
+        raise
+    finally:
+        for descriptor in pidfds:
+            os.close(descriptor)
+    if is_main:
+        _owned_agents[main_pid] = start, agent
+    if record is not None:
+        record.append_entry(start)
+    return client
+
+
+def spawn_private_agent() -> AgentHandle:
+    connection, agent_end = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+    with agent_end:
+        for end in (connection, agent_end):
+            end.settimeout(None)  # The analysis may have set a default.
+        process = subprocess.Popen(
+            [sys.executable, "-P", "-m", "pinch.worker.agent.process"],
+            stdin=agent_end.fileno(),
+            stdout=subprocess.DEVNULL,
+            start_new_session=True,
+        )
+    return AgentHandle(connection, process.wait)
+
+
+def join_run(main_pid: int, address: str) -> AgentClient:
+    client = failures.HandleClient(address)
+    # Child processes share the agent, and so its budget, its versions and its failure record.
+    os.environ[AGENT_ADDRESS_VARIABLE] = client.address
+    os.environ[failures.MAIN_PID_VARIABLE] = str(main_pid)
+    return client
+
+
+def finish_script() -> None:
+    """The exit handler. If anything failed, end the process with that status, whatever user code did."""
+    if find_main_pid() != os.getpid():
+        return
+    failures.stop_recording()
+    record = find_record(os.getpid())
+    owned_start, agent = _owned_agents.get(os.getpid(), (None, None))
+    starts = [owned_start] if owned_start else []
+    open_failures: dict[str, Failed] = {}
+    for entry in record.take_entries() if record else []:
+        if isinstance(entry, Failed):
+            open_failures[entry.key] = entry
+        elif not isinstance(entry, AgentStarted):
+            open_failures.pop(entry.key, None)
+        elif entry not in starts:
+            starts.append(entry)
+    if len(starts) > 1:  # The second agent may have resolved a name to a later version.
+        open_failures[""] = Failed("", os.EX_UNAVAILABLE, "the script's first agent exited during the run")
+    failure = next(iter(open_failures.values()), None)
+    exit_status = failure.exit_status if failure else 0
+    if starts:
+        exit_status = finish_run(starts[0], agent, failure)
+    elif failure and not failures.is_under_launcher():
+        print_notice(f"the run failed: {failure.message}")
+    if exit_status:
+        for stream in (sys.stdout, sys.stderr):
+            with contextlib.suppress(Exception):  # It may be closed or None.
+                stream.flush()
+        os._exit(exit_status)
+
+
+def finish_run(start: AgentStarted, agent: AgentHandle | None, failure: Failed | None) -> int:
+    """Print and store the final record. Return the exit status of a failed run, or else 0."""
+    report = finish_agent(start.address, failure.exit_status if failure else int(hasattr(sys, "last_value")))
+    if agent is not None:
+        agent.stop()
+    if failure and report.failure is None:
+        report.failure = failure.message
+    if report.version is not None or report.failure is not None:
+        print_notice(report.format_summary().removeprefix("pinch: "))
+        record_run(report, sys.orig_argv, start.time)
+    return 0 if report.failure is None else report.exit_status

@@ -1,0 +1,1 @@
+"""Transfers and verifies block ranges from storage nodes and other workers."""

@@ -1,0 +1,365 @@
+"""Chooses a source for each transfer, and handles redirects, failover, hedging and backoff."""
+
+import asyncio
+import math
+import random
+import ssl
+import time
+from collections.abc import Callable
+
+from pinch.common.transport.connection import Connection
+from pinch.common.transport.retries import (
+    FINAL_ERROR_GRACE_SECONDS,
+    MAX_BACKOFF_SECONDS,
+    draw_backoff_seconds,
+)
+from pinch.common.transport.sources import Source, SourcePool
+from pinch.model.chunk_request import (
+    ACCEPTS_PEERS,
+    BAD_GATEWAY_STATUS,
+    IS_REDIRECTED,
+    TOO_EARLY_STATUS,
+    Redirect,
+)
+from pinch.model.placement import ClusterMap
+from pinch.model.token_bucket import TokenBucket
+from pinch.worker.fetch.corruption import CorruptionReporter
+from pinch.worker.fetch.proxies import MAX_EAGER_CONNECTION_COUNT, ProxyGroup
+from pinch.worker.fetch.sharing import Sharing
+from pinch.worker.fetch.transfer import Attempt, Route, Transfer
+
+CHECK_INTERVAL_SECONDS = 0.025
+MIN_SILENCE_SECONDS = 0.1  # Below the 0.2 s that TCP takes to retransmit a lost last packet.
+CONNECTION_TIMEOUT_SECONDS = 5
+MAX_LATENCY_SECONDS = 4
+HEDGE_BACKOFF = 1.25
+STALL_NOTICE_SECONDS = 5
+MIN_SUSPENSION_SECONDS = 0.25
+# A new connection costs as much time as this many queued blocks.
+COLD_CONNECTION_BLOCKS = 32
+MAX_RETRY_BLOCKS = 256
+RETRY_BLOCKS_PER_SECOND = 32
+RETRY_BLOCKS_PER_FETCHED_BLOCK = 0.1
+# A herd that timed out on its holders as soon as on a replica would all return to the replica.
+MIN_HOLDER_SILENCE_SECONDS = 0.4
+MIN_POLL_SECONDS = 0.01
+MAX_POLL_SECONDS = 0.2
+HOLDER_TIMEOUT_SECONDS = 10
+HOLDER_AVOIDANCE_SECONDS = 30
+
+
+class Fetcher:
+    """A round tries each source of a chunk once. Hedges and further rounds share one token bucket.
+
+    A replica may redirect a transfer to holders, once. If they all fail, the replicas serve it. Only the
+    first attempt may go through a proxy, so every error that ends a transfer is a replica's own.
+    """
+
+    def __init__(
+        self,
+        tls_context: ssl.SSLContext,
+        stall_timeout: float,
+        memory_slot_count: int,
+        on_transfer: Callable[[int, float, float], None],
+    ) -> None:
+        self.sharing = Sharing(memory_slot_count)
+        self._sources = SourcePool(tls_context)
+        self.proxies = ProxyGroup(self._sources)
+        self._corruption_reporter = CorruptionReporter(tls_context)
+        self._stall_timeout = stall_timeout
+        self._on_transfer = on_transfer
+        self._loop = asyncio.get_running_loop()
+        self._transfers: dict[Transfer, None] = {}
+        self._retry_times: dict[Transfer, float] = {}
+        self._retry_budget = TokenBucket(MAX_RETRY_BLOCKS, RETRY_BLOCKS_PER_SECOND)
+        self._latency_seconds = 0.05
+        self._check_time: float | None = None
+
+    def open_connections(self, cluster_map: ClusterMap) -> list[Connection]:
+        """Connect to every node of a small cluster, or to the proxies, while the analysis starts."""
+        nodes = cluster_map.nodes
+        if len(nodes) > MAX_EAGER_CONNECTION_COUNT:
+            nodes = [] if self.sharing.is_crowded(time.monotonic()) else self.proxies.list_nodes(cluster_map)
+        return [self._sources.get_connection(self._sources.get_source(node.address)) for node in nodes]
+
+    def start_transfer(self, transfer: Transfer) -> None:
+        self._transfers[transfer] = None
+        self.sharing.record_fetch(len(transfer.missing_indexes), transfer.start_time)
+        transfer.holders = self.sharing.choose_relays(transfer)
+        self._start_attempt(transfer)
+        if self._check_time is None:
+            self._schedule_check(time.monotonic())
+
+    def expire_awaited_transfers(self, delay_seconds: float) -> None:
+        """Fail the transfers that are awaited now unless they complete within `delay_seconds`."""
+        for transfer in self._transfers:
+            if transfer.is_awaited:
+                transfer.awaited_since = time.monotonic() + delay_seconds - self._stall_timeout
+
+    def _choose_route(self, transfer: Transfer, now: float) -> Route | None:
+        for holder in transfer.holders:
+            source = self._sources.get_source(holder.address, holder.fingerprint)
+            is_paused = holder.fingerprint and self.sharing.are_peers_paused(now)
+            # A herd that avoided all of its slow caches would return to the replicas.
+            is_last_cache = holder is transfer.holders[-1] and not holder.fingerprint
+            is_avoided = source.avoid_until > now and not is_last_cache
+            if not (source in transfer.tried_sources or is_avoided or is_paused):
+                return Route(source, None, holder.ticket or transfer.origin.capability)
+        nodes = transfer.origin.cluster_map.get_read_nodes(transfer.chunk.digest)
+        names = {node.address: node.name for node in nodes} | {
+            address: address for address in transfer.extra_addresses
+        }
+        # In a herd, one replica is asked for the whole chunk, so that it knows every holder.
+        preferred_count = min(1 if transfer.may_redirect and self.sharing.is_active(now) else 2, len(nodes))
+        may_forward = not (transfer.tried_sources or transfer.round_count or self.sharing.is_crowded(now))
+        best, best_cost = None, (True, len(names), 0.0)
+        for index, (address, name) in enumerate(names.items()):
+            source = self._sources.get_source(address)
+            if source in transfer.tried_sources or source in transfer.active_sources:
+                continue
+            route = Route(source, name, transfer.origin.capability)
+            if may_forward and index < len(nodes) and not source.failure_count:
+                proxy = self.proxies.choose_proxy(transfer.origin.cluster_map, nodes[index], now)
+                if proxy is not None and proxy.address not in names:
+                    route, source = Route(proxy, None, route.token, (source, index)), proxy
+            load = source.queued_blocks + (0 if source.is_warm else COLD_CONNECTION_BLOCKS) + random.random()
+            cost = (source.is_avoided(now), 0 if index < preferred_count else index, load)
+            if cost < best_cost:
+                best, best_cost = route, cost
+        return best
+
+    def _start_attempt(self, transfer: Transfer) -> bool:
+        now = time.monotonic()
+        route = self._choose_route(transfer, now)
+        if route is None:
+            return False
+        transfer.tried_sources.add(route.source)
+        transfer.active_sources.add(route.source)
+        if route.replica_name is not None:
+            transfer.errors.setdefault(route.replica_name, "no answer")
+        transfer.last_send_time = now
+        self._send_request(transfer, route, now)
+        return True
+
+    def _send_request(self, transfer: Transfer, route: Route, now: float) -> None:
+        request, headers = transfer.create_request(), ""
+        if route.forwarded is not None:
+            request = request._replace(replica_index=route.forwarded[1])
+        if route.replica_name is None and route.forwarded is None:
+            request = request._replace(sharing=IS_REDIRECTED)
+        elif transfer.may_redirect:
+            request = self.sharing.add_offer(transfer, request, now)
+            headers = self.sharing.offer_header if request.sharing & ACCEPTS_PEERS else ""
+        route.source.queued_blocks += request.block_count
+        connection = self._sources.get_connection(route.source)
+        attempt = Attempt(transfer, route, request, self._end_attempt)
+        connection.send("GET", request.format_target(), route.token, None, attempt, headers)
+        if transfer.is_demand:
+            connection.flush()
+
+    def _end_attempt(self, attempt: Attempt) -> None:
+        transfer, route, now = attempt.transfer, attempt.route, time.monotonic()
+        route.source.queued_blocks -= attempt.request.block_count
+        if route.forwarded is not None:
+            self._record_proxy_outcome(attempt, route.forwarded[0], now)
+        elif route.replica_name is None:
+            self._record_holder_outcome(attempt, now)
+            waited_seconds = now - transfer.last_send_time
+            if attempt.status == TOO_EARLY_STATUS and waited_seconds < HOLDER_TIMEOUT_SECONDS:
+                # A peer has waited before it answered, and a storage node has not.
+                delay = (
+                    0
+                    if route.source.fingerprint
+                    else MIN_POLL_SECONDS + min(waited_seconds / 2, MAX_POLL_SECONDS)
+                )
+                self._loop.call_later(delay, self._poll_holder, transfer, route)
+                return
+        elif attempt.error is None:
+            route.source.failure_count = 0
+        else:
+            self._record_replica_failure(attempt, route.replica_name, attempt.error, now)
+        transfer.active_sources.discard(route.source)
+        if attempt.redirect is not None:
+            self._accept_redirect(transfer, route.source, attempt.redirect, now)
+        elif attempt.error is None:
+            self._record_success(attempt, now)
+        self._continue_transfer(transfer)
+
+    def _continue_transfer(self, transfer: Transfer) -> None:
+        if not transfer.missing_indexes:
+            self.end_transfer(transfer)
+            return
+        transfer.is_demand = transfer.is_demand or transfer.is_awaited
+        if not self._start_attempt(transfer) and not transfer.active_sources:
+            self._end_round(transfer)
+
+    def _poll_holder(self, transfer: Transfer, route: Route) -> None:
+        if transfer.missing_indexes:
+            self._send_request(transfer, route, time.monotonic())
+
+    def _accept_redirect(self, transfer: Transfer, source: Source, redirect: Redirect, now: float) -> None:
+        assert source.connection is not None
+        self.sharing.accept_redirect(redirect, source.connection.local_host, now)
+        transfer.tried_sources.discard(source)
+        transfer.holders = redirect.holders
+        transfer.redirect_count += 1
+
+    def _record_success(self, attempt: Attempt, now: float) -> None:
+        transfer, block_count = attempt.transfer, attempt.request.block_count
+        self._retry_budget.add_tokens(RETRY_BLOCKS_PER_FETCHED_BLOCK * block_count)
+        # Hedged attempts count too: without them, the estimate would stay low under overload.
+        self._latency_seconds += (
+            min(now - attempt.start_time, MAX_LATENCY_SECONDS) - self._latency_seconds
+        ) / 16
+        if not transfer.round_count and len(transfer.tried_sources) == 1:
+            self._on_transfer(block_count, transfer.start_time, now)
+        if attempt.delivered_bytes:
+            for source in transfer.active_sources:
+                if source.fingerprint:  # The peer has lost to a hedge.
+                    source.extend_avoidance(now + HOLDER_AVOIDANCE_SECONDS)
+
+    def _record_replica_failure(self, attempt: Attempt, name: str, error: str, now: float) -> None:
+        transfer, source = attempt.transfer, attempt.route.source
+        transfer.errors[name] = error
+        transfer.has_transient_error |= attempt.is_transient
+        transfer.origin.refresh_map()
+        if attempt.is_transient:
+            source.record_failure(now)
+        elif attempt.status == 200:
+            self._corruption_reporter.report_chunk(source.address, transfer)
+
+    def _record_proxy_outcome(self, attempt: Attempt, replica: Source, now: float) -> None:
+        if attempt.error is None:
+            self.proxies.record_response(attempt.route.source, now - attempt.start_time, now)
+        else:
+            (replica if attempt.status == BAD_GATEWAY_STATUS else attempt.route.source).record_failure(now)
+            attempt.transfer.origin.refresh_map()
+
+    def _record_holder_outcome(self, attempt: Attempt, now: float) -> None:
+        source = attempt.route.source
+        has_failed = attempt.error is not None and attempt.status not in (404, 503, TOO_EARLY_STATUS)
+        if not source.fingerprint:
+            self.sharing.bytes_from_caches += attempt.delivered_bytes
+            if attempt.error is None:
+                source.failure_count = 0
+            elif has_failed and attempt.is_transient:  # A cache's corrupt bytes are its replica's fault.
+                source.record_failure(now)
+            return
+        self.sharing.bytes_from_peers += attempt.delivered_bytes
+        if attempt.status:
+            self.sharing.record_peer_answer()
+        elif source.avoid_until <= now:
+            self.sharing.record_unreachable_peer(now)
+        if has_failed:
+            is_corrupt = attempt.status == 200 and not attempt.is_transient
+            source.extend_avoidance(math.inf if is_corrupt else now + HOLDER_AVOIDANCE_SECONDS)
+
+    def _end_round(self, transfer: Transfer) -> None:
+        now = time.monotonic()
+        # A standalone mount has no exit status to fail with, so it has no stall timeout and waits.
+        is_grace_over = (
+            now - transfer.start_time > FINAL_ERROR_GRACE_SECONDS and self._stall_timeout < math.inf
+        )
+        if not transfer.is_awaited:
+            self.end_transfer(transfer)
+        elif not transfer.has_transient_error and is_grace_over:
+            transfer.receiver.report_stall(transfer.errors, is_final=True)
+            self.end_transfer(transfer)
+        else:
+            self._retry_times[transfer] = now + draw_backoff_seconds(0.05, transfer.round_count)
+            transfer.round_count += 1
+
+    def end_transfer(self, transfer: Transfer) -> None:
+        """Abandon the missing blocks. No request for them is sent afterwards."""
+        self._transfers.pop(transfer, None)
+        self._retry_times.pop(transfer, None)
+        while transfer.missing_indexes:
+            transfer.receiver.abandon_block(transfer.missing_indexes.pop())
+        self.sharing.record_transfer_end()
+
+    def _schedule_check(self, now: float) -> None:
+        self._check_time = now + CHECK_INTERVAL_SECONDS
+        self._loop.call_later(CHECK_INTERVAL_SECONDS, self._check_transfers)
+
+    def _check_transfers(self) -> None:
+        now = time.monotonic()
+        # While this process waited for a CPU, responses may have arrived that it has not read.
+        lag_seconds = max(now - (self._check_time or now), 0)
+        if lag_seconds > MIN_SUSPENSION_SECONDS:
+            self._extend_stall_timeouts(lag_seconds)
+        silence_limit = max(MIN_SILENCE_SECONDS, 3 * self._latency_seconds) + lag_seconds
+        if any(transfer.holders and not transfer.holders[0].fingerprint for transfer in self._transfers):
+            silence_limit = max(
+                silence_limit, MIN_HOLDER_SILENCE_SECONDS + lag_seconds
+            )  # Caches wait for fills.
+        silent_sources = set()
+        for source, connection, silence in self._sources.list_silences():
+            if source.fingerprint:
+                if silence > max(silence_limit, MIN_HOLDER_SILENCE_SECONDS + lag_seconds):
+                    connection.close("timed out")
+            elif silence > CONNECTION_TIMEOUT_SECONDS + 4 * silence_limit:
+                connection.close("timed out")
+            elif silence > silence_limit:
+                silent_sources.add(source)
+                source.record_failure(now)
+        for transfer in sorted(self._transfers, key=lambda transfer: not transfer.is_awaited):
+            self._check_transfer(transfer, now, silence_limit, silent_sources)
+        self._check_time = None
+        if self._transfers:
+            self._schedule_check(now)  # A suspension during this check counts as the next one's lag.
+
+    def _extend_stall_timeouts(self, suspended_seconds: float) -> None:
+        """A job that was suspended could not ask any node meanwhile."""
+        for transfer in self._transfers:
+            if transfer.awaited_since is not None:
+                transfer.awaited_since += suspended_seconds
+
+    def _check_transfer(
+        self, transfer: Transfer, now: float, silence_limit: float, silent: set[Source]
+    ) -> None:
+        is_awaited = transfer.is_awaited
+        if is_awaited:
+            transfer.is_demand = True
+            transfer.awaited_since = transfer.awaited_since or now
+            is_final = now - transfer.awaited_since > self._stall_timeout
+            if is_final or now - transfer.awaited_since > STALL_NOTICE_SECONDS:
+                transfer.receiver.report_stall(transfer.errors, is_final)
+            if is_final:
+                self.end_transfer(transfer)
+                return
+            # However slow or costly hedging is, a run does not fail before every replica has been asked.
+            is_expiring = now - transfer.awaited_since > self._stall_timeout / 2
+            if is_expiring and not transfer.round_count and self._start_attempt(transfer):
+                return
+        block_count = len(transfer.missing_indexes)
+        if transfer in self._retry_times:
+            if self._retry_times[transfer] <= now and self._retry_budget.take_tokens(block_count, now):
+                del self._retry_times[transfer]
+                transfer.tried_sources.clear()
+                transfer.holders = []
+                transfer.has_transient_error = False
+                self._start_attempt(transfer)
+            return
+        if transfer.holders:
+            silence_limit = max(silence_limit, MIN_HOLDER_SILENCE_SECONDS)
+        is_late = is_awaited and now - transfer.last_send_time > 2 * silence_limit
+        is_abandoned = all(
+            source in silent or (source.fingerprint and source.avoid_until > now)
+            for source in transfer.active_sources
+        )
+        if not (block_count and (is_late or is_abandoned)):
+            return
+        if (
+            self._choose_route(transfer, now) is None
+            and now - transfer.last_send_time > MAX_BACKOFF_SECONDS / 2
+        ):
+            # A silent node must not keep the round open while the other one has recovered.
+            transfer.tried_sources &= transfer.active_sources
+        if (route := self._choose_route(transfer, now)) is None:
+            return
+        if transfer.holders and not (route.source.is_warm or route.source.fingerprint):
+            block_count += COLD_CONNECTION_BLOCKS  # A herd's handshakes would overload the nodes further.
+        if self._retry_budget.take_tokens(block_count, now):
+            self._start_attempt(transfer)
+            if not is_abandoned:  # When everything is late, nothing completes to raise the estimate.
+                self._latency_seconds = min(self._latency_seconds * HEDGE_BACKOFF, MAX_LATENCY_SECONDS)

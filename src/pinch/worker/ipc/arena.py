@@ -1,0 +1,153 @@
+"""The memory tier: block slots and their hash table in shared memory, with one writer and no locks.
+
+The agent clears a slot's key and increments its generation, writes verified bytes, then sets the key. A
+reader notes the generation, checks the key, copies, and checks the generation again. That relies on the
+order of loads and stores on x86; elsewhere the reader hashes its copy too.
+"""
+
+import mmap
+import os
+from collections.abc import Callable
+from typing import TypeVar
+
+from pinch.common.system.linux import create_memory_file
+from pinch.model.access import BLOCK_INDEX_BITS
+from pinch.model.digest import BLOCK_BYTES, BLOCK_SHIFT, DIGEST_BYTES, Buffer, hash_block
+
+HAS_TOTAL_STORE_ORDER = os.uname().machine == "x86_64"
+NO_KEY = -1
+MAX_CHAIN_LENGTH = 64
+BLOCK_OFFSET_MASK = BLOCK_BYTES - 1
+
+Result = TypeVar("Result")
+
+
+def get_data_offset(slot_count: int) -> int:
+    table_bytes = 3 * 8 + (slot_count + 1) * (4 * 8 + DIGEST_BYTES) + 8 * (2 * slot_count + 1)
+    return -(-table_bytes // mmap.PAGESIZE) * mmap.PAGESIZE
+
+
+def create_seal(key: int, digest: bytes) -> bytes:
+    """Join a key and 24 bytes of its block's digest, so that another block's bytes never match."""
+    return key.to_bytes(8) + digest[8:]
+
+
+class Arena:
+    """Table rows are numbered from 1, so that 0 ends a hash chain and new memory is an empty table."""
+
+    def __init__(self, descriptor: int, slot_count: int, access: int) -> None:
+        self._mapping = mmap.mmap(descriptor, 0, access=access)
+        memory = memoryview(self._mapping)
+        self._data = memory[get_data_offset(slot_count) :]
+        self._bucket_count = 2 * slot_count + 1
+        row_count = slot_count + 1
+        # The first version's distinct bytes read and its --max-fetch limit, for a replacement agent.
+        self.fetch_counters, memory = memory[:16].cast("q"), memory[16:]
+        columns = []
+        for size in (1, row_count, row_count, row_count, row_count, self._bucket_count):
+            columns.append(memory[: 8 * size].cast("q"))
+            memory = memory[8 * size :]
+        self.failure_flag, self._keys, self._generations, self._lengths, self._links, self._buckets = columns
+        self._seals = memory[: row_count * DIGEST_BYTES]
+
+
+class ArenaWriter(Arena):
+    def __init__(self, slot_count: int) -> None:
+        self.descriptor = create_memory_file("pinch-cache")
+        os.ftruncate(self.descriptor, get_data_offset(slot_count) + slot_count * BLOCK_BYTES)
+        super().__init__(self.descriptor, slot_count, mmap.ACCESS_WRITE)
+        self._keys.cast("B")[:] = b"\xff" * self._keys.nbytes
+        self._is_closed = False
+
+    def discard_slots(self, slots: range) -> None:
+        """Free the memory of adjacent slots at the end of a run. No slot is published afterwards."""
+        self._is_closed = True
+        for slot in slots:
+            self.invalidate_slot(slot)
+        start = len(self._mapping) - len(self._data) + (slots.start << BLOCK_SHIFT)
+        self._mapping.madvise(mmap.MADV_REMOVE, start, len(slots) << BLOCK_SHIFT)
+
+    def get_slot_view(self, slot: int) -> memoryview:
+        return self._data[slot << BLOCK_SHIFT : (slot + 1) << BLOCK_SHIFT]
+
+    def get_slot_seal(self, slot: int) -> tuple[bytes, int]:
+        """Return the seal and the length of a published block."""
+        row = slot + 1
+        return bytes(self._seals[row * DIGEST_BYTES : (row + 1) * DIGEST_BYTES]), self._lengths[row]
+
+    def invalidate_slot(self, slot: int) -> None:
+        row = slot + 1
+        key = self._keys[row]
+        if key == NO_KEY:
+            return
+        self._keys[row] = NO_KEY
+        self._generations[row] += 1
+        table, index = self._buckets, key % self._bucket_count
+        while table[index] != row:
+            table, index = self._links, table[index]
+        table[index] = self._links[row]
+
+    def write_block(self, slot: int, key: int, block: Buffer, digest: bytes) -> None:
+        """Fill an invalidated slot with a verified block."""
+        start = slot << BLOCK_SHIFT
+        self._data[start : start + len(block)] = block
+        self.publish_slot(slot, key, create_seal(key, digest), len(block))
+
+    def publish_slot(self, slot: int, key: int, seal: bytes, length: int) -> None:
+        if self._is_closed:  # A part of the block may have been discarded.
+            return
+        row, bucket = slot + 1, key % self._bucket_count
+        self._seals[row * DIGEST_BYTES : (row + 1) * DIGEST_BYTES] = seal
+        self._lengths[row] = length
+        self._links[row] = self._buckets[bucket]
+        self._keys[row] = key
+        self._buckets[bucket] = row
+
+
+class ArenaReader(Arena):
+    def __init__(self, descriptor: int, slot_count: int) -> None:
+        super().__init__(descriptor, slot_count, mmap.ACCESS_READ)
+
+    def copy_range(
+        self, file_id: int, offset: int, length: int, copy: Callable[[list[memoryview]], Result]
+    ) -> Result | None:
+        """Return `copy(pieces)`, or None if a block is absent or changed: the copy is then invalid."""
+        keys, generations, data = self._keys, self._generations, self._data
+        key = (file_id << BLOCK_INDEX_BITS) + (offset >> BLOCK_SHIFT)
+        start = offset & BLOCK_OFFSET_MASK
+        end = start + length
+        pieces = []
+        stamps = []
+        while end > 0:
+            row = self._buckets[key % self._bucket_count]
+            generation = generations[row]
+            if keys[row] != key:
+                row = self._find_row(row, key)
+                generation = generations[row]
+                if keys[row] != key:
+                    return None
+            base = (row - 1) << BLOCK_SHIFT
+            if HAS_TOTAL_STORE_ORDER:
+                pieces.append(data[base + start : base + (end if end < BLOCK_BYTES else BLOCK_BYTES)])
+                stamps.append((row, generation))
+            else:
+                block = bytes(data[base : base + self._lengths[row]])
+                if create_seal(key, hash_block(block)) != self._seals[row * DIGEST_BYTES :][:DIGEST_BYTES]:
+                    return None
+                pieces.append(memoryview(block)[start:end])
+            key += 1
+            start = 0
+            end -= BLOCK_BYTES
+        result = copy(pieces)
+        for row, generation in stamps:
+            if generations[row] != generation:
+                return None
+        return result
+
+    def _find_row(self, row: int, key: int) -> int:
+        # A chain can change during the walk. That gives a miss at worst, which the agent resolves.
+        for _ in range(MAX_CHAIN_LENGTH):
+            if not row or self._keys[row] == key:
+                return row
+            row = self._links[row]
+        return 0

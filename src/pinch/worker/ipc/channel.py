@@ -1,0 +1,136 @@
+"""One thread's blocking connection to the agent."""
+
+import itertools
+import os
+import select
+import socket
+from collections.abc import Callable
+from typing import TypeVar
+
+from pinch.common.errors import PinchError, UnavailableError
+from pinch.worker.ipc.messages import (
+    MAX_MESSAGE_BYTES,
+    Failure,
+    Finish,
+    Finished,
+    Greeting,
+    Reply,
+    Report,
+    Request,
+    decode_reply,
+    encode_packet,
+)
+
+WAIT_INTERVAL_MILLISECONDS = 200
+
+ExpectedReply = TypeVar("ExpectedReply", bound=Reply)
+
+
+class AgentLostError(UnavailableError):
+    def __init__(self, message: str = "the agent has exited, so no more data can be read") -> None:
+        super().__init__(message)
+
+
+class Channel:
+    def __init__(
+        self,
+        address: str,
+        on_wait: Callable[[], None] | None = None,
+        on_error: Callable[[PinchError], None] = lambda error: None,
+    ) -> None:
+        """`on_wait` is called before each wait for a reply and periodically during it. It may raise.
+
+        `on_error` is called with each PinchError that the constructor or a method is about to raise.
+        """
+        self._socket = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+        self._socket.settimeout(None)
+        self._on_wait = on_wait
+        self._on_error = on_error
+        self._request_ids = itertools.count(1)
+        self._replies: dict[int, Reply | None] = {}
+        try:
+            self._socket.connect("\0" + address)
+            packet, self.descriptors, _, _ = socket.recv_fds(self._socket, MAX_MESSAGE_BYTES, 2)
+        except ConnectionError:
+            packet = b""
+        try:
+            self.greeting = check_reply(decode_packet(packet)[1], Greeting)
+        except PinchError as error:
+            on_error(error)
+            raise
+
+    def __del__(self) -> None:
+        if hasattr(self, "_socket"):  # Its creation fails if no descriptor is free.
+            self._socket.close()
+
+    def close_descriptors(self) -> None:
+        """Close the shared memory descriptors that came with the greeting."""
+        while self.descriptors:
+            os.close(self.descriptors.pop())
+
+    def create_request_id(self) -> int:
+        return next(self._request_ids)
+
+    def send(self, message: Request, request_id: int = 0) -> None:
+        try:
+            self._socket.send(encode_packet((request_id, message)), socket.MSG_NOSIGNAL)
+        except ConnectionError:
+            error = AgentLostError()
+            self._on_error(error)
+            raise error from None
+
+    def call(self, message: Request, reply_type: type[ExpectedReply], request_id: int = 0) -> ExpectedReply:
+        # A signal handler can interrupt a call or nest another, so replies are matched by their ID.
+        request_id = request_id or self.create_request_id()
+        self._replies[request_id] = None
+        try:
+            self.send(message, request_id)
+            while (reply := self._replies[request_id]) is None:
+                self._receive_reply()
+            return check_reply(reply, reply_type)
+        except PinchError as error:
+            self._on_error(error)
+            raise
+        finally:
+            del self._replies[request_id]
+
+    def _receive_reply(self) -> None:
+        if self._on_wait is not None:
+            self._on_wait()
+        poller = select.poll()
+        poller.register(self._socket, select.POLLIN)
+        if not poller.poll(WAIT_INTERVAL_MILLISECONDS):
+            return
+        try:
+            request_id, reply = decode_packet(self._socket.recv(MAX_MESSAGE_BYTES, socket.MSG_DONTWAIT))
+        except BlockingIOError:
+            return
+        except ConnectionError:
+            raise AgentLostError from None
+        if request_id in self._replies:
+            self._replies[request_id] = reply
+
+
+def decode_packet(packet: bytes) -> tuple[int, Reply]:
+    if not packet:
+        raise AgentLostError
+    return decode_reply(packet)
+
+
+def check_reply(reply: Reply, reply_type: type[ExpectedReply]) -> ExpectedReply:
+    if isinstance(reply, Failure):
+        raise reply.create_error()
+    assert isinstance(reply, reply_type)
+    return reply
+
+
+def finish_agent(address: str, exit_status: int) -> Report:
+    """End the run and return its final record. A run whose agent gives none has failed."""
+    try:
+        channel = Channel(address)
+        channel.close_descriptors()
+        return channel.call(Finish(exit_status), Finished).report
+    except AgentLostError:
+        report = Report()
+        report.mark_unavailable("the agent exited without a final record, so reads may have failed")
+        return report

@@ -1,0 +1,66 @@
+"""How an agent is started and stopped: the connection between it and the process that owns its run.
+
+The owner sends one Launch with two descriptors: the run's listener and the owner's standard error. The agent
+lives until the owner sends None or dies. Given a pidfd as a third descriptor, that process's exit counts
+instead of the owner's.
+"""
+
+import contextlib
+import os
+import socket
+from collections.abc import Callable, Sequence
+
+import msgspec
+
+from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES, encode_packet
+from pinch.worker.ipc.settings import AgentSettings
+
+# Of these messages, the readers' messages and the shared memory. A shared agent may be another installation.
+PROTOCOL_VERSION = 2
+MAX_DESCRIPTOR_COUNT = 3
+
+
+class Launch(msgspec.Struct, tag=True):
+    settings: AgentSettings
+    reference: str | None  # The version to ask admission for at once.
+    variables: dict[bytes, bytes] = {}  # For a shared agent: the owner's PINCH_* environment.
+    protocol_version: int = PROTOCOL_VERSION
+
+
+class AgentHandle:
+    def __init__(self, connection: socket.socket, reap_process: Callable[[], object] = lambda: None) -> None:
+        self.connection = connection
+        self._reap_process = reap_process
+
+    def launch(self, message: Launch, address: str | None = None, pidfds: Sequence[int] = ()) -> str:
+        """Return the address at which the run's readers reach the agent."""
+        address = address or f"pinch-{os.urandom(8).hex()}"
+        # If the agent has died, the first reader finds the address closed.
+        with create_listener(address) as listener, contextlib.suppress(ConnectionError):
+            socket.send_fds(self.connection, [encode_packet(message)], [listener.fileno(), 2, *pidfds])
+        return address
+
+    def stop(self) -> None:
+        """Return once the agent has exited."""
+        with self.connection, contextlib.suppress(ConnectionError):
+            # Closing is not enough, since forked processes have copies.
+            self.connection.send(encode_packet(None), socket.MSG_NOSIGNAL)
+            self.connection.recv(1)
+        self._reap_process()
+
+
+def create_listener(address: str) -> socket.socket:
+    """The socket is abstract, so it leaves no file."""
+    listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+    try:
+        listener.bind("\0" + address)
+    except OSError:
+        listener.close()
+        raise
+    listener.listen(socket.SOMAXCONN)
+    return listener
+
+
+def receive_launch(owner: socket.socket) -> tuple[Launch | None, list[int]]:
+    packet, descriptors, _, _ = socket.recv_fds(owner, MAX_MESSAGE_BYTES, MAX_DESCRIPTOR_COUNT)
+    return msgspec.msgpack.decode(packet, type=Launch | None) if packet else None, descriptors

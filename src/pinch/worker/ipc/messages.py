@@ -1,0 +1,200 @@
+"""Messages between a reader and the agent, one for each packet of a Unix socket.
+
+A reader sends (request ID, message). The agent answers with (request ID, reply), except to notifications.
+"""
+
+import msgspec
+
+from pinch.common import errors
+from pinch.model.digest import BLOCK_BYTES, ChunkReference
+from pinch.model.names import format_size
+from pinch.model.protocol import Version
+
+MAX_MESSAGE_BYTES = 2 * BLOCK_BYTES
+AGENT_ADDRESS_VARIABLE = "PINCH_AGENT"
+
+
+class Message(msgspec.Struct, tag=True, array_like=True):
+    pass
+
+
+class Greeting(Message):
+    """The agent's first packet. It carries the descriptors of the arena and of the access logs."""
+
+    slot_count: int
+    max_request_blocks: int
+    log_index: int | None
+
+
+class OpenVersion(Message):
+    reference: str
+
+
+class OpenedVersion(Message):
+    file_id_base: int
+    version: Version
+
+
+class GetPage(Message):
+    file_id_base: int
+    chunk: ChunkReference
+
+
+class PageData(Message):
+    data: bytes
+
+
+class Read(Message):
+    """Notifies of a hit that the access log had no room for."""
+
+    file_id: int
+    offset: int
+    length: int
+    stream: int
+    time: float
+
+
+class Demand(Read):
+    """A miss. The reply means that the blocks are in the arena, where they stay until Release."""
+
+    is_retry: bool
+
+
+class InlineRead(Message):
+    """Notifies of a read of a file whose content is in the manifest, since it may be an index."""
+
+    file_id: int
+
+
+class Release(Message):
+    """Notifies that the Demand with this request ID is finished or abandoned."""
+
+
+class Hint(Message):
+    """Notifies of reads to come, as (file ID, offset, length)."""
+
+    extents: list[tuple[int, int, int]]
+    is_certain: bool  # The extents are the rest of a read in progress.
+
+
+class SetLimit(Message):
+    max_fetch: str
+
+
+class Interrupt(Message):
+    """Notifies that the user wants the run to end, so reads that are stalled now fail."""
+
+
+class GetFailure(Message):
+    pass
+
+
+class Finish(Message):
+    exit_status: int
+
+
+class Done(Message):
+    pass
+
+
+class Failure(Message):
+    error_name: str
+    text: str
+
+    @classmethod
+    def from_error(cls, error: errors.PinchError) -> "Failure":
+        # Paths may hold surrogates, which MessagePack strings cannot.
+        return cls(type(error).__name__, str(error).encode(errors="backslashreplace").decode())
+
+    def create_error(self) -> errors.PinchError:
+        error: errors.PinchError = getattr(errors, self.error_name)(self.text)
+        return error
+
+
+class MissingChunk(msgspec.Struct):
+    version: str
+    path: str | None  # None for a manifest page.
+    chunk_index: int | None
+    digest: str
+    nodes_tried: dict[str, str]  # Node name to the last error.
+
+
+class PredictorReport(msgspec.Struct):
+    prefetched_blocks: int
+    used_blocks: int
+
+
+class Report(msgspec.Struct):
+    """The run's final record, as --report writes it."""
+
+    version: str | None = None
+    manifest_digest: str | None = None
+    version_bytes: int = 0
+    status: str = "refused"  # Or "succeeded", "failed" (by the analysis's exit status) or "unavailable".
+    exit_status: int = 0
+    failure: str | None = None
+    output_directory: str | None = None  # Set if the analysis wrote under the mount.
+    missing_chunks: list[MissingChunk] = []
+    read_count: int = 0
+    miss_count: int = 0
+    bytes_read: int = 0
+    bytes_fetched: int = 0
+    bytes_from_peers: int = 0  # The parts of bytes_fetched that other workers and caching storage nodes sent.
+    bytes_from_caches: int = 0
+    bytes_reused: int = 0  # From a shared agent's disk cache instead of the network.
+    distinct_bytes_read: int = 0
+    distinct_bytes_fetched: int = 0
+    unused_prefetch_bytes: int = 0
+    stall_seconds: float = 0
+    cache_budget_bytes: int = 0
+    peak_cache_bytes: int = 0
+    predictors: dict[str, PredictorReport] = {}
+    timeline: bytes = b""  # See pinch.model.timeline.
+
+    def mark_unavailable(self, failure: str) -> None:
+        self.status = "unavailable"
+        self.exit_status = errors.UnavailableError.exit_status
+        self.failure = self.failure or failure
+
+    def format_summary(self) -> str:
+        if not self.cache_budget_bytes:
+            return f"pinch: the run failed: {self.failure}"
+        share = self.distinct_bytes_fetched / max(self.version_bytes, 1)
+        reused = f", {format_size(self.bytes_reused)} from the shared cache" if self.bytes_reused else ""
+        summary = (
+            f"pinch: {self.version}: fetched {share:.2%} of {format_size(self.version_bytes)} "
+            f"({format_size(self.bytes_fetched)} transferred{reused}), read {format_size(self.bytes_read)}, "
+            f"stalled {self.stall_seconds:.2f} s"
+        )
+        return f"pinch: the run failed: {self.failure}\n{summary}" if self.failure else summary
+
+
+class Finished(Message):
+    report: Report
+
+
+class ReportFailure(Message):
+    """Records on the run that a reader could not use data that the agent gave it."""
+
+    failure: Failure
+
+
+Request = (
+    OpenVersion
+    | GetPage
+    | Read
+    | Demand
+    | InlineRead
+    | Release
+    | Hint
+    | SetLimit
+    | Interrupt
+    | GetFailure
+    | ReportFailure
+    | Finish
+)
+Reply = Greeting | OpenedVersion | PageData | Done | Failure | Finished
+
+encode_packet = msgspec.msgpack.Encoder().encode
+decode_request = msgspec.msgpack.Decoder(tuple[int, Request]).decode
+decode_reply = msgspec.msgpack.Decoder(tuple[int, Reply]).decode

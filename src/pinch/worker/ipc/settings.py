@@ -1,0 +1,18 @@
+"""What an agent is started with."""
+
+import msgspec
+
+from pinch.common.config import ClientConfig
+from pinch.model.protocol import TraceQuery
+
+DEFAULT_STALL_TIMEOUT_SECONDS = 300.0
+
+
+class AgentSettings(msgspec.Struct, frozen=True):
+    config: ClientConfig
+    trace_query: TraceQuery | None  # None for a run that neither stores nor uses traces.
+    budget_bytes: int | None = None
+    max_fetch: str | None = None
+    stall_timeout: float = DEFAULT_STALL_TIMEOUT_SECONDS
+    is_prefetch_enabled: bool = True
+    earlier_read_bytes: int = 0  # What the agents that this one replaces have used of `max_fetch`.

@@ -1,0 +1,174 @@
+"""The main thread of the mount server: it decides when the mount is removed (journal/mount-lifetime.md)."""
+
+import contextlib
+import gc
+import os
+import select
+import socket
+import time
+from collections.abc import Callable
+
+import msgspec
+
+from pinch.common.system.notices import print_notice
+from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES
+from pinch.worker.mount.descendants import Descendants, kill_descendants
+from pinch.worker.mount.guard import MountGuard, is_standard_error_a_pipe
+from pinch.worker.mount.messages import Detach, Stop
+from pinch.worker.mount.mountpoint import MountPoint, is_mounted
+from pinch.worker.mount.processes import describe_processes
+from pinch.worker.mount.server import FuseServer
+
+SAVE_INTERVAL_SECONDS = 1.0
+AGENT_IDLE_SECONDS = 30
+MAX_UNPRUNED_THREAD_COUNT = 256
+MIN_POLL_SECONDS, READER_POLL_SECONDS = 0.002, 0.1
+
+
+class MountLifetime:
+    def __init__(
+        self,
+        server: FuseServer,
+        owner: socket.socket,
+        mount_point: MountPoint,
+        guard: MountGuard,
+        address: str,
+    ) -> None:
+        self._server = server
+        self._mount_point = mount_point
+        self._guard = guard
+        self._agent_address = address
+        self._owner = owner
+        self._poller = select.poll()
+        self._poller.register(owner, select.POLLIN)
+        self._has_owner = True
+        self._ignored_pids: set[int] = set()
+
+    def serve_standalone(self) -> None:
+        """Serve until a stop is requested and the readers have exited."""
+        server, is_stopping, is_announced = self._server, False, False
+        server.recovery.is_allowed.set()
+        server.readers.watch_changes(self._guard.update_readers)
+        next_save_time = 0.0
+        while self._is_mounted():
+            message = self._receive_message(READER_POLL_SECONDS)
+            if isinstance(message, Stop):
+                self._ignored_pids.add(message.sender_pid)
+            is_stopping = is_stopping or message is not None or not self._has_owner
+            pids = self._list_readers()
+            if isinstance(message, Detach) or (is_stopping and not pids):
+                break
+            if is_stopping and not is_announced:
+                is_announced = True
+                advice = ". Press Ctrl-C or send SIGTERM to leave it read-only in the background"
+                print_notice(
+                    f"{self._mount_point.directory} stays mounted until these processes exit: "
+                    f"{describe_processes(pids)}{advice if self._has_owner else ''}"
+                )
+            if not self._has_owner:
+                server.lock_output_directory()
+            if time.monotonic() >= next_save_time:
+                server.save_changes()
+                next_save_time = time.monotonic() + SAVE_INTERVAL_SECONDS
+        if not self._is_mounted() and (pids := self._list_readers()):
+            print_notice(
+                f"{self._mount_point.directory} was unmounted by force, so these processes may find its "
+                f"files absent. Discard their results: {describe_processes(pids)}"
+            )
+        server.close()
+        self._serve_remaining_processes([])
+
+    def serve_run(self) -> bool:
+        """Serve until the analysis and its descendants have exited. Return False after a foreign unmount."""
+        server, message = self._server, None
+        while message is None and self._has_owner and not server.is_unmounted:
+            message = self._receive_message(SAVE_INTERVAL_SECONDS)
+            server.save_changes()
+            if message is None and len(server.readers.thread_ids) > MAX_UNPRUNED_THREAD_COUNT:
+                server.readers.list_running()
+        was_mounted = self._is_mounted()
+        pids, is_needed = [], False
+        if isinstance(message, Detach):
+            self._ignored_pids.add(message.caller_pid)
+            pids = message.pids
+            is_needed = bool(pids) or server.readers.has_running_member(self._ignored_pids)
+        elif not self._has_owner:  # Their reads may fail, and no exit status could tell.
+            kill_descendants(self._agent_address)
+        server.retries_failures = is_needed and not server.reader.client.arena.failure_flag[0]
+        server.close()
+        if server.retries_failures:
+            self._serve_remaining_processes(pids)
+        elif was_mounted:
+            self._owner.close()  # It can finish the run while the unmount frees the mapped pages.
+            self._mount_point.remove()
+        return was_mounted
+
+    def _serve_remaining_processes(self, orphan_pids: list[int]) -> None:
+        """Serve read-only, beyond the owner's exit, while a reader or a descendant of the analysis runs."""
+        descendants = Descendants(orphan_pids, self._agent_address)
+        self._server.has_descendants = descendants.has_running_member
+
+        def is_unused() -> bool:
+            return not descendants.has_running_member() and self._server.readers.seal_if_empty(
+                self._ignored_pids
+            )
+
+        if self._is_mounted() and (orphan_pids or not is_unused()):
+            self._detach_from_owner()
+            self._serve_in_background(is_unused)
+        # After a foreign unmount, a new mount may have the directory and even the device number.
+        elif self._is_mounted() or not is_mounted(self._mount_point.directory):
+            self._mount_point.remove()
+        self._guard.stop()
+        if not self._has_owner or self._server.recovery.has_started_agent:
+            self._server.recovery.release_agent()
+
+    def _detach_from_owner(self) -> None:
+        with contextlib.suppress(ConnectionError):  # The owner finishes meanwhile.
+            self._owner.send(b"\0", socket.MSG_NOSIGNAL)
+        os.chdir("/")
+        self._server.readers.watch_changes(self._guard.update_readers)
+        if pids := self._list_readers():
+            print_notice(
+                f"{self._mount_point.directory} stays mounted, read-only, until these processes exit: "
+                f"{describe_processes(pids)}"
+            )
+        if is_standard_error_a_pipe():
+            os.dup2(1, 2)  # Standard output is /dev/null.
+
+    def _serve_in_background(self, is_unused: Callable[[], bool]) -> None:
+        """Free the cache when the owner has finished, and whenever the mount has been without a reader."""
+        server, poll_seconds = self._server, MIN_POLL_SECONDS
+        release_time = time.monotonic() + AGENT_IDLE_SECONDS
+        while self._is_mounted():
+            if is_unused():
+                self._mount_point.remove()
+                return
+            had_owner = self._has_owner
+            self._receive_message(poll_seconds)
+            poll_seconds = min(1.2 * poll_seconds, SAVE_INTERVAL_SECONDS)
+            if server.readers.thread_ids or self._list_readers():
+                release_time = time.monotonic() + AGENT_IDLE_SECONDS
+            if not self._has_owner and (had_owner or time.monotonic() > release_time):
+                release_time = time.monotonic() + AGENT_IDLE_SECONDS
+                server.recovery.release_agent()
+                server.recovery.is_allowed.set()
+                gc.collect()  # The cache's memory is freed with its last mapping.
+
+    def _list_readers(self) -> list[int]:
+        return [pid for pid in self._server.readers.list_running() if pid not in self._ignored_pids]
+
+    def _is_mounted(self) -> bool:
+        # The connection stays open while another mount namespace has a copy of the mount.
+        return not self._server.is_unmounted and self._mount_point.is_mounted()
+
+    def _receive_message(self, timeout_seconds: float) -> Stop | Detach | None:
+        if not self._poller.poll(timeout_seconds * 1000):
+            return None
+        with contextlib.suppress(ConnectionError):
+            if packet := self._owner.recv(MAX_MESSAGE_BYTES):
+                message: Stop | Detach = msgspec.msgpack.decode(packet, type=Stop | Detach)
+                return message
+        self._has_owner = False
+        self._poller.unregister(self._owner)
+        return None

@@ -1,0 +1,16 @@
+"""What the owner of a mount sends to its server. The first packet is the version's label."""
+
+from pinch.worker.ipc.messages import Message
+
+
+class Stop(Message):
+    """Unmount once all readers other than `sender_pid` have exited."""
+
+    sender_pid: int
+
+
+class Detach(Message):
+    """Close the output directory. If readers or `pids` are running, reply with one byte and serve them."""
+
+    pids: list[int]
+    caller_pid: int  # The owner's parent, which learns of the end of a run from its exit status.

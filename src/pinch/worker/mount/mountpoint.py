@@ -1,0 +1,182 @@
+"""Mounting and unmounting: by system call as root, and through fusermount3 otherwise."""
+
+import contextlib
+import ctypes
+import errno
+import fcntl
+import os
+import re
+import socket
+from typing import NamedTuple
+
+from pinch.common.errors import AdmissionError, UsageError
+
+DIRECTORY_PREFIX = "pinch-mount-"
+MS_NOSUID, MS_NODEV, MS_NOATIME = 2, 4, 1024
+MNT_DETACH = 2
+IDLE_BLOCK_BYTES = 512  # The block size in statfs that marks a mount as replaceable.
+REMEDY = "or pass --no-mount and read through pinch.open"
+
+libc = ctypes.CDLL(None, use_errno=True)
+
+
+class MountPoint(NamedTuple):
+    """One mount. Another may take over its directory."""
+
+    directory: str
+    device: str | None
+    keeps_directory: bool
+
+    def is_mounted(self) -> bool:
+        return self.device is not None and get_mount_device(self.directory) == self.device
+
+    def open_root(self) -> int | None:
+        """Return a descriptor that keeps the mount busy. With O_PATH, opening and closing send no request."""
+        with contextlib.suppress(OSError):
+            return os.open(self.directory, os.O_PATH)
+        return None
+
+    def remove(self) -> None:
+        if get_mount_device(self.directory) in (None, self.device):
+            remove_mount(self.directory, self.keeps_directory)
+
+
+def create_mount(path: str | None = None) -> tuple[str, int]:
+    """Mount on `path`, or on a new private directory. Return the directory and the descriptor to serve."""
+    remove_stale_mounts()
+    if path is not None:
+        # The server of the previous mount may remove the directory, once, while this call takes it over.
+        with contextlib.suppress(AdmissionError):
+            return mount_directory(path)
+    return mount_directory(path)
+
+
+def mount_directory(path: str | None) -> tuple[str, int]:
+    try:
+        if path is None:
+            parent = os.path.realpath(os.environ.get("TMPDIR") or "/tmp")
+            directory = f"{parent}/{DIRECTORY_PREFIX}{os.getpid()}-{os.urandom(4).hex()}"
+            os.mkdir(directory, 0o700)
+        else:
+            directory = path
+            if is_mounted(directory) and is_replaceable(directory):
+                detach_mount(directory)
+            check_unmounted(directory)  # Opening a mount whose server has died would block.
+            os.makedirs(directory, 0o700, exist_ok=True)
+        lock = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    except OSError as error:
+        remedy = "Set TMPDIR to a writable directory" if path is None else "Choose another path"
+        raise AdmissionError(f"cannot create the mount point: {error}. {remedy}") from None
+    try:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        check_unmounted(directory)
+        if os.listdir(lock):
+            raise UsageError(f"the mount point {directory} is not empty")
+        return directory, mount_as_root(directory) if os.geteuid() == 0 else mount_as_user(directory)
+    except OSError as error:
+        if path is None:
+            os.rmdir(directory)
+        raise AdmissionError(
+            f"cannot mount the dataset: {error}. Install fuse3 and make /dev/fuse readable and writable "
+            f"(in a container: --device /dev/fuse --cap-add SYS_ADMIN), {REMEDY}"
+        ) from None
+    finally:
+        os.close(lock)
+
+
+def check_unmounted(directory: str) -> None:
+    """A second mount on top would show the first one's readers another version."""
+    if is_mounted(directory):
+        raise UsageError(
+            f"{directory} is in use by another run or `pinch mount`, or by processes that they have left"
+        )
+
+
+def mount_as_root(directory: str) -> int:
+    descriptor = os.open("/dev/fuse", os.O_RDWR)
+    options = f"fd={descriptor},rootmode=40000,user_id={os.getuid()},group_id={os.getgid()}"
+    flags = ctypes.c_ulong(MS_NOSUID | MS_NODEV | MS_NOATIME)
+    if libc.mount(b"pinch", os.fsencode(directory), b"fuse.pinch", flags, options.encode()):
+        os.close(descriptor)
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return descriptor
+
+
+def mount_as_user(directory: str) -> int:
+    import subprocess
+
+    receiver, sender = socket.socketpair()
+    with receiver, sender:
+        result = subprocess.run(
+            ["fusermount3", "-o", "nosuid,nodev,noatime,fsname=pinch,subtype=pinch", "--", directory],
+            env={**os.environ, "_FUSE_COMMFD": str(sender.fileno())},
+            pass_fds=[sender.fileno()],
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            text=True,
+        )
+        if result.returncode:
+            raise OSError(result.stderr.strip())
+        descriptor = socket.recv_fds(receiver, 1, 1)[1][0]
+    os.set_inheritable(descriptor, False)
+    return descriptor
+
+
+def detach_mount(directory: str) -> None:
+    if os.geteuid() == 0:
+        libc.umount2(os.fsencode(directory), MNT_DETACH)
+    else:
+        import subprocess
+
+        subprocess.run(["fusermount3", "-uzq", "--", directory], stdin=subprocess.DEVNULL, check=False)
+
+
+def remove_mount(directory: str, keeps_directory: bool = False) -> None:
+    """Detach the mount, if it is still there, and remove its directory."""
+    with contextlib.suppress(OSError):
+        if is_mounted(directory):
+            detach_mount(directory)
+        if not keeps_directory:
+            os.rmdir(directory)
+
+
+def list_mounts() -> dict[str, str]:
+    """Return the device number of each of Pinch's mounts, by directory."""
+    with open("/proc/self/mountinfo", "rb") as mounts:
+        records = [line.split() for line in mounts if b" - fuse.pinch " in line]
+    return {
+        os.fsdecode(re.sub(rb"\\([0-7]{3})", lambda match: bytes([int(match[1], 8)]), fields[4])): fields[
+            2
+        ].decode()
+        for fields in records
+    }
+
+
+def get_mount_device(directory: str) -> str | None:
+    return list_mounts().get(directory)
+
+
+def is_mounted(directory: str) -> bool:
+    return directory in list_mounts()
+
+
+def is_replaceable(directory: str) -> bool:
+    """Whether the mount's server has died, or has outlived its command and no process needs it."""
+    return is_stale(directory) or os.statvfs(directory).f_bsize == IDLE_BLOCK_BYTES
+
+
+def is_stale(directory: str) -> bool:
+    """Whether the mount's server has died."""
+    try:
+        os.statvfs(directory)
+    except OSError as error:
+        return error.errno == errno.ENOTCONN
+    return False
+
+
+def remove_stale_mounts() -> None:
+    """Remove the mounts of runs whose processes were all killed at once."""
+    for directory in list_mounts():
+        match = re.match(rf"{DIRECTORY_PREFIX}(\d+)-", os.path.basename(directory))
+        if match and not os.path.exists(f"/proc/{match[1]}") and is_stale(directory):
+            remove_mount(directory)

@@ -1,0 +1,211 @@
+"""The FUSE operations that read a version and the overlay above it."""
+
+import functools
+import mmap
+import os
+from collections.abc import Iterator
+
+from pinch.model.digest import BLOCK_BYTES
+from pinch.model.manifest import File, join_path
+from pinch.worker.client.reader import VersionReader
+from pinch.worker.mount import kernel
+from pinch.worker.mount.attributes import get_mode, get_node_id, pack_attributes_reply, pack_entry
+from pinch.worker.mount.kernel import Opcode, Operation
+from pinch.worker.mount.nodes import FIRST_CREATED_NODE_ID, Node
+from pinch.worker.mount.readahead import Readahead
+from pinch.worker.mount.reads import ReadOperation
+from pinch.worker.mount.replies import MAX_READ_BYTES
+from pinch.worker.mount.threads import LeaderPool
+from pinch.worker.mount.writes import COUNTED_HANDLE, CREATED_FILE_FLAGS, WriteOperations
+
+MAX_WRITE_BYTES = 256 << 10
+# The kernel's readahead on a buffered mount. The predictors, not the kernel, hide the network's latency.
+READAHEAD_BYTES = 32 << 10
+FILE_CACHE_SIZE = 1024
+DIRECTORY_CACHE_SIZE = 16
+
+
+class Operations:
+    """The kernel handles flock and POSIX locks. Only node IDs in `_nodes` involve the overlay."""
+
+    def __init__(
+        self,
+        reader: VersionReader,
+        writes: WriteOperations,
+        threads: LeaderPool,
+        readahead: Readahead,
+        allows_direct_io: bool,
+        tracks_listings: bool,
+    ) -> None:
+        self._tracks_listings = tracks_listings
+        self._reader = reader
+        self._writes = writes
+        self._nodes = writes.overlay.nodes
+        self._allows_direct_io = allows_direct_io
+        self._open_flags = kernel.FOPEN_KEEP_CACHE | kernel.FOPEN_NOFLUSH
+        self._reads = ReadOperation(reader, writes, self._get_file, threads, readahead)
+        self.prepare_reply = self._reads.reply_buffer.prepare_reply
+        self._files: dict[int, File] = {}
+        self._get_child_ordinals = functools.lru_cache(DIRECTORY_CACHE_SIZE)(
+            reader.manifest.get_child_ordinals
+        )
+        self.table: dict[int, Operation] = {
+            **writes.table,
+            Opcode.INIT: self._initialize,
+            Opcode.LOOKUP: self._look_up,
+            Opcode.GETATTR: self._get_attributes,
+            Opcode.OPEN: self._open_file,
+            Opcode.READ: self._reads.read_file,
+            Opcode.OPENDIR: self._open_directory,
+            Opcode.READDIR: functools.partial(self._read_directory, False),
+            Opcode.READDIRPLUS: functools.partial(self._read_directory, True),
+            Opcode.STATFS: self._get_statistics,
+            Opcode.RELEASE: self._release,
+            Opcode.RELEASEDIR: self._release,
+            Opcode.DESTROY: lambda *_: b"",
+            Opcode.FORGET: self._forget_node,
+            Opcode.BATCH_FORGET: self._forget_nodes,
+        }
+
+    def _get_file(self, node_id: int) -> File:
+        if file := self._files.get(node_id):
+            return file
+        file = self._reader.manifest.get_file(node_id - 1)
+        assert file is not None
+        return self._remember_file(file)
+
+    def _remember_file(self, file: File) -> File:
+        if len(self._files) >= FILE_CACHE_SIZE:
+            self._files.clear()
+        self._files[file.ordinal + 1] = file
+        return file
+
+    def _initialize(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        _, minor, max_readahead, offered = kernel.INIT_IN.unpack_from(arguments)
+        if offered & kernel.FUSE_INIT_EXT:
+            offered |= kernel.INIT_FLAGS2.unpack_from(arguments, kernel.INIT_IN.size)[0] << 32
+        flags = (
+            kernel.FUSE_ASYNC_READ
+            | kernel.FUSE_BIG_WRITES
+            | kernel.FUSE_PARALLEL_DIROPS
+            | kernel.FUSE_MAX_PAGES
+            | kernel.FUSE_INIT_EXT
+        )
+        flags |= kernel.FUSE_DO_READDIRPLUS  # For all of a listing, which saves a LOOKUP for each file.
+        if offered & kernel.FUSE_NO_OPENDIR_SUPPORT and not self._tracks_listings:
+            del self.table[Opcode.OPENDIR]  # The kernel then opens directories itself, and caches listings.
+        # Direct I/O keeps a second copy of the data out of the page cache and shows every read as it is.
+        # Before Linux 6.6 it rules out shared mappings, so those kernels get buffered reads.
+        if self._allows_direct_io and offered & kernel.FUSE_DIRECT_IO_ALLOW_MMAP:
+            flags |= kernel.FUSE_DIRECT_IO_ALLOW_MMAP
+            self._open_flags |= kernel.FOPEN_DIRECT_IO
+            self._reads.handles_page_faults = True
+        flags &= offered
+        return kernel.INIT_OUT.pack(
+            kernel.MAJOR_VERSION,
+            min(minor, kernel.MINOR_VERSION),
+            0 if self._reads.handles_page_faults else min(max_readahead, READAHEAD_BYTES),
+            flags & 0xFFFFFFFF,
+            64,
+            48,
+            MAX_WRITE_BYTES,
+            1,
+            MAX_READ_BYTES // mmap.PAGESIZE,
+            0,
+            flags >> 32,
+        )
+
+    def _look_up(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        self._reader.client.check_run()
+        name = bytes(arguments[:-1])
+        if directory := self._nodes.get(node_id):
+            file = self._writes.overlay.find_child(directory, name)
+        else:
+            file = self._reader.manifest.find_file(join_path(self._get_file(node_id).path, name))
+        return pack_entry(self._remember_file(file) if isinstance(file, File) else file)
+
+    def _get_attributes(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        self._reader.client.check_run()
+        return pack_attributes_reply(self._nodes.get(node_id) or self._get_file(node_id))
+
+    def _open_file(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        self._reader.client.check_run()
+        if node_id not in self._nodes and not kernel.OPEN_IN.unpack_from(arguments)[0] & os.O_ACCMODE:
+            return kernel.OPEN_OUT.pack(0, self._open_flags)
+        self._writes.open_file(node_id, bool(kernel.OPEN_IN.unpack_from(arguments)[0] & os.O_ACCMODE))
+        flags = CREATED_FILE_FLAGS if node_id >= FIRST_CREATED_NODE_ID else self._open_flags
+        return kernel.OPEN_OUT.pack(COUNTED_HANDLE, flags)
+
+    def _open_directory(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        return kernel.OPEN_OUT.pack(0, kernel.FOPEN_CACHE_DIR | kernel.FOPEN_KEEP_CACHE)
+
+    def _iterate_directory(self, node_id: int, offset: int) -> Iterator[tuple[bytes, File | Node | None]]:
+        """Yield one name for each offset from `offset` on, with None if that entry is deleted."""
+        manifest, node = self._reader.manifest, self._nodes.get(node_id)
+        source = node.source if node else self._get_file(node_id)
+        if offset < 2:
+            directory: File | Node = node or self._get_file(node_id)
+            if isinstance(directory, File):
+                parent: File | Node | None = manifest.find_file(directory.path.rpartition(b"/")[0])
+            else:
+                parent = directory.links[0][0] if directory.links else directory
+            yield from [(b".", directory), (b"..", parent)][offset:]
+        index = max(offset - 2, 0)
+        ordinals = self._get_child_ordinals(source.path) if source else range(0)
+        for file in manifest.iterate_files(ordinals[index:]):
+            name = file.path.rpartition(b"/")[2]
+            yield name, node.children[name] if node and name in node.children else self._remember_file(file)
+        if node:
+            for added_index in range(max(index - len(ordinals), 0), len(node.added_names)):
+                yield node.added_names[added_index], node.children[node.added_names[added_index]]
+
+    def _read_directory(
+        self, has_attributes: bool, node_id: int, arguments: memoryview, thread_id: int
+    ) -> bytes:
+        self._reader.client.check_run()
+        _, offset, size, _ = kernel.READ_IN.unpack_from(arguments)
+        reply = bytearray()
+        for next_offset, (name, file) in enumerate(self._iterate_directory(node_id, offset), offset + 1):
+            if file is None:
+                continue
+            # The kernel ignores the attributes of "." and "..".
+            record = pack_entry(file) if has_attributes else b""
+            record += kernel.DIRECTORY_ENTRY.pack(
+                get_node_id(file), next_offset, len(name), get_mode(file) >> 12
+            )
+            record += name + bytes(-len(name) % 8)
+            if len(reply) + len(record) > size:
+                break
+            reply += record
+        return bytes(reply)
+
+    def _get_statistics(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        version = self._reader.version
+        free_count = self._writes.overlay.output.get_free_bytes() // BLOCK_BYTES
+        block_count = -(-version.size // BLOCK_BYTES) + free_count
+        return kernel.STATFS_OUT.pack(
+            block_count,
+            free_count,
+            free_count,
+            version.file_count + free_count,
+            free_count,
+            BLOCK_BYTES,
+            kernel.MAX_NAME_BYTES,
+            BLOCK_BYTES,
+        )
+
+    def _release(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        if kernel.HANDLE.unpack_from(arguments)[0] == COUNTED_HANDLE:
+            self._writes.release_file(node_id)
+        return b""
+
+    def _forget_node(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        if node_id in self._nodes:
+            with self._writes.lock_overlay() as overlay:
+                overlay.forget_node(node_id)
+        return b""
+
+    def _forget_nodes(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        for (forgotten_id,) in kernel.FORGET_ONE.iter_unpack(arguments[kernel.BATCH_FORGET_IN_BYTES :]):
+            self._forget_node(forgotten_id, arguments, thread_id)
+        return b""

@@ -1,0 +1,257 @@
+"""The writable layer over a version (journal/overlay.md).
+
+New files are ordinary files in the output directory. Writes to a file of the version go to a sparse patch
+file, and never fetch anything. Callers hold one lock around every method that changes something.
+"""
+
+import errno
+import itertools
+import os
+import stat
+import time
+
+from pinch.model.manifest import File, Manifest, join_path
+from pinch.model.protocol import Version
+from pinch.worker.mount.kernel import MAX_NAME_BYTES, OperationError
+from pinch.worker.mount.nodes import FIRST_CREATED_NODE_ID, ROOT_NODE_ID, Node
+from pinch.worker.mount.output import STATE_DIRECTORY_NAME, OutputDirectory
+
+
+class Overlay:
+    def __init__(self, manifest: Manifest, version: Version, output: OutputDirectory) -> None:
+        self.manifest, self.version, self.output = manifest, version, output
+        self.nodes: dict[int, Node] = {}
+        self.version_nodes: dict[int, Node] = {}
+        self.has_state = output.has_state
+        self.has_unsaved_changes = False
+        self.unsynced_patches: set[Node] = set()
+        self._node_ids = itertools.count(FIRST_CREATED_NODE_ID)
+
+    def get_node(self, node_id: int) -> Node:
+        """Return the node, adding it and its ancestors if they have been only the version's so far."""
+        if node := self.nodes.get(node_id):
+            return node
+        file = self.manifest.get_file(node_id - 1)
+        assert file is not None
+        if node_id == ROOT_NODE_ID:
+            return self.add_node(Node.from_file(file))
+        directory = self.manifest.find_file(file.path.rpartition(b"/")[0])
+        assert directory is not None
+        return self._inherit_child(self.get_node(directory.ordinal + 1), file)
+
+    def find_child(self, parent: Node, name: bytes) -> Node | File | None:
+        if name in parent.children:
+            return parent.children[name]
+        return parent.source and self.manifest.find_file(join_path(parent.source.path, name))
+
+    def get_child(self, parent: Node, name: bytes) -> Node | None:
+        child = self.find_child(parent, name)
+        return self._inherit_child(parent, child) if isinstance(child, File) else child
+
+    def add_node(self, node: Node) -> Node:
+        self.nodes[node.node_id] = node
+        if node.source:
+            self.version_nodes[node.node_id] = node
+        return node
+
+    def add_stored_node(self, status: os.stat_result, mode: int) -> Node:
+        node = Node(next(self._node_ids), mode, status.st_size, status.st_mtime_ns)
+        node.is_stored = True
+        return self.add_node(node)
+
+    def forget_node(self, node_id: int) -> None:
+        """The kernel has dropped the inode, so a deleted file can no longer be read."""
+        node = self.nodes.get(node_id)
+        if node and not node.exists and not node.open_count:
+            del self.nodes[node_id]
+            self.version_nodes.pop(node_id, None)
+            node.close_descriptor()
+
+    def create_node(self, parent: Node, name: bytes, mode: int, link_target: bytes = b"") -> Node:
+        path = self._prepare_new_name(parent, name)
+        if stat.S_ISDIR(mode):
+            os.mkdir(path, get_stored_mode(mode))
+        elif stat.S_ISLNK(mode):
+            os.symlink(link_target, path)
+        elif stat.S_ISREG(mode):
+            os.close(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, get_stored_mode(mode)))
+        else:
+            raise OperationError(errno.EPERM)
+        node = self.add_stored_node(os.lstat(path), mode)
+        self._link_node(parent, name, node)
+        return node
+
+    def create_hard_link(self, node: Node, parent: Node, name: bytes) -> None:
+        if node.source:  # Tools then copy instead.
+            raise OperationError(errno.EXDEV)
+        os.link(self.get_stored_path(node), self._prepare_new_name(parent, name), follow_symlinks=False)
+        self._link_node(parent, name, node)
+
+    def remove_child(self, parent: Node, name: bytes) -> None:
+        node = self._get_existing_child(parent, name)
+        self._prepare_removal(node)
+        if node.is_stored:
+            (os.rmdir if node.is_directory else os.unlink)(self._get_child_path(parent, name))
+        self._unlink_node(parent, name, node)
+
+    def rename_child(self, parent: Node, name: bytes, new_parent: Node, new_name: bytes) -> None:
+        node, replaced = self._get_existing_child(parent, name), self.get_child(new_parent, new_name)
+        new_path = self._get_child_path(new_parent, new_name)
+        self._begin_change(node)
+        if node.is_stored:
+            if replaced:
+                self._prepare_removal(replaced)
+            self._store_directory(new_parent)
+            os.rename(self._get_child_path(parent, name), new_path)
+            if replaced:
+                self._unlink_node(new_parent, new_name, replaced)
+        elif replaced:
+            self.remove_child(new_parent, new_name)
+        parent.detach_child(name)
+        parent.mtime_ns = time.time_ns()
+        self._link_node(new_parent, new_name, node)
+        self.has_unsaved_changes |= node.is_directory  # It may contain entries of the version.
+
+    def read_pieces(self, node: Node, offset: int, length: int) -> list[bytes | tuple[File, int, int]]:
+        """Return the written pieces of a range, and the file, offset and length of the inherited ones."""
+        return [
+            (node.source, start, size)
+            if is_inherited and node.source
+            else os.pread(self.get_descriptor(node), size, start).ljust(size, b"\0")
+            for start, size, is_inherited in node.split_range(offset, min(offset + length, node.size))
+        ]
+
+    def write_file(self, node: Node, offset: int, data: memoryview) -> None:
+        self._prepare_write(node)
+        end = offset + len(data)
+        remaining = data
+        while remaining:
+            remaining = remaining[os.pwrite(self.get_descriptor(node), remaining, end - len(remaining)) :]
+        node.remove_inherited_range(offset, end)
+        self._finish_write(node, max(node.size, end))
+
+    def truncate_file(self, node: Node, size: int) -> None:
+        if size != node.size:
+            self._prepare_write(node)
+            os.ftruncate(self.get_descriptor(node), size)
+            node.remove_inherited_range(size, max(size, node.size))
+            self._finish_write(node, size)
+            self.release_descriptor(node)
+
+    def set_attributes(self, node: Node, mode: int, mtime_ns: int) -> None:
+        if (mode, mtime_ns) != (node.mode, node.mtime_ns):
+            self._begin_change(node)
+            node.mode, node.mtime_ns = mode, mtime_ns
+            if node.links and not node.source:
+                self._store_attributes(node)
+
+    def get_descriptor(self, node: Node) -> int:
+        if node.descriptor is None:
+            node.descriptor = os.open(self.get_stored_path(node), os.O_RDWR | os.O_NOFOLLOW)
+        return node.descriptor
+
+    def release_descriptor(self, node: Node) -> None:
+        if node.exists and not node.open_count:
+            node.close_descriptor()
+
+    def get_stored_path(self, node: Node) -> bytes:
+        if node.source and not node.is_directory:
+            return os.fsencode(f"{self.output.state_directory}/{node.source.ordinal}.patch")
+        return self._get_child_path(*node.links[0]) if node.links else os.fsencode(self.output.path)
+
+    def _get_child_path(self, parent: Node, name: bytes) -> bytes:
+        if not parent.exists:
+            raise OperationError(errno.ENOENT)
+        if len(name) > MAX_NAME_BYTES:
+            raise OperationError(errno.ENAMETOOLONG)
+        if parent.node_id == ROOT_NODE_ID and name == STATE_DIRECTORY_NAME.encode():
+            raise OperationError(errno.EPERM)
+        return b"%b/%b" % (self.get_stored_path(parent), name)
+
+    def _inherit_child(self, parent: Node, file: File) -> Node:
+        node = self.add_node(Node.from_file(file))
+        node.is_at_source_path = True
+        parent.attach_child(file.path.rpartition(b"/")[2], node)
+        return node
+
+    def _get_existing_child(self, parent: Node, name: bytes) -> Node:
+        if child := self.get_child(parent, name):
+            return child
+        raise OperationError(errno.ENOENT)
+
+    def _begin_change(self, node: Node | None = None) -> None:
+        if not self.has_state:
+            self.output.save_state(self.version, [])
+            self.has_state = True
+        self.has_unsaved_changes |= bool(node and node.source)
+
+    def _store_directory(self, directory: Node) -> None:
+        if directory.links and not directory.is_stored:
+            self._store_directory(directory.links[0][0])
+            os.mkdir(self.get_stored_path(directory), get_stored_mode(directory.mode))
+            directory.is_stored = True
+
+    def _store_attributes(self, node: Node) -> None:
+        path = self.get_stored_path(node)
+        if not stat.S_ISLNK(node.mode):
+            os.chmod(path, get_stored_mode(node.mode))
+        os.utime(path, ns=(node.mtime_ns, node.mtime_ns), follow_symlinks=False)
+
+    def _prepare_new_name(self, parent: Node, name: bytes) -> bytes:
+        path = self._get_child_path(parent, name)
+        if self.find_child(parent, name):
+            raise OperationError(errno.EEXIST)
+        self._begin_change()
+        self._store_directory(parent)
+        return path
+
+    def _prepare_removal(self, node: Node) -> None:
+        if node.is_directory:
+            inherited_count = len(self.manifest.get_child_ordinals(node.source.path)) if node.source else 0
+            if any(node.children.values()) or inherited_count > len(node.hidden_names):
+                raise OperationError(errno.ENOTEMPTY)
+        elif node.has_patch or (node.is_stored and stat.S_ISREG(node.mode)):
+            self.get_descriptor(node)  # An open file outlives its name.
+        self._begin_change(node)
+
+    def _link_node(self, parent: Node, name: bytes, node: Node) -> None:
+        parent.attach_child(name, node)
+        parent.mtime_ns = time.time_ns()
+
+    def _unlink_node(self, parent: Node, name: bytes, node: Node) -> None:
+        if node.has_patch:
+            os.unlink(self.get_stored_path(node))
+        parent.detach_child(name)
+        parent.mtime_ns = time.time_ns()
+
+    def _prepare_write(self, node: Node) -> None:
+        self._begin_change(node)
+        if node.source:
+            self.unsynced_patches.add(node)
+        if node.source and not node.has_patch:
+            path = self.get_stored_path(node)
+            node.close_descriptor()
+            node.descriptor = os.open(path, os.O_RDWR | os.O_CREAT | os.O_TRUNC, 0o600)
+            if not node.exists:
+                os.unlink(path)
+            if node.source.is_inline and node.size:
+                with open(node.descriptor, "wb", closefd=False) as file:
+                    file.write(node.source.entry.content)
+                node.inherited = []
+            node.has_patch = True
+
+    def _finish_write(self, node: Node, size: int) -> None:
+        node.size, node.mtime_ns = size, time.time_ns()
+        if node.source and node.exists and not node.inherited:  # The patch has become the whole file.
+            os.ftruncate(self.get_descriptor(node), size)
+            self._store_directory(node.links[0][0])
+            os.rename(self.get_stored_path(node), self._get_child_path(*node.links[0]))
+            node.hide_source()
+            node.source, node.has_patch, node.is_stored = None, False, True
+            del self.version_nodes[node.node_id]
+            self._store_attributes(node)
+
+
+def get_stored_mode(mode: int) -> int:
+    """The server must be able to reopen what it stores, and stores no set-user-ID bit."""
+    return mode & 0o777 | (0o700 if stat.S_ISDIR(mode) else 0o600)

@@ -1,0 +1,157 @@
+"""One mount and its server process, as the launcher and `pinch mount` see them."""
+
+import contextlib
+import mmap
+import os
+import select
+import socket
+
+from pinch.common.errors import PinchError
+from pinch.common.system.child import Child
+from pinch.common.system.notices import print_notice
+from pinch.model.protocol import Version
+from pinch.worker.ipc.launch import AgentHandle
+from pinch.worker.ipc.messages import Report, encode_packet
+from pinch.worker.ipc.settings import AgentSettings
+from pinch.worker.mount.messages import Detach, Stop
+from pinch.worker.mount.mountpoint import MountPoint, create_mount, get_mount_device
+from pinch.worker.mount.output import OutputDirectory
+
+BUFFERED_MOUNT_VARIABLE = "PINCH_BUFFERED_MOUNT"
+MAX_FAILURE_BYTES = 16 << 10
+# Helpers such as multiprocessing's resource tracker exit a few milliseconds after the analysis.
+DETACH_GRACE_MILLISECONDS = 100
+MAX_DESCENDANT_COUNT = 10_000  # So that a Detach fits into one packet.
+
+
+class Mount:
+    """Create it, call `serve` once the version is known, and `detach` before the agent finishes.
+
+    `standalone_agent` is the agent of `pinch mount`, which the server keeps running if its owner is killed.
+    Raises AdmissionError if this machine cannot mount, and UsageError if a directory is unusable.
+    """
+
+    def __init__(
+        self,
+        agent_address: str,
+        settings: AgentSettings,
+        mount_path: str | None = None,
+        output_directory: str | None = None,
+        standalone_agent: AgentHandle | None = None,
+    ) -> None:
+        mount_path = None if mount_path is None else os.path.realpath(mount_path)
+        self._agent_address = agent_address
+        self._settings = settings
+        self._agent_connection = standalone_agent and standalone_agent.connection
+        self._is_serving = False
+        self._is_detached: bool | None = None  # Whether the server outlives `detach`. None before that.
+        self._output = OutputDirectory(output_directory, mount_path)
+        keeps_directory = mount_path is not None and os.path.lexists(mount_path)
+        self._write_failure = mmap.mmap(-1, MAX_FAILURE_BYTES)  # Shared with the server.
+        self._exit_status: int | None = None
+        self.directory, self._descriptor = create_mount(mount_path)
+        self.point = MountPoint(self.directory, get_mount_device(self.directory), keeps_directory)
+        kept_descriptors = [self._agent_connection.fileno()] if self._agent_connection else []
+        self.server = Child(self._run_server, self._descriptor, *kept_descriptors)
+        # While this descriptor is open, the server's death blocks requests instead of failing them.
+        if standalone_agent is None:
+            os.close(self._descriptor)
+
+    def serve(self, version: Version) -> None:
+        self._output.acquire(version)
+        self.server.send(version.label.encode())
+        self._is_serving = True
+
+    def request_stop(self, sender_pid: int) -> None:
+        """Make a standalone server exit once all readers other than `sender_pid` have exited."""
+        self.server.send(encode_packet(Stop(sender_pid)))
+
+    def detach(self, descendant_pids: list[int]) -> None:
+        """Save what was written and unmount. Further calls do nothing.
+
+        While `descendant_pids` or a standalone mount's readers run, the mount stays, read-only.
+        """
+        if self._is_serving and self._is_detached is None:
+            self._is_detached = False
+            self.server.send(encode_packet(Detach(descendant_pids[:MAX_DESCENDANT_COUNT], os.getppid())))
+            with contextlib.suppress(ConnectionError):
+                self._is_detached = bool(self.server.connection.recv(1))
+
+    def close(self) -> None:
+        """Detach, and wait for the exit of a server that has no readers. Further calls do nothing."""
+        if self._exit_status is not None:
+            return
+        self.detach([])
+        self._exit_status = 0 if self._is_detached else self.server.stop()
+        # The guard process removes a standalone mount, once its readers have exited.
+        if self._exit_status and not (self._agent_connection and self._is_serving):
+            self.point.remove()
+        self._output.release()
+
+    def release_server(self, expects_exit: bool = False) -> None:
+        """After the agent has stopped, allow a server that `close` left running to start its own.
+
+        With `expects_exit`, wait briefly for it to unmount.
+        """
+        if self._is_detached:
+            self.server.connection.shutdown(socket.SHUT_WR)
+        if self._is_detached and expects_exit:
+            poller = select.poll()
+            poller.register(self.server.connection, select.POLLIN)
+            poller.poll(DETACH_GRACE_MILLISECONDS)
+
+    def update_report(self, report: Report) -> None:
+        """After `close`, fail the run if the server died or a write failed."""
+        if self._exit_status:
+            report.mark_unavailable(
+                f"the mount server exited with status {self._exit_status}, so reads may have failed"
+            )
+        if self._output.has_state:
+            report.output_directory = self._output.path.encode(errors="backslashreplace").decode()
+        if (failure := self._write_failure[:].rstrip(b"\0")) and report.failure is None:
+            report.status, report.exit_status = "failed", os.EX_IOERR
+            report.failure = failure.decode(errors="replace")
+
+    def _run_server(self, owner_descriptor: int) -> None:
+        from pinch.worker.mount.guard import MountGuard
+        from pinch.worker.mount.kernel import OperationError
+        from pinch.worker.mount.lifetime import MountLifetime
+        from pinch.worker.mount.server import FuseServer
+
+        owner = socket.socket(fileno=owner_descriptor)
+        # After a failure the mount stays, so that the analysis gets errors and not an empty directory.
+        if label := owner.recv(select.PIPE_BUF).decode():
+            try:
+                server = FuseServer(
+                    self._descriptor,
+                    self.directory,
+                    self._agent_address,
+                    label,
+                    self._output,
+                    self._record_write_failure,
+                    not os.environ.get(BUFFERED_MOUNT_VARIABLE),
+                    self._settings,
+                    AgentHandle(self._agent_connection) if self._agent_connection else None,
+                )
+            except (PinchError, OperationError):  # The run has ended already, or its failure is recorded.
+                os.close(self._descriptor)
+                if self._agent_connection:
+                    os._exit(os.EX_UNAVAILABLE)
+                owner.recv(1)
+            else:
+                server.threads.start_thread()
+                run_address = None if self._agent_connection else self._agent_address
+                guard = MountGuard(self.point, self._descriptor, run_address)
+                lifetime = MountLifetime(server, owner, self.point, guard, self._agent_address)
+                if self._agent_connection:
+                    lifetime.serve_standalone()
+                elif not lifetime.serve_run():  # The analysis may have found no files.
+                    os._exit(os.EX_UNAVAILABLE)
+                os._exit(0)
+        self.point.remove()
+
+    def _record_write_failure(self, text: str) -> None:
+        if not self._write_failure.tell():
+            self._write_failure.write(text.encode(errors="backslashreplace")[:MAX_FAILURE_BYTES])
+            if self._agent_connection:
+                print_notice(text)

@@ -1,0 +1,63 @@
+"""The READ operation, for `read` calls and for the kernel's page cache."""
+
+import mmap
+from collections.abc import Callable
+
+from pinch.model.manifest import File
+from pinch.worker.client.reader import VersionReader
+from pinch.worker.mount import kernel
+from pinch.worker.mount.faults import PageFaults
+from pinch.worker.mount.readahead import Readahead
+from pinch.worker.mount.replies import ReplyBuffer
+from pinch.worker.mount.threads import LeaderPool
+from pinch.worker.mount.writes import WriteOperations
+
+MIN_LARGE_READ_BYTES = 128 << 10
+
+ReadFile = Callable[[File, int, int, int], bytes | memoryview]  # file, offset, length, thread ID
+
+
+class ReadOperation:
+    def __init__(
+        self,
+        reader: VersionReader,
+        writes: WriteOperations,
+        get_file: Callable[[int], File],
+        threads: LeaderPool,
+        readahead: Readahead,
+    ) -> None:
+        self.handles_page_faults = False  # The kernel's own readahead is off.
+        self._reader = reader
+        self._writes = writes
+        self._nodes = writes.overlay.nodes
+        self._get_file = get_file
+        self._threads = threads
+        self._faults = PageFaults(reader, writes, get_file, readahead)
+        self.reply_buffer = ReplyBuffer(reader)
+
+    def read_file(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes | memoryview:
+        _, offset, size, flags = kernel.READ_IN.unpack_from(arguments)
+        if not flags & kernel.FUSE_READ_LOCKOWNER and self.handles_page_faults:
+            if thread_id in self._threads.thread_ids:
+                self._faults.continue_window(node_id, offset + size)
+                return self._read_range(node_id, offset, size, thread_id, self._faults.read_file)
+            if size <= mmap.PAGESIZE:
+                self._faults.start_window(node_id, offset, thread_id)
+                return self._read_range(node_id, offset, size, thread_id, self._faults.read_file)
+        if size >= MIN_LARGE_READ_BYTES and node_id not in self._nodes:
+            file = self._get_file(node_id)
+            # Nothing else here waits, so a leader is the buffer's only user until its reply.
+            if self._threads.state.is_leader:
+                reply = self.reply_buffer.read_if_cached(file, offset, size, thread_id)
+                if reply is not None:
+                    return reply
+        return self._read_range(node_id, offset, size, thread_id, self._reader.read)
+
+    def _read_range(
+        self, node_id: int, offset: int, size: int, thread_id: int, read: ReadFile
+    ) -> bytes | memoryview:
+        if node_id not in self._nodes:
+            return read(self._get_file(node_id), offset, size, thread_id)
+        with self._writes.lock_overlay() as overlay:
+            pieces = overlay.read_pieces(self._nodes[node_id], offset, size)
+        return b"".join([piece if isinstance(piece, bytes) else read(*piece, thread_id) for piece in pieces])

@@ -1,0 +1,209 @@
+"""The /dev/fuse request loop."""
+
+import contextlib
+import errno
+import gc
+import itertools
+import mmap
+import os
+import resource
+import signal
+import time
+from collections.abc import Callable
+
+from pinch.common.errors import PinchError, UsageError
+from pinch.common.system.notices import print_notice
+from pinch.worker.client.reader import AgentClient, VersionReader
+from pinch.worker.ipc.launch import AgentHandle
+from pinch.worker.ipc.settings import AgentSettings
+from pinch.worker.mount import kernel
+from pinch.worker.mount.interrupts import explain_interrupt
+from pinch.worker.mount.kernel import Opcode, OperationError
+from pinch.worker.mount.mountpoint import IDLE_BLOCK_BYTES, libc
+from pinch.worker.mount.operations import MAX_WRITE_BYTES, Operations
+from pinch.worker.mount.output import OutputDirectory
+from pinch.worker.mount.overlay import Overlay
+from pinch.worker.mount.persistence import close_overlay, restore_overlay, save_changes
+from pinch.worker.mount.polling import RequestReader
+from pinch.worker.mount.processes import ProcessSet, get_pending_signals, has_fatal_signal
+from pinch.worker.mount.readahead import Readahead
+from pinch.worker.mount.recovery import WAIT_INTERVAL_SECONDS, AgentRecovery
+from pinch.worker.mount.threads import LeaderPool
+from pinch.worker.mount.writes import WriteOperations
+
+M_ARENA_MAX = -8
+REQUEST_BUFFER_BYTES = MAX_WRITE_BYTES + mmap.PAGESIZE
+IN_HEADER_BYTES, unpack_in_header = kernel.IN_HEADER.size, kernel.IN_HEADER.unpack_from
+OUT_HEADER_BYTES, pack_out_header = kernel.OUT_HEADER.size, kernel.OUT_HEADER.pack
+# A process that sends one of these is a reader. File managers and shells send the others all the time.
+READER_OPCODES = frozenset({Opcode.OPEN, Opcode.CREATE, Opcode.OPENDIR, Opcode.READ})
+
+
+class OverlayBusyError(Exception):
+    """A waiting request must release the overlay's lock for `close`, and then start again."""
+
+
+class FuseServer:
+    def __init__(
+        self,
+        descriptor: int,
+        directory: str,
+        agent_address: str,
+        reference: str,
+        output: OutputDirectory,
+        on_write_failure: Callable[[str], None],
+        allows_direct_io: bool,
+        settings: AgentSettings,
+        standalone_agent: AgentHandle | None,
+    ) -> None:
+        """`standalone_agent` is the agent of `pinch mount`, or None under a launcher."""
+        # With one heap for all threads, the replies' buffers are reused and memory does not grow with them.
+        libc.mallopt(M_ARENA_MAX, 1)
+        gc.enable()
+        # Each open file of the overlay takes a descriptor here, whichever process has opened it.
+        resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+        self._descriptor = descriptor
+        self._is_standalone = standalone_agent is not None
+        # True while no exit status could report a failed request, which Zarr takes for an absent file.
+        self.retries_failures = self._is_standalone
+        self.readers = ProcessSet()
+        # Whether a process that the analysis has left is running. It may not have read yet.
+        self.has_descendants: Callable[[], bool] = lambda: True
+        threads = self.threads = LeaderPool(self._serve_requests)
+        self._state = threads.state
+        self._is_closing = False
+        self.is_unmounted = False
+        reader = self.reader = VersionReader(AgentClient(agent_address, self._handle_wait), reference)
+        self.recovery = AgentRecovery(reader, settings, standalone_agent)
+        self._overlay = Overlay(reader.manifest, reader.version, output)
+        self._writes = WriteOperations(self._overlay, threads.pass_lead, on_write_failure)
+        readahead = Readahead(directory, threads)
+        operations = Operations(
+            reader, self._writes, threads, readahead, allows_direct_io, tracks_listings=self._is_standalone
+        )
+        self._operations = operations.table
+        self._requests = RequestReader(descriptor, operations.prepare_reply)
+        self._get_active_statistics = self._operations[Opcode.STATFS]
+        self._operations[Opcode.STATFS] = self._get_statistics
+        with self._writes.lock_overlay():
+            restore_overlay(self._overlay)
+
+    def lock_output_directory(self) -> None:
+        """Take over the lock of an owner that was killed."""
+        with contextlib.suppress(UsageError):
+            self._overlay.output.acquire(self.reader.version)
+
+    def save_changes(self) -> None:
+        if self._overlay.has_unsaved_changes:
+            with contextlib.suppress(OperationError), self._writes.lock_overlay():
+                save_changes(self._overlay)
+
+    def close(self) -> None:
+        """Save what has been written. Later writes fail with EROFS."""
+        self._is_closing = True
+        for node in list(self._overlay.nodes.values()):
+            if node.open_count:  # Invalidation makes the kernel write back a mapping's dirty pages.
+                with contextlib.suppress(OSError):
+                    arguments = kernel.INVALIDATE_INODE_OUT.pack(node.node_id, 0, 0)
+                    length = OUT_HEADER_BYTES + len(arguments)
+                    header = pack_out_header(length, kernel.NOTIFY_INVALIDATE_INODE, 0)
+                    os.write(self._descriptor, header + arguments)
+        with contextlib.suppress(OperationError), self._writes.lock_overlay():
+            self._writes.is_closed = True
+            if summary := close_overlay(self._overlay):
+                print_notice(summary)
+        self._overlay.output.release()
+        self._is_closing = not self.retries_failures
+
+    def _serve_requests(self) -> None:
+        state, read_request = self._state, self._requests.read_request
+        buffer = state.request = memoryview(mmap.mmap(-1, REQUEST_BUFFER_BYTES, mmap.MAP_PRIVATE))
+        buffers = [buffer]
+        for term in itertools.count():
+            self.threads.wait_for_lead(is_new_thread=not term)
+            while state.is_leader:
+                try:
+                    length = read_request(buffers)
+                except OSError as error:
+                    if error.errno in (errno.ENODEV, errno.ECONNABORTED):
+                        self.is_unmounted = True
+                        return
+                    if error.errno != errno.ENOENT:  # The request was withdrawn.
+                        raise
+                else:
+                    self._answer_request(buffer, length)
+
+    def _answer_request(self, buffer: memoryview, length: int) -> None:
+        opcode, unique, node_id, thread_id = unpack_in_header(buffer)
+        reply: bytes | memoryview = b""
+        error_number = errno.ENOSYS
+        if operation := self._operations.get(opcode):
+            client = self.reader.client
+            try:
+                if (
+                    thread_id not in self.readers.thread_ids
+                    and opcode in READER_OPCODES
+                    and thread_id not in self.threads.thread_ids
+                ):
+                    self.readers.add_thread(thread_id)
+                reply, error_number = operation(node_id, buffer[IN_HEADER_BYTES:length], thread_id), 0
+            except OperationError as error:
+                error_number = error.error_number
+            except (PinchError, OverlayBusyError) as error:
+                reply, error_number = self._retry_request(buffer[:length], client, error)
+        if opcode not in kernel.UNANSWERED_OPCODES:
+            header = pack_out_header(OUT_HEADER_BYTES + len(reply), -error_number, unique)
+            try:
+                os.writev(self._descriptor, (header, reply))
+            except OSError as error:
+                if error.errno not in (errno.ENOENT, errno.ENODEV):  # Withdrawn, or unmounted.
+                    raise
+
+    def _retry_request(
+        self, request: memoryview, client: AgentClient, error: Exception
+    ) -> tuple[bytes | memoryview, int]:
+        """Return the reply and the errno for a request that has failed with `error` on `client`."""
+        opcode, _, node_id, thread_id = unpack_in_header(request)
+        while self.retries_failures:
+            self.threads.pass_lead()
+            try:
+                if isinstance(error, PinchError):
+                    self.recovery.wait_for_agent(client, error)
+                else:
+                    time.sleep(WAIT_INTERVAL_SECONDS)
+                client = self.reader.client
+                return self._operations[opcode](node_id, request[IN_HEADER_BYTES:], thread_id), 0
+            except OperationError as final_error:
+                return b"", final_error.error_number
+            except (PinchError, OverlayBusyError) as next_error:
+                error = next_error
+        return b"", errno.EIO  # The agent has recorded the failure on the run, or is itself lost.
+
+    def _get_statistics(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes | memoryview:
+        if self._writes.is_closed and not (self.readers.list_running() or self.has_descendants()):
+            return kernel.STATFS_OUT.pack(0, 0, 0, 0, 0, IDLE_BLOCK_BYTES, kernel.MAX_NAME_BYTES, 0)
+        return self._get_active_statistics(node_id, arguments, thread_id)
+
+    def _handle_wait(self) -> None:
+        """End the request on a fatal signal, which the kernel cannot deliver until the reply.
+
+        Other signals never end a request: libraries turn an interrupted read into a truncated result.
+        """
+        state = self._state
+        if state.request is None:
+            return
+        if state.is_leader:
+            self.threads.pass_lead()
+            return
+        _, unique, _, thread_id = unpack_in_header(state.request)
+        if has_fatal_signal(thread_id):
+            raise OperationError(errno.EINTR)
+        if self._is_closing:
+            raise OverlayBusyError if self.retries_failures else OperationError(errno.ENOTCONN)
+        if (
+            self.retries_failures
+            and get_pending_signals(thread_id)[0] & 1 << signal.SIGINT - 1
+            and state.interrupted_unique != unique
+        ):
+            state.interrupted_unique = unique
+            explain_interrupt(thread_id)

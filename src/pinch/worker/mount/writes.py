@@ -1,0 +1,161 @@
+"""The FUSE operations that change something."""
+
+import contextlib
+import errno
+import os
+import stat
+import threading
+import time
+from collections.abc import Callable, Iterator
+
+from pinch.common.errors import FormatError
+from pinch.worker.mount import kernel
+from pinch.worker.mount.attributes import pack_attributes_reply, pack_entry
+from pinch.worker.mount.kernel import Opcode, Operation, OperationError
+from pinch.worker.mount.overlay import Overlay
+from pinch.worker.mount.persistence import sync_node
+
+# A handle with this number counts in its node's `open_count`.
+COUNTED_HANDLE = 1
+# New files use the page cache, since their reads need no trace.
+CREATED_FILE_FLAGS = kernel.FOPEN_KEEP_CACHE | kernel.FOPEN_NOFLUSH
+
+
+class WriteOperations:
+    def __init__(
+        self, overlay: Overlay, pass_lead: Callable[[], None], on_failure: Callable[[str], None]
+    ) -> None:
+        """`pass_lead` is called before blocking, so that another thread serves requests meanwhile."""
+        self.overlay = overlay
+        self.is_closed = False  # The output directory is released, so the mount is read-only.
+        self._pass_lead = pass_lead
+        self._on_failure = on_failure
+        self._lock = threading.Lock()
+        operations: dict[int, Operation] = {
+            Opcode.CREATE: self._create_file,
+            Opcode.MKNOD: self._create_node,
+            Opcode.MKDIR: self._create_directory,
+            Opcode.SYMLINK: self._create_symbolic_link,
+            Opcode.LINK: self._create_hard_link,
+            Opcode.UNLINK: self._remove,
+            Opcode.RMDIR: self._remove,
+            Opcode.RENAME: self._rename,
+            Opcode.WRITE: self._write_file,
+            Opcode.SETATTR: self._set_attributes,
+        }
+        self.table = {opcode: self._serialize(operation) for opcode, operation in operations.items()}
+        self.table[Opcode.READLINK] = self._read_link
+        self.table[Opcode.FSYNC] = self.table[Opcode.FSYNCDIR] = self._sync
+
+    @contextlib.contextmanager
+    def lock_overlay(self) -> Iterator[Overlay]:
+        """Record any error of the output directory, since a writer through a mapping never sees it."""
+        if not self._lock.acquire(blocking=False):
+            self._pass_lead()
+            self._lock.acquire()
+        try:
+            yield self.overlay
+        except (OSError, FormatError) as error:
+            self._on_failure(f"cannot use the output directory {self.overlay.output.path}: {error}")
+            error_number = None if self.is_closed else getattr(error, "errno", None)
+            raise OperationError(error_number or errno.EIO) from None
+        finally:
+            self._lock.release()
+
+    def open_file(self, node_id: int, is_writable: bool) -> None:
+        with self.lock_overlay() as overlay:
+            if is_writable and self.is_closed:
+                raise OperationError(errno.EROFS)
+            overlay.get_node(node_id).open_count += 1
+
+    def release_file(self, node_id: int) -> None:
+        with self.lock_overlay() as overlay:
+            node = overlay.nodes[node_id]
+            node.open_count -= 1
+            overlay.release_descriptor(node)
+
+    def _serialize(self, operation: Operation) -> Operation:
+        def run_operation(node_id: int, arguments: memoryview, thread_id: int) -> bytes | memoryview:
+            with self.lock_overlay():
+                if self.is_closed:
+                    raise OperationError(errno.EROFS)
+                return operation(node_id, arguments, thread_id)
+
+        return run_operation
+
+    def _create_file(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        (mode,) = kernel.CREATE_IN.unpack_from(arguments)
+        name = bytes(arguments[kernel.CREATE_IN.size : -1])
+        node = self.overlay.create_node(self.overlay.get_node(node_id), name, mode)
+        node.open_count += 1
+        return pack_entry(node) + kernel.OPEN_OUT.pack(COUNTED_HANDLE, CREATED_FILE_FLAGS)
+
+    def _create_node(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        (mode,) = kernel.MKNOD_IN.unpack_from(arguments)
+        name = bytes(arguments[kernel.MKNOD_IN.size : -1])
+        return pack_entry(self.overlay.create_node(self.overlay.get_node(node_id), name, mode))
+
+    def _create_directory(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        mode = stat.S_IFDIR | kernel.MKDIR_IN.unpack_from(arguments)[0]
+        name = bytes(arguments[kernel.MKDIR_IN.size : -1])
+        return pack_entry(self.overlay.create_node(self.overlay.get_node(node_id), name, mode))
+
+    def _create_symbolic_link(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        name, target = bytes(arguments[:-1]).split(b"\0")
+        parent = self.overlay.get_node(node_id)
+        return pack_entry(self.overlay.create_node(parent, name, stat.S_IFLNK | 0o777, target))
+
+    def _create_hard_link(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        node = self.overlay.get_node(kernel.NODE_ID.unpack_from(arguments)[0])
+        name = bytes(arguments[kernel.NODE_ID.size : -1])
+        self.overlay.create_hard_link(node, self.overlay.get_node(node_id), name)
+        return pack_entry(node)
+
+    def _read_link(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        with self.lock_overlay() as overlay:
+            if not (node := overlay.nodes[node_id]).exists:
+                raise OperationError(errno.ENOENT)
+            return os.readlink(overlay.get_stored_path(node))
+
+    def _remove(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        self.overlay.remove_child(self.overlay.get_node(node_id), bytes(arguments[:-1]))
+        return b""
+
+    def _rename(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        new_parent = self.overlay.get_node(kernel.NODE_ID.unpack_from(arguments)[0])
+        name, new_name = bytes(arguments[kernel.NODE_ID.size : -1]).split(b"\0")
+        self.overlay.rename_child(self.overlay.get_node(node_id), name, new_parent, new_name)
+        return b""
+
+    def _write_file(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        offset, size = kernel.WRITE_IN.unpack_from(arguments)
+        self.overlay.write_file(self.overlay.nodes[node_id], offset, arguments[kernel.WRITE_IN.size :])
+        return kernel.WRITE_OUT.pack(size)
+
+    def _set_attributes(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        valid, size, seconds, nanoseconds, mode, user_id, group_id = kernel.SETATTR_IN.unpack_from(arguments)
+        if (valid & kernel.FATTR_UID and user_id != os.getuid()) or (
+            valid & kernel.FATTR_GID and group_id != os.getgid()
+        ):
+            raise OperationError(errno.EPERM)
+        node = self.overlay.get_node(node_id)
+        if valid & kernel.FATTR_SIZE:
+            self.overlay.truncate_file(node, size)
+        # The kernel leaves the mtime of a truncation to the server, even if the size stays the same.
+        if (
+            valid & kernel.FATTR_MTIME_NOW
+            or valid & (kernel.FATTR_SIZE | kernel.FATTR_MTIME) == kernel.FATTR_SIZE
+        ):
+            mtime_ns = time.time_ns()
+        else:
+            mtime_ns = seconds * 10**9 + nanoseconds if valid & kernel.FATTR_MTIME else node.mtime_ns
+        self.overlay.set_attributes(node, mode if valid & kernel.FATTR_MODE else node.mode, mtime_ns)
+        return pack_attributes_reply(node)
+
+    def _sync(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        if node := self.overlay.nodes.get(node_id):
+            self._pass_lead()
+            with self.lock_overlay() as overlay:
+                if not self.is_closed:
+                    sync_node(overlay, node)
+        return b""

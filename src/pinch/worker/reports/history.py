@@ -1,0 +1,101 @@
+"""The user's most recent runs on this machine, one JSON report each. No other user can read them."""
+
+import contextlib
+import os
+import time
+from collections.abc import Iterator, Sequence
+from typing import Annotated
+
+import msgspec
+
+from pinch.common.errors import NotFoundError, UsageError
+from pinch.worker.ipc.messages import Report
+
+MAX_RUN_COUNT = 500
+MAX_COMMAND_CHARACTERS = 8192
+MAX_REPORT_BYTES = 4 << 20
+
+
+class RecordedRun(Report):
+    """The agent's report, and what only the run's owner knows."""
+
+    run_id: Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]*\Z")] = ""
+    command: list[str] = msgspec.field(default_factory=list)
+    started_at: Annotated[float, msgspec.Meta(ge=0, le=1 << 34)] = 0  # Unix time.
+    wall_seconds: float = 0
+
+
+def get_history_directory() -> str:
+    state_directory = os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state")
+    return os.path.join(state_directory, "pinch", "runs")
+
+
+def create_history_directory() -> str:
+    os.makedirs(directory := get_history_directory(), 0o700, exist_ok=True)
+    return directory
+
+
+def record_run(report: Report, command: Sequence[str], started_at: float) -> RecordedRun:
+    """Add a run to the history, unless its directory is read-only or full."""
+    text = "\0".join(command).encode(errors="backslashreplace").decode()
+    run = RecordedRun(
+        **msgspec.structs.asdict(report),
+        run_id=os.urandom(4).hex(),
+        command=(text[:MAX_COMMAND_CHARACTERS] + "…" * (len(text) > MAX_COMMAND_CHARACTERS)).split("\0"),
+        started_at=started_at,
+        wall_seconds=time.time() - started_at,
+    )
+    with contextlib.suppress(OSError):
+        directory = create_history_directory()
+        for expired_path in list_run_files()[MAX_RUN_COUNT - 1 :]:
+            with contextlib.suppress(FileNotFoundError):  # Another run has removed it.
+                os.remove(expired_path)
+        path = os.path.join(directory, f"{time.time_ns():020}-{run.run_id}.json")
+        try:
+            with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
+                file.write(msgspec.json.encode(run))
+        except OSError:
+            os.remove(path)
+    return run
+
+
+def list_run_files() -> list[str]:
+    """Return the paths of the history's reports, the run that ended last first."""
+    directory = get_history_directory()
+    try:
+        names = os.listdir(directory)
+    except OSError:
+        return []
+    return [f"{directory}/{name}" for name in sorted(names, reverse=True) if name.endswith(".json")]
+
+
+def iterate_runs(id_prefix: str = "") -> Iterator[RecordedRun]:
+    for path in list_run_files():
+        if path.rpartition("-")[2].startswith(id_prefix):
+            with contextlib.suppress(UsageError):  # It is being written, or damaged.
+                yield load_run(path)
+
+
+def load_run(path: str) -> RecordedRun:
+    try:
+        with open(path, "rb") as file:
+            run = msgspec.json.decode(file.read(MAX_REPORT_BYTES), type=RecordedRun)
+        if run.version is None and run.failure is None:
+            raise ValueError("it has neither a version nor a failure")
+    except (OSError, ValueError, RecursionError) as error:
+        raise UsageError(f"cannot read {path} as a report of `pinch run --report`: {error}") from None
+    return run
+
+
+def find_run(selector: str | None) -> RecordedRun:
+    """`selector` is a report file, the start of a run ID, or None for the last run."""
+    if selector is not None and os.path.exists(selector):
+        return load_run(selector)
+    runs = iterate_runs(selector or "")
+    run = next(runs, None)
+    if run is None:
+        expected = "no run" if selector is None else f"no report file and no run ID {selector!r}"
+        raise NotFoundError(f"found {expected} in the history {get_history_directory()}")
+    if selector is not None and (other := next(runs, None)):
+        raise UsageError(f"{selector!r} starts several run IDs, such as {run.run_id} and {other.run_id}")
+    return run

@@ -1,0 +1,16 @@
+"""Starts a run's agent, or joins the shared one."""
+
+from pinch.worker.ipc.launch import AgentHandle, Launch
+from pinch.worker.ipc.settings import AgentSettings
+from pinch.worker.run.spare_agent import fork_agent, spare_agents
+from pinch.worker.shared_agent.protocol import launch_shared_run
+
+
+def start_agent(settings: AgentSettings, reference: str | None = None) -> tuple[AgentHandle, str]:
+    """Return the agent and its address. With a `reference`, its admission overlaps the agent's start."""
+    launch = Launch(settings, reference)
+    if not spare_agents and (shared := launch_shared_run(launch)):
+        return shared
+    child = spare_agents.pop() if spare_agents else fork_agent(settings.config)
+    agent = AgentHandle(child.connection, child.stop)
+    return agent, agent.launch(launch)

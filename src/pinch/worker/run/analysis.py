@@ -1,0 +1,80 @@
+"""Runs the analysis as it is, with the launcher's standard streams, and passes signals on to it."""
+
+import ctypes
+import os
+import signal
+import subprocess
+from collections.abc import Callable
+
+from pinch.common.errors import PinchError
+from pinch.common.system.signals import JOB_SIGNALS
+
+PR_SET_PDEATHSIG = 1
+PR_SET_CHILD_SUBREAPER = 36
+SI_KERNEL = 0x80
+
+
+class CommandError(PinchError):
+    exit_status = 127
+
+
+def run_analysis(
+    command: list[str], environment: dict[str, str], earlier_pids: set[int], on_interrupt: Callable[[], None]
+) -> tuple[int, list[int]]:
+    """Return the exit status, or 128 + N after signal N, and the analysis's orphans that are running.
+
+    `earlier_pids` are the children that this process already has.
+    """
+    prctl = ctypes.CDLL(None).prctl
+    prctl(PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
+    awaited_signals = {signal.SIGCHLD, *JOB_SIGNALS}
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+    original_mask = signal.pthread_sigmask(signal.SIG_BLOCK, awaited_signals)
+    launcher_pid = os.getpid()
+
+    def prepare_process() -> None:
+        # Without the launcher, nothing could report a failed read that the analysis swallows.
+        prctl(PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
+        if os.getppid() != launcher_pid:
+            os._exit(1)
+        signal.pthread_sigmask(signal.SIG_SETMASK, original_mask)
+
+    try:
+        process = subprocess.Popen(command, env=environment, close_fds=False, preexec_fn=prepare_process)
+    except OSError as error:
+        raise CommandError(f"cannot run {command[0]!r}: {error.strerror}") from None
+    while (status := process.poll()) is None:
+        received = signal.sigwaitinfo(awaited_signals)
+        if received.si_signo == signal.SIGCHLD:
+            reap_orphans({*earlier_pids, process.pid})
+            continue
+        if received.si_code != SI_KERNEL:  # A terminal has signalled the analysis too.
+            process.send_signal(received.si_signo)
+        if received.si_signo in (signal.SIGINT, signal.SIGTERM):
+            on_interrupt()
+    return status if status >= 0 else 128 - status, reap_orphans(earlier_pids)
+
+
+def list_children() -> set[int]:
+    with open("/proc/thread-self/children", "rb") as file:
+        return set(map(int, file.read().split()))
+
+
+def reap_orphans(excluded_pids: set[int]) -> list[int]:
+    """Reap the exited children other than `excluded_pids`, and return the running ones."""
+    while True:
+        pids = list_children() - excluded_pids
+        running_pids = [pid for pid in pids if not os.waitpid(pid, os.WNOHANG)[0]]
+        if len(running_pids) == len(pids):  # Otherwise an exit may have added orphans.
+            return running_pids
+
+
+def kill_orphans(excluded_pids: set[int]) -> None:
+    """Kill the children other than `excluded_pids`, and then the children that this process inherits."""
+    while pids := list_children() - excluded_pids:
+        for pid in pids:
+            try:
+                os.kill(pid, signal.SIGKILL)
+                os.waitpid(pid, 0)
+            except PermissionError:  # It runs as another user, who cannot read the mount.
+                excluded_pids = {*excluded_pids, pid}

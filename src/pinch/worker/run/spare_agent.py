@@ -1,0 +1,33 @@
+"""Forks a private agent. `pinch run` does that before it imports click (journal/launch.md)."""
+
+import contextlib
+import functools
+
+from pinch.common.config import ClientConfig, load_client_config
+from pinch.common.errors import UsageError
+from pinch.common.system.child import Child
+from pinch.worker.agent.early_connection import EarlyConnection
+from pinch.worker.shared_agent.address import connect_to_shared_agent
+
+spare_agents: list[Child] = []
+# The spare agent's configuration must be the run's, and the file may be a pipe.
+load_config_once = functools.cache(load_client_config)
+
+
+def fork_spare_agent() -> None:
+    """Fork the process that `start_agent` will use, unless a shared agent is running."""
+    if connection := connect_to_shared_agent():
+        connection.close()
+        return
+    with contextlib.suppress(UsageError):  # The command reports it, after any error in its arguments.
+        spare_agents.append(fork_agent(load_config_once()))
+
+
+def fork_agent(config: ClientConfig) -> Child:
+    def main(owner_descriptor: int) -> None:
+        early_connection = EarlyConnection(config)
+        from pinch.worker.agent.process import run_private_agent
+
+        run_private_agent(owner_descriptor, early_connection)
+
+    return Child(main)

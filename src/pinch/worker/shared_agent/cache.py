@@ -1,0 +1,117 @@
+"""A run's side of the common disk cache: transfers try it before the network, and fetched blocks enter it."""
+
+import asyncio
+import mmap
+from collections import deque
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
+
+from pinch.model.digest import BLOCK_BYTES, Buffer
+from pinch.policy.scheduler.budget import Budget
+from pinch.worker.agent.session import Services
+from pinch.worker.fetch.transfer import Transfer
+from pinch.worker.ipc.arena import ArenaWriter, create_seal
+from pinch.worker.shared_agent.store import Block, Lane, create_block_name, group_adjacent_slots
+
+READ_THREAD_COUNT = 4
+MAX_READ_BLOCKS = 16
+MAX_WRITE_BLOCKS = 64
+WRITE_DELAY_SECONDS = 0.005  # Blocks that arrive within it share a write.
+
+Delivery = Callable[[int, Buffer, bytes], None]  # Gets a block's index, bytes and digest.
+
+
+class Lease(NamedTuple):
+    """What the supervisor gives a run's agent."""
+
+    budget: Budget
+    lane: Lane
+    supervisor_descriptor: int  # Readable once the supervisor has exited or is stopping.
+
+    def create_cache(self, arena: ArenaWriter, services: Services) -> "SharedCache":
+        return SharedCache(self.lane, arena, services)
+
+
+class Hit(NamedTuple):
+    block_index: int
+    name: bytes
+    slot: int
+    length: int
+
+
+class SharedCache:
+    def __init__(self, lane: Lane, arena: ArenaWriter, services: Services) -> None:
+        self._lane = lane
+        self._arena = arena
+        self._services = services
+        self._loop = asyncio.get_running_loop()
+        self._threads = ThreadPoolExecutor(READ_THREAD_COUNT + 1)
+        self._buffers: asyncio.LifoQueue[memoryview] = asyncio.LifoQueue()
+        for _ in range(READ_THREAD_COUNT):
+            self._buffers.put_nowait(memoryview(mmap.mmap(-1, MAX_READ_BLOCKS * BLOCK_BYTES)))
+        # Memory slots are not pinned for it, so a slow disk costs later hits and never delays this run.
+        self._unwritten: deque[tuple[bytes, bytes, int, int]] = deque(
+            maxlen=services.budget.memory_slot_count
+        )
+        self._writer: asyncio.Task[None] | None = None
+
+    def start_transfer(self, transfer: Transfer, deliver: Delivery) -> None:
+        """Pass the cached blocks to `deliver`, and the rest of the transfer to the fetcher."""
+        chunk, hits = transfer.chunk, []
+        for index in sorted(transfer.missing_indexes):
+            name = create_block_name(transfer.origin.dataset_id, chunk.digest, index)
+            if (slot := self._lane.store.find_slot(name)) is not None:
+                self._lane.note_hit(slot)
+                hits.append(Hit(index, name, slot, min(BLOCK_BYTES, chunk.size - index * BLOCK_BYTES)))
+        if hits:
+            self._services.start_task(self._load_blocks(transfer, hits, deliver))
+        else:
+            self._services.fetcher.start_transfer(transfer)
+
+    def add_block(self, name: tuple[str, bytes, int], digest: bytes, key: int, memory_slot: int) -> None:
+        """`name` is the dataset ID, the chunk digest and the block's index in the chunk."""
+        self._unwritten.append((create_block_name(*name), digest, key, memory_slot))
+        if self._writer is None:
+            self._writer = self._services.start_task(self._write_blocks())
+
+    async def flush_writes(self) -> None:
+        if self._writer is not None:
+            await self._writer
+
+    async def _load_blocks(self, transfer: Transfer, hits: list[Hit], deliver: Delivery) -> None:
+        buffer = await self._buffers.get()
+        for start in range(0, len(hits), MAX_READ_BLOCKS):
+            batch = hits[start : start + MAX_READ_BLOCKS]
+            await self._loop.run_in_executor(self._threads, self._read_blocks, batch, buffer)
+            for position, hit in enumerate(batch):
+                data = buffer[position * BLOCK_BYTES :][: hit.length]
+                if digest := self._lane.store.verify_block(hit.slot, hit.name, data):
+                    transfer.missing_indexes.remove(hit.block_index)
+                    self._services.record.bytes_reused += hit.length
+                    deliver(hit.block_index, data, digest)
+        self._buffers.put_nowait(buffer)
+        if transfer.missing_indexes:
+            self._services.fetcher.start_transfer(transfer)
+
+    def _read_blocks(self, hits: list[Hit], buffer: memoryview) -> None:
+        """Runs in a thread. Hashing here too would contend for the interpreter lock once per block."""
+        for indexes in group_adjacent_slots([hit.slot for hit in hits]):
+            view = buffer[indexes.start * BLOCK_BYTES : indexes.stop * BLOCK_BYTES]
+            self._lane.store.file.read_views([view], hits[indexes.start].slot * BLOCK_BYTES)
+
+    async def _write_blocks(self) -> None:
+        arena, unwritten = self._arena, self._unwritten
+        while unwritten:
+            if len(unwritten) < MAX_WRITE_BLOCKS:
+                await asyncio.sleep(WRITE_DELAY_SECONDS)
+            batch = [unwritten.popleft() for _ in range(min(len(unwritten), MAX_WRITE_BLOCKS))]
+            # In the order of keys, adjacent blocks of a file become adjacent on disk.
+            blocks = [
+                Block(name, digest, arena.get_slot_view(slot))
+                for name, digest, key, slot in sorted(batch, key=lambda item: item[2])
+                if arena.get_slot_seal(slot)[0] == create_seal(key, digest)
+                and self._lane.store.find_slot(name) is None
+            ]
+            await self._loop.run_in_executor(self._threads, self._lane.append_blocks, blocks)
+        self._writer = None

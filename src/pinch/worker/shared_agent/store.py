@@ -1,0 +1,174 @@
+"""The common disk cache: blocks by content, in a file and tables that every run's process inherits.
+
+There are no locks, so a run that is paused or killed blocks no other. The tables are only hints: a block is
+used if its bytes match a seal, which binds the block's name to the digest that it had when it was verified.
+A race between two processes can therefore lose a block, but cannot substitute one.
+
+The file is divided into segments. Each lane, which one run at a time holds, appends to a segment of its own.
+"""
+
+import mmap
+import time
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from blake3 import blake3
+
+from pinch.model.digest import BLOCK_BYTES, hash_block
+from pinch.worker.agent.scratch import ScratchFile
+
+SEAL_BYTES = 24
+BUCKET_ROW_COUNT = 8
+SLOTS_PER_BUCKET = 2
+SLOT_TABLE_BYTES = 64  # A tag, a seal and half a bucket, with room for the segment and lane tables.
+MAX_SEGMENT_COUNT = 2048
+MIN_SEGMENT_SLOT_COUNT = 8
+OPEN_PRIORITY = (1 << 63) - 1
+NO_TAG = 0
+IDLE_NANOSECONDS = 60 * 10**9
+MAX_BYPASS_RATIO = 4
+
+
+class Block(NamedTuple):
+    name: bytes
+    digest: bytes
+    view: memoryview  # BLOCK_BYTES long and aligned for direct I/O.
+
+
+def create_block_name(dataset_id: str, chunk_digest: bytes, block_index: int) -> bytes:
+    return blake3(b"%b%b%c" % (dataset_id.encode(), chunk_digest, block_index)).digest()
+
+
+def create_tag(name: bytes) -> int:
+    return int.from_bytes(name[:7]) + 1
+
+
+def create_seal(name: bytes, digest: bytes) -> bytes:
+    return blake3(name + digest).digest(SEAL_BYTES)
+
+
+def create_table(item_count: int, item_bytes: int) -> memoryview:
+    return memoryview(mmap.mmap(-1, item_count * item_bytes))
+
+
+class BlockStore:
+    def __init__(self, file: ScratchFile, max_slot_count: int, lane_count: int) -> None:
+        self.file = file
+        self.segment_slot_count = max(MIN_SEGMENT_SLOT_COUNT, -(-max_slot_count // MAX_SEGMENT_COUNT))
+        segment_count = max_slot_count // self.segment_slot_count
+        self.slot_count = segment_count * self.segment_slot_count
+        self.priorities = create_table(segment_count, 8).cast("q")  # The lowest is evicted first.
+        self.cursors = create_table(lane_count, 8).cast("q")  # The end of each lane's last write, or 0.
+        self._bucket_count = self.slot_count // SLOTS_PER_BUCKET
+        self._buckets = create_table(self._bucket_count * BUCKET_ROW_COUNT, 4).cast("i")
+        self._tags = create_table(self.slot_count, 8).cast("q")
+        self._seals = create_table(self.slot_count, SEAL_BYTES)
+
+    def count_blocks(self) -> int:
+        return sum(map(bool, self._tags))
+
+    def find_slot(self, name: bytes) -> int | None:
+        tag = create_tag(name)
+        start = tag % self._bucket_count * BUCKET_ROW_COUNT
+        for slot in self._buckets[start : start + BUCKET_ROW_COUNT]:
+            if self._tags[slot] == tag:
+                return slot
+        return None
+
+    def verify_block(self, slot: int, name: bytes, data: memoryview) -> bytes | None:
+        """Return the digest of `data` if it is the named block. Otherwise forget the slot."""
+        digest = hash_block(data)
+        if create_seal(name, digest) == self._seals[slot * SEAL_BYTES : (slot + 1) * SEAL_BYTES]:
+            return digest
+        self._tags[slot] = NO_TAG
+        return None
+
+    def write_blocks(self, first_slot: int, blocks: list[Block]) -> bool:
+        for slot in range(first_slot, first_slot + len(blocks)):
+            self._tags[slot] = NO_TAG
+        if not self.file.write_views([block.view for block in blocks], first_slot * BLOCK_BYTES):
+            return False
+        for slot, (name, digest, _) in enumerate(blocks, first_slot):
+            self._seals[slot * SEAL_BYTES : (slot + 1) * SEAL_BYTES] = create_seal(name, digest)
+            self._index_slot(slot, create_tag(name))
+        return True
+
+    def _index_slot(self, slot: int, tag: int) -> None:
+        """Take a row whose slot is empty or has moved to another bucket, or else displace the last."""
+        bucket = tag % self._bucket_count
+        rows = self._buckets[bucket * BUCKET_ROW_COUNT : (bucket + 1) * BUCKET_ROW_COUNT]
+        for index, other_slot in enumerate(rows):
+            other_tag = self._tags[other_slot]
+            if other_tag == NO_TAG or other_tag % self._bucket_count != bucket or other_slot in rows[:index]:
+                break
+        rows[index] = slot
+        self._tags[slot] = tag
+
+
+class Lane:
+    """One run's use of the store.
+
+    The victim is a segment of the run that started longest ago, the one that it reached last. A run does not
+    evict what it has used itself, so a rerun or a second pass over more than the capacity hits a whole
+    cache's worth, where LRU would hit nothing.
+    """
+
+    def __init__(self, store: BlockStore, index: int) -> None:
+        self.store = store
+        self._index = index
+        self._start_generation()
+
+    def note_hit(self, slot: int) -> None:
+        priorities, segment = self.store.priorities, slot // self.store.segment_slot_count
+        priority = self._take_priority()
+        if priorities[segment] < priority:
+            priorities[segment] = priority
+
+    def append_blocks(self, blocks: list[Block]) -> None:
+        store, size = self.store, self.store.segment_slot_count
+        while blocks:
+            slot = store.cursors[self._index] or self._claim_segment(len(blocks))
+            if slot is None:
+                return
+            batch, blocks = blocks[: size - slot % size], blocks[size - slot % size :]
+            is_written = store.write_blocks(slot, batch)
+            end = slot + len(batch)
+            is_open = is_written and end % size > 0
+            store.cursors[self._index] = end if is_open else 0
+            if not is_open:  # After a failure too, so that a full disk's older segments are reused.
+                store.priorities[slot // size] = self._take_priority()
+
+    def _claim_segment(self, block_count: int) -> int | None:
+        """Return the first slot of the victim, or None if the blocks should bypass the store."""
+        priorities = self.store.priorities.tolist()
+        priority = min(priorities)
+        if priority >= self._take_priority():
+            self._bypassed_count += block_count
+            is_own = priority <= self._generation
+            if is_own and self._bypassed_count < MAX_BYPASS_RATIO * self.store.slot_count:
+                return None
+            self._start_generation()  # The run has moved on, or newer runs hold everything.
+        segment = priorities.index(priority)
+        self.store.priorities[segment] = OPEN_PRIORITY
+        return segment * self.store.segment_slot_count
+
+    def _start_generation(self) -> None:
+        self._generation = self._priority = self._last_use = time.monotonic_ns()
+        self._bypassed_count = 0
+
+    def _take_priority(self) -> int:
+        now = time.monotonic_ns()
+        if now - self._last_use > IDLE_NANOSECONDS:  # A notebook's next cell counts as a new run.
+            self._start_generation()
+        self._last_use = now
+        self._priority -= 1
+        return self._priority
+
+
+def group_adjacent_slots(slots: list[int]) -> Iterator[range]:
+    """Yield the ranges of indexes in `slots` that one read can serve."""
+    start = 0
+    for index in range(1, len(slots) + 1):
+        if index == len(slots) or slots[index] != slots[index - 1] + 1:
+            yield range(start, index)
+            start = index

@@ -1,0 +1,206 @@
+"""The long-lived process. It holds the budget and the disk cache, and forks an agent for each run.
+
+It has no threads and no state for a run that has ended, and never waits for a client.
+"""
+
+import contextlib
+import functools
+import importlib
+import os
+import selectors
+import signal
+import socket
+from typing import NamedTuple
+
+import msgspec
+
+from pinch.common.errors import AdmissionError, PinchError, UsageError
+from pinch.common.system.child import Child
+from pinch.common.system.linux import open_pidfd
+from pinch.common.system.resources import get_memory_limit
+from pinch.common.system.signals import ignore_job_signals
+from pinch.model.digest import BLOCK_BYTES
+from pinch.worker.agent.lifetime import run_agent
+from pinch.worker.agent.scratch import (
+    ScratchFile,
+    get_cache_directory,
+    get_default_budget_bytes,
+    get_default_memory_bytes,
+)
+from pinch.worker.ipc.credentials import get_peer_credentials, is_same_user
+from pinch.worker.ipc.launch import MAX_DESCRIPTOR_COUNT, PROTOCOL_VERSION, Launch, create_listener
+from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES, Done, Failure, encode_packet
+from pinch.worker.shared_agent.address import JOB_VARIABLES, get_address
+from pinch.worker.shared_agent.cache import Lease
+from pinch.worker.shared_agent.layout import create_layout
+from pinch.worker.shared_agent.protocol import (
+    GetStatus,
+    Reply,
+    Request,
+    RunStatus,
+    Status,
+    StatusReply,
+    Stop,
+)
+from pinch.worker.shared_agent.store import BlockStore, Lane
+
+VERSION_ERROR = "the shared agent is another release of Pinch: stop it, and start it from this installation"
+
+
+class Run(NamedTuple):
+    agent: Child
+    owner: socket.socket  # Closed once the lane is free, which is what the owner waits for.
+    status: RunStatus
+
+
+class Supervisor:
+    def __init__(self, budget_bytes: int | None, max_run_count: int | None) -> None:
+        try:
+            self._listener = create_listener(get_address())
+        except OSError:
+            raise UsageError("a shared agent is already running: see `pinch agent status`") from None
+        if budget_bytes is None:
+            limits = get_default_budget_bytes(), get_default_memory_bytes()
+        else:
+            limits = budget_bytes, get_memory_limit() // 4
+        self._layout = layout = create_layout(*limits, max_run_count)
+        self._directory = get_cache_directory().absolute()
+        file = ScratchFile(self._directory, layout.disk_slot_count * BLOCK_BYTES, budget_bytes is not None)
+        self._store = BlockStore(file, layout.disk_slot_count, layout.max_run_count)
+        self._runs: dict[int, Run] = {}  # By lane.
+        self._selector = selectors.PollSelector()
+        self._selector.register(self._listener, selectors.EVENT_READ, self._accept_client)
+        self._stop_requester: socket.socket | None = None
+        self._is_terminating = False
+        if any(map(os.environ.get, JOB_VARIABLES)):
+            self._watch_session_leader()
+        for name in ("worker.agent.agent", "worker.agent.inference", "policy.predictors.ensemble"):
+            importlib.import_module(f"pinch.{name}")  # Once for all runs.
+
+    def serve_clients(self) -> None:
+        """Return after a Stop, or once there is no run after SIGTERM, SIGHUP or the end of a batch job."""
+        self._handle_signals()
+        while self._stop_requester is None and (self._runs or not self._is_terminating):
+            for key, _ in self._selector.select():
+                key.data()
+        for run in self._runs.values():
+            run.agent.connection.shutdown(socket.SHUT_WR)
+        for lane_index in list(self._runs):
+            self._end_run(lane_index)
+        self._store.file.close()
+        self._listener.close()
+        if self._stop_requester is not None:
+            send_reply(self._stop_requester, Done())
+
+    def get_status(self) -> Status:
+        return Status(
+            os.getpid(),
+            self._layout.total_bytes,
+            os.fsencode(self._directory).decode(errors="backslashreplace"),
+            self._store.slot_count * BLOCK_BYTES,
+            self._store.count_blocks() * BLOCK_BYTES,
+            self._layout.run_bytes,
+            self._layout.max_run_count,
+            [run.status for run in self._runs.values()],
+        )
+
+    def _watch_session_leader(self) -> None:
+        """Without cgroups, a batch system does not end a detached process, whose scratch space would leak."""
+
+        def end_job(pidfd: int) -> None:
+            self._selector.unregister(pidfd)
+            self._is_terminating = True
+
+        if os.getsid(0) != os.getpid():
+            with contextlib.suppress(OSError):  # The leader has exited, or is in another PID namespace.
+                pidfd = open_pidfd(os.getsid(0))
+                self._selector.register(pidfd, selectors.EVENT_READ, functools.partial(end_job, pidfd))
+
+    def _handle_signals(self) -> None:
+        ignore_job_signals()
+        signal.signal(signal.SIGINT, signal.SIG_DFL)
+        read_end, write_end = os.pipe()
+        for signal_number in (signal.SIGTERM, signal.SIGHUP):
+            signal.signal(signal_number, lambda *_: os.write(write_end, b"\0"))
+        self._selector.register(read_end, selectors.EVENT_READ, functools.partial(self._terminate, read_end))
+
+    def _terminate(self, signal_descriptor: int) -> None:
+        os.read(signal_descriptor, 1)
+        self._is_terminating = True
+
+    def _accept_client(self) -> None:
+        connection, _ = self._listener.accept()
+        if is_same_user(connection):
+            callback = functools.partial(self._answer_client, connection)
+            self._selector.register(connection, selectors.EVENT_READ, callback)
+        else:
+            connection.close()
+
+    def _answer_client(self, connection: socket.socket) -> None:
+        self._selector.unregister(connection)
+        with contextlib.ExitStack() as stack:
+            try:
+                packet, descriptors, _, _ = socket.recv_fds(
+                    connection, MAX_MESSAGE_BYTES, MAX_DESCRIPTOR_COUNT
+                )
+                for descriptor in descriptors:
+                    stack.callback(os.close, descriptor)
+                match msgspec.msgpack.decode(packet, type=Request):
+                    case Launch() as launch:
+                        self._start_run(connection, launch, descriptors)
+                        send_reply(connection, Done())
+                        return
+                    case Stop(is_forced):
+                        if self._runs and not is_forced:
+                            raise UsageError(
+                                f"the shared agent has {len(self._runs)} active runs: "
+                                "wait for them, or pass --force to fail them"
+                            )
+                        self._stop_requester = connection
+                        return
+                    case GetStatus():
+                        send_reply(connection, StatusReply(self.get_status()))
+            except PinchError as error:
+                send_reply(connection, Failure.from_error(error))
+            except msgspec.DecodeError:
+                send_reply(connection, Failure.from_error(UsageError(VERSION_ERROR)))
+            except OSError as error:
+                refusal = AdmissionError(f"the shared agent cannot start a run: {error}")
+                send_reply(connection, Failure.from_error(refusal))
+        connection.close()
+
+    def _start_run(self, owner: socket.socket, launch: Launch, descriptors: list[int]) -> None:
+        if launch.protocol_version != PROTOCOL_VERSION:
+            raise UsageError(VERSION_ERROR)
+        run_count = self._layout.max_run_count
+        lane_index = min(set(range(run_count)) - self._runs.keys(), default=None)
+        if lane_index is None:
+            raise AdmissionError(
+                f"the shared agent already has its {run_count} runs: wait for one to end, restart it with a "
+                "higher --max-runs, or pass --cache-budget for a separate cache"
+            )
+
+        def main(supervisor_descriptor: int) -> None:
+            os.environb.update(launch.variables)
+            lane = Lane(self._store, lane_index)
+            lease = Lease(self._layout.create_run_budget(), lane, supervisor_descriptor)
+            run_agent(owner, launch, descriptors, lease)
+
+        with socket.fromfd(descriptors[0], socket.AF_UNIX, socket.SOCK_SEQPACKET) as listener:
+            address = listener.getsockname()[1:].decode()
+        agent = Child(main, owner.fileno(), self._store.file.descriptor, *descriptors)
+        status = RunStatus(address, launch.reference, get_peer_credentials(owner)[0], agent.pid)
+        self._runs[lane_index] = Run(agent, owner, status)
+        callback = functools.partial(self._end_run, lane_index)
+        self._selector.register(agent.connection, selectors.EVENT_READ, callback)
+
+    def _end_run(self, lane_index: int) -> None:
+        run = self._runs.pop(lane_index)
+        self._selector.unregister(run.agent.connection)
+        run.agent.stop()
+        run.owner.close()
+
+
+def send_reply(connection: socket.socket, reply: Reply) -> None:
+    with contextlib.suppress(OSError):
+        connection.send(encode_packet(reply), socket.MSG_NOSIGNAL | socket.MSG_DONTWAIT)
