@@ -68,9 +68,9 @@ class Measurement:
 
 
 @contextlib.contextmanager
-def create_scratch_directory(job: Job) -> Iterator[Path]:
+def create_scratch_directory(work_directory: Path) -> Iterator[Path]:
     """Create an empty directory. On exit, detach the mounts that killed processes left in it."""
-    with tempfile.TemporaryDirectory(dir=job.work_directory) as directory:
+    with tempfile.TemporaryDirectory(dir=work_directory) as directory:
         try:
             yield Path(directory)
         finally:

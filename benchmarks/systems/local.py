@@ -19,5 +19,5 @@ class LocalCopy(System):
     def measure_job(self, job: Job) -> Measurement:
         warm_page_cache(job)
         command = job.run.build_command(sys.executable, job.script_path, job.version_directory)
-        with create_scratch_directory(job) as scratch_directory:
+        with create_scratch_directory(job.work_directory) as scratch_directory:
             return measure_command(job, command, scratch_directory)

@@ -83,7 +83,7 @@ class Peer(System):
         for name in sorted(
             configurations, key=lambda name: name != self.previous_winners.get(job.run.analysis)
         ):
-            with create_scratch_directory(job) as scratch_directory:
+            with create_scratch_directory(job.work_directory) as scratch_directory:
                 measurement = self.measure_configuration(job, configurations[name], scratch_directory)
             measurement.configuration = name
             measurements.append(measurement)

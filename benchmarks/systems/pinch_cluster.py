@@ -43,6 +43,10 @@ class PinchCluster:
                 shutil.rmtree(trace_directory)
         self.start()
 
+    def publish_directory(self, source: Path) -> str:
+        """Publish source as the next version, and return its NAME@NUMBER."""
+        return self._run_pinch("publish", str(source), DATASET_NAME).splitlines()[-1]
+
     def publish_versions(self, data_directory: Path) -> None:
         """Publish the versions that no earlier invocation has published."""
         marker_path = self.directory / "benchmark.json"
@@ -57,7 +61,7 @@ class PinchCluster:
             if source.exists() and str(version) not in self.references:
                 self.start()
                 start_time = time.perf_counter()
-                reference = self._run_pinch("publish", str(source), DATASET_NAME).splitlines()[-1]
+                reference = self.publish_directory(source)
                 print(f"Published {reference} in {time.perf_counter() - start_time:.1f} s", file=sys.stderr)
                 self.references[str(version)] = reference
                 marker_path.write_text(json.dumps({"dataset": dataset, "references": self.references}))

@@ -24,7 +24,7 @@ class PinchWorker(System):
     def measure_job(self, job: Job) -> Measurement:
         reference = self.cluster.references[str(job.run.version)]
         location = "{data}" if self.uses_mount else f"pinch://{reference}"
-        with create_scratch_directory(job) as scratch_directory:
+        with create_scratch_directory(job.work_directory) as scratch_directory:
             report_path = scratch_directory / "report.json"
             cache_directory = scratch_directory / "cache"
             cache_directory.mkdir()
