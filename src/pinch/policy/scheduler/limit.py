@@ -20,11 +20,14 @@ class BlockSet:
         self.size = 0
         self._masks: dict[int, int] = {}
 
+    def __contains__(self, key: int) -> bool:
+        return bool(self._masks.get(key >> MASK_SHIFT, 0) >> (key & BIT_INDEX_MASK) & 1)
+
     def count_new_bytes(self, keys: range, file_size: int) -> int:
         return sum(
             min(BLOCK_BYTES, file_size - (key & BLOCK_INDEX_MASK) * BLOCK_BYTES)
             for key in keys
-            if not self._masks.get(key >> MASK_SHIFT, 0) >> (key & BIT_INDEX_MASK) & 1
+            if key not in self
         )
 
     def add_blocks(self, keys: Iterable[int], file_size: int) -> None:

@@ -8,6 +8,7 @@ leave a reserve of slots, so demand requests always make progress.
 """
 
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from pinch.model.digest import BLOCKS_PER_CHUNK
@@ -56,6 +57,7 @@ class Scheduler:
         self.plans: list[Plan] = []
         self.statistics: dict[str, SourceStatistics] = {}
         self.is_prefetch_enabled = True
+        self.may_prefetch: Callable[[int], bool] = lambda key: True  # Whether --max-fetch allows a block.
         self.is_widening_enabled = True  # Whether plans may fetch more than they expect to be read.
         self.access_index = 0
         self.was_read_absent = False  # The last read needed a block that was neither cached nor on its way.
@@ -398,6 +400,8 @@ class Scheduler:
             if key is None:
                 return
             if key not in cache.slots:
+                if not self.may_prefetch(key):
+                    return
                 # Without a free slot, a victim would be dropped instead of written to disk.
                 is_ahead = lead_count > required_count / 2 or len(cache.in_flight) >= sufficient_count
                 if cache.spilling and not cache.free_slots and is_ahead:
@@ -420,7 +424,7 @@ class Scheduler:
             return
         while queue and room:
             key, statistics = queue.popleft()
-            if key not in cache.slots and key not in cache.disk_slots:
+            if key not in cache.slots and key not in cache.disk_slots and self.may_prefetch(key):
                 self._prefetch_block(key, statistics)
                 room -= 1
 

@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, TypeVar
 from pinch.model.access import BLOCK_INDEX_BITS, BLOCK_INDEX_MASK, ORDINAL_BITS, ORDINAL_MASK
 from pinch.model.chunk_request import MAX_PEER_REQUEST_BLOCKS
 from pinch.model.digest import BLOCKS_PER_CHUNK, Buffer, ChunkReference
-from pinch.model.manifest import MAX_FILE_BYTES, File, PageMissingError
+from pinch.model.manifest import File, PageMissingError
 from pinch.policy.scheduler.instructions import Fetch, Instruction, Load, Reply, Spill
 from pinch.worker.agent.disk import DiskTier
 from pinch.worker.agent.guarded_arena import GuardedArena
@@ -108,6 +108,7 @@ class Driver:
         self._guarded_sessions: list[Session] = []
         self._loop = asyncio.get_running_loop()
         self._disk_threads = ThreadPoolExecutor(DISK_THREAD_COUNT)
+        services.scheduler.may_prefetch = self._may_prefetch
 
     def step(self, on_reply: Callable[[int], None]) -> None:
         self._update_guard()
@@ -115,10 +116,8 @@ class Driver:
             self.arena.fetch_counters[0] = self._sessions[0].read_blocks.size
             self.arena.fetch_counters[1] = min(self._sessions[0].max_fetch_bytes, 1 << 62)
         scheduler = self.services.scheduler
-        scheduler.is_prefetch_enabled = self.services.record.failure is None and all(
-            session.fetched_blocks.size < session.max_fetch_bytes for session in self._sessions
-        )
-        # Unread bytes count towards the limit that stops all prefetch, so they get only a part of it.
+        scheduler.is_prefetch_enabled = self.services.record.failure is None
+        # Unread bytes count towards the limit on the prefetch of new blocks, so they get only a part of it.
         scheduler.is_widening_enabled = all(
             session.fetched_blocks.size - session.read_blocks.size < session.max_fetch_bytes / 2
             for session in self._sessions
@@ -133,6 +132,11 @@ class Driver:
                     self.arena.review_slot(scheduler.cache.slots[key])
         self._execute_instructions(scheduler.take_demand_instructions(), on_reply)
 
+    def _may_prefetch(self, key: int) -> bool:
+        """Fetching a block again adds no distinct bytes, so --max-fetch does not apply to it."""
+        session = self._sessions[key >> BLOCK_INDEX_BITS >> ORDINAL_BITS]
+        return session.fetched_blocks.size < session.max_fetch_bytes or key in session.fetched_blocks
+
     def _update_guard(self) -> None:
         """Once more than --max-fetch has been fetched, the first read of each block must be a demand."""
         sessions = [
@@ -144,8 +148,7 @@ class Driver:
 
     def _is_withheld(self, key: int) -> bool:
         session = self._sessions[key >> BLOCK_INDEX_BITS >> ORDINAL_BITS]
-        is_unread = session.read_blocks.count_new_bytes(range(key, key + 1), MAX_FILE_BYTES) > 0
-        return is_unread and session in self._guarded_sessions
+        return key not in session.read_blocks and session in self._guarded_sessions
 
     def _execute_instructions(self, instructions: list[Instruction], on_reply: Callable[[int], None]) -> None:
         loads, spills = [], []

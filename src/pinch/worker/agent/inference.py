@@ -232,7 +232,9 @@ class InferenceHost:
         pieces, plan = [], None
         for position, key in enumerate(keys):
             while key not in cache.slots or key in cache.in_flight:
-                if time.monotonic() > deadline or not scheduler.is_prefetch_enabled:
+                if time.monotonic() > deadline or not (
+                    scheduler.is_prefetch_enabled and scheduler.may_prefetch(key)
+                ):
                     return None
                 if key not in cache.slots and (plan is None or not plan.is_active):
                     start = offset - offset % BLOCK_BYTES + position * BLOCK_BYTES
