@@ -35,3 +35,23 @@ alone: the 32 groups of one node in 16 go to all 15 others, at most 3 to each.
 - A split first reset every owner's epoch, to invalidate reports about the old indexes. That made every node distrust
   its disk, so a cluster that grew past 32 nodes while one was dead would have waited for that node forever. Nodes now
   carry their state to both halves, and a heartbeat says which group count it refers to.
+
+## Machines
+
+Failure domains were only labels, by default the host in a node's address. One machine listed under two names, or with
+two labels, held both replicas of some chunks, and cutting its power made them unavailable.
+
+| Identity | Result |
+|---|---|
+| Resolved addresses | A machine has several, and each container its own. |
+| `/etc/machine-id` | Clones of an image share it, and containers lack it or have their own. |
+| The DMI UUID | Only root can read it. |
+| **The kernel's boot ID** | Chosen. It is readable everywhere, shared by containers and new in every clone. It changes at each boot. |
+
+- A reboot must not look like a second machine, or a cluster on one machine would copy everything to the first node that
+  starts. Silent nodes therefore take the new ID of a node that had their old one, until they report their own.
+- Only nodes that have reported a machine select the rule. Otherwise a node that was added and not started, or the last
+  node of a rolling upgrade, would count as a second machine and be assigned a replica of everything.
+- The balancer needs disjoint sets, since testing pairs would skip whole racks for each slot (see above). Nodes that share a
+  machine, host or domain are merged transitively, and keys are dropped only while fewer than two sets remain.
+  Assigning each machine to its most common domain balances better, but can put two nodes of one domain into a group.

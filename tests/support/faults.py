@@ -65,6 +65,16 @@ def replace_disk(cluster, name, saved_directory=None):
         shutil.copytree(saved_directory, cluster.get_data_directory(name))
 
 
+def set_machine_ids(cluster, machine_ids):
+    """Restart the storage nodes that machine_ids names, as if each ran on that machine."""
+    cluster.kill_nodes(*machine_ids)
+    for name, machine_id in machine_ids.items():
+        path = cluster.directory / "nodes" / name / SETTINGS_FILE_NAME
+        settings = msgspec.toml.decode(path.read_bytes(), type=NodeSettings)
+        path.write_bytes(msgspec.toml.encode(replace(settings, machine_id=machine_id)))
+    cluster.start_nodes()
+
+
 def create_small_disk_prefix(cluster, name, size):
     """Return a command prefix that mounts a private tmpfs on the node's data directory."""
     script = f'mount -t tmpfs -o size={size} tmpfs "$0" && exec "$@"'

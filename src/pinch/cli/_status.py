@@ -9,6 +9,7 @@ from pinch.model.messages import ClusterStatus, NodeStatus
 from pinch.model.names import format_size
 
 MAX_NODE_ROW_COUNT = 20
+MAX_WARNING_COUNT = 3
 STATES_BY_URGENCY = ("dead", "unreachable", "reconciling", "draining", "drained", "live")
 
 
@@ -26,10 +27,19 @@ def print_cluster_status(status: ClusterStatus, show_all: bool) -> None:
         click.echo("publishing needs storage nodes in 2 failure domains: see `pinch node add --help`")
     if free_sizes := {node.name: node.free_bytes for node in nodes if node.free_bytes is not None}:
         fullest = min(free_sizes, key=free_sizes.__getitem__)
+        disk_sizes = {
+            node.name
+            if node.device_number is None
+            else (node.machine_id, node.device_number): node.free_bytes
+            for node in nodes
+            if node.free_bytes is not None
+        }
         click.echo(
-            f"{format_size(sum(free_sizes.values()))} free; "
+            f"{format_size(sum(disk_sizes.values()))} free on {len(disk_sizes)} file system(s); "
             f"{fullest} has the least, {format_size(free_sizes[fullest])}"
         )
+    for warning in status.warnings[: None if show_all else MAX_WARNING_COUNT]:
+        click.echo(f"warning: {warning}")
     click.echo()
     print_replicas(status)
     if len(nodes) > MAX_NODE_ROW_COUNT and not show_all:
@@ -40,7 +50,17 @@ def print_cluster_status(status: ClusterStatus, show_all: bool) -> None:
     if nodes:
         click.echo()
         print_table(
-            ("STORAGE", "ADDRESS", "DOMAIN", "STATE", "RECONCILED", "FREE", "QUARANTINED", "DETAIL"),
+            (
+                "STORAGE",
+                "ADDRESS",
+                "DOMAIN",
+                "MACHINE",
+                "STATE",
+                "RECONCILED",
+                "FREE",
+                "QUARANTINED",
+                "DETAIL",
+            ),
             map(_format_node, nodes),
         )
     if omitted_count := len(status.storage_nodes) - len(nodes):
@@ -62,6 +82,7 @@ def _format_node(node: NodeStatus) -> tuple[object, ...]:
         node.name,
         node.address,
         node.failure_domain,
+        node.machine_id,
         node.state,
         f"{node.reconciled_group_count}/{node.group_count}",
         "" if node.free_bytes is None else format_size(node.free_bytes),

@@ -9,7 +9,7 @@ import click
 import msgspec
 
 from pinch.cli._output import print_json, print_table
-from pinch.common.config import load_client_config
+from pinch.common.config import load_client_config, read_configuration_file
 from pinch.common.errors import UsageError
 from pinch.common.system.files import report_file_errors, write_private_file
 from pinch.common.transport.client import decode_message
@@ -166,8 +166,10 @@ def revoke_tokens(token_ids: tuple[str, ...], users: tuple[str, ...], paths: tup
 
 
 def read_token_file(path: Path) -> str:
-    with report_file_errors():
-        text = path.read_text("utf-8-sig", errors="replace")
+    try:
+        text = read_configuration_file(path)
+    except (OSError, ValueError) as error:
+        raise UsageError(f"cannot read the token file {path}: {error}") from None
     try:
         return str(tomllib.loads(text).get("token", ""))
     except tomllib.TOMLDecodeError:

@@ -1,5 +1,6 @@
 """The client configuration: the TOML file that $PINCH_CONFIG names."""
 
+import codecs
 import os
 from typing import Annotated
 
@@ -14,6 +15,14 @@ class ClientConfig(msgspec.Struct, frozen=True, omit_defaults=True):
     ca_certificate: str  # PEM
 
 
+def read_configuration_file(path: str | os.PathLike[str]) -> str:
+    """Return the text of a file that an editor may have saved with a byte order mark, or as UTF-16."""
+    with open(path, "rb") as file:
+        data = file.read()
+    is_utf16 = data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
+    return data.decode("utf-16") if is_utf16 else data.removeprefix(codecs.BOM_UTF8).decode()
+
+
 def load_client_config(path: str | os.PathLike[str] | None = None) -> ClientConfig:
     if path is None:
         if not os.environ.get("PINCH_CONFIG"):
@@ -23,7 +32,6 @@ def load_client_config(path: str | os.PathLike[str] | None = None) -> ClientConf
             )
         path = os.environ["PINCH_CONFIG"]
     try:
-        with open(path, encoding="utf-8-sig") as file:
-            return msgspec.toml.decode(file.read(), type=ClientConfig)
+        return msgspec.toml.decode(read_configuration_file(path), type=ClientConfig)
     except (OSError, ValueError) as error:
         raise UsageError(f"cannot read the client configuration {path}: {error}") from None

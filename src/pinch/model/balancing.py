@@ -15,6 +15,7 @@ from pinch.model.ownership import (
     Member,
     Placement,
 )
+from pinch.model.topology import compute_partitions, count_failure_domains
 
 MIN_GROUPS_PER_NODE = 8
 
@@ -23,41 +24,35 @@ class _LoadTable:
     """Counts each node's groups, and selects the least loaded candidate."""
 
     def __init__(
-        self, members: list[Member], candidates: list[int], assignments: Iterable[Iterable[int]], seed: int
+        self, partitions: list[int], candidates: list[int], assignments: Iterable[Iterable[int]], seed: int
     ) -> None:
         self.loads = Counter(index for assignment in assignments for index in assignment)
-        self._members = members
+        self._partitions = partitions
         # Random ties give each node many different partners, so that its repair runs in parallel.
         self._random = random.Random(seed)
-        self._node_heaps: dict[str, list[tuple[int, float, int]]] = {}  # By failure domain.
+        self._node_heaps: dict[int, list[tuple[int, float, int]]] = {}  # By partition.
         for item in sorted((self.loads[index], self._random.random(), index) for index in candidates):
-            self._node_heaps.setdefault(members[item[2]].failure_domain, []).append(item)
-        self._domain_heap = sorted(heap[0] for heap in self._node_heaps.values())
+            self._node_heaps.setdefault(partitions[item[2]], []).append(item)
+        self._partition_heap = sorted(heap[0] for heap in self._node_heaps.values())
 
     def is_compatible(self, index: int, partners: Iterable[int]) -> bool:
-        domain = self._members[index].failure_domain
-        return all(self._members[partner].failure_domain != domain for partner in partners)
+        return all(self._partitions[partner] != self._partitions[index] for partner in partners)
 
     def assign_node(self, partners: Collection[int], load_limit: float = float("inf")) -> int | None:
-        """Add a group to the least loaded node below load_limit outside the partners' failure domains."""
+        """Add a group to the least loaded node below load_limit outside the partners' partitions."""
         skipped = []
         selected = None
-        while self._domain_heap and self._domain_heap[0][0] < load_limit and selected is None:
-            _, _, index = heapq.heappop(self._domain_heap)
-            heap = self._node_heaps[self._members[index].failure_domain]
+        while self._partition_heap and self._partition_heap[0][0] < load_limit and selected is None:
+            _, _, index = heapq.heappop(self._partition_heap)
+            heap = self._node_heaps[self._partitions[index]]
             if self.is_compatible(index, partners):
                 selected = index
                 self.loads[index] += 1
                 heapq.heapreplace(heap, (self.loads[index], self._random.random(), index))
             skipped.append(heap[0])
         for item in skipped:
-            heapq.heappush(self._domain_heap, item)
+            heapq.heappush(self._partition_heap, item)
         return selected
-
-
-def count_failure_domains(members: Iterable[Member]) -> int:
-    """Count the failure domains that accept groups."""
-    return len({member.failure_domain for member in members if not member.is_draining})
 
 
 def update_placement(
@@ -78,8 +73,9 @@ def update_placement(
     groups = groups or [Group((), {})] * MIN_GROUP_COUNT
     while len(groups) < min(MIN_GROUPS_PER_NODE * len(members), MAX_GROUP_COUNT):
         groups = [group for group in groups for _ in range(2)]
-    homes = _assign_homes(members, groups, epoch)
-    owners = _assign_owners(members, groups, homes, epoch)
+    partitions = compute_partitions(members)
+    homes = _assign_homes(members, partitions, groups, epoch)
+    owners = _assign_owners(members, partitions, groups, homes, epoch)
     return Placement(
         epoch,
         members,
@@ -114,11 +110,17 @@ def remove_member(placement: Placement, removed_index: int) -> Placement:
     )
 
 
-def _assign_homes(members: list[Member], groups: list[Group], seed: int) -> list[list[int]]:
+def _assign_homes(
+    members: list[Member], partitions: list[int], groups: list[Group], seed: int
+) -> list[list[int]]:
     """Spread groups evenly over the members that are not draining, moving as few as possible."""
     candidates = [index for index, member in enumerate(members) if not member.is_draining]
-    homes = [[index for index in group.homes if not members[index].is_draining] for group in groups]
-    table = _LoadTable(members, candidates, homes, seed)
+    # Of two homes that have turned out to be in one partition, one stays.
+    homes = [
+        list({partitions[index]: index for index in group.homes if not members[index].is_draining}.values())
+        for group in groups
+    ]
+    table = _LoadTable(partitions, candidates, homes, seed)
     for assignment in homes:
         while len(assignment) < REPLICA_COUNT and (index := table.assign_node(assignment)) is not None:
             assignment.append(index)
@@ -142,16 +144,16 @@ def _assign_homes(members: list[Member], groups: list[Group], seed: int) -> list
 
 
 def _assign_owners(
-    members: list[Member], groups: list[Group], homes: list[list[int]], seed: int
+    members: list[Member], partitions: list[int], groups: list[Group], homes: list[list[int]], seed: int
 ) -> list[list[int]]:
     """Replace each dead home with a substitute. A node that returns gets its own groups back."""
     candidates = [index for index, member in enumerate(members) if member.is_live and not member.is_draining]
-    live_members = [members[index] for index in candidates]
+    live_partitions = {partitions[index] for index in candidates}
     # When most nodes are dead, the cause is usually the network, and the rest cannot hold all the data.
-    can_substitute = count_failure_domains(live_members) >= REPLICA_COUNT and 2 * len(candidates) >= sum(
+    can_substitute = len(live_partitions) >= REPLICA_COUNT and 2 * len(candidates) >= sum(
         not member.is_draining for member in members
     )
-    table = _LoadTable(members, [], [], seed)
+    table = _LoadTable(partitions, [], [], seed)
     owners = []
     for group, group_homes in zip(groups, homes, strict=True):
         assignment: list[int] = []
@@ -166,7 +168,7 @@ def _assign_owners(
         owners.append(assignment)
     # Counting only substitutions spreads the repair traffic evenly.
     substitutes = (set(assignment) - set(pair) for assignment, pair in zip(owners, homes, strict=True))
-    table = _LoadTable(members, candidates, substitutes, seed)
+    table = _LoadTable(partitions, candidates, substitutes, seed)
     for assignment in owners:
         while len(assignment) < REPLICA_COUNT and (selected := table.assign_node(assignment)) is not None:
             assignment.append(selected)

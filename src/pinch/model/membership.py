@@ -3,8 +3,9 @@
 from msgspec.structs import replace
 
 from pinch.common.errors import NotFoundError, UsageError
-from pinch.model.balancing import count_failure_domains, remove_member, update_placement
+from pinch.model.balancing import remove_member, update_placement
 from pinch.model.ownership import MAX_NODE_COUNT, REPLICA_COUNT, Member, Placement
+from pinch.model.topology import count_failure_domains, count_machines
 
 
 def add_nodes(placement: Placement, new_members: list[Member]) -> Placement | None:
@@ -22,7 +23,7 @@ def add_nodes(placement: Placement, new_members: list[Member]) -> Placement | No
     )
 
 
-def set_draining(placement: Placement, name: str, is_draining: bool) -> Placement | None:
+def set_draining(placement: Placement, name: str, is_draining: bool, force: bool = False) -> Placement | None:
     if name not in placement.member_indexes:
         raise NotFoundError(f"the storage node {name!r} does not exist")
     members = [
@@ -32,6 +33,11 @@ def set_draining(placement: Placement, name: str, is_draining: bool) -> Placemen
     if placement.groups and count_failure_domains(members) < REPLICA_COUNT:
         raise UsageError(
             f"without {name}, fewer than {REPLICA_COUNT} failure domains remain: add a node first"
+        )
+    if not force and count_machines(members) < REPLICA_COUNT <= count_machines(placement.members):
+        raise UsageError(
+            f"without {name}, all storage nodes are on one machine: add and start a node on another first, "
+            f"or run `pinch node remove {name} --force`"
         )
     return update_placement(placement, members) if members != placement.members else None
 
@@ -44,4 +50,4 @@ def remove_node(placement: Placement, name: str, force: bool) -> Placement | Non
             f"{name} may hold chunks that have no other 2 replicas: drain it first, "
             "or pass --force if its disk is lost for good"
         )
-    return remove_member(set_draining(placement, name, True) or placement, index)
+    return remove_member(set_draining(placement, name, True, force) or placement, index)

@@ -63,6 +63,8 @@ class Heartbeat(msgspec.Struct, frozen=True):
     free_bytes: int
     quarantined_chunk_count: int
     error: str
+    machine_id: str = ""  # Empty from release 0.1.0.
+    device_number: int | None = None  # Of the data directory's file system.
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True):
@@ -83,6 +85,8 @@ class NodeStatus(msgspec.Struct, frozen=True):
     free_bytes: int | None
     quarantined_chunk_count: int
     error: str
+    machine_id: str = ""
+    device_number: int | None = None
 
 
 class ClusterStatus(msgspec.Struct, frozen=True):
@@ -93,6 +97,7 @@ class ClusterStatus(msgspec.Struct, frozen=True):
     migrating_group_count: int
     metadata_replicas: list[ReplicaStatus]
     storage_nodes: list[NodeStatus]
+    warnings: list[str] = []  # Weaknesses of the layout, which do not affect is_healthy.
 
 
 class PublishRegistration(msgspec.Struct, frozen=True):

@@ -25,6 +25,7 @@ class Member(msgspec.Struct, frozen=True, array_like=True):
     failure_domain: Name
     is_live: bool = False
     is_draining: bool = False
+    machine_id: str = ""  # As the node has last reported it.
 
 
 class Group(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -1,7 +1,7 @@
 """Decides which silent storage nodes are dead. It does no I/O and reads no clock."""
 
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 MIN_FAILED_PROBE_COUNT = 3  # A replica that was itself paused sees one failure, however long it took.
 START_GRACE_FACTOR = 3
@@ -20,16 +20,24 @@ class FailureDetector:
         self._failures = {}
 
     def record_round(
-        self, silent_names: Iterable[str], answer_times: Mapping[str, float], probed_at: float, now: float
+        self,
+        silent_names: Iterable[str],
+        answer_times: Mapping[str, float],
+        probed_at: float,
+        now: float,
+        machine_names: Collection[str] = (),
     ) -> set[str]:
-        """Record the nodes that missed a round of probes, and return those whose timeout has passed."""
+        """Record the nodes that missed a round of probes, and return those whose timeout has passed.
+
+        machine_names are the nodes of one silent machine, which count as one failure.
+        """
         failures = {}
         for name in silent_names:
             failed_at, count = self._failures.get(name, (probed_at, 0))
             if answer_times.get(name, -math.inf) < failed_at:  # A late answer resets the timeout.
                 failures[name] = (failed_at, count + 1)
         self._failures = failures
-        if len(failures) > MAX_INDEPENDENT_FAILURE_COUNT:
+        if len(failures.keys() - machine_names) + bool(machine_names) > MAX_INDEPENDENT_FAILURE_COUNT:
             self._correlated_until = now + self._timeout_seconds  # For the last of them to recover.
         factor = CORRELATED_FAILURE_FACTOR if now < self._correlated_until else 1
         return {

@@ -4,6 +4,7 @@ from collections import Counter
 
 from pinch.model.messages import ClusterStatus, Heartbeat, NodeState, NodeStatus, ReplicaStatus
 from pinch.model.ownership import REPLICA_COUNT, Member, Placement
+from pinch.model.topology import count_machines
 from pinch.server.metadata.monitor import count_reconciled_owners
 
 
@@ -34,7 +35,24 @@ def create_cluster_status(
         migrating_count,
         replicas,
         nodes,
+        _list_layout_warnings(placement),
     )
+
+
+def _list_layout_warnings(placement: Placement) -> list[str]:
+    members = [member for member in placement.members if member.machine_id and not member.is_draining]
+    if count_machines(members) == 1:
+        return ["the storage nodes are on one machine, which holds both replicas of every chunk"]
+    first_members: dict[str, Member] = {}
+    warnings = {}
+    for member in members:
+        first = first_members.setdefault(member.machine_id, member)
+        if first.failure_domain != member.failure_domain:
+            warnings[member.machine_id] = (
+                f"{first.name} and {member.name} share a machine, and therefore no chunk, although their "
+                f"failure domains are {first.failure_domain} and {member.failure_domain}"
+            )
+    return list(warnings.values())
 
 
 def _is_replicated(placement: Placement, group_index: int, heartbeats: dict[str, Heartbeat]) -> bool:
@@ -58,6 +76,8 @@ def _create_node_status(
         state = "unreachable" if member.is_live else "dead"
     elif member.is_draining:
         state = "draining"
+    elif heartbeat.machine_id not in ("", member.machine_id):  # The placement is about to change.
+        state = "reconciling"
     else:
         state = "live" if member.is_live and reconciled_count == group_count else "reconciling"
     return NodeStatus(
@@ -70,4 +90,6 @@ def _create_node_status(
         heartbeat.free_bytes if heartbeat else None,
         heartbeat.quarantined_chunk_count if heartbeat else 0,
         heartbeat.error if heartbeat else "",
+        member.machine_id,
+        heartbeat.device_number if heartbeat else None,
     )

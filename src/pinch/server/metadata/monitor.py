@@ -15,6 +15,7 @@ from pinch.common.transport.tasks import capture_error, gather_all, repeat_forev
 from pinch.model.balancing import update_placement
 from pinch.model.messages import Heartbeat
 from pinch.model.ownership import Placement
+from pinch.model.topology import find_silent_machine, update_machine_ids
 from pinch.server.metadata.catalog import Catalog
 from pinch.server.metadata.failure_detector import FailureDetector
 from pinch.server.metadata.prober import Prober
@@ -88,7 +89,11 @@ class Monitor:
             member.name for member in placement.members if member.is_live
         } - self.heartbeats.keys()
         dead_names = self._detector.record_round(
-            silent_names, self._prober.answer_times, started_at, time.monotonic()
+            silent_names,
+            self._prober.answer_times,
+            started_at,
+            time.monotonic(),
+            find_silent_machine(placement.members, silent_names),
         )
         if dead_names:
             dead_names -= await self._fetch_names_seen_by_peers()
@@ -99,6 +104,9 @@ class Monitor:
             )
             for member in placement.members
         ]
+        members = update_machine_ids(
+            members, {name: item.machine_id for name, item in self.heartbeats.items() if item.machine_id}
+        )
         settled_groups = {
             index
             for index, group in enumerate(placement.groups)
@@ -117,9 +125,10 @@ class Monitor:
                     else None
                 )
             )
-            for member in set(members).difference(placement.members):
-                level, state = (logging.INFO, "live") if member.is_live else (logging.WARNING, "dead")
-                logger.log(level, "%s is %s", member.name, state, extra={"storage_node": member.name})
+            for member, previous in zip(members, placement.members, strict=True):
+                if member.is_live != previous.is_live:
+                    level, state = (logging.INFO, "live") if member.is_live else (logging.WARNING, "dead")
+                    logger.log(level, "%s is %s", member.name, state, extra={"storage_node": member.name})
         await asyncio.sleep(started_at + len(members) / MAX_PROBES_PER_SECOND - time.monotonic())
 
     async def _fetch_names_seen_by_peers(self) -> set[str]:

@@ -5,7 +5,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from pinch.common.config import ClientConfig
+from pinch.common.config import ClientConfig, read_configuration_file
 from pinch.common.errors import UsageError
 from pinch.model.ownership import Address, Name
 
@@ -41,6 +41,7 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     role: NodeRole
     address: Address
     listen_address: Address | None = None  # By default `address`.
+    machine_id: Name | None = None  # By default derived from the kernel's boot ID.
     public_key: HexKey  # Verifies tokens.
     first_public_key: HexKey | None = None  # Set once the keys have been rotated.
     signing_key: HexKey | None = None  # Metadata replicas only.
@@ -67,13 +68,13 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
 
     def create_client_config(self) -> ClientConfig:
         addresses = [replica.address for replica in self.replicas]
-        return ClientConfig(addresses, self.token, self.ca_certificate_file.read_text())
+        return ClientConfig(addresses, self.token, read_configuration_file(self.ca_certificate_file))
 
 
 def load_node_settings(directory: Path, role: NodeRole | None = None) -> NodeSettings:
     path = directory / SETTINGS_FILE_NAME
     try:
-        settings = msgspec.toml.decode(path.read_bytes(), type=NodeSettings)
+        settings = msgspec.toml.decode(read_configuration_file(path), type=NodeSettings)
     except (OSError, ValueError) as error:
         raise UsageError(f"cannot read the node configuration {path}: {error}") from None
     if role not in (None, settings.role):

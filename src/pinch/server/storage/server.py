@@ -8,8 +8,10 @@ from functools import partial
 from pathlib import Path
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from pinch.common.errors import UnavailableError
+from pinch.common.system.machine import read_machine_id
 from pinch.common.transport.client import MetadataClient, connect_cluster
 from pinch.common.transport.metrics import MetricSource
 from pinch.common.transport.revocations import RevocationFollower
@@ -46,6 +48,7 @@ async def serve_storage(settings: NodeSettings, data_directory: Path) -> None:
     """Serve until cancelled. Stored chunks are served at once, even if no metadata replica answers."""
     store = ChunkStore(data_directory)
     verifier = TokenVerifier(settings.public_key)
+    machine_id, device_number = settings.machine_id or read_machine_id(), data_directory.stat().st_dev
 
     def draw_backoff_seconds() -> float:
         node_count = len(checkpoints.get_checkpoint().placement.members)
@@ -72,7 +75,8 @@ async def serve_storage(settings: NodeSettings, data_directory: Path) -> None:
         async def get_heartbeat(request: web.Request) -> web.Response:
             get_claims(request).require_role("node")
             await fence.reach_epoch(get_integer_parameter(request, "epoch"))
-            return create_response(reconciler.create_heartbeat())
+            heartbeat = reconciler.create_heartbeat()
+            return create_response(replace(heartbeat, machine_id=machine_id, device_number=device_number))
 
         async def get_cluster_map(request: web.Request) -> web.Response:
             if not fence.placement.groups:

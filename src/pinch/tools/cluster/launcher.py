@@ -10,6 +10,7 @@ from pathlib import Path
 
 from pinch.common.errors import UnavailableError, UsageError
 from pinch.common.system.files import lock_directory
+from pinch.common.system.machine import read_machine_id
 from pinch.common.transport.addresses import format_address
 from pinch.common.transport.client import MetadataClient
 from pinch.model.messages import ClusterStatus
@@ -182,7 +183,11 @@ async def _wait_until_ready(
             if new_nodes := [
                 node for node in cluster.nodes if node.role == "storage" and not node.is_registered
             ]:
-                members = [Member(node.name, node.address, node.name, is_live=True) for node in new_nodes]
+                machine_id = read_machine_id()
+                members = [
+                    Member(node.name, node.address, node.name, is_live=True, machine_id=machine_id)
+                    for node in new_nodes
+                ]
                 await metadata.send_request("POST", "/v1/nodes", members, retry_seconds=1)
                 for node in new_nodes:
                     node.is_registered = True

@@ -12,6 +12,7 @@ from typing import Literal
 import msgspec
 import psutil
 
+from pinch.common.config import read_configuration_file
 from pinch.common.errors import UsageError
 from pinch.common.system.files import write_private_file
 from pinch.server.node.settings import NodeRole
@@ -39,7 +40,7 @@ class LocalCluster(msgspec.Struct):
 
 def load_local_cluster(directory: Path) -> LocalCluster:
     try:
-        return msgspec.json.decode((directory / STATE_FILE_NAME).read_bytes(), type=LocalCluster)
+        return msgspec.json.decode(read_configuration_file(directory / STATE_FILE_NAME), type=LocalCluster)
     except (OSError, ValueError) as error:
         raise UsageError(f"{directory} does not hold a local cluster: {error}") from None
 

@@ -13,7 +13,7 @@ from typing import Literal, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from pinch.common.config import ClientConfig, load_client_config
+from pinch.common.config import ClientConfig, load_client_config, read_configuration_file
 from pinch.common.errors import UsageError
 from pinch.common.system.files import write_private_file
 from pinch.common.transport.addresses import format_address, parse_address
@@ -123,7 +123,14 @@ def rotate_keys(directory: Path) -> list[Path]:
     )
     node_directories = _map_in_threads(
         lambda node: write_node_directory(
-            directory, credentials, node.name, node.role, node.address, node.tuning, node.listen_address
+            directory,
+            credentials,
+            node.name,
+            node.role,
+            node.address,
+            node.tuning,
+            node.listen_address,
+            node.machine_id,
         ),
         nodes,
     )
@@ -133,7 +140,8 @@ def rotate_keys(directory: Path) -> list[Path]:
 
 def load_credentials(directory: Path) -> ClusterCredentials:
     try:
-        return msgspec.json.decode((directory / CREDENTIALS_FILE_NAME).read_bytes(), type=ClusterCredentials)
+        text = read_configuration_file(directory / CREDENTIALS_FILE_NAME)
+        return msgspec.json.decode(text, type=ClusterCredentials)
     except (OSError, ValueError) as error:
         raise UsageError(f"{directory} is not a cluster directory: {error}") from None
 
@@ -156,6 +164,7 @@ def write_node_directory(
     address: str,
     tuning: Tuning | None = None,
     listen_address: str | None = None,
+    machine_id: str | None = None,
 ) -> Path:
     certificate = issue_node_certificate(credentials.authority, parse_address(address)[0], role)
     signer = TokenSigner(credentials.signing_key)
@@ -166,6 +175,7 @@ def write_node_directory(
         role=role,
         address=address,
         listen_address=listen_address,
+        machine_id=machine_id,
         public_key=signer.public_key,
         first_public_key=credentials.first_public_key,
         signing_key=credentials.signing_key if role == "metadata" else None,

@@ -6,11 +6,11 @@ chunk would need one. The worker instead keeps a few connections warm, and their
 
 import os
 from collections import defaultdict
-from pathlib import Path
 
 from blake3 import blake3
 
 from pinch.common.errors import UsageError
+from pinch.common.system.machine import read_machine_id
 from pinch.common.transport.sources import Source, SourcePool
 from pinch.model.placement import ClusterMap, StorageNode
 
@@ -32,7 +32,7 @@ def read_proxy_count() -> int:
 def choose_for_machine(nodes: list[StorageNode]) -> StorageNode:
     """A machine's next run gets the same node, whose connections to its partition are then open."""
     # Containers share a boot ID, and machines of one image may share a name.
-    machine = Path("/proc/sys/kernel/random/boot_id").read_text() + os.uname().nodename
+    machine = read_machine_id() + os.uname().nodename
     return max(nodes, key=lambda node: blake3(os.fsencode(machine + node.name)).digest())
 
 

@@ -1,0 +1,96 @@
+"""Which storage nodes can fail together. journal/placement.md has the reasons for the rules."""
+
+from collections.abc import Callable, Iterable, Mapping
+
+from msgspec.structs import replace
+
+from pinch.model.ownership import REPLICA_COUNT, Member
+
+_KEY_FUNCTIONS: dict[str, Callable[[Member], str]] = {
+    "machine": lambda member: member.machine_id,
+    "host": lambda member: member.address.rpartition(":")[0].lower().rstrip("."),
+    "domain": lambda member: member.failure_domain,
+}
+# What two replicas must not have in common, strictest first. The last two apply to a cluster on one machine.
+_SEPARATION_RULES = (
+    ("machine", "host", "domain"),
+    ("machine", "host"),
+    ("machine", "domain"),
+    ("machine",),
+    ("host", "domain"),
+    ("host",),
+)
+
+
+def count_failure_domains(members: Iterable[Member]) -> int:
+    """Count the declared failure domains that accept groups."""
+    return len({member.failure_domain for member in members if not member.is_draining})
+
+
+def count_machines(members: Iterable[Member]) -> int:
+    """Count the machines that accept groups. A node that has not reported its machine adds none."""
+    return len({member.machine_id for member in members if member.machine_id and not member.is_draining})
+
+
+def compute_partitions(members: list[Member]) -> list[int]:
+    """Return each member's partition, under the strictest rule that leaves room for all replicas.
+
+    A group's owners are in different partitions. Only members with a known machine select the rule.
+    """
+    for key_names in _SEPARATION_RULES:
+        partitions = _find_components(members, key_names)
+        known_partitions = {
+            partition
+            for partition, member in zip(partitions, members, strict=True)
+            if member.machine_id and not member.is_draining
+        }
+        if len(known_partitions) >= REPLICA_COUNT:
+            return partitions
+    return _find_components(members, ["domain"])
+
+
+def update_machine_ids(members: list[Member], reported_ids: Mapping[str, str]) -> list[Member]:
+    """Apply reported_ids, by node name. A reboot changes the ID, also for the nodes that have not started."""
+    successors = {
+        member.machine_id: reported_ids[member.name]
+        for member in members
+        if member.machine_id and member.name in reported_ids
+    }
+    successors |= {machine_id: machine_id for machine_id in reported_ids.values()}
+    return [
+        replace(
+            member,
+            machine_id=reported_ids.get(member.name) or successors.get(member.machine_id, member.machine_id),
+        )
+        for member in members
+    ]
+
+
+def find_silent_machine(members: list[Member], silent_names: set[str]) -> set[str]:
+    """Return the live nodes of the largest machine on which all are silent, unless they are a majority."""
+    machines: dict[str, set[str]] = {}
+    for member in members:
+        if member.is_live and member.machine_id:
+            machines.setdefault(member.machine_id, set()).add(member.name)
+    candidates = (
+        names for names in machines.values() if names <= silent_names and 2 * len(names) <= len(members)
+    )
+    return max(candidates, key=len, default=set())
+
+
+def _find_components(members: list[Member], key_names: Iterable[str]) -> list[int]:
+    """Label the connected components, where members that accept groups and share a key are connected."""
+    parents = list(range(len(members)))
+
+    def find_root(index: int) -> int:
+        while parents[index] != index:
+            parents[index] = parents[parents[index]]
+            index = parents[index]
+        return index
+
+    for name in key_names:
+        first_indexes: dict[str, int] = {}
+        for index, member in enumerate(members):
+            if not member.is_draining and (key := _KEY_FUNCTIONS[name](member)):
+                parents[find_root(index)] = find_root(first_indexes.setdefault(key, index))
+    return [find_root(index) for index in range(len(members))]
