@@ -30,6 +30,23 @@ against 70 for 64 KiB, and 1,423 against 1,413 for 4 MiB (the method is in mount
 In a 256 MiB cgroup with a 128 MiB cache, these all finished: filling a 700 MiB mapping (8 s), changing every byte of a
 mapped 255 MiB file of the version (4 s), and creating 100,000 files (23 s).
 
+## A failed run's writes
+
+**Problem.** A run that ended with status 69 had cached a sum of a truncated array beside the data. Its retry with the same
+`--output-directory` read that file, and exited with 0.
+
+| Option | Why not, or why |
+| --- | --- |
+| Refuse the directory, or move all of it aside (not built) | The results of earlier runs become unusable too |
+| A layer for each run, merged on success (not built) | Files would not be at their paths during the run, and every operation would need whiteouts |
+| An undo log of byte ranges (not built) | Each overwrite needs a sync first, and renames must be undone in order |
+| **A snapshot of hard links at the first change** | A rollback is a few renames that can be repeated. The live file is the one that is copied, so the snapshot never changes, and rewriting a file copies nothing |
+
+The analysis's own non-zero status rejects nothing: all its reads were served, and Slurm's requeue needs the checkpoint. A first
+version also rolled back a killed `pinch mount`, and an existing test showed that this hid synced writes, although no read of
+that mount can fail. The mount server shares the launcher's lock: otherwise a quick retry could roll back while the killed run's
+server was still saving.
+
 ## Testing
 
 Seeded random operations run on a local copy and on three successive mounts of one output directory, and every result

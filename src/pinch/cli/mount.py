@@ -66,13 +66,14 @@ def command(
         version = channel.call(OpenVersion(reference), OpenedVersion).version
         mount.serve(version)
         wait_for_stop(mount, version.label)
-        mount.close()
+        mount.detach([])
         report = finish_agent(address, 0)
+        # The agent has exited, which fails no read: the server replaces it.
+        if not report.cache_budget_bytes:
+            report = Report(status="succeeded")
+        mount.finish(report)
     mount.release_server()
-    if not report.cache_budget_bytes:  # The agent has exited, which fails no read: the server replaces it.
-        report = Report(status="succeeded")
     report.version, report.manifest_digest = version.label, version.manifest_digest
-    mount.update_report(report)
     if report.cache_budget_bytes or report.failure:
         with contextlib.suppress(OSError):  # The terminal has hung up.
             click.echo(report.format_summary(), err=True)

@@ -3,6 +3,8 @@
 A reader sends (request ID, message). The agent answers with (request ID, reply), except to notifications.
 """
 
+import os
+
 import msgspec
 
 from pinch.common import errors
@@ -155,6 +157,9 @@ class Report(msgspec.Struct):
         self.status = "unavailable"
         self.exit_status = errors.UnavailableError.exit_status
         self.failure = self.failure or failure
+
+    def mark_write_failure(self, failure: str) -> None:
+        self.status, self.exit_status, self.failure = "failed", os.EX_IOERR, failure
 
     def format_summary(self) -> str:
         if not self.cache_budget_bytes:

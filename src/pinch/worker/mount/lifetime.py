@@ -65,8 +65,6 @@ class MountLifetime:
                     f"{self._mount_point.directory} stays mounted until these processes exit: "
                     f"{describe_processes(pids)}{advice if self._has_owner else ''}"
                 )
-            if not self._has_owner:
-                server.lock_output_directory()
             if time.monotonic() >= next_save_time:
                 server.save_changes()
                 next_save_time = time.monotonic() + SAVE_INTERVAL_SECONDS

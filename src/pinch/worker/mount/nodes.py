@@ -23,6 +23,7 @@ class Node:
         "hidden_names",
         "inherited",
         "is_at_source_path",
+        "is_in_snapshot",
         "is_stored",
         "links",
         "mode",
@@ -39,6 +40,7 @@ class Node:
         self.is_at_source_path = False  # Its parent inherits it from the version.
         self.is_stored = False  # It exists at its path in the output directory.
         self.has_patch = False
+        self.is_in_snapshot = False  # An earlier mount has stored its file, which must stay unchanged.
         self.descriptor: int | None = None
         self.open_count = 0
         # Ascending start and end offsets of the ranges that still come from `source`.

@@ -8,10 +8,14 @@ import time
 import msgspec
 
 from pinch.common.errors import UsageError
+from pinch.common.system.notices import print_notice
 from pinch.model.protocol import Version
+from pinch.worker.mount import snapshot
+from pinch.worker.mount.snapshot import STATE_DIRECTORY_NAME, sync_path
 
 FORMAT_VERSION = 1
-STATE_DIRECTORY_NAME = ".pinch-overlay"
+LOCK_TIMEOUT_SECONDS = 2  # The mount server of a killed run holds the lock until it has saved its changes.
+LOCK_POLL_SECONDS = 0.02
 
 
 class Change(msgspec.Struct, omit_defaults=True):
@@ -37,13 +41,18 @@ class State(msgspec.Struct):
 
 
 class OutputDirectory:
-    def __init__(self, path: str | None, mount_directory: str | None) -> None:
-        """Without `path`, the directory is a new one in the working directory, created by the first write."""
+    def __init__(self, path: str | None, mount_directory: str | None, is_standalone: bool) -> None:
+        """Without `path`, the directory is a new one in the working directory, created by the first write.
+
+        No read of a standalone mount fails, so its writes are valid, even after a crash, unless one fails.
+        """
+        self._is_standalone = is_standalone
+        self._has_snapshot = False
         self._is_default = path is None
         if path is None:
             parent = os.readlink("/proc/self/cwd")  # os.getcwd fails if the directory is deleted.
             parent = os.path.dirname(parent) if parent == mount_directory else parent
-            path = f"{parent}/pinch-output-{time.strftime('%Y%m%d-%H%M%S')}-{os.urandom(3).hex()}"
+            path = f"{parent}/pinch-output-{snapshot.create_unique_suffix()}"
         self.path = os.path.realpath(path)
         if mount_directory and os.path.commonpath([self.path, mount_directory]) in (
             self.path,
@@ -56,25 +65,27 @@ class OutputDirectory:
         self.state_directory = f"{self.path}/{STATE_DIRECTORY_NAME}"
         self._state_path = f"{self.state_directory}/changes.json"
         self._existed = os.path.exists(self.path)
-        self._lock: int | None = None
+        self.lock: int | None = None  # The descriptor, which a mount's owner shares with its server.
 
     @property
     def has_state(self) -> bool:
         return os.path.exists(self._state_path)
 
     def acquire(self, version: Version) -> None:
-        """Lock a directory that the user has named, and check that its contents belong to `version`."""
-        if self._is_default or self._lock is not None:
+        """Lock a named directory, roll back an unfinished run, and check that the rest fits `version`."""
+        if self._is_default:
             return
         try:
             self._lock_directory()
+            if snapshot.has_unfinished_writes(self.path):
+                self._roll_back("an earlier run that failed or was killed")
             state = self.load_state()
         except BlockingIOError:
             raise UsageError(f"the output directory {self.path} is in use by another mount") from None
         except (OSError, msgspec.DecodeError) as error:
             raise UsageError(f"cannot use the output directory {self.path}: {error}") from None
         if state is None:
-            if os.listdir(self.path):  # Its files would hide the version's.
+            if snapshot.list_content(self.path):  # Its files would hide the version's.
                 raise UsageError(
                     f"the output directory {self.path} is not empty, and no mount has written it"
                 )
@@ -87,22 +98,74 @@ class OutputDirectory:
             )
 
     def _lock_directory(self) -> None:
-        os.makedirs(self.path, 0o700, exist_ok=True)
-        descriptor = os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)
-        try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except OSError:
-            os.close(descriptor)
-            raise
-        self._lock = descriptor
+        deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
+        while self.lock is None:
+            os.makedirs(self.path, 0o700, exist_ok=True)  # The lock's holder may remove it.
+            descriptor = os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)
+            try:
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                self.lock = descriptor
+            except OSError as error:
+                os.close(descriptor)
+                if not isinstance(error, BlockingIOError) or time.monotonic() > deadline:
+                    raise
+                time.sleep(LOCK_POLL_SECONDS)
+
+    def unlock(self) -> None:
+        if self.lock is not None:
+            os.close(self.lock)
+            self.lock = None
 
     def release(self) -> None:
-        if self._lock is not None:
-            if not self._existed:
-                with contextlib.suppress(OSError):  # Something was written.
-                    os.rmdir(self.path)
-            os.close(self._lock)
-            self._lock = None
+        """Unlock, and remove a directory that `acquire` has created if it is empty."""
+        if self.lock is not None and not self._existed:
+            with contextlib.suppress(OSError):
+                os.rmdir(self.path)
+        self.unlock()
+
+    def begin_writes(self) -> None:
+        """Call this before a mount's first change."""
+        if self.lock is None:
+            self._lock_directory()
+        os.makedirs(self.state_directory, 0o700, exist_ok=True)
+        if not snapshot.has_unfinished_writes(self.path):
+            snapshot.create_snapshot(self.path)
+            self._has_snapshot = True
+            if not self._is_standalone:
+                snapshot.mark_unfinished(self.path)
+
+    def record_write_failure(self) -> None:
+        if self._has_snapshot:
+            with contextlib.suppress(OSError):  # It is marked already.
+                snapshot.mark_unfinished(self.path)
+
+    def end_writes(self) -> None:
+        """The server's last step. Under a launcher, the run's final record decides about the writes."""
+        if self._is_standalone and not snapshot.has_unfinished_writes(self.path):
+            self.accept_writes()
+
+    def accept_writes(self) -> None:
+        snapshot.delete_snapshot(self.path)
+        with contextlib.suppress(OSError):  # Unless nothing differs from the version.
+            os.rmdir(self.state_directory)
+
+    def reject_writes(self) -> str | None:
+        """Return the directory that has what the failed run wrote, or None if it wrote nothing."""
+        if not snapshot.has_unfinished_writes(self.path):
+            return None
+        if not self._is_default:
+            with contextlib.suppress(OSError):  # The disk may be full. The next mount tries again.
+                return self._roll_back("this failed run")
+        print_notice(f"{self.path} has the writes of a failed run, which no later mount shows")
+        return self.path
+
+    def _roll_back(self, run_description: str) -> str:
+        path = snapshot.restore_snapshot(self.path)
+        print_notice(
+            f"the output of {run_description} was moved to {path}, "
+            f"and {self.path} is as it was before that run"
+        )
+        return path
 
     def get_free_bytes(self) -> int:
         for path in (self.path, os.path.dirname(self.path)):
@@ -118,27 +181,19 @@ class OutputDirectory:
             return msgspec.json.decode(file.read(), type=State)
 
     def save_state(self, version: Version, changes: list[Change]) -> None:
-        if self._is_default and self._lock is None:
-            self._lock_directory()
-        os.makedirs(self.state_directory, 0o700, exist_ok=True)
         state = State(FORMAT_VERSION, version.label, version.manifest_digest, changes)
         with open(f"{self._state_path}.new", "wb") as file:
             file.write(msgspec.json.encode(state) + b"\n")
             file.flush()
             os.fsync(file.fileno())
         os.replace(file.name, self._state_path)
-        sync_directory(self.state_directory)
+        sync_path(self.state_directory)
 
     def remove_state(self) -> None:
         os.unlink(self._state_path)
-        os.rmdir(self.state_directory)
-        if self._is_default:
-            os.rmdir(self.path)
-
-
-def sync_directory(path: str | bytes) -> None:
-    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
+        with contextlib.suppress(OSError):  # The snapshot has earlier content, or a failed run's is kept.
+            name = snapshot.TEMPORARY_NAME if self._is_standalone else snapshot.SNAPSHOT_NAME
+            os.rmdir(f"{self.state_directory}/{name}")
+            os.rmdir(self.state_directory)
+            if self._is_default:
+                os.rmdir(self.path)

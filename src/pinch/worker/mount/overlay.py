@@ -4,25 +4,33 @@ New files are ordinary files in the output directory. Writes to a file of the ve
 file, and never fetch anything. Callers hold one lock around every method that changes something.
 """
 
+import contextlib
 import errno
 import itertools
 import os
 import stat
 import time
+from collections.abc import Callable
 
 from pinch.model.manifest import File, Manifest, join_path
 from pinch.model.protocol import Version
 from pinch.worker.mount.kernel import MAX_NAME_BYTES, OperationError
 from pinch.worker.mount.nodes import FIRST_CREATED_NODE_ID, ROOT_NODE_ID, Node
-from pinch.worker.mount.output import STATE_DIRECTORY_NAME, OutputDirectory
+from pinch.worker.mount.output import OutputDirectory
+from pinch.worker.mount.snapshot import STATE_DIRECTORY_NAME, copy_file, create_unique_suffix, link_file
 
 
 class Overlay:
-    def __init__(self, manifest: Manifest, version: Version, output: OutputDirectory) -> None:
+    def __init__(
+        self, manifest: Manifest, version: Version, output: OutputDirectory, pass_lead: Callable[[], None]
+    ) -> None:
+        """`pass_lead` is called before a slow step, so that another thread serves requests meanwhile."""
+        self._pass_lead = pass_lead
         self.manifest, self.version, self.output = manifest, version, output
         self.nodes: dict[int, Node] = {}
         self.version_nodes: dict[int, Node] = {}
         self.has_state = output.has_state
+        self.has_changes = False  # By this mount.
         self.has_unsaved_changes = False
         self.unsynced_patches: set[Node] = set()
         self._node_ids = itertools.count(FIRST_CREATED_NODE_ID)
@@ -97,7 +105,7 @@ class Overlay:
     def rename_child(self, parent: Node, name: bytes, new_parent: Node, new_name: bytes) -> None:
         node, replaced = self._get_existing_child(parent, name), self.get_child(new_parent, new_name)
         new_path = self._get_child_path(new_parent, new_name)
-        self._begin_change(node)
+        self.begin_change(node)
         if node.is_stored:
             if replaced:
                 self._prepare_removal(replaced)
@@ -122,7 +130,7 @@ class Overlay:
         ]
 
     def write_file(self, node: Node, offset: int, data: memoryview) -> None:
-        self._prepare_write(node)
+        self._prepare_write(node, node.size)
         end = offset + len(data)
         remaining = data
         while remaining:
@@ -132,7 +140,7 @@ class Overlay:
 
     def truncate_file(self, node: Node, size: int) -> None:
         if size != node.size:
-            self._prepare_write(node)
+            self._prepare_write(node, min(size, node.size))
             os.ftruncate(self.get_descriptor(node), size)
             node.remove_inherited_range(size, max(size, node.size))
             self._finish_write(node, size)
@@ -140,9 +148,11 @@ class Overlay:
 
     def set_attributes(self, node: Node, mode: int, mtime_ns: int) -> None:
         if (mode, mtime_ns) != (node.mode, node.mtime_ns):
-            self._begin_change(node)
+            self.begin_change(node)
             node.mode, node.mtime_ns = mode, mtime_ns
             if node.links and not node.source:
+                self._copy_from_snapshot(node, node.size)
+                self.release_descriptor(node)
                 self._store_attributes(node)
 
     def get_descriptor(self, node: Node) -> int:
@@ -179,10 +189,13 @@ class Overlay:
             return child
         raise OperationError(errno.ENOENT)
 
-    def _begin_change(self, node: Node | None = None) -> None:
-        if not self.has_state:
-            self.output.save_state(self.version, [])
-            self.has_state = True
+    def begin_change(self, node: Node | None = None) -> None:
+        if not self.has_changes:
+            self._pass_lead()
+            self.output.begin_writes()
+            if not self.has_state:
+                self.output.save_state(self.version, [])
+            self.has_changes = self.has_state = True
         self.has_unsaved_changes |= bool(node and node.source)
 
     def _store_directory(self, directory: Node) -> None:
@@ -201,7 +214,7 @@ class Overlay:
         path = self._get_child_path(parent, name)
         if self.find_child(parent, name):
             raise OperationError(errno.EEXIST)
-        self._begin_change()
+        self.begin_change()
         self._store_directory(parent)
         return path
 
@@ -212,7 +225,7 @@ class Overlay:
                 raise OperationError(errno.ENOTEMPTY)
         elif node.has_patch or (node.is_stored and stat.S_ISREG(node.mode)):
             self.get_descriptor(node)  # An open file outlives its name.
-        self._begin_change(node)
+        self.begin_change(node)
 
     def _link_node(self, parent: Node, name: bytes, node: Node) -> None:
         parent.attach_child(name, node)
@@ -224,8 +237,34 @@ class Overlay:
         parent.detach_child(name)
         parent.mtime_ns = time.time_ns()
 
-    def _prepare_write(self, node: Node) -> None:
-        self._begin_change(node)
+    def _copy_from_snapshot(self, node: Node, kept_bytes: int) -> None:
+        """Replace a file that the snapshot has a hard link to by a copy of its first `kept_bytes`."""
+        if not node.is_in_snapshot:
+            return
+        self._pass_lead()
+        if node.source:
+            paths = [self.get_stored_path(node)] * node.exists
+        else:
+            paths = [self._get_child_path(*link) for link in node.links]
+        copy_path = f"{self.output.state_directory}/{create_unique_suffix()}.new"
+        link_path = f"{copy_path}.link"
+        try:
+            copy_file(self.get_descriptor(node), copy_path, kept_bytes)
+            for path in paths[1:]:
+                link_file(copy_path, link_path)
+                os.rename(link_path, path)
+            node.close_descriptor()
+            node.descriptor = os.open(copy_path, os.O_RDWR)
+            if paths:
+                os.rename(copy_path, paths[0])
+        finally:
+            with contextlib.suppress(FileNotFoundError):
+                os.unlink(copy_path)
+        node.is_in_snapshot = False
+
+    def _prepare_write(self, node: Node, kept_bytes: int) -> None:
+        self.begin_change(node)
+        self._copy_from_snapshot(node, kept_bytes)
         if node.source:
             self.unsynced_patches.add(node)
         if node.source and not node.has_patch:

@@ -8,8 +8,9 @@ from urllib.parse import quote_from_bytes, unquote_to_bytes
 from pinch.common.errors import FormatError
 from pinch.model.manifest import join_path
 from pinch.worker.mount.nodes import ROOT_NODE_ID, Node
-from pinch.worker.mount.output import STATE_DIRECTORY_NAME, Change, sync_directory
+from pinch.worker.mount.output import Change
 from pinch.worker.mount.overlay import Overlay
+from pinch.worker.mount.snapshot import STATE_DIRECTORY_NAME, sync_path
 
 
 def iterate_changes(overlay: Overlay) -> Iterator[Change]:
@@ -34,6 +35,7 @@ def iterate_changes(overlay: Overlay) -> Iterator[Change]:
 
 def save_changes(overlay: Overlay) -> None:
     if overlay.has_unsaved_changes:
+        overlay.begin_change()
         # After a power failure, a range that is recorded as written must not read as zeros.
         while overlay.unsynced_patches:
             if (node := overlay.unsynced_patches.pop()).has_patch and node.exists:
@@ -48,7 +50,7 @@ def sync_node(overlay: Overlay, node: Node) -> None:
         os.fsync(overlay.get_descriptor(node))
     directory = node if node.is_directory else node.links[0][0] if node.links else None
     if directory and directory.exists and overlay.has_state and (directory.is_stored or not directory.links):
-        sync_directory(overlay.get_stored_path(directory))
+        sync_path(overlay.get_stored_path(directory))
     save_changes(overlay)
 
 
@@ -61,7 +63,7 @@ def close_overlay(overlay: Overlay) -> str | None:
         node.close_descriptor()
     stored = [node for node in overlay.nodes.values() if node.is_stored and node.exists]
     changes = list(iterate_changes(overlay))
-    if not changes and all(node.source for node in stored):
+    if overlay.has_changes and not changes and all(node.source for node in stored):
         for path in sorted(map(overlay.get_stored_path, stored), reverse=True):
             os.rmdir(path)
         overlay.output.remove_state()
@@ -107,6 +109,8 @@ def restore_overlay(overlay: Overlay) -> None:
                 linked_nodes[item.st_ino] = node
             parent.detach_child(name)
             parent.attach_child(name, node)
+    for node in overlay.nodes.values():
+        node.is_in_snapshot = node.has_patch or (node.is_stored and stat.S_ISREG(node.mode))
 
 
 def restore_change(overlay: Overlay, parent: Node, name: bytes, change: Change) -> None:

@@ -25,7 +25,7 @@ MAX_DESCENDANT_COUNT = 10_000  # So that a Detach fits into one packet.
 
 
 class Mount:
-    """Create it, call `serve` once the version is known, and `detach` before the agent finishes.
+    """Create it, call `serve` once the version is known, `detach` before the agent ends, then `finish`.
 
     `standalone_agent` is the agent of `pinch mount`, which the server keeps running if its owner is killed.
     Raises AdmissionError if this machine cannot mount, and UsageError if a directory is unusable.
@@ -45,7 +45,7 @@ class Mount:
         self._agent_connection = standalone_agent and standalone_agent.connection
         self._is_serving = False
         self._is_detached: bool | None = None  # Whether the server outlives `detach`. None before that.
-        self._output = OutputDirectory(output_directory, mount_path)
+        self._output = OutputDirectory(output_directory, mount_path, standalone_agent is not None)
         keeps_directory = mount_path is not None and os.path.lexists(mount_path)
         self._write_failure = mmap.mmap(-1, MAX_FAILURE_BYTES)  # Shared with the server.
         self._exit_status: int | None = None
@@ -59,7 +59,10 @@ class Mount:
 
     def serve(self, version: Version) -> None:
         self._output.acquire(version)
-        self.server.send(version.label.encode())
+        # With a copy of the lock, the server keeps the next mount out even if this process is killed.
+        locks = [] if self._output.lock is None else [self._output.lock]
+        with contextlib.suppress(ConnectionError):  # `finish` reports a server that has died.
+            socket.send_fds(self.server.connection, [version.label.encode()], locks)
         self._is_serving = True
 
     def request_stop(self, sender_pid: int) -> None:
@@ -78,6 +81,11 @@ class Mount:
                 self._is_detached = bool(self.server.connection.recv(1))
 
     def close(self) -> None:
+        """Stop the server and release the output directory, without accepting a run's writes."""
+        self._stop_server()
+        self._output.release()
+
+    def _stop_server(self) -> None:
         """Detach, and wait for the exit of a server that has no readers. Further calls do nothing."""
         if self._exit_status is not None:
             return
@@ -86,7 +94,6 @@ class Mount:
         # The guard process removes a standalone mount, once its readers have exited.
         if self._exit_status and not (self._agent_connection and self._is_serving):
             self.point.remove()
-        self._output.release()
 
     def release_server(self, expects_exit: bool = False) -> None:
         """After the agent has stopped, allow a server that `close` left running to start its own.
@@ -100,17 +107,26 @@ class Mount:
             poller.register(self.server.connection, select.POLLIN)
             poller.poll(DETACH_GRACE_MILLISECONDS)
 
-    def update_report(self, report: Report) -> None:
-        """After `close`, fail the run if the server died or a write failed."""
+    def finish(self, report: Report) -> None:
+        """Fail the run if the server died or a write failed. Then accept or reject what it wrote."""
+        self._stop_server()
         if self._exit_status:
             report.mark_unavailable(
                 f"the mount server exited with status {self._exit_status}, so reads may have failed"
             )
-        if self._output.has_state:
-            report.output_directory = self._output.path.encode(errors="backslashreplace").decode()
         if (failure := self._write_failure[:].rstrip(b"\0")) and report.failure is None:
-            report.status, report.exit_status = "failed", os.EX_IOERR
-            report.failure = failure.decode(errors="replace")
+            report.mark_write_failure(failure.decode(errors="replace"))
+        path = None
+        # An analysis passes these statuses on from a `pinch` command of its own.
+        if report.failure or report.exit_status in (os.EX_UNAVAILABLE, os.EX_IOERR):
+            path = self._output.reject_writes()
+        else:
+            try:
+                self._output.accept_writes()
+            except OSError as error:
+                report.mark_write_failure(f"cannot use the output directory {self._output.path}: {error}")
+        if path or self._output.has_state:
+            report.output_directory = (path or self._output.path).encode(errors="backslashreplace").decode()
 
     def _run_server(self, owner_descriptor: int) -> None:
         from pinch.worker.mount.guard import MountGuard
@@ -119,8 +135,11 @@ class Mount:
         from pinch.worker.mount.server import FuseServer
 
         owner = socket.socket(fileno=owner_descriptor)
+        packet, locks, _, _ = socket.recv_fds(owner, select.PIPE_BUF, 1)
+        if locks:
+            self._output.lock = locks[0]
         # After a failure the mount stays, so that the analysis gets errors and not an empty directory.
-        if label := owner.recv(select.PIPE_BUF).decode():
+        if label := packet.decode():
             try:
                 server = FuseServer(
                     self._descriptor,
@@ -135,6 +154,7 @@ class Mount:
                 )
             except (PinchError, OperationError):  # The run has ended already, or its failure is recorded.
                 os.close(self._descriptor)
+                self._output.unlock()
                 if self._agent_connection:
                     os._exit(os.EX_UNAVAILABLE)
                 owner.recv(1)

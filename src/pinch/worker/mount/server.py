@@ -11,7 +11,7 @@ import signal
 import time
 from collections.abc import Callable
 
-from pinch.common.errors import PinchError, UsageError
+from pinch.common.errors import PinchError
 from pinch.common.system.notices import print_notice
 from pinch.worker.client.reader import AgentClient, VersionReader
 from pinch.worker.ipc.launch import AgentHandle
@@ -75,7 +75,7 @@ class FuseServer:
         self.is_unmounted = False
         reader = self.reader = VersionReader(AgentClient(agent_address, self._handle_wait), reference)
         self.recovery = AgentRecovery(reader, settings, standalone_agent)
-        self._overlay = Overlay(reader.manifest, reader.version, output)
+        self._overlay = Overlay(reader.manifest, reader.version, output, threads.pass_lead)
         self._writes = WriteOperations(self._overlay, threads.pass_lead, on_write_failure)
         readahead = Readahead(directory, threads)
         operations = Operations(
@@ -87,11 +87,6 @@ class FuseServer:
         self._operations[Opcode.STATFS] = self._get_statistics
         with self._writes.lock_overlay():
             restore_overlay(self._overlay)
-
-    def lock_output_directory(self) -> None:
-        """Take over the lock of an owner that was killed."""
-        with contextlib.suppress(UsageError):
-            self._overlay.output.acquire(self.reader.version)
 
     def save_changes(self) -> None:
         if self._overlay.has_unsaved_changes:
@@ -112,7 +107,8 @@ class FuseServer:
             self._writes.is_closed = True
             if summary := close_overlay(self._overlay):
                 print_notice(summary)
-        self._overlay.output.release()
+            self._overlay.output.end_writes()
+        self._overlay.output.unlock()
         self._is_closing = not self.retries_failures
 
     def _serve_requests(self) -> None:

@@ -56,6 +56,7 @@ class WriteOperations:
         try:
             yield self.overlay
         except (OSError, FormatError) as error:
+            self.overlay.output.record_write_failure()
             self._on_failure(f"cannot use the output directory {self.overlay.output.path}: {error}")
             error_number = None if self.is_closed else getattr(error, "errno", None)
             raise OperationError(error_number or errno.EIO) from None

@@ -1,0 +1,182 @@
+"""Keeps a failed run's writes apart from the earlier content of its output directory (journal/overlay.md).
+
+A mount's first change makes a snapshot of the directory from hard links, and the overlay copies a linked file
+before it changes it. A run that ends well deletes the snapshot. Any other is rolled back to it, in steps that
+can be repeated after a crash.
+"""
+
+import contextlib
+import errno
+import fcntl
+import os
+import stat
+import time
+
+STATE_DIRECTORY_NAME = ".pinch-overlay"
+# Directories in the state directory.
+SNAPSHOT_NAME = "unfinished"
+RESTORING_NAME = "restoring"  # The snapshot, once the failed run's content has been moved away.
+FAILED_NAME = "failed"  # That content, until it has its final name.
+TEMPORARY_NAME = "temporary"  # A snapshot to which nothing is rolled back.
+FICLONE = 0x40049409
+
+
+def has_unfinished_writes(output_directory: str | bytes | os.PathLike[str]) -> bool:
+    """Whether a run that has failed, was killed or is still running has written to `output_directory`."""
+    state_directory = f"{os.fsdecode(output_directory)}/{STATE_DIRECTORY_NAME}"
+    return any(os.path.exists(f"{state_directory}/{name}") for name in (SNAPSHOT_NAME, RESTORING_NAME))
+
+
+def create_snapshot(output_directory: str) -> None:
+    state_directory = f"{output_directory}/{STATE_DIRECTORY_NAME}"
+    temporary_directory = f"{state_directory}/{TEMPORARY_NAME}"
+    remove_tree(temporary_directory)
+    paths = list_content(output_directory)
+    os.makedirs(temporary_directory, 0o700)
+    if paths:
+        os.mkdir(f"{temporary_directory}/{STATE_DIRECTORY_NAME}", 0o700)
+        for path in paths:
+            link_tree(f"{output_directory}/{path}", f"{temporary_directory}/{path}")
+        sync_content_directories(temporary_directory)
+
+
+def mark_unfinished(output_directory: str) -> None:
+    """Make the snapshot from `create_snapshot` the one that is restored, unless it is deleted first."""
+    state_directory = f"{output_directory}/{STATE_DIRECTORY_NAME}"
+    os.rename(f"{state_directory}/{TEMPORARY_NAME}", f"{state_directory}/{SNAPSHOT_NAME}")
+    sync_content_directories(output_directory)
+
+
+def delete_snapshot(output_directory: str) -> None:
+    """Accept what has been written since the snapshot, if there is one."""
+    state_directory = f"{output_directory}/{STATE_DIRECTORY_NAME}"
+    if os.path.exists(snapshot := f"{state_directory}/{SNAPSHOT_NAME}"):
+        os.rename(snapshot, f"{state_directory}/{TEMPORARY_NAME}")
+        sync_path(state_directory)
+    remove_tree(f"{state_directory}/{TEMPORARY_NAME}")
+
+
+def restore_snapshot(output_directory: str) -> str:
+    """Return the directory that now has the content which the failed run left."""
+    state_directory = f"{output_directory}/{STATE_DIRECTORY_NAME}"
+    snapshot, restoring, failed = (
+        f"{state_directory}/{name}" for name in (SNAPSHOT_NAME, RESTORING_NAME, FAILED_NAME)
+    )
+    if os.path.exists(snapshot):
+        # With an empty snapshot, `failed` is itself an output directory that has unfinished writes.
+        os.makedirs(f"{failed}/{STATE_DIRECTORY_NAME}/{SNAPSHOT_NAME}", 0o700, exist_ok=True)
+        move_content(output_directory, failed)
+        os.rename(snapshot, restoring)
+        sync_path(state_directory)
+    move_content(restoring, output_directory)
+    final_path = f"{failed}-{create_unique_suffix()}"
+    if os.path.exists(failed):
+        os.rename(failed, final_path)
+    else:  # An interrupted call has renamed it.
+        names = [name for name in os.listdir(state_directory) if name.startswith(f"{FAILED_NAME}-")]
+        final_path = f"{state_directory}/{max(names, default=FAILED_NAME)}"
+    remove_tree(restoring)
+    sync_path(state_directory)
+    return final_path
+
+
+def create_unique_suffix() -> str:
+    return f"{time.strftime('%Y%m%d-%H%M%S')}-{os.urandom(3).hex()}"
+
+
+def list_content(directory: str) -> list[str]:
+    """Return the relative paths of the top-level entries, the patches and the record of changes."""
+    paths = [name for name in os.listdir(directory) if name != STATE_DIRECTORY_NAME]
+    with contextlib.suppress(FileNotFoundError), os.scandir(f"{directory}/{STATE_DIRECTORY_NAME}") as entries:
+        paths += [
+            f"{STATE_DIRECTORY_NAME}/{entry.name}"
+            for entry in entries
+            if entry.name.endswith((".patch", ".json"))
+        ]
+    return paths
+
+
+def move_content(source: str, destination: str) -> None:
+    for path in list_content(source):
+        os.rename(f"{source}/{path}", f"{destination}/{path}")
+    sync_content_directories(destination)
+
+
+def link_tree(source: str, destination: str) -> None:
+    status = os.lstat(source)
+    if stat.S_ISDIR(status.st_mode):
+        os.mkdir(destination, 0o700)
+        for name in os.listdir(source):
+            link_tree(f"{source}/{name}", f"{destination}/{name}")
+        copy_attributes(status, destination)
+        sync_path(destination)
+    elif stat.S_ISLNK(status.st_mode):
+        os.symlink(os.readlink(source), destination)
+        copy_attributes(status, destination)
+    else:
+        link_file(source, destination)
+
+
+def link_file(source: str, destination: str) -> None:
+    try:
+        os.link(source, destination)
+    except OSError:  # The file system has no hard links, or the file has another owner.
+        with open(source, "rb") as file:
+            copy_file(file.fileno(), destination, os.fstat(file.fileno()).st_size)
+        sync_path(destination)
+
+
+def copy_file(source_descriptor: int, destination: str, size: int) -> None:
+    """Copy the first `size` bytes and the attributes. Holes stay holes, and blocks are shared if possible."""
+    descriptor = os.open(destination, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
+    try:
+        try:
+            fcntl.ioctl(descriptor, FICLONE, source_descriptor)
+        except OSError:
+            copy_data(source_descriptor, descriptor, size)
+        os.ftruncate(descriptor, size)
+    finally:
+        os.close(descriptor)
+    copy_attributes(os.fstat(source_descriptor), destination)
+
+
+def copy_data(source_descriptor: int, descriptor: int, size: int) -> None:
+    offset = 0
+    while offset < size:
+        try:
+            offset = os.lseek(source_descriptor, offset, os.SEEK_DATA)
+        except OSError as error:
+            if error.errno == errno.ENXIO:  # The rest is a hole.
+                return
+            raise
+        end = min(os.lseek(source_descriptor, offset, os.SEEK_HOLE), size)
+        os.lseek(descriptor, offset, os.SEEK_SET)
+        while offset < end and (count := os.sendfile(descriptor, source_descriptor, offset, end - offset)):
+            offset += count
+
+
+def copy_attributes(status: os.stat_result, path: str) -> None:
+    if not stat.S_ISLNK(status.st_mode):
+        os.chmod(path, stat.S_IMODE(status.st_mode))
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns), follow_symlinks=False)
+
+
+def remove_tree(path: str) -> None:
+    if os.path.exists(path):
+        import shutil  # A run that writes nothing does not pay for it.
+
+        shutil.rmtree(path)
+
+
+def sync_path(path: str | bytes) -> None:
+    """Unlike that of `common.system.files`, it adds no import of pathlib (5 ms) to a launch."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def sync_content_directories(directory: str) -> None:
+    sync_path(f"{directory}/{STATE_DIRECTORY_NAME}")
+    sync_path(directory)
