@@ -321,3 +321,42 @@ def test_cache_hits_cannot_pass_max_fetch(cluster, version, tmp_path):
     options = ["--max-fetch", "4MiB", "--stall-timeout", "0.2"]
     outcome = Analysis(cluster, version.label, code, tmp_path, options).finish(69)
     assert int(outcome.stdout) == outcome.report["distinct_bytes_read"] == 4 * MIB
+
+
+@pytest.mark.parametrize("separator", [[], ["--"]])
+def test_options_after_the_command_are_its_own(cluster, version, tmp_path, separator):
+    arguments = ["--report", "own.txt", "--no-mount", "--help", "--", "--output-directory=x", "${data}"]
+    options = ["--no-prefetch", version.label, "--report", "run.json", "--max-fetch=1%"]
+    result = cluster.run_pinch("run", *options, *separator, "printf", "%s ", *arguments, cwd=tmp_path)
+    assert (result.stdout.split(), os.listdir(tmp_path)) == (arguments, ["run.json"])
+    result = cluster.run_pinch("plan", version.label, *separator, "program", "--help", check=False)
+    assert "no trace" in result.stderr
+
+
+def test_program_text_keeps_its_own_data_variable(cluster, version):
+    program = 'data = open("{data}/many/0").read(); print(f"rate {data}")'
+    assert cluster.run_pinch("run", version.label, sys.executable, "-c", program).stdout == "rate 0\n"
+    result = cluster.run_pinch(
+        "run", version.label, "--placeholder", "@", "sh", "-c", "echo {data}; cat @/many/0"
+    )
+    assert result.stdout == "{data}\n0"
+
+
+@pytest.mark.parametrize(
+    "options, exit_status, message",
+    [
+        (["--report", "/dev/full"], 74, "No space left"),
+        (["--cache-budget", "99999999PiB"], 2, "invalid size"),
+        (["--max-fetch", "99999999PiB"], 2, "invalid size"),
+        (["--max-fetch", "9" * 400 + "%"], 0, "fetched"),
+    ],
+)
+def test_extreme_options_give_no_traceback(cluster, version, options, exit_status, message):
+    result = cluster.run_pinch(
+        "run", version.label, *options, "cat", "{data}/deep/é/small.bin", check=False, errors="replace"
+    )
+    assert (result.returncode, message in result.stderr, "Traceback" in result.stderr) == (
+        exit_status,
+        True,
+        False,
+    )

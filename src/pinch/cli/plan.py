@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 
 import click
 
+from pinch.cli._analysis import AnalysisCommand, analysis_argument
 from pinch.cli._output import print_json
 from pinch.common.errors import FormatError, UsageError
 from pinch.model.digest import BLOCK_BYTES
@@ -25,9 +26,9 @@ MIN_BYTES_PER_SECOND = 1_000_000
 RECENT_RUN_COUNT = 20
 
 
-@click.command()
+@click.command(cls=AnalysisCommand)
 @click.argument("reference", metavar="NAME[@VERSION]")
-@click.argument("analysis", metavar="-- COMMAND...", nargs=-1, required=True, type=click.UNPROCESSED)
+@analysis_argument
 @click.option("--cache-budget", metavar="SIZE", help="As for `pinch run`.")
 @click.option("--max-fetch", metavar="SIZE|PERCENT", help="As for `pinch run`.")
 @click.option(

@@ -8,20 +8,23 @@ from typing import BinaryIO
 import click
 import msgspec
 
+from pinch.cli._analysis import AnalysisCommand, analysis_argument
 from pinch.common.errors import PinchError, UsageError
+from pinch.common.system.notices import print_notice
 from pinch.model.names import parse_reference, parse_size
 from pinch.policy.scheduler.limit import resolve_max_fetch
 from pinch.worker.agent.identity import create_trace_query
 from pinch.worker.ipc.messages import Failure, Report
 from pinch.worker.ipc.settings import DEFAULT_STALL_TIMEOUT_SECONDS, AgentSettings
 from pinch.worker.reports.history import record_run
-from pinch.worker.run.run import DATA_PLACEHOLDER, launch_run
+from pinch.worker.run.placeholder import DATA_PLACEHOLDER, has_placeholder, split_command
+from pinch.worker.run.run import launch_run
 from pinch.worker.run.spare_agent import load_config_once
 
 
-@click.command()
+@click.command(cls=AnalysisCommand)
 @click.argument("reference", metavar="NAME[@VERSION]")
-@click.argument("analysis", metavar="-- COMMAND...", nargs=-1, required=True, type=click.UNPROCESSED)
+@analysis_argument
 @click.option(
     "--cache-budget",
     metavar="SIZE",
@@ -53,6 +56,12 @@ from pinch.worker.run.spare_agent import load_config_once
     metavar="DIRECTORY",
     help="Keep what is written under {data} here. [default: a new ./pinch-output-*, if anything is written]",
 )
+@click.option(
+    "--placeholder",
+    metavar="TEXT",
+    help="Replace every TEXT in COMMAND by the mounted version, and leave {data} as it is. "
+    "An empty TEXT replaces nothing.",
+)
 @click.option("--report", "report_file", type=click.File("wb", lazy=False), help="Write a JSON report here.")
 def command(
     reference: str,
@@ -64,12 +73,14 @@ def command(
     no_mount: bool,
     mount_path: str | None,
     output_directory: str | None,
+    placeholder: str | None,
     report_file: BinaryIO | None,
 ) -> None:
     """Run COMMAND against one version of a dataset.
 
-    {data} in an argument, and $PINCH_DATA, are the mounted version. The exit status is COMMAND's own, 69 if
-    data was unavailable, or 75 if the run was refused.
+    Options after the start of COMMAND are its own. {data} as a path in an argument, and $PINCH_DATA, are the
+    mounted version. The exit status is COMMAND's own, 69 if data was unavailable, or 75 if the run was
+    refused.
     """
     started_at = time.time()
     try:
@@ -77,8 +88,9 @@ def command(
         resolve_max_fetch(max_fetch, 0, 0)
         if math.isnan(stall_timeout):
             raise UsageError("--stall-timeout must be a positive number of seconds, not nan")
-        if no_mount and any(DATA_PLACEHOLDER in word for word in analysis):
-            raise UsageError(f"{DATA_PLACEHOLDER} needs the mount: remove --no-mount")
+        words = split_command(list(analysis), placeholder)
+        if no_mount and has_placeholder(words):
+            raise UsageError(f"{placeholder or DATA_PLACEHOLDER} needs the mount: remove --no-mount")
         if no_mount and (mount_path or output_directory):
             raise UsageError("--mount-path and --output-directory need the mount: remove --no-mount")
         budget_bytes = None if cache_budget is None else parse_size(cache_budget)
@@ -86,17 +98,24 @@ def command(
         settings = AgentSettings(
             load_config_once(), query, budget_bytes, max_fetch, stall_timeout, not no_prefetch
         )
-        report = launch_run(settings, reference, list(analysis), not no_mount, mount_path, output_directory)
+        report = launch_run(settings, reference, words, not no_mount, mount_path, output_directory)
     except PinchError as error:
         report = Report(exit_status=error.exit_status, failure=Failure.from_error(error).text)
         write_report(record_run(report, analysis, started_at), report_file)
         raise
     click.echo(report.format_summary(), err=True)
-    write_report(record_run(report, analysis, started_at), report_file)
-    os._exit(report.exit_status)  # Finalizing the interpreter would add to every run's time.
+    is_written = write_report(record_run(report, analysis, started_at), report_file)
+    # Finalizing the interpreter would add to every run's time.
+    os._exit(report.exit_status or (0 if is_written else os.EX_IOERR))
 
 
-def write_report(report: Report, file: BinaryIO | None) -> None:
+def write_report(report: Report, file: BinaryIO | None) -> bool:
+    """Return False after an error, which is printed."""
     if file is not None:
-        file.write(msgspec.json.format(msgspec.json.encode(report)) + b"\n")
-        file.flush()
+        try:
+            with open(file.fileno(), "wb", closefd=False) as output:  # `file` would flush again at exit.
+                output.write(msgspec.json.format(msgspec.json.encode(report)) + b"\n")
+        except OSError as error:
+            print_notice(f"cannot write the report {file.name}: {error.strerror}")
+            return False
+    return True

@@ -51,7 +51,10 @@ def parse_size(text: str) -> int:
         raise UsageError(f"invalid size {text!r}: expected a number and a unit, such as 128MiB or 1.5GB")
     number, prefix, suffix = match.groups("")
     base = 1000 if suffix.lower() == "b" else 1024
-    return int(Decimal(number) * base ** " kmgtp".index(prefix.lower() or " "))
+    size: int = int(Decimal(number) * base ** " kmgtp".index(prefix.lower() or " "))
+    if size >= 1 << 63:
+        raise UsageError(f"invalid size {text!r}: expected less than 8192PiB")
+    return size
 
 
 def format_size(size: float) -> str:

@@ -9,6 +9,7 @@ from pinch.model.digest import BLOCK_BYTES
 from pinch.model.names import format_size, parse_size
 from pinch.model.protocol import TraceQuery, TraceSummary
 
+MAX_PERCENTAGE = 10_000  # A larger one allows no more, and could overflow a counter.
 MASK_SHIFT = 10
 BIT_INDEX_MASK = (1 << MASK_SHIFT) - 1
 
@@ -47,7 +48,7 @@ def resolve_max_fetch(text: str | None, version_bytes: int, budget_bytes: int) -
         return parse_size(text)
     if not re.fullmatch(r"\s*(\d+\.?\d*|\.\d+)\s*%\s*", text, re.ASCII):
         raise UsageError(f"invalid percentage {text!r}: expected a number and %, such as 50%")
-    return int(version_bytes * float(text.rstrip()[:-1]) / 100)
+    return int(version_bytes * min(float(text.rstrip()[:-1]), MAX_PERCENTAGE) / 100)
 
 
 def check_earlier_runs(
