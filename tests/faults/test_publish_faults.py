@@ -74,7 +74,7 @@ def test_killed_publisher_resumes_without_a_duplicate(cluster, tmp_path, step):
     assert status == (200 if step == "committed" else 404)
 
     other_version = cluster.publish_files({"other": b""}, name)
-    retry = publish_directory(cluster.config, source, name)
+    retry = publish_directory(cluster.config, source, name, allows_removal=step != "committed")
     assert retry.uploaded_bytes < sum(map(len, FILES.values()))
     assert {retry.version, other_version} == set(cluster.list_versions(name))
     assert len(cluster.list_versions(name)) == 2

@@ -47,7 +47,7 @@ def bootstrap_replicas(deployment):
 
 def publish_files(deployment, name, files):
     source = write_tree(deployment.directory / create_dataset_name(), files)
-    return publish_directory(deployment.config, source, name).version.label
+    return publish_directory(deployment.config, source, name, allows_removal=True).version.label
 
 
 def read_files(deployment, label):

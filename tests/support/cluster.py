@@ -97,7 +97,8 @@ class Cluster:
         return run_pinch(*arguments, **{"environment": self.environment, **options})
 
     def publish_directory(self, source_directory, name=None, **options):
-        """Return the Version. The name defaults to a new one."""
+        """Return the Version. The name defaults to a new one. The tree need not resemble the previous one."""
+        options = {"allows_removal": True, **options}
         return publish_directory(
             self.config, source_directory, name or create_dataset_name(), **options
         ).version

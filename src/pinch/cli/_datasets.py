@@ -24,7 +24,8 @@ exclude_option = click.option(
     "--exclude",
     metavar="GLOB",
     multiple=True,
-    help="Skip files and directories with this name or, if GLOB has a slash, this path in the version.",
+    help="Skip files and directories with this name or, if GLOB has a slash, this path in the version or on "
+    "this machine. A path without wildcards must exist.",
 )
 processes_option = click.option(
     "--processes",
@@ -46,6 +47,11 @@ def refuse_empty_path(context: click.Context, parameter: click.Parameter, path: 
     if path == "":
         raise click.BadParameter("the path is empty")
     return path
+
+
+def print_unused_patterns(patterns: list[str]) -> None:
+    for pattern in patterns:
+        click.echo(f"pinch: --exclude {pattern!r} matches nothing", err=True)
 
 
 def call_with_version(

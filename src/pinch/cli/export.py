@@ -10,6 +10,7 @@ from pinch.cli._datasets import (
     call_with_version,
     exclude_option,
     json_option,
+    print_unused_patterns,
     processes_option,
     refuse_empty_path,
     show_progress,
@@ -21,7 +22,6 @@ from pinch.tools.datasets.directory import create_selection
 from pinch.tools.datasets.export import export_selection
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.process_pool import ProcessPool
-from pinch.tools.publisher.source import create_exclusion_filter
 
 
 @click.command()
@@ -49,12 +49,11 @@ def command(
     started_at = time.monotonic()
 
     async def export_version(pool: ProcessPool, tree: VersionTree) -> None:
-        selection = await create_selection(
-            tree, path, create_exclusion_filter(exclude), os.fsencode(directory)
-        )
+        selection = await create_selection(tree, path, exclude, os.fsencode(directory))
         with show_progress() as report_progress:
             result = await export_selection(pool, selection, overwrite, report_progress)
         version = tree.version
+        print_unused_patterns(selection.exclusions.check_unused_patterns(version.label))
         click.echo(
             f"pinch: exported {version.label}: {result.file_count} files, {format_size(result.size)}; "
             f"downloaded {format_size(result.downloaded_bytes)} in {time.monotonic() - started_at:.1f} s",

@@ -2,7 +2,6 @@
 
 import os
 import sys
-from collections.abc import Callable
 from functools import partial
 from typing import get_args
 
@@ -12,21 +11,24 @@ from pinch.cli._datasets import (
     call_with_version,
     exclude_option,
     json_option,
+    print_unused_patterns,
     processes_option,
     show_progress,
     timeout_option,
 )
 from pinch.cli._output import RecordPrinter, quote_path, summarize_paths
 from pinch.model.names import format_size, parse_location
-from pinch.tools.datasets.directory import FileState, compare_directory, create_selection
+from pinch.tools.datasets.directory import FileState, check_exclusions, compare_directory, create_selection
 from pinch.tools.datasets.replicas import Problem, ProblemKind, verify_replicas
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.process_pool import ProcessPool
-from pinch.tools.publisher.source import create_exclusion_filter, is_git_repository
+from pinch.tools.publisher.bookkeeping import OVERLAY_NAME
+from pinch.tools.publisher.exclusions import Exclusions
+from pinch.tools.publisher.source import is_git_repository
 
 
 async def print_bad_replicas(
-    root: bytes, is_excluded: Callable[[bytes], bool], as_json: bool, pool: ProcessPool, tree: VersionTree
+    root: bytes, patterns: tuple[str, ...], as_json: bool, pool: ProcessPool, tree: VersionTree
 ) -> int:
     """Return the exit status."""
     counts = dict.fromkeys(get_args(ProblemKind), 0)
@@ -47,8 +49,13 @@ async def print_bad_replicas(
             },
         )
 
+    exclusions = Exclusions(patterns, base=root)
+    await check_exclusions(tree, exclusions)
     with show_progress() as report_progress:
-        report = await verify_replicas(pool.metadata, tree, root, is_excluded, print_problem, report_progress)
+        report = await verify_replicas(
+            pool.metadata, tree, root, exclusions.is_excluded, print_problem, report_progress
+        )
+    print_unused_patterns(exclusions.check_unused_patterns(tree.version.label))
     label = tree.version.label
     message = f"{label}: checked {report.replica_count} replicas, {format_size(report.replica_bytes)}: "
     message += f"{counts['damaged']} damaged, {counts['missing']} missing"
@@ -65,7 +72,7 @@ async def print_bad_replicas(
 async def print_differences(
     directory: str,
     root: bytes,
-    is_excluded: Callable[[bytes], bool],
+    patterns: tuple[str, ...],
     as_json: bool,
     pool: ProcessPool,
     tree: VersionTree,
@@ -76,7 +83,7 @@ async def print_differences(
     skipped_repositories: list[bytes] = []
 
     def print_difference(path: bytes, state: FileState) -> None:
-        if state == FileState.EXTRA and is_git_repository(path):
+        if state == FileState.EXTRA and (is_git_repository(path) or os.path.basename(path) == OVERLAY_NAME):
             skipped_repositories.append(path)
             return
         kind = state.name.lower()
@@ -85,9 +92,10 @@ async def print_differences(
             f"{kind:<8}  {quote_path(path)}", {"difference": kind, "path": os.fsdecode(path)}
         )
 
-    selection = await create_selection(tree, root, is_excluded, os.fsencode(directory))
+    selection = await create_selection(tree, root, patterns, os.fsencode(directory), follows_symlinks=True)
     with show_progress() as report_progress:
         await compare_directory(pool, selection, print_difference, report_progress)
+    print_unused_patterns(selection.exclusions.check_unused_patterns(directory))
     is_equal = sum(counts.values()) == counts["metadata"]
     if skipped_repositories:
         click.echo(f"pinch: the version has no copy of {summarize_paths(skipped_repositories)}", err=True)
@@ -126,5 +134,5 @@ def command(
     """
     reference, path = parse_location(location)
     function = print_bad_replicas if directory is None else partial(print_differences, directory)
-    verify = partial(function, path, create_exclusion_filter(exclude), as_json)
+    verify = partial(function, path, exclude, as_json)
     sys.exit(call_with_version(verify, reference, timeout, processes))

@@ -115,6 +115,7 @@ class CommitRequest(msgspec.Struct, frozen=True):
     epoch: Count  # Every chunk was confirmed on both of its owners in this epoch's placement.
     collection_epoch: Count
     first_number: Count
+    latest_number: Count | None = None  # The version that the publisher compared with; 0 if there was none.
 
 
 class CommitResult(msgspec.Struct, frozen=True):

@@ -125,7 +125,9 @@ def test_writes_are_refused(filesystem, name):
 def test_pickled_file_system_keeps_the_version_in_another_run(filesystem, name, tmp_path, monkeypatch):
     mapper = filesystem.get_mapper(name)
     assert mapper["power1/0.0"] == b"plain"
-    publish_directory(load_client_config(), write_tree(tmp_path, {"power1/0.0": b"changed"}), name)
+    publish_directory(
+        load_client_config(), write_tree(tmp_path, {"power1/0.0": b"changed"}), name, allows_removal=True
+    )
     for variable in ("PINCH_AGENT", "PINCH_VERSION"):
         monkeypatch.delenv(variable)
     code = "import pickle, sys; print(pickle.load(sys.stdin.buffer)['power1/0.0'])"

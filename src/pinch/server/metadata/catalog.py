@@ -194,6 +194,8 @@ class Catalog:
             for number, existing in reversed(dataset.versions.items()):
                 if number >= first_number and existing.version.root == request.root:
                     return CommitResult(existing.version, is_new=False)
+            if request.latest_number not in (None, max(dataset.versions, default=0)):
+                raise ConflictError(f"the latest version of {name!r} is no longer {request.latest_number}")
             if not request.collection_epoch == dataset.record.collection_epoch < request.epoch:
                 raise ConflictError(f"garbage collection of {name!r} began after this publish registered")
             placement_revision, placement = await self._load_placement()

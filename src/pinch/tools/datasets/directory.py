@@ -3,7 +3,7 @@
 import contextlib
 import os
 import stat
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterator
 from enum import IntEnum
 from functools import partial
 from typing import NamedTuple
@@ -11,10 +11,11 @@ from typing import NamedTuple
 from pinch.common.errors import PinchError
 from pinch.common.transport.client import MetadataClient
 from pinch.model.digest import CHUNK_BYTES, create_chunk_reference
-from pinch.model.manifest import join_path
-from pinch.tools.datasets.tree import VersionPiece, VersionTree
+from pinch.model.manifest import join_path, parse_entry_key
+from pinch.tools.datasets.tree import VersionPiece, VersionTree, create_entry_ranges
 from pinch.tools.process_pool import ProcessPool
 from pinch.tools.publisher.batches import create_batches
+from pinch.tools.publisher.exclusions import Exclusions
 from pinch.tools.publisher.publish import ProgressCallback
 
 
@@ -45,22 +46,40 @@ class Selection(NamedTuple):
 
     tree: VersionTree
     root: bytes
-    is_excluded: Callable[[bytes], bool]
+    exclusions: Exclusions
     directory: LocalDirectory
     size: int  # 0 if it is unknown.
 
     def iterate_pieces(self) -> AsyncIterator[VersionPiece]:
-        return self.tree.iterate_pieces(self.root, self.is_excluded)
+        return self.tree.iterate_pieces(self.root, self.exclusions.is_excluded)
 
 
 async def create_selection(
-    tree: VersionTree, root: bytes, is_excluded: Callable[[bytes], bool], directory: bytes
+    tree: VersionTree,
+    root: bytes,
+    exclude_patterns: Collection[str],
+    directory: bytes,
+    follows_symlinks: bool = False,
 ) -> Selection:
     """If `root` is a file, it corresponds to the file of that name in `directory`."""
     entry = await tree.get_entry(root)
     base = root if stat.S_ISDIR(entry.mode) else root.rpartition(b"/")[0]
     local_directory = LocalDirectory(os.path.realpath(directory), base)
-    return Selection(tree, root, is_excluded, local_directory, entry.size if root else tree.version.size)
+    exclusions = Exclusions(exclude_patterns, local_directory.path, base, follows_symlinks)
+    await check_exclusions(tree, exclusions)
+    return Selection(tree, root, exclusions, local_directory, entry.size if root else tree.version.size)
+
+
+async def check_exclusions(tree: VersionTree, exclusions: Exclusions) -> None:
+    """Raise UsageError if a path of --exclude is neither in the version nor in the local directory."""
+    if exclusions.has_unused_path:
+        async for key, _ in tree.iterate_items(create_entry_ranges(b"")):
+            path = parse_entry_key(key)
+            if path and exclusions.is_excluded(path) and not exclusions.has_unused_path:
+                return
+        exclusions.match_local_paths()
+    if exclusions.has_unused_path:
+        exclusions.check_unused_patterns(tree.version.label)
 
 
 @contextlib.contextmanager
@@ -119,7 +138,7 @@ async def compare_directory(
     def begin_listing(directory: bytes | None) -> None:
         nonlocal listed_directory
         for path in sorted(extra_paths):
-            if not selection.is_excluded(path):
+            if not selection.exclusions.is_excluded(path):
                 record_difference(path, FileState.EXTRA)
         extra_paths.clear()
         listed_directory = directory

@@ -27,7 +27,7 @@ class Registration(NamedTuple):
     """A registered run, which keeps its version from being deleted."""
 
     admission: Admission
-    run_id: str
+    run_id: str  # Empty for a publish, whose own registration keeps the chunks.
     timeout_seconds: float
 
     @property
@@ -87,7 +87,7 @@ class ChunkFetcher:
 
     async def get_http_client(self) -> HttpClient:
         """Return a client that has a current capability."""
-        if time.monotonic() - self._renewed_at > RENEWAL_INTERVAL_SECONDS:
+        if self.registration.run_id and time.monotonic() - self._renewed_at > RENEWAL_INTERVAL_SECONDS:
             self._renewed_at = time.monotonic()
             with contextlib.suppress(UnavailableError):
                 body = await self._metadata.send_request("POST", f"{self.registration.path}/renew")

@@ -28,6 +28,7 @@ from pinch.model.manifest import (
     parse_entry_key,
     validate_entry,
 )
+from pinch.model.protocol import Version
 from pinch.tools.datasets.fetcher import ChunkFetcher
 from pinch.tools.iteration import chain_items, map_in_order
 
@@ -99,9 +100,16 @@ class VersionPiece(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class VersionTree:
-    def __init__(self, fetcher: ChunkFetcher) -> None:
+    def __init__(
+        self,
+        fetcher: ChunkFetcher,
+        version: Version | None = None,
+        find_page: Callable[[bytes], bytes | None] = lambda digest: None,
+    ) -> None:
+        """`version` is any of the fetcher's dataset. Pages that `find_page` returns are not fetched."""
         self.fetcher = fetcher
-        self.version = fetcher.version
+        self.version = version or fetcher.version
+        self._find_page = find_page
         self.root = Subtree(b"", b"\xff", self.version.root)
         self.loaded_pages: set[ChunkReference] = set()
         self._pages: OrderedDict[PageReference, Page] = OrderedDict()
@@ -110,7 +118,8 @@ class VersionTree:
         reference = subtree.page
         page = self._pages.pop(reference, None)
         if page is None:
-            page = decode_page(bytes(await self.fetcher.fetch_chunk(reference.chunk, None)))
+            data = self._find_page(reference.chunk.digest)
+            page = decode_page(data or bytes(await self.fetcher.fetch_chunk(reference.chunk, None)))
             self.loaded_pages.add(reference.chunk)
         if page.keys[0] < subtree.start_key or page.keys[-1] >= subtree.stop_key:
             raise FormatError(f"manifest page {reference.chunk.digest.hex()} does not match its parent")

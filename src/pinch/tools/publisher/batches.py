@@ -10,7 +10,13 @@ from pinch.common.transport.client import MetadataClient
 from pinch.model.digest import CHUNK_BYTES, count_chunks, create_chunk_reference
 from pinch.model.manifest import MAX_INLINE_BYTES
 from pinch.model.messages import Chunk, PublishRegistration
-from pinch.tools.publisher.source import SourceFile, create_source_error, read_chunk, refuse_credentials
+from pinch.tools.publisher.source import (
+    SourceFile,
+    create_source_error,
+    read_chunk,
+    refuse_credentials,
+    refuse_placeholder,
+)
 from pinch.tools.publisher.uploader import Uploader
 
 BATCH_BYTES = 8 * CHUNK_BYTES
@@ -76,6 +82,7 @@ async def _upload_batch(uploader: Uploader, root: bytes, batch: list[Piece]) -> 
         data, is_tracked = read_chunk(root, piece.file, piece.chunk_index) if piece.size else (b"", True)
         if not is_tracked:
             untracked_indexes.append(index)
+        refuse_placeholder(root, piece.file, data)
         if piece.file.size <= MAX_INLINE_BYTES:
             refuse_credentials(root, piece.file, data)
             contents.append(data)

@@ -3,7 +3,9 @@
 1. Register, which fences off garbage collection.
 2. Store every chunk, manifest pages included, on both of its owners.
 3. Confirm that both owners still hold every chunk, in one epoch.
-4. Commit. The replica first copies the manifest to a majority, then compares the epoch and the registration.
+4. Compare the manifest with the latest version's.
+5. Commit. The replica first copies the manifest to a majority, then compares the epoch, the registration and
+   the latest version's number.
 """
 
 import os
@@ -14,16 +16,21 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
+
 from pinch.common.config import ClientConfig
+from pinch.common.errors import ChunkUnavailableError, NotFoundError
 from pinch.common.transport.client import decode_message
 from pinch.common.transport.status import ConflictError, StaleEpochError
 from pinch.common.transport.tasks import capture_error, run_for_each
 from pinch.model.digest import ChunkReference
 from pinch.model.manifest import PageReference
 from pinch.model.messages import Chunk, CommitRequest, CommitResult, PublishRegistration
-from pinch.model.protocol import Version
+from pinch.model.protocol import Admission, Version
 from pinch.server.storage.client import split_into_batches
 from pinch.tools.cluster.administration import call_cluster, parse_dataset_name
+from pinch.tools.datasets.fetcher import ChunkFetcher, Registration
+from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.iteration import chain_items
 from pinch.tools.process_pool import ProcessPool, get_default_process_count
 from pinch.tools.publisher.batches import (
@@ -35,15 +42,16 @@ from pinch.tools.publisher.batches import (
     create_batches,
     iterate_pieces,
 )
+from pinch.tools.publisher.changes import ChangeSummary, check_file_count, summarize_changes
 from pinch.tools.publisher.manifest_writer import ManifestWriter
 from pinch.tools.publisher.source import (
-    create_exclusion_filter,
+    PlaceholderError,
     create_source_error,
-    is_git_repository,
-    scan_tree,
+    list_placeholders,
     verify_tree,
     wait_for_timestamp_tick,
 )
+from pinch.tools.publisher.source_filter import SourceFilter
 from pinch.tools.publisher.spool import FileTable, PieceTable, open_spool
 from pinch.tools.publisher.uploader import Confirmation, Uploader
 
@@ -58,7 +66,9 @@ class PublishResult(NamedTuple):
     version: Version
     is_new: bool  # False if the tree equals the latest version, or the result of an interrupted attempt.
     uploaded_bytes: int
-    skipped_repositories: list[bytes]  # Relative paths, sorted.
+    previous_version: Version | None
+    changes: ChangeSummary | None  # None if the previous version's manifest is unavailable.
+    source_filter: SourceFilter
 
 
 def publish_directory(
@@ -68,9 +78,11 @@ def publish_directory(
     *,
     exclude_patterns: Collection[str] = (),
     includes_git: bool = False,
+    allows_removal: bool = False,
     process_count: int | None = None,
     timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     report_progress: ProgressCallback = lambda step, done_bytes, total_bytes: None,
+    report_unused_patterns: Callable[[list[str]], None] = lambda patterns: None,
     acknowledge: Callable[[PublishResult], None] = lambda result: None,
 ) -> PublishResult:
     """Publish the tree and return once the version is saved.
@@ -80,33 +92,30 @@ def publish_directory(
     """
     parse_dataset_name(dataset_name)
     root = os.fsencode(source_directory.absolute())
-    matches_pattern = create_exclusion_filter(exclude_patterns)
-    skipped_repositories = set()
-
-    def is_excluded(path: bytes) -> bool:
-        if matches_pattern(path):
-            return True
-        if is_skipped := not includes_git and is_git_repository(path):
-            skipped_repositories.add(path)
-        return is_skipped
-
+    source_filter = SourceFilter(root, exclude_patterns, includes_git)
     with open_spool() as database:
         report_progress("scanning", 0, 0)
-        files = FileTable(database, scan_tree(root, is_excluded))
+        files = FileTable(database, source_filter.scan_source())
+        report_unused_patterns(source_filter.exclusions.check_unused_patterns(os.fsdecode(root)))
         wait_for_timestamp_tick(files.latest_ctime_ns)
-        return call_cluster(
-            lambda metadata: _Publish(
-                ProcessPool(config, metadata, process_count or get_default_process_count()),
-                root,
-                files,
-                PieceTable(database),
-                ManifestWriter(database),
-                dataset_name,
-                timeout_seconds,
-                report_progress,
-            ).run(is_excluded, sorted(skipped_repositories), acknowledge),
-            config,
-        )
+        try:
+            return call_cluster(
+                lambda metadata: _Publish(
+                    ProcessPool(config, metadata, process_count or get_default_process_count()),
+                    root,
+                    files,
+                    PieceTable(database),
+                    ManifestWriter(database),
+                    dataset_name,
+                    allows_removal,
+                    timeout_seconds,
+                    report_progress,
+                ).run(source_filter, acknowledge),
+                config,
+            )
+        except PlaceholderError as error:
+            messages = list_placeholders(root, files.iterate_in_scan_order())
+            raise PlaceholderError("\n".join(messages) or str(error)) from None
 
 
 class _Publish:
@@ -118,6 +127,7 @@ class _Publish:
         untracked_pieces: PieceTable,
         manifest: ManifestWriter,
         dataset_name: str,
+        allows_removal: bool,
         timeout_seconds: float,
         report_progress: ProgressCallback,
     ) -> None:
@@ -128,6 +138,7 @@ class _Publish:
         self._untracked_pieces = untracked_pieces
         self._manifest = manifest
         self._dataset_path = f"/v1/datasets/{dataset_name}"
+        self._allows_removal = allows_removal
         self._timeout_seconds = timeout_seconds
         self._report_progress = report_progress
         # The same command has the same ID, so a rerun finds the registration of a killed attempt.
@@ -135,15 +146,24 @@ class _Publish:
         self._registration_path = f"{self._dataset_path}/publishes/{publish_id.hex}"
         self._uploaded_bytes = 0
         self._may_be_committed = False
+        self._previous_version: Version | None = None
+        self._changes: ChangeSummary | None = None
 
     async def run(
         self,
-        is_excluded: Callable[[bytes], bool],
-        skipped_repositories: list[bytes],
+        source_filter: SourceFilter,
         acknowledge: Callable[[PublishResult], None],
     ) -> PublishResult:
         await self._register_publish()
         try:
+            versions = await self._fetch_versions()
+            # A later version may be the result of an interrupted attempt.
+            if (
+                versions
+                and versions[-1].number < self._registration.first_number
+                and not self._allows_removal
+            ):
+                check_file_count(versions[-1], self._files.file_count)
             pieces = iterate_pieces(self._files.iterate_in_manifest_order())
             await self._upload_pieces(pieces, self._files.size, self._manifest.add_piece)
             self._report_progress("saving the manifest", 0, 0)
@@ -151,13 +171,20 @@ class _Publish:
             pages = self._manifest.pages.iterate_items()
             await self._upload_pages(ChunkReference(digest, len(data)) for digest, data in pages)
             await self._verify_untracked_pieces()
-            verify_tree(self._root, self._files.iterate_in_scan_order(), scan_tree(self._root, is_excluded))
+            verify_tree(self._root, self._files.iterate_in_scan_order(), source_filter.scan_source())
             result = await self._commit_version(root)
         except BaseException:
             if not self._may_be_committed:
                 await self._end_publish()
             raise
-        published = PublishResult(result.version, result.is_new, self._uploaded_bytes, skipped_repositories)
+        published = PublishResult(
+            result.version,
+            result.is_new,
+            self._uploaded_bytes,
+            self._previous_version,
+            self._changes,
+            source_filter,
+        )
         acknowledge(published)
         await self._end_publish()
         return published
@@ -172,6 +199,45 @@ class _Publish:
 
     async def _end_publish(self) -> None:
         await capture_error(self._metadata.send_request("DELETE", self._registration_path, retry_seconds=10))
+
+    async def _fetch_versions(self) -> list[Version]:
+        try:
+            body = await self._metadata.send_request(
+                "GET", f"{self._dataset_path}/versions", retry_seconds=self._timeout_seconds
+            )
+        except NotFoundError:
+            return []
+        return sorted(decode_message(body, list[Version]), key=lambda version: version.number)
+
+    async def _compare_with_latest(self, root: PageReference) -> Version | None:
+        """Set _previous_version and _changes. Return the version that this tree already is, if any."""
+        versions = await self._fetch_versions()
+        self._previous_version = latest = versions[-1] if versions else None
+        if latest is None:
+            self._changes = ChangeSummary(self._files.file_count, self._files.size)
+            return None
+        self._changes = ChangeSummary()
+        for version in reversed(versions):
+            if version.number >= self._registration.first_number and version.root == root:
+                self._previous_version = version
+                return version
+        admission = Admission(
+            latest, self._registration.capability, self._uploader.placement.cluster_map, b"", []
+        )
+        fetcher = ChunkFetcher(self._metadata, Registration(admission, "", self._timeout_seconds))
+        old_tree, new_tree = (
+            VersionTree(fetcher, version, self._manifest.pages.find_value)
+            for version in (latest, msgspec.structs.replace(latest, root=root))
+        )
+        try:
+            self._changes = await summarize_changes(old_tree, new_tree, self._allows_removal)
+        except ChunkUnavailableError as error:
+            if not self._allows_removal:
+                raise ChunkUnavailableError(
+                    f"{error}; pass --allow-removal to publish without comparing with {latest.label}"
+                ) from None
+            self._changes = None
+        return latest if self._changes == ChangeSummary() else None
 
     async def _upload_pieces(
         self, pieces: AsyncIterable[Piece], total_bytes: int, record_content: Callable[[Piece, bytes], None]
@@ -245,9 +311,19 @@ class _Publish:
             if missing:
                 await self._upload_missing_chunks(missing)
                 continue
+            self._report_progress("comparing with the latest version", 0, 0)
+            if equal_version := await self._compare_with_latest(root):
+                return CommitResult(equal_version, is_new=False)
+            latest_number = self._previous_version.number if self._previous_version else 0
             self._report_progress("committing", 0, 0)
             request = CommitRequest(
-                root, size, file_count, epoch, self._registration.collection_epoch, first_number
+                root,
+                size,
+                file_count,
+                epoch,
+                self._registration.collection_epoch,
+                first_number,
+                latest_number,
             )
             self._may_be_committed = True
             try:
@@ -261,4 +337,5 @@ class _Publish:
             except StaleEpochError:
                 await self._uploader.refresh_placement()
             except ConflictError:
+                self._may_be_committed = False
                 await self._register_publish()

@@ -3,13 +3,12 @@
 import contextlib
 import errno
 import fcntl
-import fnmatch
 import os
 import re
 import signal
 import stat
 import time
-from collections.abc import Callable, Collection, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import zip_longest
 
 import msgspec
@@ -18,7 +17,9 @@ from pinch.common.errors import UsageError
 from pinch.common.system.linux import F_GET_SEALS
 from pinch.model.digest import CHUNK_BYTES
 from pinch.model.manifest import MAX_FILE_BYTES, MAX_PATH_BYTES
+from pinch.tools.publisher.placeholders import MAX_PLACEHOLDER_BYTES, describe_placeholder
 
+MAX_LISTED_PLACEHOLDER_COUNT = 20
 TIMESTAMP_TICK_SECONDS = 0.02
 # The start of every token, which is {"alg":"EdDSA"} and {"r":" in Base64, and a part of credentials.json.
 CREDENTIALS_PATTERN = re.compile(rb'eyJhbGciOiJFZERTQSJ9\.eyJyIjoi|"authority":\{"certificate_pem":')
@@ -27,6 +28,10 @@ CREDENTIALS_PATTERN = re.compile(rb'eyJhbGciOiJFZERTQSJ9\.eyJyIjoi|"authority":\
 class SourceError(UsageError):
     def __init__(self, message: str) -> None:
         super().__init__(message.encode(errors="backslashreplace").decode())
+
+
+class PlaceholderError(SourceError):
+    """A file stands for content that is stored elsewhere."""
 
 
 class SourceFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -48,33 +53,24 @@ def create_source_error(root: bytes, path: bytes, problem: str) -> SourceError:
     return SourceError(f"cannot publish {os.fsdecode(os.path.join(root, path) if path else root)}: {problem}")
 
 
-def create_exclusion_filter(patterns: Collection[str]) -> Callable[[bytes], bool]:
-    """Return whether a relative path is excluded. A glob without an inner slash matches any name."""
-    if not patterns:
-        return lambda path: False
-
-    def compile_globs(globs: Iterable[str]) -> re.Pattern[str]:
-        return re.compile("|".join(map(fnmatch.translate, globs)) or "(?!)")
-
-    globs = [pattern.rstrip("/") for pattern in patterns]
-    names = compile_globs(glob for glob in globs if "/" not in glob)
-    paths = compile_globs(glob.removeprefix("./").lstrip("/") for glob in globs if "/" in glob)
-    return lambda path: bool(paths.match(text := os.fsdecode(path)) or names.match(text.rpartition("/")[2]))
-
-
 def is_git_repository(path: bytes) -> bool:
     """It holds remote URLs, which may have credentials, deleted files, and every annexed file once more."""
     return os.path.basename(path) == b".git"
 
 
-def scan_tree(root: bytes, is_excluded: Callable[[bytes], bool]) -> Iterator[SourceFile]:
+def scan_tree(
+    root: bytes, is_excluded: Callable[[bytes], bool], check_symlink: Callable[[bytes], None]
+) -> Iterator[SourceFile]:
     """Yield the root and everything below it, following symlinks, depth first and sorted by name."""
     stack: list[tuple[bytes, tuple[tuple[int, int], ...]]] = [(b"", ())]
     while stack:
         path, ancestors = stack.pop()
         full_path = root + b"/" + path if path else root
         try:
-            status = os.stat(full_path)
+            status = os.stat(full_path, follow_symlinks=not path)
+            if stat.S_ISLNK(status.st_mode):
+                check_symlink(path)
+                status = os.stat(full_path)
             names = (
                 sorted(os.listdir(full_path), reverse=True)
                 if stat.S_ISDIR(status.st_mode) or not path
@@ -113,6 +109,26 @@ def refuse_credentials(root: bytes, file: SourceFile, data: bytes) -> None:
         )
 
 
+def refuse_placeholder(root: bytes, file: SourceFile, data: bytes) -> None:
+    """An analysis would read it as the content."""
+    if file.size == len(data) and (description := describe_placeholder(root + b"/" + file.path, data)):
+        path = os.fsdecode(os.path.join(root, file.path))
+        raise PlaceholderError(f"cannot publish {path}: it is {description}, or pass --exclude")
+
+
+def list_placeholders(root: bytes, files: Iterable[SourceFile]) -> list[str]:
+    """Return an error message for each of the first placeholders, and one for the number of the rest."""
+    messages, count = [], 0
+    for file in files:
+        try:
+            if stat.S_ISREG(file.mode) and 0 < file.size <= MAX_PLACEHOLDER_BYTES:
+                refuse_placeholder(root, file, read_chunk(root, file, 0)[0])
+        except PlaceholderError as error:
+            if (count := count + 1) <= MAX_LISTED_PLACEHOLDER_COUNT:
+                messages.append(str(error))
+    return messages + [f"and {count - len(messages)} more placeholders"] * (count > len(messages))
+
+
 def wait_for_timestamp_tick(latest_ctime_ns: int) -> None:
     """Ensure that any later write changes a ctime, which has the resolution of the kernel's tick."""
     age_seconds = time.time() - latest_ctime_ns / 1e9
@@ -120,15 +136,16 @@ def wait_for_timestamp_tick(latest_ctime_ns: int) -> None:
 
 
 def verify_tree(root: bytes, earlier_scan: Iterable[SourceFile], later_scan: Iterable[SourceFile]) -> None:
-    """Raise SourceError unless the scans are equal. It names a file rather than the file's directory."""
-    changed = None
+    """Raise SourceError unless the scans are equal.
+
+    A directory's times are not compared: excluded files change them, and the scans have its other entries.
+    """
     for earlier, later in zip_longest(earlier_scan, later_scan):
+        if earlier and later and earlier.is_directory:
+            earlier = msgspec.structs.replace(earlier, mtime_ns=later.mtime_ns, ctime_ns=later.ctime_ns)
         if earlier != later:
             changed = min(filter(None, (earlier, later)), key=lambda file: file.path.split(b"/"))
-            if not (changed.is_directory and earlier and later and earlier.path == later.path):
-                break
-    if changed is not None:
-        raise create_source_error(root, changed.path, "it changed during the publish")
+            raise create_source_error(root, changed.path, "it changed during the publish")
 
 
 def read_chunk(root: bytes, file: SourceFile, chunk_index: int) -> tuple[bytes, bool]:

@@ -1,0 +1,118 @@
+"""Decides which paths of a source are published, skipped or refused."""
+
+import os
+import re
+from collections.abc import Collection, Iterator
+
+from pinch.tools.publisher.bookkeeping import (
+    CLUSTER_SIGNATURES,
+    EXPORT_MARKER_NAME,
+    INCOMPLETE_EXPORT_PROBLEM,
+    OVERLAY_NAME,
+    find_cluster_problem,
+    find_output_problem,
+    is_partial_file,
+)
+from pinch.tools.publisher.exclusions import Exclusions, find_relative_path, iterate_ancestors
+from pinch.tools.publisher.source import (
+    SourceError,
+    SourceFile,
+    create_source_error,
+    is_git_repository,
+    scan_tree,
+)
+from pinch.worker.reports.history import get_history_directory
+
+MAX_SYMLINK_COUNT = 40  # The kernel's limit for one path.
+MAX_LISTED_PATH_COUNT = 5
+ANNEX_OBJECT_PATTERN = re.compile(r"/\.git/(.+/)?annex/objects/")
+
+
+class SourceFilter:
+    def __init__(self, root: bytes, patterns: Collection[str], includes_git: bool) -> None:
+        self.exclusions = Exclusions(patterns, root, follows_symlinks=True)
+        self.excluded_count = 0  # A directory counts once.
+        self.first_excluded_paths: list[bytes] = []
+        self.skipped_repositories: list[bytes] = []
+        self.skipped_state: list[bytes] = []
+        self._root = root
+        self._real_root = os.fsdecode(os.path.realpath(root))
+        self._includes_git = includes_git
+        self._history_directory = os.path.realpath(os.fsencode(get_history_directory()))
+        self._checked_directories: set[str] = set()
+
+    def scan_source(self) -> Iterator[SourceFile]:
+        self.excluded_count = 0
+        self.first_excluded_paths, self.skipped_repositories, self.skipped_state = [], [], []
+        self._checked_directories.clear()
+        self._check_ancestors(b"", self._real_root)
+        return scan_tree(self._root, self._is_excluded, self._check_symlink)
+
+    def _is_excluded(self, path: bytes) -> bool:
+        """Raise SourceError if `path` shows that its directory must not be published."""
+        is_matched = self.exclusions.is_excluded(path)
+        directory, _, name = path.rpartition(b"/")
+        problem = None
+        if name in CLUSTER_SIGNATURES:
+            problem = find_cluster_problem(os.path.join(self._root, directory), name)
+        elif name == OVERLAY_NAME:
+            problem = find_output_problem(os.path.join(self._root, directory), not is_matched)
+        elif name.startswith(b".pinch-") and is_partial_file(name):
+            problem = INCOMPLETE_EXPORT_PROBLEM
+        if problem:
+            raise create_source_error(self._root, directory, problem)
+        if is_matched:
+            self.excluded_count += 1
+            if len(self.first_excluded_paths) < MAX_LISTED_PATH_COUNT:
+                self.first_excluded_paths.append(path)
+        elif name == OVERLAY_NAME or (name == b"runs" and self._is_history_directory(path)):
+            self.skipped_state.append(path)
+        elif not self._includes_git and is_git_repository(name):
+            self.skipped_repositories.append(path)
+        else:
+            return False
+        return True
+
+    def _check_symlink(self, path: bytes) -> None:
+        """Raise SourceError if the symlink leads to something that is not published under its own path."""
+        for target in _iterate_targets(os.fsdecode(os.path.join(self._root, path))):
+            if ANNEX_OBJECT_PATTERN.search(target):  # The content of the symlink's own file.
+                return
+            names = os.fsencode(find_relative_path(self._real_root, target) or "").split(b"/")
+            is_skipped = OVERLAY_NAME in names or (not self._includes_git and b".git" in names)
+            if is_skipped or self.exclusions.is_target_excluded(target):
+                raise create_source_error(
+                    self._root,
+                    path,
+                    f"it is a symlink to {target}, which is excluded: remove the symlink, or exclude it too",
+                )
+            self._check_ancestors(path, os.path.dirname(target))
+
+    def _is_history_directory(self, path: bytes) -> bool:
+        return os.path.realpath(os.path.join(self._root, path)) == self._history_directory
+
+    def _check_ancestors(self, path: bytes, real_directory: str) -> None:
+        """A part of a failed run's output or of an unfinished export is no better than the whole."""
+        for ancestor in iterate_ancestors(real_directory):
+            if ancestor in self._checked_directories:
+                return
+            self._checked_directories.add(ancestor)
+            directory = os.fsencode(ancestor)
+            problem = find_output_problem(directory, requires_all_changes=False)
+            if os.path.lexists(os.path.join(directory, EXPORT_MARKER_NAME)):
+                problem = INCOMPLETE_EXPORT_PROBLEM
+            if problem:
+                subject = os.fsdecode(os.path.join(self._root, path)).rstrip("/")
+                location = "" if ancestor == self._real_root else f" from {ancestor}"
+                raise SourceError(f"cannot publish {subject}{location}: {problem}")
+
+
+def _iterate_targets(path: str) -> Iterator[str]:
+    """Yield each step of a chain of symlinks, with the symlinks in its directory resolved."""
+    for _ in range(MAX_SYMLINK_COUNT):
+        try:
+            target = os.readlink(path)
+        except OSError:
+            return
+        parent, name = os.path.split(os.path.join(os.path.dirname(path), target).rstrip("/"))
+        yield (path := os.path.normpath(os.path.join(os.path.realpath(parent or "/"), name)))
