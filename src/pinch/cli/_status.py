@@ -1,15 +1,19 @@
 """The cluster's status, for people."""
 
+import os
+import time
 from collections import Counter
 
 import click
 
-from pinch.cli._output import print_table
-from pinch.model.messages import ClusterStatus, NodeStatus
+from pinch.cli._output import print_table, quote_path
+from pinch.model.messages import AuditReport, ClusterStatus, NodeStatus
 from pinch.model.names import format_size
 
 MAX_NODE_ROW_COUNT = 20
 MAX_WARNING_COUNT = 3
+MAX_VERSION_COUNT = 10
+MAX_PATH_COUNT = 20
 STATES_BY_URGENCY = ("dead", "unreachable", "reconciling", "draining", "drained", "live")
 
 
@@ -40,6 +44,7 @@ def print_cluster_status(status: ClusterStatus, show_all: bool) -> None:
         )
     for warning in status.warnings[: None if show_all else MAX_WARNING_COUNT]:
         click.echo(f"warning: {warning}")
+    _print_audit(status.audit, show_all)
     click.echo()
     print_replicas(status)
     if len(nodes) > MAX_NODE_ROW_COUNT and not show_all:
@@ -75,6 +80,32 @@ def print_replicas(status: ClusterStatus) -> None:
             for item in status.metadata_replicas
         ),
     )
+
+
+def _print_audit(audit: AuditReport | None, show_all: bool) -> None:
+    if audit is None:
+        click.echo("the chunks have not been audited since the metadata replica started")
+        return
+    click.echo(
+        f"{audit.lost_chunk_count} chunks lost, {audit.single_copy_chunk_count} with one copy, "
+        f"in the audit of {max(time.time() - audit.started_at, 0):.0f} s ago"
+    )
+    for index, item in enumerate(audit.damaged_versions):
+        max_path_count = None if show_all else MAX_PATH_COUNT if index < MAX_VERSION_COUNT else 0
+        if item.error:
+            click.echo(f"{item.version}: the manifest is unreadable: {item.error}")
+        for state, damage in (("lost", item.lost), ("with one copy", item.single_copy)):
+            if damage.chunk_count:
+                click.echo(f"{item.version}: {damage.chunk_count} chunk(s) {state}")
+                for path in damage.paths[:max_path_count]:
+                    click.echo(f"  {quote_path(os.fsencode(path))}")
+    if audit.damaged_versions:
+        click.echo("`pinch verify NAME@VERSION` lists all of a version's bad replicas")
+    if not all(item.is_readable for item in audit.damaged_versions):
+        click.echo(
+            "no node that answers has the lost chunks: bring the other nodes back, "
+            "publish the source to the same dataset again, or delete the versions"
+        )
 
 
 def _format_node(node: NodeStatus) -> tuple[object, ...]:

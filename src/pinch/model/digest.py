@@ -10,6 +10,7 @@ BLOCK_BYTES = 1 << BLOCK_SHIFT
 BLOCKS_PER_CHUNK = 64
 CHUNK_BYTES = BLOCK_BYTES * BLOCKS_PER_CHUNK
 DIGEST_BYTES = 32
+DIGEST_PREFIX_BYTES = 8  # Stands for a digest in large sets.
 CHUNK_DIGEST_CONTEXT = "pinch chunk digest, format 1"
 
 Buffer = bytes | bytearray | memoryview

@@ -89,6 +89,31 @@ class NodeStatus(msgspec.Struct, frozen=True):
     device_number: int | None = None
 
 
+class ChunkDamage(msgspec.Struct, frozen=True):
+    chunk_count: int = 0  # A chunk counts once for each use. Includes manifest pages.
+    paths: list[str] = []  # Up to 100 of the files.
+
+
+class VersionDamage(msgspec.Struct, frozen=True):
+    version: str
+    lost: ChunkDamage  # No storage node that answers has a file.
+    single_copy: ChunkDamage
+    error: str  # Why the manifest is unreadable.
+
+    @property
+    def is_readable(self) -> bool:
+        return not (self.lost.chunk_count or self.error)
+
+
+class AuditReport(msgspec.Struct, frozen=True):
+    """The result of comparing all manifests with the chunk files on the storage nodes."""
+
+    started_at: float  # Unix time.
+    lost_chunk_count: int
+    single_copy_chunk_count: int
+    damaged_versions: list[VersionDamage]  # The unreadable ones first.
+
+
 class ClusterStatus(msgspec.Struct, frozen=True):
     is_healthy: bool
     epoch: int
@@ -98,6 +123,7 @@ class ClusterStatus(msgspec.Struct, frozen=True):
     metadata_replicas: list[ReplicaStatus]
     storage_nodes: list[NodeStatus]
     warnings: list[str] = []  # Weaknesses of the layout, which do not affect is_healthy.
+    audit: AuditReport | None = None  # None until the replica has finished its first.
 
 
 class PublishRegistration(msgspec.Struct, frozen=True):

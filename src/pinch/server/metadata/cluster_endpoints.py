@@ -20,6 +20,7 @@ from pinch.common.transport.tasks import gather_all
 from pinch.model.membership import add_nodes, remove_node, set_draining
 from pinch.model.messages import ReplicaStatus
 from pinch.model.ownership import Member, Placement
+from pinch.server.metadata.auditor import Auditor
 from pinch.server.metadata.catalog import Catalog
 from pinch.server.metadata.client import probe_replica
 from pinch.server.metadata.health import create_cluster_status
@@ -28,6 +29,8 @@ from pinch.server.metadata.restores import check_placement_confirmed
 from pinch.server.metadata.store.interface import KeyValueStore
 from pinch.server.node.settings import NodeSettings
 from pinch.server.storage.epoch import EpochFence
+
+AUDIT_TIMEOUT_SECONDS = 8
 
 logger = logging.getLogger(__name__)
 
@@ -40,6 +43,7 @@ class ClusterEndpoints:
         catalog: Catalog,
         fence: EpochFence,
         monitor: Monitor,
+        auditor: Auditor,
         http: HttpClient,
     ) -> None:
         self._settings = settings
@@ -47,6 +51,7 @@ class ClusterEndpoints:
         self._catalog = catalog
         self._fence = fence
         self._monitor = monitor
+        self._auditor = auditor
         self._http = http
 
     def get_routes(self) -> list[web.RouteDef]:
@@ -68,14 +73,15 @@ class ClusterEndpoints:
         placement = await self._fence.refresh_placement()
         if not placement.members:
             await check_placement_confirmed(self._store)
-        heartbeats, replicas = await asyncio.gather(
+        heartbeats, replicas, audit = await asyncio.gather(
             self._monitor.probe_nodes(placement),
             gather_all(
                 probe_replica(self._http, replica.name, replica.address)
                 for replica in self._settings.replicas
             ),
+            self._auditor.fetch_report(AUDIT_TIMEOUT_SECONDS),
         )
-        return create_response(create_cluster_status(placement, heartbeats, replicas))
+        return create_response(create_cluster_status(placement, heartbeats, replicas, audit))
 
     async def _add_nodes(self, request: web.Request) -> web.Response:
         members = await read_message(request, list[Member], 1 << 20)

@@ -1,15 +1,18 @@
-"""Derives the cluster's status from the placement and fresh heartbeats."""
+"""Derives the cluster's status from the placement, fresh heartbeats and an audit."""
 
 from collections import Counter
 
-from pinch.model.messages import ClusterStatus, Heartbeat, NodeState, NodeStatus, ReplicaStatus
+from pinch.model.messages import AuditReport, ClusterStatus, Heartbeat, NodeState, NodeStatus, ReplicaStatus
 from pinch.model.ownership import REPLICA_COUNT, Member, Placement
 from pinch.model.topology import count_machines
 from pinch.server.metadata.monitor import count_reconciled_owners
 
 
 def create_cluster_status(
-    placement: Placement, heartbeats: dict[str, Heartbeat], replicas: list[ReplicaStatus]
+    placement: Placement,
+    heartbeats: dict[str, Heartbeat],
+    replicas: list[ReplicaStatus],
+    audit: AuditReport | None,
 ) -> ClusterStatus:
     under_replicated_count = sum(
         not _is_replicated(placement, index, heartbeats) for index in range(len(placement.groups))
@@ -24,7 +27,9 @@ def create_cluster_status(
     is_healthy = (
         bool(placement.groups)
         and under_replicated_count == migrating_count == 0
-        and all(node.state in ("live", "drained") and not node.quarantined_chunk_count for node in nodes)
+        and all(node.state in ("live", "drained") for node in nodes)
+        and audit is not None
+        and not audit.damaged_versions
         and all(replica.phase == "serving" for replica in replicas)
     )
     return ClusterStatus(
@@ -36,6 +41,7 @@ def create_cluster_status(
         replicas,
         nodes,
         _list_layout_warnings(placement),
+        audit,
     )
 
 

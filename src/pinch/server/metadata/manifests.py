@@ -59,7 +59,7 @@ class ManifestStore:
         if (dataset_id, root) not in self._root_pages:
             if len(self._root_pages) >= 256:
                 self._root_pages.clear()
-            self._root_pages[dataset_id, root] = (await self._load_pages(dataset_id, [root]))[root]
+            self._root_pages[dataset_id, root] = (await self.load_pages(dataset_id, [root]))[root]
         return self._root_pages[dataset_id, root]
 
     async def store_manifest(self, dataset_id: str, commit: CommitRequest) -> None:
@@ -137,7 +137,7 @@ class ManifestStore:
         children: set[ChunkReference] = set()
 
         async def copy_pages(batch: list[ChunkReference]) -> None:
-            for data in (await self._load_pages(dataset_id, batch)).values():
+            for data in (await self.load_pages(dataset_id, batch)).values():
                 children.update(child.chunk for child in decode_page(data).children)
                 await asyncio.sleep(0)  # Decoding a whole batch would delay admissions.
             if await asyncio.to_thread(self._store.confirm_chunks, dataset_id, batch):
@@ -156,7 +156,7 @@ class ManifestStore:
             level = children - visited
             children.clear()
 
-    async def _load_pages(
+    async def load_pages(
         self, dataset_id: str, references: Sequence[ChunkReference]
     ) -> dict[ChunkReference, bytes]:
         """Return the verified pages, having stored those that were missing or damaged."""

@@ -27,3 +27,12 @@ def collect_replica_metrics(state: StoreState, status: ClusterStatus) -> Iterato
     for node_state in get_args(NodeState):
         nodes.add_metric([node_state], counts[node_state])
     yield nodes
+    if audit := status.audit:
+        yield Gauge("pinch_audit_timestamp_seconds", "The start of the last audit.", audit.started_at)
+        yield Gauge("pinch_lost_chunks", "Chunks that no answering node has.", audit.lost_chunk_count)
+        yield Gauge("pinch_single_copy_chunks", "Chunks with one copy.", audit.single_copy_chunk_count)
+        yield Gauge(
+            "pinch_unreadable_versions",
+            "Versions with a lost chunk or manifest page.",
+            sum(not item.is_readable for item in audit.damaged_versions),
+        )

@@ -13,6 +13,7 @@ from pinch.common.transport.metrics import MetricSource
 from pinch.common.transport.tasks import gather_all, repeat_forever
 from pinch.common.transport.tokens import TokenSigner, TokenVerifier
 from pinch.model.chunk_request import RangeRequest
+from pinch.server.metadata.auditor import Auditor
 from pinch.server.metadata.backup_endpoints import BackupEndpoints
 from pinch.server.metadata.catalog import PLACEMENT_KEY, Catalog
 from pinch.server.metadata.cluster_endpoints import ClusterEndpoints
@@ -117,6 +118,7 @@ async def serve_metadata(settings: NodeSettings, data_directory: Path, bootstrap
         manifests: ManifestStore = ManifestStore(pages, fence, http, peer_addresses, settings.tuning)
         traces = TraceStore(data_directory / "traces", settings.tuning)
         monitor = Monitor(catalog, fence, http, peer_addresses, settings)
+        auditor = Auditor(catalog, fence, manifests, http, lambda name: name in monitor.heartbeats)
         reader = ChunkReader(pages, verifier, partial(create_missing_error, store))
         registry = RunRegistry(store, catalog)
         trace_endpoints = TraceEndpoints(traces, http, peer_addresses)
@@ -130,14 +132,15 @@ async def serve_metadata(settings: NodeSettings, data_directory: Path, bootstrap
             *live_trace_endpoints.get_routes(),
             *ChunkEndpoints(pages, reader, fence).get_routes(),
             *DatasetEndpoints(catalog, manifests, signer, http, metadata.addresses).get_routes(),
-            *ClusterEndpoints(settings, store, catalog, fence, monitor, http).get_routes(),
+            *ClusterEndpoints(settings, store, catalog, fence, monitor, auditor, http).get_routes(),
             *BackupEndpoints(store, settings.cluster_id).get_routes(),
             *tokens.get_routes(),
         ]
         metric_sources: list[MetricSource] = [
             partial(collect_node_metrics, data_directory, fence, reader, verifier),
             lambda: collect_replica_metrics(
-                store.get_state(), create_cluster_status(fence.placement, monitor.heartbeats, [])
+                store.get_state(),
+                create_cluster_status(fence.placement, monitor.heartbeats, [], auditor.report),
             ),
         ]
         async with serve_routes(
@@ -154,6 +157,7 @@ async def serve_metadata(settings: NodeSettings, data_directory: Path, bootstrap
                     [
                         finish_start(store, bootstrap_file),
                         monitor.run(),
+                        auditor.run(),
                         tokens.run(),
                         checkpoints.run(),
                         trace_endpoints.run(),

@@ -36,7 +36,7 @@ MAGIC = b"PCH1"
 PARTIAL_SUFFIX = ".pinch-partial"
 
 _DATASET_ID_PATTERN = re.compile("[0-9a-f]{32}")
-_DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
+DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
 _QUARANTINE_PATTERN = re.compile("[0-9a-f]{32}-[0-9a-f]{64}")
 
 logger = logging.getLogger(__name__)
@@ -236,7 +236,7 @@ def _list_directory(path: str) -> list[ChunkReference]:
     references = []
     with contextlib.suppress(FileNotFoundError), os.scandir(path) as entries:
         for entry in entries:
-            if _DIGEST_PATTERN.fullmatch(entry.name):
+            if DIGEST_PATTERN.fullmatch(entry.name):
                 with contextlib.suppress(FileNotFoundError):
                     size = get_data_size(entry.stat().st_size)
                     references.append(ChunkReference(bytes.fromhex(entry.name), size))

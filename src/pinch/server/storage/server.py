@@ -21,6 +21,7 @@ from pinch.common.transport.tokens import TokenVerifier
 from pinch.model.ownership import Placement
 from pinch.server.node.server import serve_routes
 from pinch.server.node.settings import NodeSettings
+from pinch.server.storage.audit_endpoints import AuditEndpoints
 from pinch.server.storage.checkpoint import Checkpoint, CheckpointFile
 from pinch.server.storage.chunk_store import ChunkStore
 from pinch.server.storage.endpoints import ChunkEndpoints
@@ -103,6 +104,7 @@ async def serve_storage(settings: NodeSettings, data_directory: Path) -> None:
         routes = [
             *endpoints.get_routes(),
             *endpoints.get_upload_routes(),
+            *AuditEndpoints(store).get_routes(),
             web.get("/v1/heartbeat", get_heartbeat),
             web.get("/v1/map", get_cluster_map),
             web.get("/v1/checkpoint", get_checkpoint),

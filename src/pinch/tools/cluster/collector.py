@@ -2,24 +2,29 @@
 
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from functools import partial
 
 import numpy as np
-from numpy.typing import NDArray
 
-from pinch.common.errors import FormatError, PinchError, UnavailableError
+from pinch.common.errors import PinchError, UnavailableError
 from pinch.common.transport.client import MetadataClient, decode_message
 from pinch.common.transport.status import StaleEpochError
 from pinch.common.transport.tasks import capture_error, run_for_each
-from pinch.model.digest import DIGEST_BYTES, ChunkReference, create_chunk_reference
-from pinch.model.manifest import MAX_INLINE_BYTES, SEGMENT_PREFIX, decode_page
+from pinch.model.digest import ChunkReference, create_chunk_reference
+from pinch.model.manifest import Page
 from pinch.model.messages import Collection, InventoryRequest
-from pinch.server.storage.client import ChunkClient, split_into_batches
+from pinch.server.metadata.references import (
+    Prefixes,
+    get_prefixes,
+    iterate_chunk_items,
+    merge_prefixes,
+    walk_pages,
+)
+from pinch.server.storage.client import ChunkClient
 
 NODE_CONCURRENCY = 32
 MAX_ATTEMPT_COUNT = 20
 PAGE_TIMEOUT_SECONDS = 30
-PAGE_CONCURRENCY = 4
-PAGE_BATCH_BYTES = 1 << 20
 INVENTORY_PAGE_SIZE = 4096
 MIN_MERGE_COUNT = 1 << 16
 
@@ -35,18 +40,18 @@ class DigestSet:
     """Holds 8 bytes of each digest. A false positive, about one in 2^64 / len(set), only retains garbage."""
 
     def __init__(self) -> None:
-        self._sorted = np.empty(0, np.uint64)
+        self._sorted: Prefixes = np.empty(0, np.uint64)
         self._pending = bytearray()
 
     def add_digests(self, digests: Iterable[bytes]) -> None:
         """Each item may be several concatenated digests."""
-        self._pending += _get_prefixes(digests).tobytes()
+        self._pending += get_prefixes(digests).tobytes()
         if len(self._pending) // 8 > max(len(self._sorted) // 4, MIN_MERGE_COUNT):
             self._merge_pending()
 
     def find_absent(self, references: list[ChunkReference]) -> list[ChunkReference]:
         self._merge_pending()
-        prefixes = _get_prefixes(reference.digest for reference in references)
+        prefixes = get_prefixes(reference.digest for reference in references)
         is_absent = self._sorted.searchsorted(prefixes, "left") == self._sorted.searchsorted(
             prefixes, "right"
         )
@@ -54,14 +59,8 @@ class DigestSet:
 
     def _merge_pending(self) -> None:
         if self._pending:
-            self._sorted = np.concatenate([self._sorted, np.frombuffer(self._pending, np.uint64)])
+            self._sorted = merge_prefixes([self._sorted, np.frombuffer(self._pending, np.uint64)])
             self._pending = bytearray()
-            self._sorted.sort()
-            self._sorted = self._sorted[np.append(True, self._sorted[1:] != self._sorted[:-1])]
-
-
-def _get_prefixes(digests: Iterable[bytes]) -> NDArray[np.uint64]:
-    return np.frombuffer(b"".join(digests), np.uint64)[:: DIGEST_BYTES // 8]
 
 
 async def collect_garbage(
@@ -89,31 +88,13 @@ async def begin_collection(metadata: MetadataClient, dataset_name: str, force: b
 
 async def find_live_digests(metadata: MetadataClient, collection: Collection) -> DigestSet:
     """Return the digests of every version's pages and chunks, or raise if any page cannot be verified."""
-    level = {version.root.chunk for version in collection.versions}
-    visited: set[ChunkReference] = set()  # Apart from live_digests, since a file's data may equal a page.
-    children: set[ChunkReference] = set()
     live_digests = DigestSet()
-    addresses = list(metadata.addresses)
 
-    async def mark_pages(batch: list[ChunkReference]) -> None:
-        live_digests.add_digests(reference.digest for reference in batch)
-        for data in await _fetch_pages(metadata, addresses, collection.dataset_id, batch):
-            page = decode_page(data)
-            children.update(child.chunk for child in page.children)
-            contents = [
-                entry.content
-                for key, entry in zip(page.keys, page.entries, strict=False)
-                if entry.size > MAX_INLINE_BYTES or key.startswith(SEGMENT_PREFIX)
-            ]
-            if any(len(content) % DIGEST_BYTES for content in contents):
-                raise FormatError(f"a manifest page of dataset {collection.dataset_id} has a partial digest")
-            live_digests.add_digests(contents)
+    def mark_page(reference: ChunkReference, page: Page) -> None:
+        live_digests.add_digests([reference.digest, *(content for _, content in iterate_chunk_items(page))])
 
-    while level:
-        visited |= level
-        await run_for_each(mark_pages, split_into_batches(level, PAGE_BATCH_BYTES), PAGE_CONCURRENCY)
-        level = children - visited
-        children.clear()
+    load_pages = partial(_fetch_pages, metadata, list(metadata.addresses), collection.dataset_id)
+    await walk_pages(load_pages, (version.root.chunk for version in collection.versions), mark_page)
     return live_digests
 
 
@@ -157,7 +138,7 @@ async def sweep_nodes(
 
 async def _fetch_pages(
     metadata: MetadataClient, addresses: list[str], dataset_id: str, batch: list[ChunkReference]
-) -> list[bytes]:
+) -> dict[ChunkReference, bytes]:
     """A replica that lacks a page moves to the end of `addresses`."""
     pages: dict[ChunkReference, bytes] = {}
     missing = batch
@@ -168,6 +149,6 @@ async def _fetch_pages(
         if not isinstance(chunks, PinchError):
             pages.update((create_chunk_reference(chunk.data), bytes(chunk.data)) for chunk in chunks)
         if not (missing := [reference for reference in missing if reference not in pages]):
-            return [pages[reference] for reference in batch]
+            return {reference: pages[reference] for reference in batch}
         addresses.sort(key=address.__eq__)
     raise UnavailableError(f"no metadata replica supplied the manifest page {missing[0].digest.hex()}")

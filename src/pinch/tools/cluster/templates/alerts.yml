@@ -25,6 +25,24 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} placement groups may have chunks with one copy."
+      - alert: PinchLostChunks
+        expr: max(pinch_lost_chunks) > 0 or max(pinch_unreadable_versions) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Published data is unreadable. `pinch cluster status` names the versions and files.
+      - alert: PinchSingleCopyChunks
+        expr: max(pinch_single_copy_chunks) > 0
+        for: 30m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} chunks have one copy. `pinch cluster status` names the versions and files."
+      - alert: PinchAuditOverdue
+        expr: time() - (max(pinch_audit_timestamp_seconds) or vector(0)) > 3600
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: No audit has finished for an hour, so lost chunks would go unnoticed.
       - alert: PinchCorruptChunks
         expr: pinch_quarantined_chunks > 0
         for: 30m

@@ -1,0 +1,88 @@
+"""Tells an auditor which chunk files exist, from directories alone (journal/audit.md)."""
+
+import asyncio
+import contextlib
+import os
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from aiohttp import web
+from blake3 import blake3
+
+from pinch.common.transport.server import (
+    DATASET_ID,
+    create_response,
+    get_integer_parameter,
+    read_message,
+    require_role,
+)
+from pinch.model.digest import DIGEST_PREFIX_BYTES
+from pinch.model.ownership import MAX_GROUP_COUNT
+from pinch.server.storage.chunk_store import DIGEST_PATTERN, ChunkStore
+
+# A second change within the file system's timestamp resolution leaves a directory's ctime as it is.
+TIMESTAMP_RESOLUTION_SECONDS = 2
+FINGERPRINT_BYTES = 16
+
+
+class AuditEndpoints:
+    def __init__(self, store: ChunkStore) -> None:
+        self._store = store
+        self._lock = asyncio.Lock()  # The audits of all replicas together occupy one disk thread.
+
+    def get_routes(self) -> list[web.RouteDef]:
+        return require_role(
+            "node",
+            web.get("/v1/audit/fingerprints", self._get_fingerprints),
+            web.get(f"/v1/audit/digests/{DATASET_ID}", self._list_digest_prefixes),
+            web.post("/v1/audit/repairs", self._request_repairs),
+        )
+
+    async def _get_fingerprints(self, request: web.Request) -> web.Response:
+        """Return for each dataset ID a value that changes whenever a chunk file is added or removed."""
+        root = Path(self._store.root)
+        return await self._respond_from_thread(
+            lambda: {
+                path.name: _compute_fingerprint(path) for path in root.glob("[0-9a-f]" * 32) if path.is_dir()
+            }
+        )
+
+    async def _list_digest_prefixes(self, request: web.Request) -> web.Response:
+        """Return the concatenated prefixes of the digests whose first byte is in range(start, stop)."""
+        directory = f"{self._store.root}/{request.match_info['dataset_id']}"
+        start, stop = get_integer_parameter(request, "start"), get_integer_parameter(request, "stop")
+        return await self._respond_from_thread(
+            lambda: b"".join(_list_prefixes(directory, byte) for byte in range(start, min(stop, 256)))
+        )
+
+    async def _request_repairs(self, request: web.Request) -> web.Response:
+        """Reconcile the groups of these digest prefixes."""
+        for prefix in await read_message(request, list[bytes], 2 * DIGEST_PREFIX_BYTES * MAX_GROUP_COUNT):
+            self._store.on_missing(prefix[:DIGEST_PREFIX_BYTES])
+        return create_response()
+
+    async def _respond_from_thread(self, function: Callable[[], object]) -> web.Response:
+        async with self._lock:
+            return create_response(await asyncio.to_thread(function))
+
+
+def _compute_fingerprint(directory: Path) -> bytes:
+    now = time.time()
+    statuses = []
+    with contextlib.suppress(FileNotFoundError), os.scandir(directory) as entries:
+        statuses = [entry.stat() for entry in entries]
+    if any(abs(now - status.st_ctime) < TIMESTAMP_RESOLUTION_SECONDS for status in statuses):
+        return os.urandom(FINGERPRINT_BYTES)
+    versions = sorted((status.st_ino, status.st_ctime_ns) for status in statuses)
+    return blake3(repr(versions).encode()).digest(FINGERPRINT_BYTES)
+
+
+def _list_prefixes(dataset_directory: str, first_byte: int) -> bytes:
+    directory_name = f"{first_byte:02x}"
+    try:
+        names = os.listdir(f"{dataset_directory}/{directory_name}")
+    except (FileNotFoundError, NotADirectoryError):
+        return b""
+    names = [name for name in filter(DIGEST_PATTERN.fullmatch, names) if name.startswith(directory_name)]
+    return bytes.fromhex("".join([name[: 2 * DIGEST_PREFIX_BYTES] for name in names]))
