@@ -143,7 +143,7 @@ class Benchmark:
     def measure_real_version(self, name: str, file_count: int, file_bytes: int) -> None:
         with create_source(self.scratch_directory, file_count, file_bytes) as source:
             self.measure_pinch("publish", "publish", source, name)
-            self.measure_pinch("verify directory", "verify", name, source)
+            self.measure_pinch("verify directory", "verify", name, source, "--skip-replicas")
         self.measure_pinch("verify replicas", "verify", name)
         with tempfile.TemporaryDirectory(dir=self.scratch_directory) as destination:
             self.measure_pinch("export", "export", name, f"{destination}/copy")

@@ -70,7 +70,14 @@ def check_copies(events: list[Event]) -> Violations:
             if not is_deleted and (not event["stdout"] or json.loads(event["stdout"])["counts"]["lost"]):
                 yield event, f"verify reports a loss: {event['stdout'][:400]} {event['stderr'][-400:]}"
         elif kind == "verify":
-            expected_statuses = {int(entries != sources[0])}
+            replicas = json.loads(event["stdout"] or "{}").get("replicas", {})
+            counts = replicas.get("counts", {})
+            if counts.get("lost") and not is_deleted:
+                yield event, f"verify reports a loss: {event['stdout'][:400]} {event['stderr'][-400:]}"
+            if replicas and json.loads(event["stdout"])["is_equal"] != (entries == sources[0]):
+                yield event, f"verify misjudges the directory: {event['stdout'][:400]}"
+            is_unavailable = counts.get("lost") or replicas.get("unchecked_nodes")
+            expected_statuses = {69 if is_unavailable else int(entries != sources[0] or any(counts.values()))}
         elif kind == "export" and status == 0:
             differences = list_changes(sources[0], entries)
         elif status == 0:

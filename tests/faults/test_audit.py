@@ -48,13 +48,8 @@ def remove_nodes(cluster, files):
 
 
 def wait_for_loss(cluster):
-    return cluster.wait_for_status(
-        lambda status: (
-            all(node.state == "live" for node in status.storage_nodes)
-            and not status.migrating_group_count
-            and status.audit.lost_chunk_count
-        )
-    )
+    cluster.wait_until_reconciled()
+    cluster.wait_for_status(lambda status: status.audit.lost_chunk_count)
 
 
 @pytest.mark.parametrize("remedy", ["publish", "delete"])
@@ -138,3 +133,18 @@ def test_alert_fires_without_a_status_request(create_cluster, tmp_path):
     }
     (tmp_path / "test.yml").write_text(json.dumps({"rule_files": ["alerts.yml"], "tests": [case]}))
     subprocess.run(["promtool", "test", "rules", "test.yml"], cwd=tmp_path, check=True)
+
+
+def test_verification_of_a_source_also_checks_the_cluster(create_cluster, tmp_path):
+    cluster = create_cluster(2)
+    source = write_tree(tmp_path / "source", FILES)
+    version = cluster.publish_directory(source, "study")
+    assert "on one machine" in cluster.run_pinch("verify", "study@1", source).stderr
+    for (path,) in cluster.find_chunk_files(version.dataset_id, DIGEST).values():
+        path.write_bytes(path.read_bytes()[:-2] + b"?!")
+    result = cluster.run_pinch("verify", "study@1", source, "--json", check=False)
+    report = json.loads(result.stdout)
+    assert (result.returncode, report["is_equal"], report["replicas"]["counts"]["lost"]) == (69, True, 1)
+    assert {problem["path"] for problem in report["problems"]} == {"sub-01/signal.bin"}
+    assert "do not delete" in result.stderr
+    cluster.run_pinch("verify", "study@1", source, "--skip-replicas")

@@ -248,7 +248,7 @@ def test_surplus_chunk_is_deleted_only_after_both_owners_have_it(create_cluster)
     for name in ("storage-0", "storage-1"):
         replace_disk(cluster, name)
         cluster.start_node(name)
-    cluster.wait_until_healthy()
+    cluster.wait_until_reconciled()
 
     cluster.start_node("storage-2")  # It holds no group, and the only copies of its chunks.
     wait_until(lambda: "storage-2" not in cluster.find_chunk_files(version.dataset_id), "the handoff")

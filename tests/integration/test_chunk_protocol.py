@@ -89,7 +89,7 @@ def test_absence_depends_on_the_epoch_and_presence_does_not(cluster, run):
         path = create_range_path(run.dataset_id, reference, epoch)
         return send_request(cluster.config, get_address(run, reference), "GET", path, token=run.capability)[0]
 
-    epoch = cluster.wait_until_healthy().epoch
+    epoch = cluster.wait_until_reconciled().epoch
     assert [request_status(REFERENCE, epoch + offset) for offset in (-1, 0, 1)] == [200, 200, 200]
     assert [request_status(ABSENT, epoch + offset) for offset in (-1, 0, 1)] == [421, 404, 503]
 

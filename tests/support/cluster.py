@@ -167,5 +167,14 @@ class Cluster:
         except TimeoutError as error:
             raise AssertionError(f"the last status was {statuses[0]}") from error
 
+    def wait_until_reconciled(self):
+        """Unlike wait_until_healthy, this also returns if chunks are lost."""
+        return self.wait_for_status(
+            lambda status: (
+                all(node.state == "live" for node in status.storage_nodes)
+                and not (status.under_replicated_group_count or status.migrating_group_count)
+            )
+        )
+
     def wait_until_healthy(self):
         return self.wait_for_status(lambda status: status.is_healthy)

@@ -46,6 +46,11 @@ class RecordPrinter:
             sys.stdout.write(f"{line}\n")
         self._is_empty = False
 
+    def start_next_list(self, name: str) -> None:
+        """End the current array, and put further records into another of the same object."""
+        self._head = f'{self._head if self._is_empty else ""}\n], "{name}": ['
+        self._is_empty = True
+
     def print_summary(self, message: str, fields: Mapping[str, object]) -> None:
         if self._as_json:
             sys.stdout.write(f"{self._head if self._is_empty else ''}\n], {json.dumps(fields)[1:]}\n")

@@ -2,8 +2,7 @@
 
 import os
 import sys
-from functools import partial
-from typing import get_args
+from typing import NamedTuple, get_args
 
 import click
 
@@ -17,8 +16,15 @@ from pinch.cli._datasets import (
     timeout_option,
 )
 from pinch.cli._output import RecordPrinter, quote_path, summarize_paths
+from pinch.common.errors import UsageError
 from pinch.model.names import format_size, parse_location
-from pinch.tools.datasets.directory import FileState, check_exclusions, compare_directory, create_selection
+from pinch.tools.datasets.directory import (
+    FileState,
+    Selection,
+    check_exclusions,
+    compare_directory,
+    create_selection,
+)
 from pinch.tools.datasets.replicas import Problem, ProblemKind, verify_replicas
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.process_pool import ProcessPool
@@ -27,12 +33,16 @@ from pinch.tools.publisher.exclusions import Exclusions
 from pinch.tools.publisher.source import is_git_repository
 
 
+class Outcome(NamedTuple):
+    exit_status: int
+    message: str
+    fields: dict[str, object]  # For --json.
+
+
 async def print_bad_replicas(
-    root: bytes, patterns: tuple[str, ...], as_json: bool, pool: ProcessPool, tree: VersionTree
-) -> int:
-    """Return the exit status."""
+    root: bytes, exclusions: Exclusions, printer: RecordPrinter, pool: ProcessPool, tree: VersionTree
+) -> Outcome:
     counts = dict.fromkeys(get_args(ProblemKind), 0)
-    printer = RecordPrinter("problems", as_json)
 
     def print_problem(problem: Problem) -> None:
         kind, node, digest, path, chunk_index = problem
@@ -49,13 +59,10 @@ async def print_bad_replicas(
             },
         )
 
-    exclusions = Exclusions(patterns, base=root)
-    await check_exclusions(tree, exclusions)
     with show_progress() as report_progress:
         report = await verify_replicas(
             pool.metadata, tree, root, exclusions.is_excluded, print_problem, report_progress
         )
-    print_unused_patterns(exclusions.check_unused_patterns(tree.version.label))
     label = tree.version.label
     message = f"{label}: checked {report.replica_count} replicas, {format_size(report.replica_bytes)}: "
     message += f"{counts['damaged']} damaged, {counts['missing']} missing"
@@ -65,21 +72,16 @@ async def print_bad_replicas(
         message += "; repair has started"
     for name, error in report.unchecked_nodes.items():
         message += f"\npinch: {name} was not checked: {error}"
-    printer.print_summary(message, {"version": tree.version.label, "counts": counts, **report._asdict()})
-    return os.EX_UNAVAILABLE if counts["lost"] or report.unchecked_nodes else int(any(counts.values()))
+    if report.is_on_one_machine:
+        message += "\npinch: the storage nodes are on one machine, which holds both replicas of every chunk"
+    exit_status = os.EX_UNAVAILABLE if counts["lost"] or report.unchecked_nodes else int(any(counts.values()))
+    return Outcome(exit_status, message, {"version": label, "counts": counts, **report._asdict()})
 
 
 async def print_differences(
-    directory: str,
-    root: bytes,
-    patterns: tuple[str, ...],
-    as_json: bool,
-    pool: ProcessPool,
-    tree: VersionTree,
-) -> int:
-    """Return the exit status."""
+    directory: str, selection: Selection, printer: RecordPrinter, pool: ProcessPool, tree: VersionTree
+) -> Outcome:
     counts = {state.name.lower(): 0 for state in FileState if state != FileState.EQUAL}
-    printer = RecordPrinter("differences", as_json)
     skipped_repositories: list[bytes] = []
 
     def print_difference(path: bytes, state: FileState) -> None:
@@ -92,14 +94,14 @@ async def print_differences(
             f"{kind:<8}  {quote_path(path)}", {"difference": kind, "path": os.fsdecode(path)}
         )
 
-    selection = await create_selection(tree, root, patterns, os.fsencode(directory), follows_symlinks=True)
     with show_progress() as report_progress:
         await compare_directory(pool, selection, print_difference, report_progress)
     print_unused_patterns(selection.exclusions.check_unused_patterns(directory))
     is_equal = sum(counts.values()) == counts["metadata"]
     if skipped_repositories:
         click.echo(f"pinch: the version has no copy of {summarize_paths(skipped_repositories)}", err=True)
-    printer.print_summary(
+    return Outcome(
+        int(not is_equal),
         f"the content of {quote_path(os.fsencode(directory))} {'equals' if is_equal else 'differs from'} "
         f"{tree.version.label}: {', '.join(f'{count} {kind}' for kind, count in counts.items())}",
         {
@@ -109,12 +111,12 @@ async def print_differences(
             "skipped_repositories": list(map(quote_path, skipped_repositories)),
         },
     )
-    return int(not is_equal)
 
 
 @click.command()
 @click.argument("location", metavar="NAME[@VERSION][/PATH]")
 @click.argument("directory", type=click.Path(exists=True, file_okay=False), required=False)
+@click.option("--skip-replicas", is_flag=True, help="Only compare DIRECTORY. Not enough before deleting it.")
 @exclude_option
 @processes_option
 @timeout_option
@@ -122,17 +124,41 @@ async def print_differences(
 def command(
     location: str,
     directory: str | None,
+    skip_replicas: bool,
     exclude: tuple[str, ...],
     processes: int | None,
     timeout: float,
     as_json: bool,
 ) -> None:
-    """Hash every replica of a version on its node, or compare the local DIRECTORY with the version.
+    """Hash every replica of a version on its node, and compare the local DIRECTORY with the version.
 
     Exits with status 1 if a replica is bad, which starts its repair, or if the content of DIRECTORY
     differs, and with 69 if a chunk is lost or a node could not be checked.
     """
-    reference, path = parse_location(location)
-    function = print_bad_replicas if directory is None else partial(print_differences, directory)
-    verify = partial(function, path, exclude, as_json)
-    sys.exit(call_with_version(verify, reference, timeout, processes))
+    reference, root = parse_location(location)
+    if skip_replicas and directory is None:
+        raise UsageError("--skip-replicas needs a DIRECTORY: nothing else would be verified")
+    printer = RecordPrinter("problems" if directory is None else "differences", as_json)
+
+    async def verify_version(pool: ProcessPool, tree: VersionTree) -> Outcome:
+        if directory is None:
+            exclusions = Exclusions(exclude, base=root)
+            await check_exclusions(tree, exclusions)
+            outcome = await print_bad_replicas(root, exclusions, printer, pool, tree)
+            print_unused_patterns(exclusions.check_unused_patterns(tree.version.label))
+            return outcome
+        selection = await create_selection(tree, root, exclude, os.fsencode(directory), follows_symlinks=True)
+        local = await print_differences(directory, selection, printer, pool, tree)
+        if skip_replicas:
+            return local
+        printer.start_next_list("problems")
+        replicas = await print_bad_replicas(root, selection.exclusions, printer, pool, tree)
+        message = f"{local.message}\npinch: {replicas.message}"
+        if replicas.exit_status:
+            message += f"\npinch: do not delete {quote_path(os.fsencode(directory))} until this check passes"
+        exit_status = max(local.exit_status, replicas.exit_status)
+        return Outcome(exit_status, message, {**local.fields, "replicas": replicas.fields})
+
+    outcome = call_with_version(verify_version, reference, timeout, processes)
+    printer.print_summary(outcome.message, outcome.fields)
+    sys.exit(outcome.exit_status)

@@ -13,6 +13,7 @@ from pinch.common.transport.tasks import capture_error, run_for_each
 from pinch.model.digest import ChunkReference
 from pinch.model.messages import MAX_VERIFICATION_BYTES, VerificationResult
 from pinch.model.ownership import REPLICA_COUNT, Placement
+from pinch.model.topology import count_machines
 from pinch.server.storage.client import ChunkClient, fetch_placement, split_into_batches
 from pinch.tools.datasets.fetcher import ChunkFetcher
 from pinch.tools.datasets.tree import VersionTree
@@ -37,6 +38,7 @@ class ReplicaReport(NamedTuple):
     replica_count: int
     replica_bytes: int
     unchecked_nodes: dict[str, str]  # Name -> the error.
+    is_on_one_machine: bool
 
 
 async def verify_replicas(
@@ -64,10 +66,14 @@ async def verify_replicas(
             record_problem,
             lambda done_bytes: report_progress("verifying", done_bytes, REPLICA_COUNT * size),
         )
-        await verification.verify_storage_nodes(await fetch_placement(metadata), tree.loaded_pages)
+        placement = await fetch_placement(metadata)
+        await verification.verify_storage_nodes(placement, tree.loaded_pages)
         await verification.verify_metadata_replicas(metadata.addresses, tree.loaded_pages)
         return ReplicaReport(
-            verification.replica_count, verification.replica_bytes, verification.unchecked_nodes
+            verification.replica_count,
+            verification.replica_bytes,
+            verification.unchecked_nodes,
+            count_machines(placement.members) == 1,
         )
 
 
