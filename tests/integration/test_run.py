@@ -121,7 +121,8 @@ def test_rerun_finds_the_trace(cluster, version, tmp_path):
     assert demand_only.report["predictors"] == {}
 
 
-def test_max_fetch_fails_the_run_and_refuses_its_repeat(cluster, version, tmp_path):
+def test_max_fetch_fails_the_run_and_refuses_its_repeat(cluster, version, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)  # A change below the working directory makes two runs differ.
     code = """
         import contextlib, os
         with contextlib.suppress(OSError), open(os.environ["PINCH_DATA"] + "/large.bin", "rb") as file:

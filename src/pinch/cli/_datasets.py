@@ -17,6 +17,7 @@ from pinch.tools.datasets.fetcher import open_fetcher
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.process_pool import ProcessPool, get_default_process_count
 from pinch.tools.publisher.publish import DEFAULT_TIMEOUT_SECONDS, ProgressCallback
+from pinch.worker.ipc.enclosing_run import pin_reference
 
 T = TypeVar("T")
 
@@ -61,6 +62,7 @@ def call_with_version(
     process_count: int | None = None,
 ) -> T:
     config = load_client_config()
+    reference = pin_reference(reference, config)
     interrupt_on_sigterm()
 
     async def call_function(metadata: MetadataClient) -> T:

@@ -11,6 +11,7 @@ from pinch.model.manifest import File
 from pinch.model.names import parse_location
 from pinch.worker.client.dataset import Dataset
 from pinch.worker.client.reader import AgentClient, VersionReader
+from pinch.worker.ipc.enclosing_run import find_enclosing_run
 from pinch.worker.ipc.settings import AgentSettings
 from pinch.worker.run.agents import start_agent
 
@@ -19,15 +20,20 @@ BUDGET_BYTES = 64 << 20
 
 @contextlib.contextmanager
 def open_location(location: str, path: str) -> Iterator[tuple[Dataset, File]]:
-    """`path` continues `location`. The user has named what to read, so no --max-fetch limit applies."""
+    """`path` continues `location`.
+
+    Inside a run, the reads are that run's. Elsewhere the user has named what to read, so no limit applies.
+    """
     reference, full_path = parse_location(f"{location}/{path}")
-    budget_bytes = min(BUDGET_BYTES, get_memory_limit() // 4)
-    agent, address = start_agent(AgentSettings(load_client_config(), None, budget_bytes, "100%"))
-    try:
+    config = load_client_config()
+    reference, address = find_enclosing_run().pin_reference(reference, config)
+    with contextlib.ExitStack() as stack:
+        if address is None:
+            budget_bytes = min(BUDGET_BYTES, get_memory_limit() // 4)
+            agent, address = start_agent(AgentSettings(config, None, budget_bytes, "100%"))
+            stack.callback(agent.stop)
         dataset = Dataset(VersionReader(AgentClient(address), reference))
         file = dataset.find_file(full_path)
         if file is None:
             raise NotFoundError(f"{dataset.version} has no path {os.fsdecode(full_path)!r}")
         yield dataset, file
-    finally:
-        agent.stop()

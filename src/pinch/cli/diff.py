@@ -15,6 +15,7 @@ from pinch.tools.datasets.diff import ChangeKind, iterate_changes
 from pinch.tools.datasets.fetcher import open_fetcher
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.process_pool import ProcessPool
+from pinch.worker.ipc.enclosing_run import pin_reference
 
 
 def describe_entry(entry: Entry | None) -> dict[str, object] | None:
@@ -46,7 +47,7 @@ def command(
     printer = RecordPrinter("changes", as_json)
 
     async def print_changes(pool: ProcessPool, old_tree: VersionTree) -> None:
-        async with open_fetcher(pool.metadata, new_reference, timeout) as fetcher:
+        async with open_fetcher(pool.metadata, pin_reference(new_reference, pool.config), timeout) as fetcher:
             changes = iterate_changes(old_tree, VersionTree(fetcher), normalize_path(path))
             async for kind, changed_path, old, new in changes:
                 counts[kind] += 1

@@ -15,6 +15,7 @@ from pinch.model.names import parse_reference, parse_size
 from pinch.policy.scheduler.limit import resolve_max_fetch
 from pinch.worker.agent.identity import create_trace_query
 from pinch.worker.ipc.channel import Channel, finish_agent
+from pinch.worker.ipc.enclosing_run import find_enclosing_run
 from pinch.worker.ipc.messages import OpenedVersion, OpenVersion, Report
 from pinch.worker.ipc.settings import AgentSettings
 from pinch.worker.mount.process import Mount
@@ -53,9 +54,11 @@ def command(
     resolve_max_fetch(max_fetch, 0, 0)
     budget_bytes = None if cache_budget is None else parse_size(cache_budget)
     words = ["pinch mount", directory]
-    # Sessions are never identical runs, so one that reached --max-fetch must not get the next refused.
+    # Sessions with one command line read different data, so none replays another from its start.
     query = create_trace_query([*words, os.urandom(8).hex()])
-    settings = AgentSettings(load_client_config(), query, budget_bytes, max_fetch, math.inf)
+    settings = AgentSettings(
+        load_client_config(), query, budget_bytes, max_fetch, math.inf, enclosing_run=find_enclosing_run()
+    )
     with contextlib.ExitStack() as stack:
         agent, address = start_agent(settings, reference)
         stack.callback(agent.stop)

@@ -8,14 +8,17 @@ import click
 
 from pinch.cli._analysis import AnalysisCommand, analysis_argument
 from pinch.cli._output import print_json
+from pinch.common.config import load_client_config
 from pinch.common.errors import FormatError, UsageError
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.names import format_size, parse_size
 from pinch.model.timeline import decode_timeline
 from pinch.policy.scheduler.limit import resolve_max_fetch
 from pinch.policy.scheduler.link import INITIAL_BLOCKS_PER_SECOND
+from pinch.worker.agent.earlier_runs import describe_inputs
 from pinch.worker.agent.identity import create_trace_query
 from pinch.worker.agent.scratch import resolve_budget
+from pinch.worker.ipc.enclosing_run import pin_reference
 from pinch.worker.reports.formatting import format_duration, format_share, print_fields
 from pinch.worker.reports.history import iterate_runs
 
@@ -69,12 +72,15 @@ def command(
     if bandwidth and bytes_per_second < MIN_BYTES_PER_SECOND:
         raise UsageError(f"invalid --bandwidth {bandwidth!r}: expected at least 1MB")
     query = create_trace_query(list(analysis))
-    download = call_cluster(lambda metadata: download_trace(metadata, reference, query))
+    config = load_client_config()
+    reference = pin_reference(reference, config)
+    download = call_cluster(lambda metadata: download_trace(metadata, reference, query), config)
     link = LinkProfile(
         download.round_trip_seconds if round_trip is None else round_trip / 1000, bytes_per_second
     )
     max_fetch_bytes = resolve_max_fetch(max_fetch, download.admission.version.size, budget.total_bytes)
-    estimate = create_estimate(download, query, budget, max_fetch_bytes, link)
+    inputs = describe_inputs(list(analysis), config)
+    estimate = create_estimate(download, query, inputs, budget, max_fetch_bytes, link)
     if as_json:
         print_json(estimate)
     else:

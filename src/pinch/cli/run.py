@@ -13,7 +13,9 @@ from pinch.common.errors import PinchError, UsageError
 from pinch.common.system.notices import print_notice
 from pinch.model.names import parse_reference, parse_size
 from pinch.policy.scheduler.limit import resolve_max_fetch
+from pinch.worker.agent.earlier_runs import describe_inputs
 from pinch.worker.agent.identity import create_trace_query
+from pinch.worker.ipc.enclosing_run import find_enclosing_run
 from pinch.worker.ipc.messages import Failure, Report
 from pinch.worker.ipc.settings import DEFAULT_STALL_TIMEOUT_SECONDS, AgentSettings
 from pinch.worker.reports.history import record_run
@@ -94,9 +96,16 @@ def command(
         if no_mount and (mount_path or output_directory):
             raise UsageError("--mount-path and --output-directory need the mount: remove --no-mount")
         budget_bytes = None if cache_budget is None else parse_size(cache_budget)
-        query = create_trace_query(list(analysis))
+        config, query = load_config_once(), create_trace_query(list(analysis))
         settings = AgentSettings(
-            load_config_once(), query, budget_bytes, max_fetch, stall_timeout, not no_prefetch
+            config,
+            query,
+            budget_bytes,
+            max_fetch,
+            stall_timeout,
+            not no_prefetch,
+            inputs=describe_inputs(list(analysis), config),
+            enclosing_run=find_enclosing_run(),
         )
         report = launch_run(settings, reference, words, not no_mount, mount_path, output_directory)
     except PinchError as error:

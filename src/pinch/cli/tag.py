@@ -2,12 +2,14 @@
 
 import click
 
+from pinch.common.config import load_client_config
 from pinch.common.errors import UsageError
 from pinch.common.transport.client import decode_message
 from pinch.model.messages import TagRequest
 from pinch.model.names import parse_reference, validate_tag
 from pinch.model.protocol import Version
 from pinch.tools.cluster.administration import call_cluster
+from pinch.worker.ipc.enclosing_run import pin_reference
 
 
 @click.command()
@@ -27,7 +29,10 @@ def command(reference: str, tag: str | None, force: bool, delete: bool) -> None:
         click.echo(f"pinch: the tag {reference} is deleted", err=True)
     elif tag is not None and not delete:
         path = f"/v1/datasets/{name}/tags/{validate_tag(tag)}"
-        body = call_cluster(lambda metadata: metadata.send_request("PUT", path, TagRequest(version, force)))
+        config = load_client_config()
+        # A tag reads no data, so a run may name any version, such as one that it has published.
+        request = TagRequest(version or parse_reference(pin_reference(reference, config))[1], force)
+        body = call_cluster(lambda metadata: metadata.send_request("PUT", path, request), config)
         click.echo(decode_message(body, Version).label)
     else:
         raise UsageError("expected `pinch tag NAME[@VERSION] TAG` or `pinch tag --delete NAME@TAG`")

@@ -3,11 +3,10 @@
 import re
 from collections.abc import Iterable
 
-from pinch.common.errors import AdmissionError, UsageError
+from pinch.common.errors import UsageError
 from pinch.model.access import BLOCK_INDEX_MASK
 from pinch.model.digest import BLOCK_BYTES
-from pinch.model.names import format_size, parse_size
-from pinch.model.protocol import TraceQuery, TraceSummary
+from pinch.model.names import parse_size
 
 MAX_PERCENTAGE = 10_000  # A larger one allows no more, and could overflow a counter.
 MASK_SHIFT = 10
@@ -49,18 +48,3 @@ def resolve_max_fetch(text: str | None, version_bytes: int, budget_bytes: int) -
     if not re.fullmatch(r"\s*(\d+\.?\d*|\.\d+)\s*%\s*", text, re.ASCII):
         raise UsageError(f"invalid percentage {text!r}: expected a number and %, such as 50%")
     return int(version_bytes * min(float(text.rstrip()[:-1]), MAX_PERCENTAGE) / 100)
-
-
-def check_earlier_runs(
-    traces: list[TraceSummary], query: TraceQuery | None, version_number: int, limit: int
-) -> None:
-    """Refuse a run if the newest identical one read more than `limit` bytes."""
-    for trace in traces:
-        if query and trace.query.command_key == query.command_key and trace.version_number == version_number:
-            if trace.distinct_bytes > limit:
-                raise AdmissionError(
-                    f"an identical earlier run read at least {format_size(trace.distinct_bytes)}, more than "
-                    f"the --max-fetch limit of {format_size(limit)}: pass --max-fetch {trace.distinct_bytes} "
-                    "or more, such as --max-fetch 100%"
-                )
-            return

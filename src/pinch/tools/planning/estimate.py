@@ -9,7 +9,6 @@ from pinch.model.manifest import Manifest
 from pinch.model.protocol import TraceQuery
 from pinch.model.trace import Segment
 from pinch.policy.scheduler.budget import Budget
-from pinch.policy.scheduler.limit import check_earlier_runs
 from pinch.policy.scheduler.link import MAX_IN_FLIGHT_BLOCKS
 from pinch.policy.simulator.baselines import count_belady_misses, get_read_keys
 from pinch.policy.simulator.link import LinkProfile
@@ -17,6 +16,8 @@ from pinch.policy.simulator.simulation import Result, Simulation
 from pinch.policy.simulator.workload import Read, create_manifest
 from pinch.tools.planning.download import Download
 from pinch.tools.planning.sample import TraceSample
+from pinch.worker.agent.earlier_runs import check_earlier_runs
+from pinch.worker.ipc.settings import RunInputs
 
 MAX_UNPRESSURED_RATIO = 1.05
 
@@ -44,7 +45,12 @@ class Estimate(msgspec.Struct):
 
 
 def create_estimate(
-    download: Download, query: TraceQuery, budget: Budget, max_fetch_bytes: int, link: LinkProfile
+    download: Download,
+    query: TraceQuery,
+    inputs: RunInputs | None,
+    budget: Budget,
+    max_fetch_bytes: int,
+    link: LinkProfile,
 ) -> Estimate:
     version, traces, sample = download.admission.version, download.admission.traces, download.sample
     trace = traces[0]
@@ -52,7 +58,7 @@ def create_estimate(
     costs = simulate_sample(sample, trace.distinct_bytes, budget, link, is_same_command)
     refusal = None
     try:
-        check_earlier_runs(traces, query, version.number, max_fetch_bytes)
+        check_earlier_runs(traces, query, inputs, version.number, max_fetch_bytes)
     except AdmissionError as error:
         refusal = str(error)
     return Estimate(

@@ -8,17 +8,18 @@ import time
 from collections.abc import Coroutine
 from typing import TYPE_CHECKING
 
-from pinch.common.errors import PinchError, UnavailableError, UsageError
+from pinch.common.errors import NotFoundError, PinchError, UnavailableError, UsageError
 from pinch.common.transport.connection import Connection
 from pinch.model.access import MAX_OPEN_VERSION_COUNT, ORDINAL_BITS, ORDINAL_MASK
 from pinch.model.manifest import PageMissingError
 from pinch.model.names import parse_reference
 from pinch.model.protocol import Admission
-from pinch.policy.scheduler.limit import check_earlier_runs, resolve_max_fetch
+from pinch.policy.scheduler.limit import resolve_max_fetch
 from pinch.policy.scheduler.scheduler import Scheduler
 from pinch.worker.agent.admission import AdmissionClient
 from pinch.worker.agent.disk import DiskTier
 from pinch.worker.agent.driver import Driver
+from pinch.worker.agent.earlier_runs import check_earlier_runs
 from pinch.worker.agent.guarded_arena import GuardedArena
 from pinch.worker.agent.reads import MIN_POLL_SECONDS, ReadTracker
 from pinch.worker.agent.record import RunRecord
@@ -28,6 +29,7 @@ from pinch.worker.agent.server import Reader, ReaderServer
 from pinch.worker.agent.session import Services, Session
 from pinch.worker.fetch.fetcher import Fetcher
 from pinch.worker.ipc import messages
+from pinch.worker.ipc.enclosing_run import create_version_error
 from pinch.worker.ipc.messages import Done, Failure, Request
 from pinch.worker.ipc.settings import AgentSettings
 
@@ -229,6 +231,8 @@ class Agent:
             elif services.record.failure is not None:
                 raise services.record.failure
             elif isinstance(request, messages.OpenVersion):
+                if request.ca_certificate not in (None, services.settings.config.ca_certificate):
+                    raise NotFoundError(f"{request.reference} is in another cluster than this run")
                 async with self._open_lock:
                     session = await self._open_version(*parse_reference(request.reference))
                 reply = messages.OpenedVersion(session.file_id_base, session.version)
@@ -245,7 +249,7 @@ class Agent:
         services = self._services
         pinned = self._pinned_references.get((name, ""))
         if pinned is not None and version.isdigit():
-            raise create_version_error(pinned, name, version)
+            raise create_version_error(pinned.version.label, f"{name}@{version}")
         if len(self._sessions) == MAX_OPEN_VERSION_COUNT:
             raise UsageError(f"a run can open at most {MAX_OPEN_VERSION_COUNT} datasets")
         admission, run_id = await self._admissions.get_admission(name, version)
@@ -255,13 +259,15 @@ class Agent:
         if pinned is not None:
             await end_run()
             if admission.version != pinned.version:
-                raise create_version_error(pinned, name, version)
+                raise create_version_error(pinned.version.label, f"{name}@{version}")
             self._pinned_references[name, version] = pinned
             return pinned
         try:
             session = Session(services, admission, run_id, len(self._sessions) << ORDINAL_BITS)
-            query = services.settings.trace_query
-            check_earlier_runs(admission.traces, query, session.version.number, session.max_fetch_bytes)
+            query, inputs = services.settings.trace_query, services.settings.inputs
+            check_earlier_runs(
+                admission.traces, query, inputs, session.version.number, session.max_fetch_bytes
+            )
         except PinchError:
             await end_run()
             raise
@@ -282,7 +288,3 @@ class Agent:
         InferenceHost(session, self._services, self._arena).attach()
         session.start(admission, connections, self._shared_cache is not None)
         self._schedule_step()
-
-
-def create_version_error(pinned: Session, name: str, version: str) -> UsageError:
-    return UsageError(f"this run has pinned {pinned.version.label}, so it cannot open {name}@{version}")

@@ -15,6 +15,7 @@ import msgspec
 from pinch.common.config import load_client_config
 from pinch.common.system.linux import open_pidfd
 from pinch.common.system.notices import print_notice
+from pinch.worker.agent.earlier_runs import describe_inputs
 from pinch.worker.agent.identity import create_trace_query
 from pinch.worker.client import failures
 from pinch.worker.client.process_tree import find_main_pid, get_tree_address, read_command
@@ -54,10 +55,11 @@ def start_agent(main_pid: int, reference: str, options: dict[str, Any]) -> Agent
     record = find_record(main_pid)
     if hasattr(sys, "ps1"):  # Interactive sessions have the same command line, but are not identical runs.
         command = [*command, os.urandom(8).hex()]
+    config = load_client_config()
     if record is None or not record.sets_exit_status:
         options = options | {"stall_timeout": math.inf}
     settings = msgspec.structs.replace(
-        AgentSettings(load_client_config(), create_trace_query(command)),
+        AgentSettings(config, create_trace_query(command), inputs=describe_inputs(command, config)),
         **{name: value for name, value in options.items() if value is not None},
     )
     launch, start = Launch(settings, reference), AgentStarted(get_tree_address(main_pid), time.time())

@@ -16,7 +16,7 @@ from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES, encode_packet
 from pinch.worker.ipc.settings import AgentSettings
 
 # Of these messages, the readers' messages and the shared memory. A shared agent may be another installation.
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 MAX_DESCRIPTOR_COUNT = 3
 
 

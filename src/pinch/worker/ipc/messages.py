@@ -30,6 +30,7 @@ class Greeting(Message):
 
 class OpenVersion(Message):
     reference: str
+    ca_certificate: str | None = None  # If it is that of another cluster than the run's, nothing is found.
 
 
 class OpenedVersion(Message):

@@ -13,6 +13,7 @@ from pinch.common.system.notices import print_notice
 from pinch.worker.client.reader import AgentClient, VersionReader
 from pinch.worker.ipc.arena import ArenaReader
 from pinch.worker.ipc.channel import AgentLostError, finish_agent
+from pinch.worker.ipc.enclosing_run import EnclosingRun
 from pinch.worker.ipc.launch import AgentHandle, Launch
 from pinch.worker.ipc.settings import AgentSettings
 from pinch.worker.shared_agent.protocol import launch_shared_run
@@ -37,7 +38,9 @@ class AgentRecovery:
         self.is_allowed = threading.Event()  # Set once no other process needs the current agent's report.
         self.has_started_agent = False
         self._reader = reader
-        self._settings = msgspec.structs.replace(settings, trace_query=None, stall_timeout=math.inf)
+        self._settings = msgspec.structs.replace(
+            settings, trace_query=None, stall_timeout=math.inf, enclosing_run=EnclosingRun()
+        )
         self._agent = agent
         self._address: str | None = None  # Of an agent that this process has started.
         self._lock = threading.Lock()

@@ -1,0 +1,106 @@
+"""Every `pinch` command inside a run uses the run's versions."""
+
+import shlex
+import sys
+
+import pytest
+
+from tests.support.cluster import PINCH_COMMAND
+from tests.support.runs import run_script
+from tests.support.trees import create_random_bytes, write_tree
+
+PINCH = shlex.join(PINCH_COMMAND)
+OUTSIDE = f"env -u PINCH_AGENT -u PINCH_VERSION {PINCH}"
+
+
+@pytest.fixture
+def name(cluster):
+    """A dataset whose versions 1 and 2 have the tags `old` and `new`."""
+    name = cluster.publish_files({"gain": b"1\n", "only-1": b""}).dataset_name
+    cluster.run_pinch("tag", name, "old")
+    cluster.publish_files({"gain": b"2\n", "only-2": b""}, name)
+    cluster.run_pinch("tag", name, "new")
+    return name
+
+
+def run_shell(cluster, reference, script, directory, *options):
+    return cluster.run_pinch("run", reference, *options, "sh", "-c", script, cwd=directory, check=False)
+
+
+def test_commands_use_the_pinned_version(cluster, name, tmp_path):
+    script = f"""
+        set -e
+        {OUTSIDE} tag {name}@2 old --force > /dev/null
+        {PINCH} cat {name}/gain
+        {PINCH} cat {name}@latest/gain
+        {PINCH} cat {name}@old/gain
+        {PINCH} ls {name} | tail -n 1
+        {PINCH} export {name} copy --processes 1; cat copy/gain
+        {PINCH} verify {name} copy --processes 1
+        {PINCH} diff {name}@1 {name} --exit-code
+        {PINCH} run {name} sh -c 'cat $PINCH_DATA/gain'
+        {PINCH} tag {name} used
+        mkfifo ready; {PINCH} mount {name} data > ready & head -n 1 ready; kill $!; wait $!
+        PINCH_AGENT=absent {PINCH} cat {name}/gain
+        {OUTSIDE} cat {name}/gain
+    """
+    result = run_shell(cluster, f"{name}@old", script, tmp_path)
+    assert result.returncode == 0, result.stderr
+    assert result.stdout.split() == ["1", "1", "1", "only-1", "1", "1", f"{name}@1", f"{name}@1", "1", "2"]
+
+
+def test_another_version_is_an_error(cluster, name, tmp_path):
+    commands = [
+        f"{PINCH} cat {name}@2/gain",
+        f"{PINCH} ls {name}@new",
+        f"{PINCH} export {name}@2 copy",
+        f"{PINCH} diff {name} {name}@2",
+        f"{PINCH} plan {name}@2 true",
+        f"{PINCH} run {name}@new true",
+        f"{PINCH} mount {name}@2 data",
+        f"PINCH_AGENT=absent {PINCH} cat {name}@2/gain",
+    ]
+    result = run_shell(cluster, f"{name}@1", "".join(f"{line}; echo $?\n" for line in commands), tmp_path)
+    assert (result.returncode, result.stdout.split()) == (0, ["2"] * len(commands))
+    assert result.stderr.count(f"this run has pinned {name}@1") == len(commands)
+
+
+def test_nested_run_and_other_datasets_keep_their_versions(cluster, name, tmp_path):
+    other = cluster.publish_files({"gain": b"a\n"}).dataset_name
+    write_tree(tmp_path / "source", {"gain": b"b\n"})
+    handle = f"""{sys.executable} -c "import pinch; print(pinch.open('{name}').version)" """
+    script = f"""
+        {PINCH} cat {other}/gain
+        {PINCH} publish source {other} --processes 1
+        {PINCH} run {other} sh -c 'cat $PINCH_DATA/gain; {PINCH} cat {name}/gain'
+        {PINCH} run {other} {handle}
+    """
+    result = run_shell(cluster, f"{name}@1", script, tmp_path)
+    assert result.stdout.split() == ["a", f"{other}@2", "a", "1", f"{name}@1"], result.stderr
+
+
+def test_dataset_of_the_same_name_in_another_cluster_is_not_pinned(cluster, create_cluster, name, tmp_path):
+    other_cluster = create_cluster(2)
+    other_cluster.publish_files({"gain": b"other\n"}, name)
+    script = f"PINCH_CONFIG={other_cluster.config_file} {PINCH} cat {name}/gain"
+    assert run_shell(cluster, name, script, tmp_path).stdout == "other\n"
+
+
+def test_script_without_a_launcher_pins_its_commands(cluster, name, tmp_path):
+    code = f"""
+        import pinch, subprocess
+        pinch.open("{name}@1")
+        subprocess.run({[*PINCH_COMMAND, "cat", f"{name}/gain"]})
+    """
+    assert run_script(cluster, code, tmp_path).stdout == "1\n"
+
+
+def test_swallowed_failure_of_cat_fails_the_run(cluster, tmp_path):
+    version = cluster.publish_files({"data": create_random_bytes(100_000, 1)})
+    for paths in cluster.find_chunk_files(version.dataset_id).values():
+        for path in paths:
+            if path.stat().st_size >= 100_000:
+                path.unlink()
+    script = f"{PINCH} cat {version.label}/data | wc -c"
+    result = run_shell(cluster, version.label, script, tmp_path, "--stall-timeout", "1")
+    assert (result.returncode, result.stdout) == (69, "0\n")
