@@ -107,6 +107,7 @@ def test_run_needs_no_standard_streams(cluster, version, tmp_path):
     [
         ({"SLURM_MEM_PER_NODE": "1024"}, 1000, 256, 500),
         ({"SLURM_MEM_PER_CPU": "128", "SLURM_CPUS_ON_NODE": "2"}, 50_000, 64, 1024),
+        ({"SLURM_MEM_PER_GPU": "256", "SLURM_GPUS_ON_NODE": "2"}, 1000, 128, 500),
         ({"SLURM_MEM_PER_NODE": "1024"}, 0, 256, 0),
     ],
 )
@@ -118,6 +119,16 @@ def test_default_budget_fits_the_job(monkeypatch, variables, free_mib, memory_mi
     assert get_memory_limit() == 4 * memory_mib * MIB
     assert budget.total_bytes == (memory_mib + disk_mib) * MIB
     assert budget.disk_slot_count * BLOCK_BYTES == disk_mib * MIB
+
+
+def test_memory_high_is_a_memory_limit(monkeypatch):
+    contents = {
+        "/proc/self/cgroup": "0::/job/step\n",
+        "/sys/fs/cgroup/job/memory.high": f"{200 * MIB}\n",
+        "/sys/fs/cgroup/job/step/memory.max": f"{300 * MIB}\n",
+    }
+    monkeypatch.setattr(Path, "read_text", lambda path: contents.get(str(path), "max\n"))
+    assert get_memory_limit() == 200 * MIB
 
 
 @pytest.mark.parametrize("directory", ["/dev/shm", "/absent"])

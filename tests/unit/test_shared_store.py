@@ -51,6 +51,18 @@ def test_rerun_of_twice_the_capacity_hits_the_whole_cache(store):
     assert hit_counts == [0, SLOT_COUNT, SLOT_COUNT]
 
 
+def test_full_disk_is_a_smaller_cache(store, monkeypatch):
+    write_views, stored_count = store.file.write_views, SLOT_COUNT // 4
+    monkeypatch.setattr(
+        store.file,
+        "write_views",
+        lambda views, offset: offset < stored_count * BLOCK_BYTES and write_views(views, offset),
+    )
+    count_hits(Lane(store, 0), range(SLOT_COUNT))
+    hit_counts = [count_hits(Lane(store, 0), range(1000, 1000 + stored_count)) for _ in range(2)]
+    assert hit_counts == [0, stored_count]
+
+
 def test_new_run_evicts_the_oldest_run(store):
     for start in (0, 1000, 2000):
         count_hits(Lane(store, 0), range(start, start + SLOT_COUNT // 2))

@@ -6,9 +6,9 @@ from collections.abc import Iterator
 
 from pinch.common.config import load_client_config
 from pinch.common.errors import NotFoundError
-from pinch.common.system.resources import get_memory_limit
 from pinch.model.manifest import File
 from pinch.model.names import parse_location
+from pinch.worker.agent.scratch import get_max_memory_bytes
 from pinch.worker.client.dataset import Dataset
 from pinch.worker.client.reader import AgentClient, VersionReader
 from pinch.worker.ipc.enclosing_run import find_enclosing_run
@@ -29,7 +29,7 @@ def open_location(location: str, path: str) -> Iterator[tuple[Dataset, File]]:
     reference, address = find_enclosing_run().pin_reference(reference, config)
     with contextlib.ExitStack() as stack:
         if address is None:
-            budget_bytes = min(BUDGET_BYTES, get_memory_limit() // 4)
+            budget_bytes = min(BUDGET_BYTES, get_max_memory_bytes())
             agent, address = start_agent(AgentSettings(config, None, budget_bytes, "100%"))
             stack.callback(agent.stop)
         dataset = Dataset(VersionReader(AgentClient(address), reference))

@@ -2,6 +2,8 @@
 
 import contextlib
 import os
+import resource
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -23,7 +25,8 @@ def iterate_limits(controller: str, v1_name: str, v2_name: str) -> Iterator[tupl
 
 
 def iterate_memory_limits() -> Iterator[tuple[Path, int]]:
-    return iterate_limits("memory", "memory.limit_in_bytes", "memory.max")
+    for v2_name in ("memory.max", "memory.high"):  # Above memory.high, the kernel throttles the cgroup.
+        yield from iterate_limits("memory", "memory.limit_in_bytes", v2_name)
 
 
 def get_physical_memory() -> int:
@@ -37,11 +40,21 @@ def get_memory_limit() -> int:
 
 def get_slurm_memory_limit() -> int:
     """Return 0 if there is none. Some sites enforce it by sampling the job, without a cgroup."""
-    node_mib, cpu_mib, cpu_count = (
-        int(value) if (value := os.environ.get(name, "")).isdecimal() else 0
-        for name in ("SLURM_MEM_PER_NODE", "SLURM_MEM_PER_CPU", "SLURM_CPUS_ON_NODE")
-    )
-    return (node_mib or cpu_mib * cpu_count) << 20
+
+    def get_number(name: str) -> int:
+        return int(value) if (value := os.environ.get(f"SLURM_{name}", "")).isdecimal() else 0
+
+    return (
+        get_number("MEM_PER_NODE")
+        or get_number("MEM_PER_CPU") * get_number("CPUS_ON_NODE")
+        or get_number("MEM_PER_GPU") * get_number("GPUS_ON_NODE")
+    ) << 20
+
+
+def get_file_size_limit() -> int:
+    """Return `ulimit -f` in bytes. It applies to memory files too."""
+    limit, _ = resource.getrlimit(resource.RLIMIT_FSIZE)
+    return sys.maxsize if limit == resource.RLIM_INFINITY else limit
 
 
 def get_memory_headroom() -> int:

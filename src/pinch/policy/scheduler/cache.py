@@ -1,27 +1,12 @@
 """Which block is in which slot of the two tiers. Every transfer gets its slot here before it starts."""
 
 from collections.abc import Callable
-from operator import length_hint
 
 from pinch.model.digest import BLOCKS_PER_CHUNK
 from pinch.policy.scheduler.budget import Budget
+from pinch.policy.scheduler.disk_slots import DiskSlots
 from pinch.policy.scheduler.eviction import EvictionQueue
 from pinch.policy.scheduler.instructions import Fetch, Instruction, Load, Spill
-
-
-class FreeList:
-    """A stack of free slots that takes no time or memory for the slots that were never used."""
-
-    def __init__(self, slot_count: int) -> None:
-        self._unused = iter(range(slot_count))
-        self._returned: list[int] = []
-        self.append = self._returned.append
-
-    def __len__(self) -> int:
-        return len(self._returned) + length_hint(self._unused)
-
-    def pop(self) -> int:
-        return self._returned.pop() if self._returned else next(self._unused)
 
 
 class Cache:
@@ -42,12 +27,17 @@ class Cache:
             budget.disk_slot_count > 0
         )
         self.peak_slot_count = 0
-        self._slot_count = budget.memory_slot_count + budget.disk_slot_count
+        self._memory_slot_count = budget.memory_slot_count
         self._get_next_use = get_next_use
         self._pin_counts: dict[int, int] = {}
         self._frequent: set[int] = set()
-        self._free_disk_slots = FreeList(budget.disk_slot_count)
+        self._disk = DiskSlots(budget.disk_slot_count)
         self._disk_evictable = EvictionQueue(budget.disk_slot_count)
+
+    @property
+    def capacity(self) -> int:
+        """The slots of both tiers. It falls below the budget's while the disk is full or failing."""
+        return self._memory_slot_count + self._disk.capacity
 
     @property
     def available_count(self) -> int:
@@ -133,38 +123,46 @@ class Cache:
         self.in_flight.remove(key)
         self._drop(key)
 
-    def release_loaded_slot(self, key: int) -> None:
-        self._free_disk_slots.append(self.loading.pop(key))
+    def release_loaded_slot(self, key: int, is_verified: bool) -> None:
+        if is_verified:
+            self._disk.release(self.loading.pop(key))
+        else:
+            self._disk.retire(self.loading.pop(key))
 
     def spill_victims(self, keeps_unpredicted: bool) -> None:
         """Evict ahead of need, moving the victims that may be read again to disk."""
-        used_count = self._slot_count - len(self.free_slots) - len(self._free_disk_slots)
+        used_count = len(self.slots) + self._disk.used_count
         self.peak_slot_count = max(self.peak_slot_count, used_count)
         while len(self.free_slots) + len(self.spilling) < self.free_target and self.evictable:
             key, next_use = self.evictable.evict()
+            self._disk.record_eviction()
             # A block that was prefetched and not read is worth a free disk slot, but no other block's.
             is_useful = next_use is not None or (
-                keeps_unpredicted and (key not in self.unread or bool(self._free_disk_slots))
+                keeps_unpredicted and (key not in self.unread or bool(self._disk))
             )
             if is_useful and self._make_disk_room(next_use):
-                self.spilling[key] = self._free_disk_slots.pop()
+                self.spilling[key] = self._disk.allocate()
                 self.instructions.append(Spill(key, self.slots[key], self.spilling[key]))
             else:
                 self._drop(key)
 
     def complete_spill(self, key: int, is_written: bool) -> None:
         disk_slot = self.spilling.pop(key)
-        if is_written and key not in self._pin_counts:
+        if not is_written:
+            self._disk.retire(disk_slot)
+            if key not in self._pin_counts:
+                self._drop(key)
+            return
+        self._disk.record_write(disk_slot)
+        if key in self._pin_counts:
+            self._disk.release(disk_slot)
+        else:
             self.free_slots.append(self.slots.pop(key))
             self.disk_slots[key] = disk_slot
             self._enqueue_block(self._disk_evictable, key)
-            return
-        self._free_disk_slots.append(disk_slot)
-        if key not in self._pin_counts:
-            self._drop(key)
 
     def _make_disk_room(self, next_use: int | None) -> bool:
-        if self._free_disk_slots:
+        if self._disk:
             return True
         if not self._disk_evictable:
             return False
@@ -172,7 +170,7 @@ class Cache:
         if victim_next_use is not None and (next_use is None or victim_next_use < next_use):
             return False
         victim = self._disk_evictable.evict()[0]
-        self._free_disk_slots.append(self.disk_slots.pop(victim))
+        self._disk.release(self.disk_slots.pop(victim))
         self._forget(victim)
         return True
 

@@ -86,11 +86,10 @@ class Scheduler:
     @property
     def max_retained_chunk_count(self) -> int:
         """The slots that neither transfers nor blocks that were read repeatedly need, in chunks."""
-        slot_count = self._budget.memory_slot_count + self._budget.disk_slot_count
         reserve = self._recent_count + max(self.cache.free_target, self._budget.max_request_blocks)
         reserve += sum(plan.pinned_count for plan in self.plans)
         reserve += REUSE_RESERVE_MULTIPLE * self.cache.frequent_count
-        return max(slot_count - reserve, 0) // BLOCKS_PER_CHUNK
+        return max(self.cache.capacity - reserve, 0) // BLOCKS_PER_CHUNK
 
     @property
     def max_plan_blocks(self) -> int:
@@ -219,7 +218,7 @@ class Scheduler:
             self.cache.abort_transfer(key)
 
     def complete_load(self, key: int, is_verified: bool) -> None:
-        self.cache.release_loaded_slot(key)
+        self.cache.release_loaded_slot(key, is_verified)
         if is_verified:
             self.complete_block(key, 0)
         else:
@@ -337,11 +336,10 @@ class Scheduler:
             length = UNPROVEN_PLAN_BLOCKS  # Entries can cost manifest pages.
         elif plan.prediction.is_exhaustive:
             # Reuse beyond 8 times the capacity saves too little to plan for.
-            capacity = self._budget.memory_slot_count + self._budget.disk_slot_count
             share = self._budget.plan_entry_count // sum(
                 other.prediction.is_exhaustive for other in self.plans
             )
-            length = max(length, min(16 * plan.confirmed_count, 8 * capacity, share))
+            length = max(length, min(16 * plan.confirmed_count, 8 * self.cache.capacity, share))
         if plan.head + length - plan.end >= BATCH_BLOCKS:
             for key in plan.extend(min(plan.head + length, plan.end + 1024)):
                 if plan.guides_eviction:

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from pinch.common.errors import AdmissionError
 from pinch.common.system.linux import F_GET_SEALS
-from pinch.common.system.resources import get_memory_limit
+from pinch.common.system.resources import get_file_size_limit, get_memory_limit
 from pinch.model.names import format_size
 from pinch.policy.scheduler.budget import MIN_BUDGET_BYTES, Budget, divide_budget
 
@@ -34,18 +34,29 @@ def get_default_budget_bytes() -> int:
     directory = get_cache_directory()
     with contextlib.suppress(OSError):
         directory.mkdir(parents=True, exist_ok=True)
-    return memory_bytes + min(get_free_disk_bytes(directory) // 2, MAX_DEFAULT_DISK_RATIO * memory_bytes)
+    max_disk_bytes = min(MAX_DEFAULT_DISK_RATIO * memory_bytes, get_file_size_limit())
+    return memory_bytes + min(get_free_disk_bytes(directory) // 2, max_disk_bytes)
+
+
+def get_max_memory_bytes() -> int:
+    """Return the most that a memory tier, which is one memory file, may take."""
+    if (max_file_bytes := get_file_size_limit()) < MIN_BUDGET_BYTES:
+        raise AdmissionError(
+            f"the cache needs a memory file of {format_size(MIN_BUDGET_BYTES)}, but `ulimit -f` allows "
+            f"{format_size(max_file_bytes)}: raise that limit"
+        )
+    return min(get_memory_limit() // 4, max_file_bytes)
 
 
 def get_default_memory_bytes() -> int:
-    return max(min(get_memory_limit() // 4, MAX_DEFAULT_MEMORY_BYTES), MIN_BUDGET_BYTES)
+    return max(min(get_max_memory_bytes(), MAX_DEFAULT_MEMORY_BYTES), MIN_BUDGET_BYTES)
 
 
 def resolve_budget(budget_bytes: int | None) -> Budget:
     """Return the budget of a private agent. None stands for the default."""
     if budget_bytes is None:
         return divide_budget(get_default_budget_bytes(), get_default_memory_bytes())
-    return divide_budget(budget_bytes, get_memory_limit() // 4)
+    return divide_budget(budget_bytes, get_max_memory_bytes())
 
 
 def get_free_disk_bytes(directory: Path) -> int:
@@ -86,6 +97,8 @@ class ScratchFile:
             self.descriptor = self._file.fileno()
             if (free_bytes := get_free_bytes(self.descriptor)) < size and is_reserved:
                 raise OSError(0, f"only {format_size(free_bytes)} are free")
+            if (max_file_bytes := get_file_size_limit()) < size and is_reserved:
+                raise OSError(0, f"`ulimit -f` allows a file of {format_size(max_file_bytes)}")
             if is_in_memory(self.descriptor) and size > get_memory_limit() // 4:
                 raise OSError(0, "it is a tmpfs, whose files count towards the memory limit")
             if is_reserved:

@@ -27,6 +27,7 @@ OPEN_PRIORITY = (1 << 63) - 1
 NO_TAG = 0
 IDLE_NANOSECONDS = 60 * 10**9
 MAX_BYPASS_RATIO = 4
+WRITE_RETRY_NANOSECONDS = 60 * 10**9
 
 
 class Block(NamedTuple):
@@ -93,6 +94,13 @@ class BlockStore:
             self._index_slot(slot, create_tag(name))
         return True
 
+    def defer_empty_segments(self) -> None:
+        """After a failed write, make the segments that have disk space the next victims."""
+        priority = time.monotonic_ns() + WRITE_RETRY_NANOSECONDS
+        for segment, tag in enumerate(self._tags[:: self.segment_slot_count]):
+            if tag == NO_TAG and self.priorities[segment] != OPEN_PRIORITY:
+                self.priorities[segment] = priority
+
     def _index_slot(self, slot: int, tag: int) -> None:
         """Take a row whose slot is empty or has moved to another bucket, or else displace the last."""
         bucket = tag % self._bucket_count
@@ -135,8 +143,10 @@ class Lane:
             end = slot + len(batch)
             is_open = is_written and end % size > 0
             store.cursors[self._index] = end if is_open else 0
-            if not is_open:  # After a failure too, so that a full disk's older segments are reused.
+            if not is_open:
                 store.priorities[slot // size] = self._take_priority()
+            if not is_written:
+                store.defer_empty_segments()
 
     def _claim_segment(self, block_count: int) -> int | None:
         """Return the first slot of the victim, or None if the blocks should bypass the store."""

@@ -17,7 +17,6 @@ import msgspec
 from pinch.common.errors import AdmissionError, PinchError, UsageError
 from pinch.common.system.child import Child
 from pinch.common.system.linux import open_pidfd
-from pinch.common.system.resources import get_memory_limit
 from pinch.common.system.signals import ignore_job_signals
 from pinch.model.digest import BLOCK_BYTES
 from pinch.worker.agent.lifetime import run_agent
@@ -26,6 +25,7 @@ from pinch.worker.agent.scratch import (
     get_cache_directory,
     get_default_budget_bytes,
     get_default_memory_bytes,
+    get_max_memory_bytes,
 )
 from pinch.worker.ipc.credentials import get_peer_credentials, is_same_user
 from pinch.worker.ipc.launch import MAX_DESCRIPTOR_COUNT, PROTOCOL_VERSION, Launch, create_listener
@@ -62,7 +62,7 @@ class Supervisor:
         if budget_bytes is None:
             limits = get_default_budget_bytes(), get_default_memory_bytes()
         else:
-            limits = budget_bytes, get_memory_limit() // 4
+            limits = budget_bytes, get_max_memory_bytes()
         self._layout = layout = create_layout(*limits, max_run_count)
         self._directory = get_cache_directory().absolute()
         file = ScratchFile(self._directory, layout.disk_slot_count * BLOCK_BYTES, budget_bytes is not None)

@@ -1,0 +1,104 @@
+"""A scratch disk that fills or fails during a run, and `ulimit -f`."""
+
+import hashlib
+import os
+import resource
+import subprocess
+
+import pytest
+
+from tests.support.runs import Analysis
+from tests.support.trees import create_random_bytes
+
+MIB = 1 << 20
+CONTENT = create_random_bytes(96 * MIB, 1)
+READ_COUNT = 1500
+RANDOM_READS = f"""
+    import os, random
+    descriptor, generator = os.open(os.environ["PINCH_DATA"] + "/data.bin", os.O_RDONLY), random.Random(1)
+    print(flush=True)
+    input()
+    for _ in range({READ_COUNT}):
+        assert len(os.pread(descriptor, 4096, generator.randrange({len(CONTENT)} // 4096) * 4096)) == 4096
+"""
+CHECKSUM = """
+    import hashlib, os
+    print(hashlib.file_digest(open(os.environ["PINCH_DATA"] + "/data.bin", "rb"), "md5").hexdigest())
+"""
+
+
+@pytest.fixture(scope="module")
+def version(cluster):
+    return cluster.publish_files({"data.bin": CONTENT})
+
+
+@pytest.fixture
+def scratch_directory(tmp_path):
+    image, directory = tmp_path / "scratch.img", tmp_path / "scratch"
+    directory.mkdir()
+    with image.open("wb") as file:
+        file.truncate(400 * MIB)
+    subprocess.run(["mkfs.ext4", "-q", "-m0", image], check=True)
+    subprocess.run(["mount", "-o", "loop", image, directory], check=True)
+    yield directory
+    subprocess.run(["umount", "--lazy", directory], check=True)
+    image.unlink()
+
+
+def fill_disk(directory, agent):
+    status = os.statvfs(directory)
+    with (directory / "intermediate.bin").open("wb") as file:
+        os.posix_fallocate(file.fileno(), 0, status.f_bavail * status.f_frsize - 8 * MIB)
+
+
+def abort_file_system(directory, agent):
+    """What ext4 does after an I/O error: every write fails."""
+    subprocess.run(["mount", "-o", "remount,abort", directory], check=False, capture_output=True)
+
+
+def limit_file_growth(directory, agent):
+    """As under a quota, writes fail although the file system has free space."""
+    resource.prlimit(agent.pid, resource.RLIMIT_FSIZE, (2 * MIB, 2 * MIB))
+
+
+def start_random_reads(cluster, directory, cache_directory, options=()):
+    version = cluster.publish_files({"data.bin": CONTENT})  # It has no traces.
+    variables = {"SLURM_MEM_PER_NODE": "64", "PINCH_CACHE_DIR": str(cache_directory)}
+    analysis = Analysis(cluster, version.label, RANDOM_READS, directory, options, variables=variables)
+    analysis.process.stdout.readline()
+    return analysis
+
+
+@pytest.fixture(scope="module")
+def fetched_bytes_without_disk(cluster, tmp_path_factory):
+    directory = tmp_path_factory.mktemp("control")
+    options = ["--cache-budget", "16MiB", "--max-fetch", "1GiB"]
+    return start_random_reads(cluster, directory, directory, options).finish(0, "\n").report["bytes_fetched"]
+
+
+@pytest.mark.parametrize("inject_fault", [fill_disk, abort_file_system, limit_file_growth])
+def test_failing_scratch_disk_causes_no_fetch_storm(
+    cluster, tmp_path, scratch_directory, fetched_bytes_without_disk, inject_fault
+):
+    analysis = start_random_reads(cluster, tmp_path, scratch_directory)
+    inject_fault(scratch_directory, analysis.get_children()[0])
+    report = analysis.finish(0, "\n").report
+    assert report["cache_budget_bytes"] > len(CONTENT)
+    assert report["bytes_fetched"] < 2 * fetched_bytes_without_disk + len(CONTENT)
+
+
+@pytest.mark.parametrize("limit_mib", [4, 30])
+def test_default_budget_fits_the_file_size_limit(cluster, version, tmp_path, limit_mib):
+    prefix = ["prlimit", f"--fsize={limit_mib * MIB}"]
+    outcome = Analysis(
+        cluster, version.label, CHECKSUM, tmp_path, ["--max-fetch", "100%"], (), prefix
+    ).finish()
+    assert outcome.stdout == hashlib.md5(CONTENT).hexdigest() + "\n"
+    assert outcome.report["cache_budget_bytes"] <= 2 * limit_mib * MIB
+
+
+@pytest.mark.parametrize("limit_mib, options", [(1, []), (30, ["--cache-budget", "256MiB"])])
+def test_cache_above_the_file_size_limit_is_refused(cluster, version, tmp_path, limit_mib, options):
+    prefix = ["prlimit", f"--fsize={limit_mib * MIB}"]
+    stderr = Analysis(cluster, version.label, "", tmp_path, options, (), prefix).finish(75).stderr
+    assert "`ulimit -f` allows" in stderr and "Traceback" not in stderr

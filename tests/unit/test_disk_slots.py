@@ -1,0 +1,32 @@
+from pinch.policy.scheduler.disk_slots import PROBE_INTERVAL_BLOCKS, DiskSlots
+
+SLOT_COUNT = 1000
+
+
+def spill_blocks(slots, block_count, can_write):
+    """Return the slots that were written."""
+    written_slots = []
+    for _ in range(block_count):
+        slots.record_eviction()
+        if slots:
+            if can_write(slot := slots.allocate()):
+                slots.record_write(slot)
+                written_slots.append(slot)
+            else:
+                slots.retire(slot)
+    return written_slots
+
+
+def test_capacity_follows_a_disk_that_fills_and_is_freed():
+    slots = DiskSlots(SLOT_COUNT)
+    written_slots = spill_blocks(slots, 10 * PROBE_INTERVAL_BLOCKS, lambda slot: slot < 100)
+    assert slots.capacity == 100
+    written_slots += spill_blocks(slots, PROBE_INTERVAL_BLOCKS + SLOT_COUNT, lambda slot: True)
+    assert slots.capacity == SLOT_COUNT
+    assert sorted(written_slots) == list(range(SLOT_COUNT))
+
+
+def test_bad_sector_costs_one_slot():
+    slots = DiskSlots(SLOT_COUNT)
+    spill_blocks(slots, 3 * SLOT_COUNT, lambda slot: slot != 5)
+    assert slots.capacity == SLOT_COUNT - 1
