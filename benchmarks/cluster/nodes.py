@@ -94,9 +94,9 @@ def serve_node(
         listen_address = format_address(listen_host, parse_address(settings.address)[1])
         settings = msgspec.structs.replace(settings, listen_address=listen_address)
     if role == "storage":
-        run_node(settings, data_directory, partial(serve_storage, settings, data_directory))
+        run_node(settings, data_directory, partial(serve_storage, settings))
     else:
-        run_node(settings, data_directory, partial(serve_metadata, settings, data_directory, True))
+        run_node(settings, data_directory, partial(serve_metadata, settings, True))
 
 
 async def wait_until_healthy(metadata: MetadataClient, timeout_seconds: float) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import os
 import shutil
 import threading
@@ -12,7 +13,7 @@ import pytest
 
 from pinch.common.errors import UnavailableError, UsageError
 from pinch.common.system import synchronizer
-from pinch.common.transport.status import StaleEpochError
+from pinch.common.transport.status import DiskFailedError, StaleEpochError
 from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES, create_chunk_reference, hash_blocks
 from pinch.model.membership import add_nodes
 from pinch.model.messages import Chunk, Inventory, InventoryRequest
@@ -201,6 +202,74 @@ def test_slow_reader_of_a_damaged_file_does_not_quarantine_its_replacement(store
         return hash_blocks(data)
 
     monkeypatch.setattr("pinch.server.storage.chunk_store.hash_blocks", replace_file_before_hashing)
-    assert store.read_chunk(DATASET_ID, chunk.reference.digest) is None
+    assert store.read_chunk(DATASET_ID, chunk.reference.digest) == chunk
     assert store.read_chunk(DATASET_ID, chunk.reference.digest) == chunk
     assert not store.list_quarantined_digests()
+
+
+def test_failed_open_does_not_quarantine_the_replacement(store, monkeypatch):
+    chunk = create_chunk(1000)
+    store.write_chunks(DATASET_ID, [chunk])
+
+    def replace_file_and_fail(*arguments, **options):
+        monkeypatch.undo()
+        store.write_chunks(DATASET_ID, [chunk])
+        raise OSError(errno.EIO, "Input/output error")
+
+    monkeypatch.setattr("builtins.open", replace_file_and_fail)
+    assert store.read_chunk(DATASET_ID, chunk.reference.digest) == chunk
+    assert not store.list_quarantined_digests()
+
+
+def test_reused_inode_does_not_quarantine_the_replacement(store, monkeypatch):
+    chunk = create_chunk(1000)
+    store.write_chunks(DATASET_ID, [chunk])
+    path = get_chunk_path(store, chunk)
+    content = path.read_bytes()
+    path.write_bytes(content[:-4] + b"junk")
+
+    def restore_content_before_hashing(data):
+        monkeypatch.undo()
+        path.write_bytes(content)
+        return hash_blocks(data)
+
+    monkeypatch.setattr("pinch.server.storage.chunk_store.hash_blocks", restore_content_before_hashing)
+    assert store.read_chunk(DATASET_ID, chunk.reference.digest) == chunk
+    assert not store.list_quarantined_digests()
+
+
+def test_few_unreadable_files_are_quarantined_and_more_fail_the_disk(store, monkeypatch):
+    chunks = [create_chunk(1000, seed) for seed in range(10)]
+    store.write_chunks(DATASET_ID, chunks)
+
+    def fail_to_read(*arguments):
+        raise OSError(errno.EIO, "Input/output error")
+
+    monkeypatch.setattr("pinch.server.storage.chunk_store._read_chunk_file", fail_to_read)
+    assert [store.read_chunk(DATASET_ID, chunk.reference.digest) for chunk in chunks[:2]] == [None, None]
+    assert not store.disk.failure
+    for chunk in chunks[2:]:
+        with pytest.raises(DiskFailedError, match="cannot read 3 files"):
+            store.read_chunk(DATASET_ID, chunk.reference.digest)
+    assert len(store.list_quarantined_digests()) == 2
+
+    monkeypatch.undo()
+    restarted = ChunkStore(store.data_directory)
+    restarted.restore_quarantined_chunks()
+    assert [restarted.read_chunk(DATASET_ID, chunk.reference.digest) for chunk in chunks] == chunks
+
+
+@pytest.mark.parametrize("operation", ["read", "confirm", "list", "write", "delete"])
+def test_replaced_directory_gives_no_result(store, operation):
+    chunk = create_chunk(1000)
+    store.write_chunks(DATASET_ID, [chunk])
+    shutil.rmtree(store.root)
+    os.mkdir(store.root)
+    with pytest.raises(DiskFailedError, match="unmounted or replaced"):
+        {
+            "read": lambda: store.read_chunk(DATASET_ID, chunk.reference.digest),
+            "confirm": lambda: store.confirm_chunks(DATASET_ID, [chunk.reference]),
+            "list": lambda: store.list_chunks(InventoryRequest()),
+            "write": lambda: store.write_chunks(DATASET_ID, [chunk]),
+            "delete": lambda: store.delete_chunks(DATASET_ID, [chunk.reference]),
+        }[operation]()

@@ -43,7 +43,7 @@ def command() -> None:
 def serve_replica(node_directory: Path, data_directory: Path, bootstrap: bool) -> None:
     """Run one metadata replica in the foreground. `pinch cluster create` creates NODE_DIRECTORY."""
     settings = load_node_settings(node_directory, "metadata")
-    run_node(settings, data_directory, partial(serve_metadata, settings, data_directory, bootstrap))
+    run_node(settings, data_directory, partial(serve_metadata, settings, bootstrap))
 
 
 @command.command("move")

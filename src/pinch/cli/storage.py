@@ -23,4 +23,4 @@ def command() -> None:
 def serve_node(node_directory: Path, data_directory: Path) -> None:
     """Run one storage node in the foreground. `pinch node add` creates NODE_DIRECTORY."""
     settings = load_node_settings(node_directory, "storage")
-    run_node(settings, data_directory, partial(serve_storage, settings, data_directory))
+    run_node(settings, data_directory, partial(serve_storage, settings))

@@ -70,7 +70,7 @@ class Heartbeat(msgspec.Struct, frozen=True):
 class ReplicaStatus(msgspec.Struct, frozen=True):
     name: str
     address: str
-    phase: str  # A StoreState phase, or "unreachable".
+    phase: str  # A StoreState phase, "unreachable", or "failed" after a disk failure.
     is_leader: bool = False
     detail: str = ""
 
@@ -142,6 +142,7 @@ class CommitRequest(msgspec.Struct, frozen=True):
     collection_epoch: Count
     first_number: Count
     latest_number: Count | None = None  # The version that the publisher compared with; 0 if there was none.
+    nonce: Annotated[str, msgspec.Meta(max_length=32)] = ""  # The same in the retries of one publisher.
 
 
 class CommitResult(msgspec.Struct, frozen=True):

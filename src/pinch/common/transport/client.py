@@ -5,8 +5,10 @@ import io
 import math
 import resource
 import ssl
+import time
 from collections.abc import AsyncIterator, Callable, Mapping
 from contextlib import asynccontextmanager
+from functools import partial
 from typing import Any, TypeVar
 
 import aiohttp
@@ -14,6 +16,7 @@ import msgspec
 
 from pinch.common.config import ClientConfig
 from pinch.common.errors import UnavailableError, UsageError
+from pinch.common.system.notices import print_notice
 from pinch.common.transport.addresses import parse_address
 from pinch.common.transport.failover import BusyError, ConnectionFailedError, send_with_failover
 from pinch.common.transport.status import create_error
@@ -109,16 +112,31 @@ class MetadataClient:
         query: Mapping[str, str | int] | None = None,
         retry_seconds: float = 30,
         hedge_delay_seconds: float = FAILOVER_DELAY_SECONDS,
+        waits_for_start: bool = False,
     ) -> bytes:
-        """Retry for retry_seconds, or fail at once if no replica has ever accepted a connection."""
-        body = await send_with_failover(
+        """Retry for retry_seconds.
+
+        Unless waits_for_start, fail at once if no replica has ever accepted a connection.
+        """
+        send_to_replicas = partial(
+            send_with_failover,
             self.addresses,
             lambda address: self.http.send_request(address, method, path, message, query=query),
-            retry_seconds + hedge_delay_seconds,
-            hedge_delay_seconds,
-            unreachable_timeout_seconds=math.inf if self._has_contact else 0,
+            hedge_delay_seconds=hedge_delay_seconds,
             min_backoff_seconds=self.get_min_backoff_seconds(),
         )
+        timeout_seconds = retry_seconds + hedge_delay_seconds
+        deadline = time.monotonic() + timeout_seconds
+        try:
+            body = await send_to_replicas(
+                timeout_seconds, unreachable_timeout_seconds=math.inf if self._has_contact else 0
+            )
+        except UnavailableError as error:
+            remaining_seconds = deadline - time.monotonic()
+            if not waits_for_start or self._has_contact or remaining_seconds < hedge_delay_seconds:
+                raise
+            print_notice(f"retrying for up to {retry_seconds:g} s: {error}")
+            body = await send_to_replicas(remaining_seconds, unreachable_timeout_seconds=math.inf)
         self._has_contact = True
         return body
 

@@ -11,6 +11,7 @@ from collections.abc import Container
 from pinch.common.errors import AuthorizationError, NotFoundError, PinchError, UnavailableError, UsageError
 from pinch.common.transport.connection import BufferedResponse, Connection, ResponseError
 from pinch.common.transport.failover import BusyError, ConnectionFailedError
+from pinch.common.transport.status import DiskFailedError, create_error
 
 MAX_RESPONSE_BYTES = 4 << 20
 # Only the types of pinch.common.errors, which are those that the agent can pass to its readers.
@@ -61,6 +62,8 @@ class PipelinedClient:
         message = content[:1000].decode(errors="replace")
         if status == 429:
             raise BusyError(message, response.retry_after_seconds)
+        if isinstance(disk_error := create_error(status, message), DiskFailedError):
+            raise disk_error
         raise ERROR_TYPES.get(status, UnavailableError)(message)
 
     def _get_connection(self, address: str) -> Connection:

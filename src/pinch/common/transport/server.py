@@ -15,7 +15,7 @@ from aiohttp.typedefs import Handler
 from pinch.common.errors import PinchError, UnavailableError, UsageError
 from pinch.common.transport.client import decode_message
 from pinch.common.transport.metrics import METRICS_PATH, NodeMetrics
-from pinch.common.transport.status import DiskError, ForbiddenError, get_error_status
+from pinch.common.transport.status import DiskFullError, ForbiddenError, get_error_status
 from pinch.common.transport.tokens import Claims, TokenVerifier
 from pinch.model.messages import Role
 from pinch.model.names import NAME_PATTERN
@@ -81,9 +81,7 @@ def create_response(message: Any = None) -> web.Response:
 
 def convert_disk_error(node_name: str, error: OSError) -> PinchError:
     if error.errno in (errno.ENOSPC, errno.EDQUOT):
-        return DiskError(f"the disk of {node_name} is full: free space on it, or add a node")
-    if error.errno in (errno.EIO, errno.EROFS):
-        return DiskError(f"the disk of {node_name} is failing: {error}")
+        return DiskFullError(f"the disk of {node_name} is full: free space on it, or add a node")
     return UnavailableError(f"{node_name}: {error}")
 
 

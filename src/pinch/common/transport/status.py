@@ -15,8 +15,15 @@ class StaleEpochError(UnavailableError):
     """The request's placement epoch is older than the server's."""
 
 
-class DiskError(PinchError):
-    """A node's disk is full or failing."""
+class DiskFullError(PinchError):
+    """A node's disk is full."""
+
+
+class DiskFailedError(UnavailableError):
+    """A node's disk has failed. The node counts as dead until it has recovered."""
+
+
+DISK_FAILURE_PREFIX = "disk failure on "  # Starts the message of a DiskFailedError, whose status is 503.
 
 
 # Subclasses precede their base classes.
@@ -28,7 +35,7 @@ ERROR_TYPES: dict[int, type[PinchError]] = {
     409: ConflictError,
     421: StaleEpochError,
     503: UnavailableError,
-    507: DiskError,
+    507: DiskFullError,
 }
 
 
@@ -37,4 +44,6 @@ def get_error_status(error: PinchError) -> int:
 
 
 def create_error(status: int, message: str) -> PinchError:
+    if status == 503 and message.startswith(DISK_FAILURE_PREFIX):
+        return DiskFailedError(message)
     return ERROR_TYPES.get(status, UnavailableError if status >= 500 else UsageError)(message)

@@ -81,7 +81,9 @@ class ClusterEndpoints:
             ),
             self._auditor.fetch_report(AUDIT_TIMEOUT_SECONDS),
         )
-        return create_response(create_cluster_status(placement, heartbeats, replicas, audit))
+        return create_response(
+            create_cluster_status(placement, heartbeats, self._monitor.disk_failures, replicas, audit)
+        )
 
     async def _add_nodes(self, request: web.Request) -> web.Response:
         members = await read_message(request, list[Member], 1 << 20)

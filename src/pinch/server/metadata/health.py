@@ -11,6 +11,7 @@ from pinch.server.metadata.monitor import count_reconciled_owners
 def create_cluster_status(
     placement: Placement,
     heartbeats: dict[str, Heartbeat],
+    disk_failures: dict[str, str],
     replicas: list[ReplicaStatus],
     audit: AuditReport | None,
 ) -> ClusterStatus:
@@ -21,7 +22,13 @@ def create_cluster_status(
     owned_counts = Counter(index for group in placement.groups for index in group.owners)
     holders = {index for group in placement.groups for index in group.holders}
     nodes = [
-        _create_node_status(member, heartbeats.get(member.name), owned_counts[index], index in holders)
+        _create_node_status(
+            member,
+            heartbeats.get(member.name),
+            disk_failures.get(member.name, ""),
+            owned_counts[index],
+            index in holders,
+        )
         for index, member in enumerate(placement.members)
     ]
     is_healthy = (
@@ -72,7 +79,7 @@ def _is_replicated(placement: Placement, group_index: int, heartbeats: dict[str,
 
 
 def _create_node_status(
-    member: Member, heartbeat: Heartbeat | None, group_count: int, is_holder: bool
+    member: Member, heartbeat: Heartbeat | None, disk_failure: str, group_count: int, is_holder: bool
 ) -> NodeStatus:
     reconciled_count = len(heartbeat.reconciled_groups) if heartbeat else 0
     state: NodeState
@@ -95,7 +102,7 @@ def _create_node_status(
         reconciled_count,
         heartbeat.free_bytes if heartbeat else None,
         heartbeat.quarantined_chunk_count if heartbeat else 0,
-        heartbeat.error if heartbeat else "",
+        heartbeat.error if heartbeat else disk_failure,
         member.machine_id,
         heartbeat.device_number if heartbeat else None,
     )

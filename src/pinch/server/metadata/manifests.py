@@ -44,7 +44,7 @@ class ManifestStore:
         self._http = http
         self._peer_addresses = peer_addresses
         self._tuning = tuning
-        self._copies: dict[tuple[str, ChunkReference, int], asyncio.Task[PinchError | None]] = {}
+        self._copies: dict[tuple[str, ChunkReference, int, str], asyncio.Task[PinchError | None]] = {}
         self._root_pages: dict[tuple[str, ChunkReference], bytes] = {}
         self._verified_versions: set[tuple[str, int]] = set()
         self._verified_since = time.monotonic()
@@ -65,10 +65,10 @@ class ManifestStore:
     async def store_manifest(self, dataset_id: str, commit: CommitRequest) -> None:
         """Make every page durable here, after fencing off the last garbage collection.
 
-        A recent copy is not repeated, so a commit that loses a race with an epoch change retries quickly.
+        A publisher's recent copy is not repeated, so it retries quickly after a race with an epoch change.
         """
         await self._fence.reach_epoch(commit.epoch)
-        key = (dataset_id, commit.root.chunk, commit.collection_epoch)
+        key = (dataset_id, commit.root.chunk, commit.collection_epoch, commit.nonce)
 
         async def copy_manifest() -> PinchError | None:
             retention_seconds = 0
@@ -137,7 +137,7 @@ class ManifestStore:
         children: set[ChunkReference] = set()
 
         async def copy_pages(batch: list[ChunkReference]) -> None:
-            for data in (await self.load_pages(dataset_id, batch)).values():
+            for data in (await self.load_pages(dataset_id, batch, is_direct=True)).values():
                 children.update(child.chunk for child in decode_page(data).children)
                 await asyncio.sleep(0)  # Decoding a whole batch would delay admissions.
             if await asyncio.to_thread(self._store.confirm_chunks, dataset_id, batch):
@@ -157,12 +157,12 @@ class ManifestStore:
             children.clear()
 
     async def load_pages(
-        self, dataset_id: str, references: Sequence[ChunkReference]
+        self, dataset_id: str, references: Sequence[ChunkReference], is_direct: bool = False
     ) -> dict[ChunkReference, bytes]:
         """Return the verified pages, having stored those that were missing or damaged."""
 
         def read_pages() -> dict[ChunkReference, bytes]:
-            chunks = (self._store.read_chunk(dataset_id, reference.digest) for reference in references)
+            chunks = (self._store.read_chunk(dataset_id, item.digest, is_direct) for item in references)
             return {chunk.reference: bytes(chunk.data) for chunk in chunks if chunk}
 
         async def fetch_pages(address: str, requested: list[ChunkReference], delay_seconds: float) -> None:

@@ -58,6 +58,7 @@ class Monitor:
             max(self._timeout_seconds / 4, MIN_PROBE_TIMEOUT_SECONDS), MAX_PROBE_TIMEOUT_SECONDS
         )
         self._prober = Prober(settings, self._probe_timeout_seconds)
+        self.disk_failures = self._prober.disk_failures
         self._detector = FailureDetector(self._timeout_seconds)
         self._epoch = 0
         self._next_settling_time = 0.0
@@ -97,6 +98,7 @@ class Monitor:
         )
         if dead_names:
             dead_names -= await self._fetch_names_seen_by_peers()
+        dead_names |= self.disk_failures.keys()  # The node's own verdict needs no timeout.
         members = [
             replace(
                 member,

@@ -1,12 +1,12 @@
 """Sends heartbeat requests to all storage nodes, over connections that stay open."""
 
 import asyncio
-import contextlib
 import time
 
 from pinch.common.errors import PinchError
 from pinch.common.transport.client import decode_message
 from pinch.common.transport.pipelined_client import PipelinedClient
+from pinch.common.transport.status import DiskFailedError
 from pinch.common.transport.tasks import run_for_each
 from pinch.common.transport.tls import create_client_context
 from pinch.model.messages import Heartbeat
@@ -23,6 +23,7 @@ SILENCE_TIMEOUT_FACTOR = 3
 class Prober:
     def __init__(self, settings: NodeSettings, timeout_seconds: float) -> None:
         self.answer_times: dict[str, float] = {}  # By node name. Includes answers after the timeout.
+        self.disk_failures: dict[str, str] = {}  # By node name, from the latest probe that has ended.
         self._token = settings.token
         self._timeout_seconds = timeout_seconds
         tls_context = create_client_context(settings.create_client_config().ca_certificate)
@@ -36,11 +37,17 @@ class Prober:
 
         async def probe_node(member: Member) -> None:
             target = f"/v1/heartbeat?epoch={placement.epoch}"
-            with contextlib.suppress(PinchError):
+            try:
                 body = await self._client.send_request(member.address, "GET", target, self._token)
                 if (heartbeat := decode_message(body, Heartbeat)).name == member.name:
                     heartbeats[member.name] = heartbeat
                     self.answer_times[member.name] = time.monotonic()
+            except DiskFailedError as error:
+                self.disk_failures[member.name] = str(error)
+                return
+            except PinchError:
+                pass
+            self.disk_failures.pop(member.name, None)
 
         async def start_probe(member: Member) -> None:
             probes.append(probe := asyncio.create_task(probe_node(member)))

@@ -10,7 +10,7 @@ from pinch.common.system.files import sync_path
 from pinch.common.transport.addresses import parse_address
 from pinch.common.transport.client import HttpClient, connect_cluster
 from pinch.common.transport.metrics import MetricSource
-from pinch.common.transport.tasks import gather_all, repeat_forever
+from pinch.common.transport.tasks import repeat_forever
 from pinch.common.transport.tokens import TokenSigner, TokenVerifier
 from pinch.model.chunk_request import RangeRequest
 from pinch.server.metadata.auditor import Auditor
@@ -34,6 +34,7 @@ from pinch.server.metadata.store.settings import JoinHook, MemberSettings
 from pinch.server.metadata.token_endpoints import TokenEndpoints
 from pinch.server.metadata.trace_endpoints import TraceEndpoints
 from pinch.server.metadata.trace_store import TraceStore
+from pinch.server.node.disk import DiskMonitor
 from pinch.server.node.runner import BOOTSTRAP_FILE_NAME
 from pinch.server.node.server import serve_routes
 from pinch.server.node.settings import NodeSettings
@@ -48,6 +49,7 @@ from pinch.server.storage.reader import ChunkReader
 MANIFEST_CHECK_INTERVAL_SECONDS = 2
 RUN_EXPIRY_INTERVAL_SECONDS = 3600
 STATE_POLL_SECONDS = 0.1
+STORE_DIRECTORY_NAME = "store"
 
 logger = logging.getLogger(__name__)
 
@@ -98,23 +100,28 @@ async def finish_start(store: KeyValueStore, bootstrap_file: Path) -> None:
         sync_path(bootstrap_file.parent)
 
 
-async def serve_metadata(settings: NodeSettings, data_directory: Path, bootstrap: bool) -> None:
-    """Serve until cancelled."""
+async def serve_metadata(settings: NodeSettings, bootstrap: bool, disk: DiskMonitor) -> None:
+    """Serve until a failed disk has recovered."""
+    data_directory = disk.data_directory
     if settings.signing_key is None:
         raise UsageError(f"the configuration of {settings.name} has no signing_key")
     signer = TokenSigner(settings.signing_key)
     verifier = TokenVerifier(settings.public_key)
     peer_addresses = [replica.address for replica in settings.replicas if replica.name != settings.name]
     bootstrap_file = data_directory / BOOTSTRAP_FILE_NAME
-    bootstrap |= bootstrap_file.exists()
+    bootstrap = (bootstrap and not disk.failure_count) or bootstrap_file.exists()
     async with connect_cluster(settings.create_client_config()) as metadata:
         http = metadata.http
         store = create_store(
-            settings, data_directory / "store", http, lambda: manifests.copy_peer_pages(), bootstrap
+            settings,
+            data_directory / STORE_DIRECTORY_NAME,
+            http,
+            lambda: manifests.copy_peer_pages(),
+            bootstrap,
         )
         catalog = Catalog(store)
         fence = EpochFence(catalog.read_placement)
-        pages = ChunkStore(data_directory)
+        pages = ChunkStore(data_directory, disk)
         manifests: ManifestStore = ManifestStore(pages, fence, http, peer_addresses, settings.tuning)
         traces = TraceStore(data_directory / "traces", settings.tuning)
         monitor = Monitor(catalog, fence, http, peer_addresses, settings)
@@ -137,14 +144,17 @@ async def serve_metadata(settings: NodeSettings, data_directory: Path, bootstrap
             *tokens.get_routes(),
         ]
         metric_sources: list[MetricSource] = [
-            partial(collect_node_metrics, data_directory, fence, reader, verifier),
+            partial(collect_node_metrics, disk, fence, reader, verifier),
             lambda: collect_replica_metrics(
                 store.get_state(),
-                create_cluster_status(fence.placement, monitor.heartbeats, [], auditor.report),
+                create_cluster_status(
+                    fence.placement, monitor.heartbeats, monitor.disk_failures, [], auditor.report
+                ),
             ),
         ]
         async with serve_routes(
             settings,
+            disk,
             verifier,
             map(tokens.require_lease, routes),
             partial(ReadProtocol, reader),
@@ -153,7 +163,8 @@ async def serve_metadata(settings: NodeSettings, data_directory: Path, bootstrap
             await store.start()
             try:
                 logger.info("serving %s on %s", data_directory, settings.address)
-                await gather_all(
+                disk.watch_directory(data_directory / STORE_DIRECTORY_NAME)
+                await disk.run_until_failure(
                     [
                         finish_start(store, bootstrap_file),
                         monitor.run(),
@@ -169,4 +180,6 @@ async def serve_metadata(settings: NodeSettings, data_directory: Path, bootstrap
                     ]
                 )
             finally:
-                await store.stop()
+                await store.stop()  # With a failed disk, etcd must not vote.
+            await traces.close()
+            await disk.wait_for_recovery()

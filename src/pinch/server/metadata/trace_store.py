@@ -268,14 +268,20 @@ class TraceStore:
             except (sqlite3.DatabaseError, msgspec.DecodeError) as error:
                 if not isinstance(error, sqlite3.OperationalError):  # That type is a full or failing disk.
                     logger.error("discarding the damaged trace store: %s", error)
-                    if self._connection is not None:
-                        self._connection.close()
-                    self._connection = None
+                    self._close_database()
                     for suffix in ("-wal", "-journal", ""):
                         Path(f"{self._path}{suffix}").unlink(missing_ok=True)
                 raise UnavailableError(f"the trace store failed: {error}") from None
 
         return await asyncio.get_running_loop().run_in_executor(self._executor, run)
+
+    async def close(self) -> None:
+        await asyncio.get_running_loop().run_in_executor(self._executor, self._close_database)
+
+    def _close_database(self) -> None:
+        if self._connection is not None:
+            self._connection.close()
+        self._connection = None
 
     def _open_database(self) -> sqlite3.Connection:
         if self._connection is None:

@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import gc
+import logging
 import os
 import signal
+import time
 import zlib
 from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
@@ -15,10 +17,11 @@ from typing import Any
 import msgspec
 import uvloop
 
-from pinch.common.errors import UsageError
+from pinch.common.errors import PinchError, UsageError
 from pinch.common.system.allocator import release_free_memory, retain_large_buffers
 from pinch.common.system.files import lock_directory, sync_path, write_private_file
-from pinch.common.transport.tasks import gather_all, repeat_forever
+from pinch.common.transport.tasks import repeat_forever
+from pinch.server.node.disk import DiskMonitor
 from pinch.server.node.logs import configure_logging
 from pinch.server.node.settings import NodeSettings
 
@@ -27,6 +30,11 @@ IDENTITY_FILE_NAME = "identity.json"
 BOOTSTRAP_FILE_NAME = "bootstrap"  # Acts as --bootstrap, until the replica has served once.
 DISK_THREAD_COUNT = 32
 MEMORY_RELEASE_INTERVAL_SECONDS = 10
+
+ServeFunction = Callable[[DiskMonitor], Coroutine[Any, Any, None]]
+"""Returns once the disk has failed and recovered."""
+
+logger = logging.getLogger(__name__)
 
 
 def claim_data_directory(settings: NodeSettings, data_directory: Path) -> None:
@@ -49,28 +57,70 @@ def claim_data_directory(settings: NodeSettings, data_directory: Path) -> None:
         sync_path(data_directory.parent)
 
 
-def run_node(
-    settings: NodeSettings, data_directory: Path, serve: Callable[[], Coroutine[Any, Any, None]]
-) -> None:
-    async def serve_until_signal() -> None:
-        loop = asyncio.get_running_loop()
-        loop.set_default_executor(ThreadPoolExecutor(DISK_THREAD_COUNT, "disk"))
-        release_memory = partial(asyncio.to_thread, release_free_memory)
-        task = asyncio.create_task(
-            gather_all([serve(), repeat_forever(release_memory, MEMORY_RELEASE_INTERVAL_SECONDS)])
-        )
-        for signal_number in (signal.SIGTERM, signal.SIGINT):
-            loop.add_signal_handler(signal_number, lambda: task.cancelling() or task.cancel())
-        with contextlib.suppress(asyncio.CancelledError):
-            await task
+def _check_identity(settings: NodeSettings, data_directory: Path) -> None:
+    """A running node never adopts an empty directory, which may be the mount point of its disk."""
+    try:
+        os.stat(data_directory / IDENTITY_FILE_NAME)
+    except FileNotFoundError:
+        raise UsageError(
+            f"{data_directory} was unmounted or replaced, and has no {IDENTITY_FILE_NAME}: "
+            "restore it, or restart the node to use an empty disk"
+        ) from None
+    claim_data_directory(settings, data_directory)
 
+
+async def _serve_until_signal(serve: Coroutine[Any, Any, None]) -> bool:
+    """Return whether a signal ended it."""
+    loop = asyncio.get_running_loop()
+    loop.set_default_executor(ThreadPoolExecutor(DISK_THREAD_COUNT, "disk"))
+    release_memory = partial(asyncio.to_thread, release_free_memory)
+    release_task = asyncio.create_task(repeat_forever(release_memory, MEMORY_RELEASE_INTERVAL_SECONDS))
+    task = asyncio.create_task(serve)
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        loop.add_signal_handler(signal_number, lambda: task.cancelling() or task.cancel())
+    with contextlib.suppress(asyncio.CancelledError):
+        await task
+    release_task.cancel()
+    if task.cancelling():
+        return True
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        loop.remove_signal_handler(signal_number)
+    return False
+
+
+def run_node(settings: NodeSettings, data_directory: Path, serve: ServeFunction) -> None:
+    """After a disk has recovered, start again with no state: it may have lost what it acknowledged.
+
+    Each start has its own event loop, whose end waits for the threads that write or delete.
+    """
     os.umask(0o077)  # The operator may have created data_directory for all to read.
     configure_logging(settings.name)
     retain_large_buffers()
     gc.freeze()
-    try:
-        with lock_directory(data_directory):
+    timeout_seconds = settings.tuning.disk_timeout_seconds
+    check_identity = partial(_check_identity, settings, data_directory)
+    failure_count = 0
+
+    def start_node() -> DiskMonitor | None:
+        """Return None after a signal."""
+        with contextlib.ExitStack() as stack:
+            stack.enter_context(lock_directory(data_directory))
             claim_data_directory(settings, data_directory)
-            uvloop.run(serve_until_signal())
+            disk = DiskMonitor(data_directory, settings.name, timeout_seconds, check_identity, failure_count)
+            disk.resources.enter_context(stack.pop_all())
+        with disk.resources:
+            disk.watch_directory(data_directory)
+            return None if uvloop.run(_serve_until_signal(serve(disk))) else disk
+
+    try:
+        recovered_disk = start_node()
     except OSError as error:
         raise UsageError(f"cannot run {settings.name}: {error}") from None
+    while recovered_disk is not None:
+        failure_count = recovered_disk.failure_count
+        try:
+            check_identity()
+            recovered_disk = start_node()
+        except (OSError, PinchError) as error:
+            logger.error("cannot start after the recovery of the disk: %s", error)
+            time.sleep(timeout_seconds)

@@ -13,14 +13,28 @@ from pinch.common.transport.metrics import MetricSource, NodeMetrics
 from pinch.common.transport.server import ProtocolFactory, create_application, logger
 from pinch.common.transport.tls import create_server_context, requires_tls
 from pinch.common.transport.tokens import TokenVerifier
+from pinch.server.node.disk import DiskMonitor
 from pinch.server.node.settings import NodeSettings
 
 KEEPALIVE_SECONDS = 3600
+# Readers verify chunks, and a failed disk may hold the last copy of one. The others are answered from memory.
+_DISK_EXEMPT_GET_PATHS = ("/v1/chunks/", "/v1/map", "/v1/checkpoint")
+
+
+def _require_working_disk(disk: DiskMonitor, route: web.RouteDef) -> web.RouteDef:
+    async def handle_request(request: web.Request) -> web.StreamResponse:
+        disk.check_health()
+        return await route.handler(request)
+
+    if route.method == "GET" and route.path.startswith(_DISK_EXEMPT_GET_PATHS):
+        return route
+    return web.route(route.method, route.path, handle_request, **route.kwargs)
 
 
 @asynccontextmanager
 async def serve_routes(
     settings: NodeSettings,
+    disk: DiskMonitor,
     verifier: TokenVerifier,
     routes: Iterable[web.RouteDef],
     create_protocol: Callable[[ProtocolFactory], asyncio.Protocol],
@@ -28,7 +42,7 @@ async def serve_routes(
 ) -> AsyncIterator[None]:
     """Listen on the node's address. create_protocol receives the factory of aiohttp's protocol."""
     application = create_application(settings.name, verifier, NodeMetrics(metric_sources))
-    application.add_routes(routes)
+    application.add_routes(_require_working_disk(disk, route) for route in routes)
     runner = web.AppRunner(
         application,
         logger=logger,

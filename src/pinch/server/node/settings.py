@@ -20,6 +20,7 @@ class Tuning(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fie
     """docs/operations.md describes each setting."""
 
     failure_timeout_seconds: Positive = 10
+    disk_timeout_seconds: Positive = 15
     repair_bytes_per_second: Positive = 24 << 20
     reconcile_interval_seconds: Positive = 3600
     revocation_interval_seconds: Positive = 10

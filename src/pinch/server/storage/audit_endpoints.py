@@ -63,8 +63,13 @@ class AuditEndpoints:
         return create_response()
 
     async def _respond_from_thread(self, function: Callable[[], object]) -> web.Response:
+        def read_directories() -> object:
+            result = function()
+            self._store.disk.check_directories()
+            return result
+
         async with self._lock:
-            return create_response(await asyncio.to_thread(function))
+            return create_response(await asyncio.to_thread(read_directories))
 
 
 def _compute_fingerprint(directory: Path) -> bytes:

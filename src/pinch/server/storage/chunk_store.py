@@ -1,19 +1,20 @@
 """Chunk files on one disk. Every method blocks, and is safe to call from several threads.
 
 A chunk is `chunks/DATASET_ID/XX/DIGEST_HEX`, where XX is the digest's first byte: a header, the block
-table, then the data. A file gets its name only after its content is durable.
+table, then the data. A file gets its name only after its content is durable. No method returns a
+result from a disk that has failed or a directory that was replaced: it raises DiskFailedError.
 """
 
 import contextlib
+import ctypes
 import errno
 import itertools
 import logging
 import os
 import re
-import shutil
 import struct
 import threading
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Iterator
 from pathlib import Path
 
 from pinch.common.errors import UsageError
@@ -30,10 +31,12 @@ from pinch.model.digest import (
 )
 from pinch.model.messages import Chunk, InventoryRequest
 from pinch.model.placement import get_group_index
+from pinch.server.node.disk import DiskMonitor, is_disk_fault
 
 HEADER = struct.Struct("<4sI")  # MAGIC and the size of the data.
 MAGIC = b"PCH1"
 PARTIAL_SUFFIX = ".pinch-partial"
+DIRECT_IO_ALIGNMENT_BYTES = 4096
 
 _DATASET_ID_PATTERN = re.compile("[0-9a-f]{32}")
 DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
@@ -53,7 +56,8 @@ def get_data_size(file_size: int) -> int:
 
 
 class ChunkStore:
-    def __init__(self, data_directory: Path) -> None:
+    def __init__(self, data_directory: Path, disk: DiskMonitor | None = None) -> None:
+        self.disk = disk or DiskMonitor(data_directory)
         self.data_directory = data_directory
         self.root = str(data_directory / "chunks")
         self.on_quarantine: Callable[[bytes], object] = lambda digest: None
@@ -62,25 +66,35 @@ class ChunkStore:
         self._quarantine_directory = data_directory / "quarantine"
         for directory in (Path(self.root), self._incoming_directory, self._quarantine_directory):
             directory.mkdir(exist_ok=True)
+            self.disk.watch_directory(directory)
         os.chmod(self.root, 0o700)
         for path in self._incoming_directory.glob(f"*{PARTIAL_SUFFIX}"):  # Others may be an operator's.
             path.unlink()
         sync_path(data_directory)
         self._synchronizer = Synchronizer(data_directory)
-        self._rename_lock = threading.Lock()  # No file is replaced between its identification and quarantine.
+        self._rename_lock = threading.Lock()  # No file is replaced between its last check and its quarantine.
         self._temporary_names = itertools.count()
         self._durable_directories: set[str] = set()  # Synced, with their ancestors, by this process.
         self._unsynced_paths: set[str] = set()
-        self.refresh_statistics()
+        self.refresh_quarantine()
 
-    def refresh_statistics(self) -> None:
+    def refresh_quarantine(self) -> None:
         self._quarantined_names = set(
-            filter(_QUARANTINE_PATTERN.fullmatch, os.listdir(self._quarantine_directory))
+            filter(_QUARANTINE_PATTERN.fullmatch, self._list_names(str(self._quarantine_directory)))
         )
         for dataset_id, digest_hex in [name.split("-") for name in tuple(self._quarantined_names)]:
             if os.path.exists(self.get_path(dataset_id, digest_hex)):
                 self._clear_quarantine(dataset_id, [digest_hex])
-        self.free_bytes = shutil.disk_usage(self.root).free
+
+    def restore_quarantined_chunks(self) -> None:
+        """Store again those that are intact. A transient read error may have removed a last copy."""
+        for name in tuple(self._quarantined_names):
+            dataset_id, digest_hex = name.split("-")
+            with contextlib.suppress(OSError):
+                if chunk := self._load_chunk(
+                    f"{self._quarantine_directory}/{name}", bytes.fromhex(digest_hex)
+                ):
+                    self.write_chunks(dataset_id, [chunk])
 
     def list_quarantined_digests(self, dataset_id: str = "") -> list[bytes]:
         """Return the chunks that await repair. Does not block."""
@@ -96,79 +110,86 @@ class ChunkStore:
     def write_chunks(self, dataset_id: str, chunks: Iterable[Chunk]) -> None:
         """Verify the chunks and make them durable."""
         paths: dict[str, str] = {}
-        with self._synchronizer.begin_writes() as sync_paths:
+        with self._begin_writes() as sync_paths:
             try:
                 for chunk in chunks:
                     temporary_path = (
                         f"{self._incoming_directory}/{next(self._temporary_names)}{PARTIAL_SUFFIX}"
                     )
                     paths[temporary_path] = self.get_path(dataset_id, chunk.reference.digest.hex())
-                    _write_chunk_file(temporary_path, chunk)
+                    with self.disk.guard_operation("write", temporary_path):
+                        _write_chunk_file(temporary_path, chunk)
                 sync_paths(paths)
                 for directory in set(map(os.path.dirname, paths.values())) - self._durable_directories:
-                    os.makedirs(directory, exist_ok=True)
+                    with self.disk.guard_operation("write", directory):
+                        os.makedirs(directory, exist_ok=True)
                 self._unsynced_paths.update(paths.values())
                 for temporary_path, path in paths.items():
-                    with self._rename_lock:
+                    with self.disk.guard_operation("write", path), self._rename_lock:
                         os.rename(temporary_path, path)
             except BaseException:
                 self._durable_directories.clear()  # One may have been deleted from outside.
                 for temporary_path in paths:
-                    Path(temporary_path).unlink(missing_ok=True)
+                    with contextlib.suppress(OSError):
+                        os.unlink(temporary_path)
                 raise
             self._sync_names(paths.values(), sync_paths)
         self._clear_quarantine(dataset_id, map(os.path.basename, paths.values()))
+        self.disk.check_directories()
 
-    def confirm_chunks(self, dataset_id: str, references: Iterable[ChunkReference]) -> list[ChunkReference]:
-        """Return the references that are missing. All the others are durable."""
+    def confirm_chunks(
+        self, dataset_id: str, references: Iterable[ChunkReference], verifies: bool = False
+    ) -> list[ChunkReference]:
+        """Return the references that are missing. All the others are durable, and valid if `verifies`."""
         missing = []
         unsynced_paths = []
         for reference in references:
             path = self.get_path(dataset_id, reference.digest.hex())
-            try:
-                is_present = os.stat(path).st_size == get_file_size(reference.size)
-            except FileNotFoundError:
-                is_present = False
-            if not is_present:
+            with self.disk.guard_operation("read", path):
+                try:
+                    is_present = os.stat(path).st_size == get_file_size(reference.size)
+                except FileNotFoundError:
+                    is_present = False
+            if not is_present or (verifies and not self.read_chunk(dataset_id, reference.digest, True)):
                 missing.append(reference)
             # The writer may be between its rename and its directory sync, or may have crashed there.
             elif path in self._unsynced_paths or path.rpartition("/")[0] not in self._durable_directories:
                 unsynced_paths.append(path)
         if unsynced_paths:
-            with self._synchronizer.begin_writes() as sync_paths:
+            with self._begin_writes() as sync_paths:
                 self._sync_names(unsynced_paths, sync_paths)
+        self.disk.check_directories()
         return missing
 
-    def read_chunk(self, dataset_id: str, digest: bytes) -> Chunk | None:
-        """Return the verified chunk, or None if it is missing or damaged. A damaged file is quarantined."""
-        status = None
+    def read_chunk(self, dataset_id: str, digest: bytes, is_direct: bool = False) -> Chunk | None:
+        """Return the verified chunk, or None if it is missing or damaged. A damaged file is quarantined.
+
+        A direct read bypasses the page cache, whose copy may be intact when the disk's is not.
+        """
+        path = self.get_path(dataset_id, digest.hex())
         try:
-            with open(self.get_path(dataset_id, digest.hex()), "rb", buffering=0) as file:
-                status = os.fstat(file.fileno())
-                content = memoryview(file.read(get_file_size(CHUNK_BYTES) + 1))
+            with contextlib.suppress(OSError):
+                if chunk := self._load_chunk(path, digest, is_direct):
+                    return chunk
+            with self._rename_lock:  # A writer may have replaced the file, so only this second read counts.
+                try:
+                    if chunk := self._load_chunk(path, digest, is_direct):
+                        return chunk
+                except OSError as error:
+                    if not is_disk_fault(error):
+                        raise
+                    self.disk.record_unreadable_file(path, error)
+                self._quarantine_chunk(dataset_id, digest)
         except FileNotFoundError:
-            return None
-        except OSError as error:
-            if error.errno != errno.EIO:
-                raise
-            content = memoryview(b"")
-        size = get_data_size(len(content))
-        data = content[-size:]
-        block_table = hash_blocks(data)
-        if (
-            content[:-size] == HEADER.pack(MAGIC, size) + block_table
-            and hash_block_table(size, block_table) == digest
-        ):
-            return Chunk(ChunkReference(digest, size), data)
-        self._quarantine_chunk(dataset_id, digest, status)
+            self.disk.check_directories()
         return None
 
     def delete_chunks(self, dataset_id: str, references: Iterable[ChunkReference]) -> None:
         names = [reference.digest.hex() for reference in references]
         for name in names:
-            with contextlib.suppress(FileNotFoundError):
-                os.unlink(self.get_path(dataset_id, name))
+            self._delete_file(self.get_path(dataset_id, name))
         self._clear_quarantine(dataset_id, names)
+        self.disk.check_directories()
 
     def list_chunks(self, request: InventoryRequest) -> dict[str, list[ChunkReference]]:
         """Return the selected chunks by dataset ID."""
@@ -178,11 +199,12 @@ class ChunkStore:
         dataset_ids = [request.dataset_id] if request.dataset_id else self._list_dataset_ids()
         for first_byte in range(max(first_bytes.start, request.start_byte), first_bytes.stop):
             for dataset_id in dataset_ids:
-                for reference in _list_directory(f"{self.root}/{dataset_id}/{first_byte:02x}"):
+                for reference in self._list_directory(f"{self.root}/{dataset_id}/{first_byte:02x}"):
                     if get_group_index(reference.digest, request.group_count) == request.group_index:
                         chunks.setdefault(dataset_id, []).append(reference)
             if request.page_size and sum(map(len, chunks.values())) >= request.page_size:
                 break
+        self.disk.check_directories()
         return chunks
 
     def list_first_bytes(self) -> set[int]:
@@ -190,12 +212,58 @@ class ChunkStore:
         return {
             int(name, 16)
             for dataset_id in self._list_dataset_ids()
-            for name in os.listdir(f"{self.root}/{dataset_id}")
+            for name in self._list_names(f"{self.root}/{dataset_id}")
             if re.fullmatch("[0-9a-f]{2}", name)
         }
 
     def _list_dataset_ids(self) -> list[str]:
-        return [name for name in os.listdir(self.root) if _DATASET_ID_PATTERN.fullmatch(name)]
+        return [name for name in self._list_names(self.root) if _DATASET_ID_PATTERN.fullmatch(name)]
+
+    def _list_names(self, directory: str) -> list[str]:
+        with self.disk.guard_operation("read", directory):
+            return os.listdir(directory)
+
+    def _list_directory(self, directory: str) -> list[ChunkReference]:
+        references = []
+        with self.disk.guard_operation("read", directory):
+            try:
+                names = os.listdir(directory)
+            except FileNotFoundError:
+                return []
+        for name in filter(DIGEST_PATTERN.fullmatch, names):
+            path = f"{directory}/{name}"
+            with self.disk.guard_operation("read", path), contextlib.suppress(FileNotFoundError):
+                references.append(ChunkReference(bytes.fromhex(name), get_data_size(os.stat(path).st_size)))
+        return references
+
+    def _load_chunk(self, path: str, digest: bytes, is_direct: bool = False) -> Chunk | None:
+        """Return None if the content is damaged."""
+        with self.disk.track_operation("read", path):
+            content = _read_chunk_file(path, is_direct)
+        size = get_data_size(len(content))
+        data = content[-size:]
+        block_table = hash_blocks(data)
+        if (
+            content[:-size] == HEADER.pack(MAGIC, size) + block_table
+            and hash_block_table(size, block_table) == digest
+        ):
+            return Chunk(ChunkReference(digest, size), data)
+        return None
+
+    def _delete_file(self, path: str) -> None:
+        with self.disk.guard_operation("write", path), contextlib.suppress(FileNotFoundError):
+            os.unlink(path)
+
+    @contextlib.contextmanager
+    def _begin_writes(self) -> Iterator[Callable[[Collection[str]], None]]:
+        def sync_paths(paths: Collection[str]) -> None:
+            with self.disk.guard_operation("write", self.root):
+                sync_unguarded_paths(paths)
+
+        with contextlib.ExitStack() as stack:
+            with self.disk.guard_operation("read", str(self.data_directory)):
+                sync_unguarded_paths = stack.enter_context(self._synchronizer.begin_writes())
+            yield sync_paths
 
     def _sync_names(self, paths: Collection[str], sync_paths: Callable[[Collection[str]], None]) -> None:
         directories = set(map(os.path.dirname, paths))
@@ -205,20 +273,17 @@ class ChunkStore:
         self._durable_directories.update(new_directories)
         self._unsynced_paths.difference_update(paths)
 
-    def _quarantine_chunk(self, dataset_id: str, digest: bytes, status: os.stat_result | None) -> None:
-        """Leave a file that has replaced the damaged one, whose `status` is None if it cannot be opened."""
+    def _quarantine_chunk(self, dataset_id: str, digest: bytes) -> None:
         name, path = f"{dataset_id}-{digest.hex()}", self.get_path(dataset_id, digest.hex())
-        with self._rename_lock, contextlib.suppress(FileNotFoundError):
-            if status is not None and not os.path.samestat(status, os.stat(path)):
-                return
+        with self.disk.guard_operation("write", path):
             os.rename(path, self._quarantine_directory / name)
-            self._quarantined_names.add(name)
-            logger.error("quarantined the damaged chunk %s of dataset %s", digest.hex(), dataset_id)
-            self.on_quarantine(digest)
+        self._quarantined_names.add(name)
+        logger.error("quarantined the damaged chunk %s of dataset %s", digest.hex(), dataset_id)
+        self.on_quarantine(digest)
 
     def _clear_quarantine(self, dataset_id: str, digest_names: Iterable[str]) -> None:
         for name in self._quarantined_names & {f"{dataset_id}-{name}" for name in digest_names}:
-            (self._quarantine_directory / name).unlink(missing_ok=True)
+            self._delete_file(f"{self._quarantine_directory}/{name}")
             self._quarantined_names.discard(name)
 
 
@@ -232,12 +297,21 @@ def _write_chunk_file(path: str, chunk: Chunk) -> None:
         file.write(chunk.data)
 
 
-def _list_directory(path: str) -> list[ChunkReference]:
-    references = []
-    with contextlib.suppress(FileNotFoundError), os.scandir(path) as entries:
-        for entry in entries:
-            if DIGEST_PATTERN.fullmatch(entry.name):
-                with contextlib.suppress(FileNotFoundError):
-                    size = get_data_size(entry.stat().st_size)
-                    references.append(ChunkReference(bytes.fromhex(entry.name), size))
-    return references
+def _read_chunk_file(path: str, is_direct: bool) -> memoryview:
+    """Read at least one byte more than the largest valid file has."""
+    alignment, direct = DIRECT_IO_ALIGNMENT_BYTES, os.O_DIRECT if is_direct else 0
+    try:
+        with open(path, "rb", buffering=0, opener=lambda name, flags: os.open(name, flags | direct)) as file:
+            file_size = min(os.fstat(file.fileno()).st_size, get_file_size(CHUNK_BYTES))
+            size = file_size + alignment - file_size % alignment
+            memory = bytearray(size + alignment)
+            offset = -ctypes.addressof(ctypes.c_char.from_buffer(memory)) % alignment
+            buffer = memoryview(memory)[offset : offset + size]
+            length = file.readinto(buffer)
+            if length < file_size:  # A read that fails midway is short, and the next returns the error.
+                length += file.readinto(buffer[length:])
+            return buffer[:length]
+    except OSError as error:
+        if is_direct and error.errno == errno.EINVAL:  # The file system has no direct I/O.
+            return _read_chunk_file(path, False)
+        raise

@@ -8,6 +8,7 @@ from pinch.model.messages import (
     MAX_BATCH_BYTES,
     MAX_BATCH_CHUNK_COUNT,
     MAX_REFERENCE_COUNT,
+    MAX_VERIFICATION_BYTES,
     Chunk,
     Inventory,
     InventoryRequest,
@@ -55,13 +56,20 @@ class ChunkClient:
         self._address = address
 
     async def confirm_chunks(
-        self, dataset_id: str, references: Sequence[ChunkReference], epoch: int
+        self, dataset_id: str, references: Sequence[ChunkReference], epoch: int, verifies: bool
     ) -> list[ChunkReference]:
-        """Return the references that the node lacks. It holds all the others durably."""
+        """Return the references that the node lacks. It holds all the others durably.
+
+        If `verifies`, it also reads them from its disk and hashes them, and lacks those that are damaged.
+        """
+        starts = range(0, len(references), MAX_REFERENCE_COUNT)
         missing = []
-        for start in range(0, len(references), MAX_REFERENCE_COUNT):
-            batch = references[start : start + MAX_REFERENCE_COUNT]
-            body = await self._post(f"/v1/chunks/{dataset_id}/confirm", batch, epoch)
+        for batch in (
+            split_into_batches(references, MAX_VERIFICATION_BYTES)
+            if verifies
+            else (references[start : start + MAX_REFERENCE_COUNT] for start in starts)
+        ):
+            body = await self._post(f"/v1/chunks/{dataset_id}/confirm", batch, epoch, verify=int(verifies))
             missing += decode_message(body, list[ChunkReference])
         return missing
 
@@ -99,8 +107,18 @@ class ChunkClient:
         return decode_message(await self._post("/v1/inventory", selection, epoch, timeout_seconds), Inventory)
 
     async def _post(
-        self, path: str, message: object, epoch: int = 0, timeout_seconds: float = REQUEST_TIMEOUT_SECONDS
+        self,
+        path: str,
+        message: object,
+        epoch: int = 0,
+        timeout_seconds: float = REQUEST_TIMEOUT_SECONDS,
+        **query: int,
     ) -> bytes:
         return await self._http.send_request(
-            self._address, "POST", path, message, query={"epoch": epoch}, timeout_seconds=timeout_seconds
+            self._address,
+            "POST",
+            path,
+            message,
+            query={"epoch": epoch, **query},
+            timeout_seconds=timeout_seconds,
         )

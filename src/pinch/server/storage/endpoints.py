@@ -20,6 +20,7 @@ from pinch.model.messages import (
     MAX_BATCH_BYTES,
     MAX_BATCH_CHUNK_COUNT,
     MAX_REFERENCE_COUNT,
+    MAX_VERIFICATION_BYTES,
     Chunk,
     Chunks,
     Inventory,
@@ -83,7 +84,7 @@ class ChunkEndpoints:
         self._reader.active_response_count += 1
         try:
             try:
-                response = web.Response(body=await self._reader.run_in_thread(read_body))
+                response = web.Response(body=await self._reader.run_in_thread(range_request, read_body))
             except OSError as error:
                 raise self._reader.convert_error(range_request, error) from None
             await response.prepare(request)
@@ -97,7 +98,12 @@ class ChunkEndpoints:
         get_claims(request).require_dataset_id("publish", dataset_id)
         references = await read_message(request, References, MAX_REFERENCES_BYTES)
         await self._fence.require_epoch(get_integer_parameter(request, "epoch"))
-        return create_response(await asyncio.to_thread(self._store.confirm_chunks, dataset_id, references))
+        verifies = bool(get_integer_parameter(request, "verify", 0))
+        if verifies and sum(reference.size for reference in references) > MAX_VERIFICATION_BYTES:
+            raise UsageError(f"a verification may name at most {MAX_VERIFICATION_BYTES} bytes")
+        return create_response(
+            await asyncio.to_thread(self._store.confirm_chunks, dataset_id, references, verifies)
+        )
 
     async def _write_chunks(self, request: web.Request) -> web.Response:
         dataset_id = request.match_info["dataset_id"]

@@ -1,4 +1,4 @@
-"""Deletes the chunks of groups that a node no longer holds, each only after both owners confirm it."""
+"""Deletes the chunks of groups that a node no longer holds, each after both owners have verified it."""
 
 import asyncio
 from collections.abc import Collection
@@ -51,7 +51,8 @@ async def _copy_to_owners(
         if not member.is_live:
             raise UnavailableError(f"surplus chunks are kept until {member.name} returns")
         owner = ChunkClient(http, member.address)
-        for batch in split_into_batches(await owner.confirm_chunks(dataset_id, owned, placement.epoch)):
+        missing = await owner.confirm_chunks(dataset_id, owned, placement.epoch, verifies=True)
+        for batch in split_into_batches(missing):
             await limiter.acquire_bytes(sum(reference.size for reference in batch))
             chunks = [await asyncio.to_thread(store.read_chunk, dataset_id, item.digest) for item in batch]
             if None in chunks:

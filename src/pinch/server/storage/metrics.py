@@ -1,8 +1,6 @@
 """Converts a node's state to Prometheus metrics. docs/monitoring.md lists them."""
 
-import shutil
 from collections.abc import Iterator
-from pathlib import Path
 
 import msgspec
 from prometheus_client import Metric
@@ -11,14 +9,16 @@ from prometheus_client.core import GaugeMetricFamily as Gauge
 
 from pinch.common.transport.tokens import TokenVerifier
 from pinch.model.messages import Heartbeat
+from pinch.server.node.disk import DiskMonitor
 from pinch.server.storage.epoch import EpochFence
 from pinch.server.storage.reader import ChunkReader
 
 
 def collect_node_metrics(
-    data_directory: Path, fence: EpochFence, reader: ChunkReader, verifier: TokenVerifier
+    disk: DiskMonitor, fence: EpochFence, reader: ChunkReader, verifier: TokenVerifier
 ) -> Iterator[Metric]:
-    usage = shutil.disk_usage(data_directory)
+    usage = disk.usage
+    yield Gauge("pinch_disk_failed", "1 from a disk failure until the recovery.", bool(disk.failure))
     yield Gauge(
         "pinch_disk_size_bytes", "Used and free space, without reserved blocks.", usage.used + usage.free
     )

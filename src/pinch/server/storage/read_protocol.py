@@ -121,7 +121,7 @@ class ReadProtocol(asyncio.Protocol):
             except BlockingIOError:
                 self._is_waiting = self._is_fetching = True
                 read_data = partial(self._read_data, self._reader.blocking_io, request, self._range)
-                self._reader.run_in_thread(read_data).add_done_callback(self._finish_blocking_read)
+                self._reader.run_in_thread(request, read_data).add_done_callback(self._finish_blocking_read)
             except (OSError, PinchError) as error:
                 self._send_error(error)
         if self._is_fetching:

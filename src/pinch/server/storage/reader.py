@@ -17,6 +17,7 @@ from pinch.model.chunk_request import IS_WHOLE_CHUNK, RangeRequest
 from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES, count_blocks
 from pinch.model.protocol import PADDING_DIGEST_HEX
 from pinch.model.token_bucket import TokenBucket
+from pinch.server.node.disk import is_disk_fault
 from pinch.server.storage.cached_io import BlockingIO, CachedIO
 from pinch.server.storage.chunk_store import HEADER, MAGIC, ChunkStore, get_data_size, get_file_size
 from pinch.server.storage.forwarder import Forwarder
@@ -183,10 +184,21 @@ class ChunkReader:
                 self.open_range(self.blocking_io, request)
 
         if len(self._thread_calls) < MAX_READAHEAD_CALL_COUNT:
-            self.run_in_thread(open_range)
+            self.run_in_thread(request, open_range)
 
-    def run_in_thread(self, function: Callable[[], T]) -> "asyncio.Future[T]":
-        future = asyncio.get_running_loop().run_in_executor(self._executor, function)
+    def run_in_thread(self, request: RangeRequest, function: Callable[[], T]) -> "asyncio.Future[T]":
+        def read_file() -> T:
+            disk = self._store.disk
+            try:
+                with disk.track_operation(
+                    "read", self._store.get_path(request.dataset_id, request.digest_hex)
+                ):
+                    return function()
+            except FileNotFoundError:
+                disk.check_directories()
+                raise
+
+        future = asyncio.get_running_loop().run_in_executor(self._executor, read_file)
         self._thread_calls.add(future)
         future.add_done_callback(self._thread_calls.remove)
         return future
@@ -194,7 +206,7 @@ class ChunkReader:
     def convert_error(self, request: RangeRequest, error: OSError) -> PinchError:
         if isinstance(error, FileNotFoundError):
             return self._create_missing_error(request)
-        if error.errno == errno.EIO:
+        if is_disk_fault(error) and not self._store.disk.failure:
             # Verification quarantines the file, which starts its repair.
             self._executor.submit(
                 self._store.read_chunk, request.dataset_id, bytes.fromhex(request.digest_hex)

@@ -89,7 +89,7 @@ class Reconciler:
             len(placement.groups),
             self._reconciled_groups,
             sorted(self._damaged_groups),
-            self._store.free_bytes,
+            self._store.disk.usage.free,
             sum(index in self._held_groups for index in quarantined_groups),
             self._error,
         )

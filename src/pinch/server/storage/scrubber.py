@@ -23,6 +23,7 @@ class ScrubPosition(msgspec.Struct):
 
 async def run_scrub_pass(store: ChunkStore, tuning: Tuning) -> None:
     """Finish the interrupted pass, or wait until the next one is due and run it."""
+    await asyncio.to_thread(store.restore_quarantined_chunks)
     path = store.data_directory / "scrub.json"
     try:
         position = msgspec.json.decode(await asyncio.to_thread(path.read_bytes), type=ScrubPosition)
@@ -41,7 +42,7 @@ async def run_scrub_pass(store: ChunkStore, tuning: Tuning) -> None:
         for dataset_id, references in chunks.items():
             for reference in references:
                 await limiter.acquire_bytes(max(reference.size, BLOCK_BYTES))  # A small file costs a seek.
-                await asyncio.to_thread(store.read_chunk, dataset_id, reference.digest)
+                await asyncio.to_thread(store.read_chunk, dataset_id, reference.digest, True)
         if time.monotonic() - saved_at > 10:
             saved_at = time.monotonic()
             position.next_first_byte = first_byte + 1

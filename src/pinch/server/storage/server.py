@@ -5,7 +5,6 @@ import logging
 import random
 from collections.abc import Awaitable, Callable
 from functools import partial
-from pathlib import Path
 
 from aiohttp import web
 from msgspec.structs import replace
@@ -16,9 +15,10 @@ from pinch.common.transport.client import MetadataClient, connect_cluster
 from pinch.common.transport.metrics import MetricSource
 from pinch.common.transport.revocations import RevocationFollower
 from pinch.common.transport.server import create_response, get_claims, get_integer_parameter
-from pinch.common.transport.tasks import gather_all, repeat_forever
+from pinch.common.transport.tasks import repeat_forever
 from pinch.common.transport.tokens import TokenVerifier
 from pinch.model.ownership import Placement
+from pinch.server.node.disk import DiskMonitor
 from pinch.server.node.server import serve_routes
 from pinch.server.node.settings import NodeSettings
 from pinch.server.storage.audit_endpoints import AuditEndpoints
@@ -36,7 +36,7 @@ from pinch.server.storage.reconciler import Reconciler
 from pinch.server.storage.remote_cache import RemoteCache
 from pinch.server.storage.scrubber import run_scrub_pass
 
-STATISTICS_INTERVAL_SECONDS = 5
+QUARANTINE_INTERVAL_SECONDS = 5
 PLACEMENT_INTERVAL_SECONDS = 600  # For a node that was removed. Probes tell the others about new epochs.
 # Retries at a rate that is fixed for each node would keep the replicas of a large cluster too
 # busy to form a quorum (journal/control-plane.md).
@@ -45,9 +45,10 @@ BACKOFF_SECONDS_PER_NODE = 0.005
 logger = logging.getLogger(__name__)
 
 
-async def serve_storage(settings: NodeSettings, data_directory: Path) -> None:
-    """Serve until cancelled. Stored chunks are served at once, even if no metadata replica answers."""
-    store = ChunkStore(data_directory)
+async def serve_storage(settings: NodeSettings, disk: DiskMonitor) -> None:
+    """Serve until a failed disk has recovered. Serving stored chunks needs no metadata replica."""
+    data_directory = disk.data_directory
+    store = ChunkStore(data_directory, disk)
     verifier = TokenVerifier(settings.public_key)
     machine_id, device_number = settings.machine_id or read_machine_id(), data_directory.stat().st_dev
 
@@ -97,8 +98,11 @@ async def serve_storage(settings: NodeSettings, data_directory: Path) -> None:
             await asyncio.sleep(draw_backoff_seconds())
             await repeat_forever(function, interval_seconds)
 
+        follow_revocations = partial(
+            poll_replicas, revocations.fetch_revocations, settings.tuning.revocation_interval_seconds
+        )
         metric_sources: list[MetricSource] = [
-            partial(collect_node_metrics, data_directory, fence, reader, verifier),
+            partial(collect_node_metrics, disk, fence, reader, verifier),
             lambda: collect_storage_metrics(reconciler.create_heartbeat()),
         ]
         routes = [
@@ -109,17 +113,24 @@ async def serve_storage(settings: NodeSettings, data_directory: Path) -> None:
             web.get("/v1/map", get_cluster_map),
             web.get("/v1/checkpoint", get_checkpoint),
         ]
-        async with serve_routes(settings, verifier, routes, partial(ReadProtocol, reader), metric_sources):
+        async with serve_routes(
+            settings, disk, verifier, routes, partial(ReadProtocol, reader), metric_sources
+        ):
             logger.info("serving %s on %s", data_directory, settings.address)
-            await gather_all(
+            await disk.run_until_failure(
                 [
                     reconciler.run(),
                     checkpoints.run(),
-                    poll_replicas(revocations.fetch_revocations, settings.tuning.revocation_interval_seconds),
+                    follow_revocations(),
                     poll_replicas(fence.refresh_placement, PLACEMENT_INTERVAL_SECONDS),
                     repeat_forever(partial(run_scrub_pass, store, settings.tuning), 1),
                     repeat_forever(
-                        partial(asyncio.to_thread, store.refresh_statistics), STATISTICS_INTERVAL_SECONDS
+                        partial(asyncio.to_thread, store.refresh_quarantine), QUARANTINE_INTERVAL_SECONDS
                     ),
                 ]
             )
+            revocation_task = asyncio.create_task(follow_revocations())  # Chunks are still served.
+            try:
+                await disk.wait_for_recovery()
+            finally:
+                revocation_task.cancel()

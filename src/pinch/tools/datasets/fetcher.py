@@ -139,7 +139,9 @@ async def open_fetcher(
 ) -> AsyncIterator[ChunkFetcher]:
     """Resolve NAME[@VERSION] once. A fetch fails when it has been retried for timeout_seconds."""
     request = AdmissionRequest(*parse_reference(reference), uuid.uuid4().hex, trace_query)
-    body = await metadata.send_request("POST", "/v1/runs", request, retry_seconds=timeout_seconds)
+    body = await metadata.send_request(
+        "POST", "/v1/runs", request, retry_seconds=timeout_seconds, waits_for_start=True
+    )
     fetcher = ChunkFetcher(
         metadata, Registration(decode_message(body, Admission), request.run_id, timeout_seconds)
     )

@@ -155,6 +155,7 @@ class _Publish:
         acknowledge: Callable[[PublishResult], None],
     ) -> PublishResult:
         await self._register_publish()
+        self._upload_epoch = self._registration.placement.epoch
         try:
             versions = await self._fetch_versions()
             # A later version may be the result of an interrupted attempt.
@@ -191,7 +192,7 @@ class _Publish:
 
     async def _register_publish(self) -> None:
         body = await self._metadata.send_request(
-            "PUT", self._registration_path, retry_seconds=self._timeout_seconds
+            "PUT", self._registration_path, retry_seconds=self._timeout_seconds, waits_for_start=True
         )
         self._registration = decode_message(body, PublishRegistration)
         self._uploader = Uploader(self._metadata, self._registration, self._timeout_seconds)
@@ -304,10 +305,13 @@ class _Publish:
     async def _commit_version(self, root: PageReference) -> CommitResult:
         size, file_count = self._files.size, self._files.file_count
         first_number = self._registration.first_number
+        nonce = uuid.uuid4().hex
         copy_seconds = COMMIT_TIMEOUT_SECONDS_PER_PAGE * self._manifest.pages.row_count
         while True:
             self._report_progress("confirming replicas", 0, 0)
-            epoch, missing = await self._uploader.confirm_chunks(self._manifest.chunks, self._confirmations)
+            epoch, missing = await self._uploader.confirm_chunks(
+                self._manifest.chunks, self._confirmations, self._upload_epoch
+            )
             if missing:
                 await self._upload_missing_chunks(missing)
                 continue
@@ -324,6 +328,7 @@ class _Publish:
                 self._registration.collection_epoch,
                 first_number,
                 latest_number,
+                nonce,
             )
             self._may_be_committed = True
             try:

@@ -18,6 +18,7 @@ PLACEMENT_CHECK_SECONDS = 2
 RETRY_DELAY_SECONDS = 0.25
 NODE_CONCURRENCY = 256
 REFERENCES_PER_OPERATION = 1024
+MAX_RECENT_CHUNK_COUNT = 1 << 14
 
 Confirmation = tuple[int, str, int]
 """(bucket, node name, the node's value in `Group.owners`). It holds for as long as that value stays."""
@@ -25,7 +26,7 @@ Confirmation = tuple[int, str, int]
 Buckets = Mapping[int, list[ChunkReference]]
 """Chunks by their group at MAX_GROUP_COUNT. A retry's cost then depends on buckets, not on chunks."""
 
-NodeOperation = Callable[[ChunkClient, list[ChunkReference], int], Awaitable[None]]
+NodeOperation = Callable[[ChunkClient, list[Confirmation], int], Awaitable[None]]
 
 
 def create_buckets(references: Iterable[ChunkReference]) -> Buckets:
@@ -50,27 +51,44 @@ class Uploader:
         self._http = metadata.http.with_token(registration.capability)
         self._dataset_id = registration.dataset_id
         self._timeout_seconds = timeout_seconds
+        self._recent_chunks: set[ChunkReference] = set()  # A chunk of zeros may recur a million times.
 
     async def upload_chunks(self, chunks: Mapping[ChunkReference, Chunk]) -> int:
-        """Write the chunks that an owner lacks, and return their size."""
+        """Write the chunks of which an owner has no valid copy, and return their size."""
+        buckets = create_buckets(chunks.keys() - self._recent_chunks)
         uploaded: set[ChunkReference] = set()
 
-        async def upload(node: ChunkClient, references: list[ChunkReference], epoch: int) -> None:
-            missing = await node.confirm_chunks(self._dataset_id, references, epoch)
+        async def upload(node: ChunkClient, confirmations: list[Confirmation], epoch: int) -> None:
+            references = [item for bucket, _, _ in confirmations for item in buckets[bucket]]
+            missing = await node.confirm_chunks(self._dataset_id, references, epoch, verifies=True)
             await node.write_chunks(self._dataset_id, {item: chunks[item] for item in missing}, epoch)
             uploaded.update(missing)
 
-        await self._apply_to_owners(create_buckets(chunks), upload, set())
+        await self._apply_to_owners(buckets, upload, set())
+        if len(self._recent_chunks) > MAX_RECENT_CHUNK_COUNT:
+            self._recent_chunks.clear()
+        self._recent_chunks.update(chunks)
         return sum(reference.size for reference in uploaded)
 
     async def confirm_chunks(
-        self, buckets: Buckets, confirmations: set[Confirmation]
+        self, buckets: Buckets, confirmations: set[Confirmation], upload_epoch: int
     ) -> tuple[int, set[ChunkReference]]:
-        """Return an epoch, and the chunks that are not durable on both of their owners in that epoch."""
-        missing: set[ChunkReference] = set()
+        """Return an epoch, and the chunks that are not durable on both of their owners in that epoch.
 
-        async def confirm(node: ChunkClient, owned: list[ChunkReference], epoch: int) -> None:
-            missing.update(await node.confirm_chunks(self._dataset_id, owned, epoch))
+        The uploads began in upload_epoch. They verified the copies of the nodes that have been owners since.
+        """
+        missing: set[ChunkReference] = set()
+        self._recent_chunks.clear()
+
+        async def confirm(node: ChunkClient, pending: list[Confirmation], epoch: int) -> None:
+            for verifies in (False, True):
+                references = [
+                    reference
+                    for bucket, _, owner_epoch in pending
+                    if (owner_epoch > upload_epoch) == verifies
+                    for reference in buckets[bucket]
+                ]
+                missing.update(await node.confirm_chunks(self._dataset_id, references, epoch, verifies))
 
         epoch = await self._apply_to_owners(buckets, confirm, confirmations)
         incomplete_buckets = create_buckets(missing)
@@ -90,11 +108,11 @@ class Uploader:
             async with node_slots:
                 while pending:
                     confirmations = []
-                    references: list[ChunkReference] = []
-                    while pending and len(references) < REFERENCES_PER_OPERATION:
+                    reference_count = 0
+                    while pending and reference_count < REFERENCES_PER_OPERATION:
                         confirmations.append(pending.pop())
-                        references += buckets[confirmations[-1][0]]
-                    await operation(ChunkClient(self._http, member.address), references, epoch)
+                        reference_count += len(buckets[confirmations[-1][0]])
+                    await operation(ChunkClient(self._http, member.address), confirmations, epoch)
                     done.update(confirmations)
 
         node_slots = asyncio.Semaphore(NODE_CONCURRENCY)
@@ -118,13 +136,14 @@ class Uploader:
                 raise error
             if deadline is None or len(errors) < len(tasks):
                 deadline = time.monotonic() + self._timeout_seconds
-            if time.monotonic() > deadline:
-                raise UnavailableError(
-                    f"cannot store chunks on 2 nodes within {self._timeout_seconds:g} s: {errors[0]}"
-                )
             if not all(isinstance(error, StaleEpochError) for error in errors):
                 await asyncio.sleep(RETRY_DELAY_SECONDS)
             await capture_error(self.refresh_placement())
+            # A new placement is always tried: this process may have been paused, or the node just replaced.
+            if time.monotonic() > deadline and self.placement is placement:
+                raise UnavailableError(
+                    f"cannot store chunks on 2 nodes within {self._timeout_seconds:g} s: {errors[0]}"
+                )
 
     async def _wait_for_nodes(self, tasks: dict[asyncio.Task[PinchError | None], str]) -> list[PinchError]:
         """Return the errors. A silent node is abandoned as soon as the cluster declares it dead."""

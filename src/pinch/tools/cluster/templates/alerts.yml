@@ -49,6 +49,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.node }} has {{ $value }} corrupt chunks that repair has not replaced."
+      - alert: PinchDiskFailed
+        expr: max_over_time(pinch_disk_failed[10m]) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.node }} has failed. `pinch cluster status` names the cause."
       - alert: PinchDiskNearlyFull
         expr: pinch_disk_free_bytes / pinch_disk_size_bytes < 0.1
         for: 10m
