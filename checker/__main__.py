@@ -53,6 +53,9 @@ def build_parser() -> argparse.ArgumentParser:
     run.add_argument("--longest-fault", type=float, default=15, metavar="SECONDS")
     run.add_argument("--storage-nodes", type=int, default=4)
     run.add_argument("--isolate", action="store_true", help="add TLS and partitions, in a network namespace")
+    run.add_argument(
+        "--disk-faults", choices=("no", "also", "only"), default="no", help="fail the disks of running nodes"
+    )
     commands.add_parser("load", parents=[remote], help="record the load on an existing cluster")
     commands.add_parser("audit", parents=[remote], help="record a full read of the load's versions")
     commands.add_parser(
@@ -104,7 +107,9 @@ def main() -> int:
         cluster_directory = arguments.directory / "cluster"
         cluster = LocalCluster(arguments.pinch, cluster_directory, arguments.storage_nodes, arguments.isolate)
         load = create_load(cluster.pinch, arguments)
-        run_scenario(cluster, load, arguments.faults, arguments.seconds, arguments.longest_fault)
+        run_scenario(
+            cluster, load, arguments.faults, arguments.seconds, arguments.longest_fault, arguments.disk_faults
+        )
         status = check_histories([load.history.path])
         if status == 0:
             shutil.rmtree(cluster_directory)

@@ -18,9 +18,12 @@ class DamagedFile:
 
 
 def overwrite_file(path: Path, content: bytes) -> None:
-    with path.open("r+b") as file:
+    """Keep the modification time, as bit rot does."""
+    with path.open("r+b", buffering=0) as file:
+        status = os.fstat(file.fileno())
         file.write(content)
         file.truncate()
+        os.utime(file.fileno(), ns=(status.st_atime_ns, status.st_mtime_ns))
 
 
 def list_files(directory: Path) -> list[Path]:

@@ -1,6 +1,7 @@
 """Injects seeded faults, one at a time, and waits for the cluster to recover from each."""
 
 import contextlib
+import json
 import random
 import shutil
 import signal
@@ -12,9 +13,12 @@ from pathlib import Path
 from checker.cluster import LocalCluster, Node
 from checker.commands import wait_until
 from checker.damage import DAMAGE_KINDS, damage_files, restore_files
+from checker.disks import DISK_FAULT_KINDS, LoopDisk
 from checker.load import Load
+from checker.runs import RunPlan
 
 RECOVERY_TIMEOUT_SECONDS = 120
+DISK_REPAIR_TIMEOUT_SECONDS = 60
 SINGLE_NODE_KINDS = ("kill", "pause", "empty_disk", "rollback", "empty_disk_after_publish", *DAMAGE_KINDS)
 PARTITION_KINDS = ("partition", "one_way_partition")
 # Each makes the cluster unavailable for a while, and must lose nothing.
@@ -26,7 +30,9 @@ class RecoveryError(Exception):
 
 
 class FaultInjector:
-    def __init__(self, cluster: LocalCluster, load: Load, maximum_seconds: float) -> None:
+    def __init__(self, cluster: LocalCluster, load: Load, maximum_seconds: float, disk_faults: str) -> None:
+        """`disk_faults` is "no", "also" or "only"."""
+        self.disk_faults = disk_faults
         self.cluster, self.load, self.maximum_seconds = cluster, load, maximum_seconds
         self.random = load.create_random("faults")
 
@@ -35,6 +41,8 @@ class FaultInjector:
         kinds = SINGLE_NODE_KINDS + (PARTITION_KINDS if self.cluster.is_isolated else ())
         faults = [(kind, role) for kind in kinds for role in ("storage", "metadata")]
         faults += [(kind, "metadata") for kind in OUTAGE_KINDS] + [("drain", "storage")]
+        disk_faults = [(kind, role) for kind in DISK_FAULT_KINDS for role in ("storage", "metadata")]
+        faults = {"no": faults, "also": faults + disk_faults, "only": disk_faults}[self.disk_faults]
         while True:
             for kind, role in self.random.sample(faults, len(faults)):
                 yield kind, self.random.choice(self.cluster.select_nodes(role))
@@ -88,10 +96,54 @@ class FaultInjector:
         self.wait_for_recovery(may_replace_disk=True)
         restore_files(damaged_files)
 
+    def fail_disk(self, node: Node, kind: str, generator: random.Random) -> None:
+        """Move the node to a disk of its own, which fails under it and later recovers."""
+        self.cluster.kill_nodes([node])
+        with LoopDisk(node.data_directory) as disk:
+            try:
+                self.cluster.start_nodes([node])
+                self.wait_for_recovery()
+                with disk.inject_fault(kind):
+                    is_repaired = self.wait_for_disk_repair(node, kind)
+                    others = [other for other in self.cluster.select_nodes("storage") if other is not node]
+                    if is_repaired and node.role == "storage" and len(others) > 2:
+                        with self.keep_stopped([generator.choice(others)]):  # Tests what the status claims.
+                            plan = RunPlan(self.load.herd_version, phase="audit", stall_timeout=30)
+                            self.load.execute_plans([plan])
+                if is_repaired:  # Otherwise the restart below lets the remaining faults be injected.
+                    self.wait_for_recovery()
+            finally:
+                self.cluster.kill_nodes([node])
+        self.cluster.start_nodes([node])
+
+    def wait_for_disk_repair(self, node: Node, kind: str) -> bool:
+        """Wait until the status blames the node's disk, and no longer counts a copy on it."""
+        entries = [None]
+
+        def is_repaired() -> bool:
+            status = json.loads(self.cluster.get_status()["stdout"] or "{}")
+            listed = status.get("storage_nodes", []) + status.get("metadata_replicas", [])
+            entry = entries[0] = next((entry for entry in listed if entry["name"] == node.name), None)
+            if entry is None or status["is_healthy"]:
+                return False
+            if node.role == "metadata":  # A hung disk may also silence it.
+                return entry["phase"] != "serving" and ("disk" in entry["detail"] or kind == "hung_disk")
+            is_settled = status["under_replicated_group_count"] == status["migrating_group_count"] == 0
+            return is_settled and entry["state"] == "dead" and "disk" in entry["error"]
+
+        start_time = time.time()
+        result = wait_until(is_repaired, DISK_REPAIR_TIMEOUT_SECONDS, interval=0.3)
+        self.load.history.append(
+            "disk_repair", fault=kind, is_repaired=result, entry=entries[0], start=start_time, end=time.time()
+        )
+        return result
+
     def apply_fault(self, kind: str, node: Node, seconds: float, generator: random.Random) -> None:
         cluster = self.cluster
         if kind in DAMAGE_KINDS:
             self.damage_node(node, kind, seconds, generator)
+        elif kind in DISK_FAULT_KINDS:
+            self.fail_disk(node, kind, generator)
         elif kind in PARTITION_KINDS:
             self.partition_node(node, kind == "one_way_partition", seconds)
         elif kind in ("pause", "storage_outage"):

@@ -64,10 +64,22 @@ def read_lost_data(cluster: LocalCluster, load: Load) -> None:
     )
 
 
+def republish_lost_data(load: Load) -> None:
+    """Every replica is damaged, so the version is whole only if the publish counted none of them."""
+    key = load.trees[load.versions[-1]]
+    if version := load.publish_tree(key.dataset, key.publisher, key.generation):
+        load.execute_plans([RunPlan(version, phase="audit", stall_timeout=30)])
+
+
 def run_scenario(
-    cluster: LocalCluster, load: Load, fault_count: int, seconds: float, maximum_fault_seconds: float
+    cluster: LocalCluster,
+    load: Load,
+    fault_count: int,
+    seconds: float,
+    maximum_fault_seconds: float,
+    disk_faults: str,
 ) -> None:
-    injector = FaultInjector(cluster, load, maximum_fault_seconds)
+    injector = FaultInjector(cluster, load, maximum_fault_seconds, disk_faults)
     try:
         for node in cluster.nodes:
             injector.take_snapshot(node)
@@ -82,6 +94,7 @@ def run_scenario(
         audit_without_each_node(injector)
         restore_metadata(injector)
         read_lost_data(cluster, load)
+        republish_lost_data(load)
     except RecoveryError as error:
         load.history.append("recovery_failure", message=str(error))
     finally:

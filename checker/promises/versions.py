@@ -32,6 +32,13 @@ def check_durability(events: list[Event]) -> Violations:
                 yield listing, f"acknowledged versions are not listed: {sorted(lost)}"
             if resurrected := listed & list_deleted_versions(listing):
                 yield listing, f"deleted versions are listed: {sorted(resurrected)}"
+    for repair in select_events(events, "disk_repair"):
+        if not repair["is_repaired"]:
+            seconds = repair["end"] - repair["start"]
+            yield (
+                repair,
+                f"{seconds:.0f} s after the fault {repair['fault']}, the status has {repair['entry']}",
+            )
     for run in select_events(events, "run"):
         version = get_pinned_version(run)
         if run["phase"] == "audit" and run["status"] != 0:
