@@ -162,9 +162,10 @@ class Benchmark:
         self.measure_pinch("gc, all chunks", "gc", name)
 
     def measure_linked_version(self, name: str, file_count: int, file_bytes: int) -> None:
-        with create_source(self.scratch_directory, FILES_PER_DIRECTORY, file_bytes) as source:
-            for index in range(1, file_count // FILES_PER_DIRECTORY):
-                (source / str(index)).symlink_to("0")
+        with create_source(self.scratch_directory, FILES_PER_DIRECTORY, file_bytes) as parent:
+            (source := parent / "links").mkdir()
+            for index in range(file_count // FILES_PER_DIRECTORY):
+                (source / str(index)).symlink_to("../0")  # Outside the source, so the publish follows it.
             self.measure_pinch("publish", "publish", source, name)
         self.run_pinch("delete", f"{name}@1")
         self.run_pinch("gc", name)

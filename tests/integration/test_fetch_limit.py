@@ -3,7 +3,7 @@
 import pytest
 
 from tests.support.runs import Analysis
-from tests.support.trees import create_random_bytes
+from tests.support.trees import create_random_bytes, create_random_files
 
 MIB = 1 << 20
 
@@ -24,3 +24,45 @@ def test_blocks_that_were_fetched_before_are_prefetched_at_the_limit(cluster, tm
     options = ["--cache-budget", "4MiB", "--max-fetch", max_fetch, "--no-mount"]
     report = Analysis(cluster, cluster.publish_files(files).label, code, tmp_path, options).finish().report
     assert sum(item["used_blocks"] for item in report["predictors"].values()) > 2 * 256
+
+
+@pytest.fixture(scope="module")
+def inline_version(cluster):
+    return cluster.publish_files(create_random_files(2000, 2000, 3))
+
+
+READ_ALL = """
+    import os
+    print(sum(len(open(entry.path, "rb").read()) for entry in os.scandir(os.environ["PINCH_DATA"])))
+"""
+
+
+def test_inline_files_stall_at_the_limit(cluster, inline_version, tmp_path):
+    options = ["--max-fetch", "10%", "--stall-timeout", "0.2"]
+    outcome = Analysis(cluster, inline_version.label, READ_ALL, tmp_path, options).finish(69)
+    assert "was not fetched, because the run reached the --max-fetch limit" in outcome.stderr
+    assert 0.1 < outcome.report["distinct_bytes_fetched"] / inline_version.size < 0.25
+
+
+def test_raised_limit_resumes_reads_of_inline_files_and_the_share_counts_them(
+    cluster, inline_version, tmp_path
+):
+    analysis = Analysis(
+        cluster, inline_version.label, READ_ALL + "    pass", tmp_path, ["--max-fetch", "10%"]
+    )
+    notice = analysis.process.stderr.readline()
+    cluster.run_pinch(*notice.rpartition(": pinch ")[2].split())
+    outcome = analysis.finish()
+    assert int(outcome.stdout) == outcome.report["bytes_read"] == inline_version.size
+    assert inline_version.size < outcome.report["distinct_bytes_fetched"] < 1.1 * inline_version.size
+    assert "fetched 100.00% of" in outcome.stderr
+
+
+def test_listing_and_stat_transfer_no_file_contents(cluster, inline_version, tmp_path):
+    code = """
+        import os
+        print(sum(entry.stat().st_size for entry in os.scandir(os.environ["PINCH_DATA"])))
+    """
+    outcome = Analysis(cluster, inline_version.label, code, tmp_path).finish()
+    assert int(outcome.stdout) == inline_version.size
+    assert 0 < outcome.report["bytes_fetched"] <= outcome.report["distinct_bytes_fetched"] < 40 * 2000

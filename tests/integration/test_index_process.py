@@ -81,7 +81,7 @@ def test_first_run_is_predicted(cluster, study, tmp_path, options):
     assert outcome.stdout.strip() == expected
     assert outcome.report["predictors"]["index"]["used_blocks"] > 0
     if options:
-        assert outcome.report["bytes_read"] == (EVENT_COUNT + 1) * READ_BYTES
+        assert outcome.report["bytes_read"] == (EVENT_COUNT + 1) * READ_BYTES + len(files["events.tsv"])
     wait_until(lambda: has_exited(process))
 
 

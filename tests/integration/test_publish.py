@@ -36,14 +36,14 @@ def test_version_equals_its_source(cluster, tmp_path):
     (tmp_path / "directory-link").symlink_to("café au lait")
     (tmp_path / "zeros").chmod(0o751)
     os.utime(tmp_path / "zeros", ns=(0, 1234567890123456789))
-    files |= {"file-link": files["sizes/1"], "directory-link/a b": b"x"}
+    links = {"file-link": b"sizes/1", "directory-link": "café au lait".encode()}
 
     version = cluster.publish_directory(tmp_path)
 
-    assert (version.number, version.file_count) == (1, len(files))
+    assert (version.number, version.file_count) == (1, len(files | links))
     assert version.size == sum(map(len, files.values()))
     with Run(cluster.config, version.label) as run:
-        assert run.read_files() == files
+        assert run.read_files() == files | links
         assert run.manifest.find_file(b"empty").is_directory
         entry = run.manifest.find_file(b"zeros").entry
         assert (stat.S_IMODE(entry.mode), entry.mtime_ns) == (0o751, 1234567890123456789)
@@ -122,8 +122,7 @@ def bind_socket(path):
     ("create_entry", "message"),
     [
         (lambda path: path.symlink_to("nowhere"), "dangling symlink"),
-        (lambda path: path.symlink_to(path.name), "cyclic symlink"),
-        (lambda path: path.symlink_to("."), "cyclic symlink"),
+        (lambda path: path.symlink_to(f"{path.name}/name"), "cyclic symlink"),
         (os.mkfifo, "special file"),
         (bind_socket, "special file"),
     ],
@@ -135,6 +134,13 @@ def test_unpublishable_entry_is_named(cluster, tmp_path, monkeypatch, create_ent
     with pytest.raises(UsageError, match=f"{tmp_path}/entry: it is a {message}"):
         cluster.publish_directory(tmp_path, name)
     assert_not_published(cluster, name)
+
+
+def test_symlink_to_a_directory_above_the_source_is_named(cluster, tmp_path):
+    source = write_tree(tmp_path / "source", {})
+    (source / "entry").symlink_to("..")
+    with pytest.raises(UsageError, match=f"{source}/entry.*: it is a cyclic symlink"):
+        cluster.publish_directory(source)
 
 
 def test_unreadable_file_is_named(cluster, tmp_path, monkeypatch):

@@ -13,7 +13,7 @@ import pytest
 from pinch.model.manifest import create_entry_key, decode_page
 from tests.libraries.launching import create_analysis_command, run_command
 from tests.support.cluster import Cluster
-from tests.support.trees import create_random_files, write_tree
+from tests.support.trees import write_tree
 from tests.support.wire import Run
 
 ALL_INTERFACES = ["mount", "handle", "url"]
@@ -57,7 +57,7 @@ def damaged_study(tmp_path_factory, study_directory):
     }
     # The lost entry's page has no entry of the study: these are before and after it.
     for directory in ("listed-/padding", "listed_/padding"):
-        write_tree(source / directory, create_random_files(40, 2000, directory))
+        write_tree(source / directory, {f"{index:0200}": b"" for index in range(400)})
     write_tree(source, files)
     with h5py.File(source / "session-1.nwb") as file:
         units_offset = h5py.h5o.get_info(file["units"].id).addr

@@ -119,9 +119,9 @@ class Run:
         return data_chunks | set(self.manifest.iterate_pages())
 
     def read_files(self):
-        """Return the content of every regular file by path."""
+        """Return the content of every regular file, and the target of every symlink, by path."""
         return {
-            os.fsdecode(file.path): file.entry.content
+            os.fsdecode(file.path): self.manifest.read_inline_file(file)
             if file.is_inline
             else b"".join(map(self.read_chunk, self.manifest.iterate_chunks(file)))
             for file in self.manifest.iterate_files()

@@ -4,10 +4,12 @@ import random
 import stat
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 
+from pinch.common.errors import FormatError
 from pinch.model import manifest
-from pinch.model.digest import CHUNK_BYTES
+from pinch.model.digest import CHUNK_BYTES, create_chunk_reference
 from pinch.model.manifest import Entry, build_manifest
 from pinch.tools.datasets.diff import iterate_changes
 from pinch.tools.datasets.tree import VersionTree
@@ -16,13 +18,22 @@ DIRECTORY = Entry(stat.S_IFDIR | 0o755, 0, 0)
 DIRECTORIES = [b"", b"a", b"a b", b"a/a", b"a/a/\xff", b"a0", b"a\x01"]
 
 
-def create_tree(entries):
+def build_version_1_manifest(entries, write_page):
+    keys, values = zip(
+        *sorted((manifest.create_entry_key(path), entry) for path, entry in entries), strict=True
+    )
+    data = msgspec.msgpack.encode([1, keys, values, []])
+    write_page(reference := create_chunk_reference(data), data)
+    return manifest.PageReference(reference, len(keys))
+
+
+def create_tree(entries, build=build_manifest):
     pages = {}
 
     async def fetch_chunk(reference, path):
         return pages[reference]
 
-    root = build_manifest(entries.items(), pages.__setitem__)
+    root = build(entries.items(), pages.__setitem__)
     return VersionTree(SimpleNamespace(version=SimpleNamespace(root=root), fetch_chunk=fetch_chunk))
 
 
@@ -77,3 +88,29 @@ async def test_diff_loads_only_the_pages_on_the_path_to_a_change():
     old_tree, new_tree = create_tree(old), create_tree(new)
     assert await list_changes(old_tree, new_tree) == [(b"025000", "modified"), (b"large", "modified")]
     assert len(old_tree.loaded_pages | new_tree.loaded_pages) <= 12
+
+
+@pytest.mark.parametrize("old_format_version", [1, 2])
+async def test_inline_files_are_compared_by_their_data(old_format_version):
+    def create_entries(contents):
+        return {b"": DIRECTORY} | {
+            name: Entry(stat.S_IFREG, len(data), mtime_ns, data)
+            for name, (data, mtime_ns) in contents.items()
+        }
+
+    old = create_entries(dict.fromkeys([b"equal", b"emptied", b"same time", b"touched", b"x"], (b"old", 0)))
+    new = create_entries(
+        {b"equal": (b"old", 0), b"emptied": (b"", 0), b"same time": (b"new", 0), b"touched": (b"old", 1)}
+    )
+    old_tree = create_tree(old, build_version_1_manifest if old_format_version == 1 else build_manifest)
+    changes = [(b"emptied", "modified"), (b"same time", "modified"), (b"touched", "metadata")]
+    assert await list_changes(old_tree, create_tree(new)) == [*changes, (b"x", "removed")]
+    assert await list_changes(create_tree(new), old_tree) == [*changes, (b"x", "added")]
+
+
+async def test_path_below_a_symlink_is_refused():
+    link = Entry(stat.S_IFLNK, 0, 0, b"..")
+    tree = create_tree({b"": DIRECTORY, b"a": DIRECTORY, b"a/link": link, b"a/link/escape": link})
+    with pytest.raises(FormatError, match="no parent directory"):
+        async for _ in tree.iterate_pieces(b"", lambda path: False):
+            pass

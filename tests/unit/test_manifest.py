@@ -14,6 +14,7 @@ from pinch.model.manifest import (
     Page,
     PageReference,
     build_manifest,
+    create_entry_key,
     create_listing_prefix,
     decode_page,
 )
@@ -62,9 +63,7 @@ def test_chunk_of_a_large_file_loads_few_pages():
 
 
 def test_insertion_changes_few_pages():
-    entries = [(b"", DIRECTORY)] + [
-        (b"%06d" % index, Entry(stat.S_IFREG, 4, 0, b"data")) for index in range(50_000)
-    ]
+    entries = [(b"", DIRECTORY)] + [(b"%06d" % index, Entry(stat.S_IFREG, 0, 0)) for index in range(50_000)]
     _, before = build_pages(entries)
     _, after = build_pages([*entries, (b"000100x", entries[1][1])])
     assert len(before) > 30
@@ -81,5 +80,13 @@ def test_path_that_could_escape_is_refused(name):
 
 
 def test_later_format_version_is_refused():
-    with pytest.raises(FormatError, match="format version 2"):
-        decode_page(msgspec.msgpack.encode(Page(2, [b"e"], [DIRECTORY], [])))
+    with pytest.raises(FormatError, match="format version 3"):
+        decode_page(msgspec.msgpack.encode(Page(3, [b"e"], [DIRECTORY], [])))
+
+
+@pytest.mark.parametrize("target", [b"", b"/etc", b"../..", b"link/../..", b"a/..", b"a\0"])
+def test_symlink_that_could_escape_is_refused(target):
+    page = Page(2, [create_entry_key(b"a/link")], [Entry(stat.S_IFLNK, 0, 0, target)], [])
+    manifest = Manifest(PageReference(create_chunk_reference(b"page"), 1), lambda chunk: page)
+    with pytest.raises(FormatError, match="invalid symlink target"):
+        manifest.resolve_file(b"a/link")

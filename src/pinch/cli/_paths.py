@@ -19,7 +19,7 @@ BUDGET_BYTES = 64 << 20
 
 
 @contextlib.contextmanager
-def open_location(location: str, path: str) -> Iterator[tuple[Dataset, File]]:
+def open_location(location: str, path: str, follow_symlinks: bool = True) -> Iterator[tuple[Dataset, File]]:
     """`path` continues `location`.
 
     Inside a run, the reads are that run's. Elsewhere the user has named what to read, so no limit applies.
@@ -33,7 +33,7 @@ def open_location(location: str, path: str) -> Iterator[tuple[Dataset, File]]:
             agent, address = start_agent(AgentSettings(config, None, budget_bytes, "100%"))
             stack.callback(agent.stop)
         dataset = Dataset(VersionReader(AgentClient(address), reference))
-        file = dataset.find_file(full_path)
+        file = dataset.find_file(full_path, follow_symlinks)
         if file is None:
             raise NotFoundError(f"{dataset.version} has no path {os.fsdecode(full_path)!r}")
         yield dataset, file

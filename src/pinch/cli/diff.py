@@ -22,8 +22,8 @@ def describe_entry(entry: Entry | None) -> dict[str, object] | None:
     if entry is None:
         return None
     return {
-        "type": "directory" if stat.S_ISDIR(entry.mode) else "file",
-        "size": entry.size,
+        "type": "directory" if stat.S_ISDIR(entry.mode) else "symlink" if entry.is_symlink else "file",
+        "size": entry.stat_size,
         "mode": stat.S_IMODE(entry.mode),
         "mtime_ns": entry.mtime_ns,
     }
@@ -41,7 +41,7 @@ def command(
 ) -> None:
     """List the paths that the second version adds, removes or modifies, optionally below PATH.
 
-    `metadata` means that only the mode or the modification time differs. No file's data is fetched.
+    `metadata` means that only the mode or the modification time differs. No chunk of a file is fetched.
     """
     counts = dict.fromkeys(get_args(ChangeKind), 0)
     printer = RecordPrinter("changes", as_json)

@@ -16,17 +16,26 @@ from pinch.cli._paths import open_location
 @click.option("-l", "--long", "is_long", is_flag=True, help="Also show mode, size and modification time.")
 @click.option("-R", "--recursive", is_flag=True, help="List everything below the directory.")
 def command(location: str, path: str, is_long: bool, recursive: bool) -> None:
-    """List a directory of a version. Names of directories end in a slash."""
+    """List a directory of a version. Names of directories end in a slash.
+
+    A symlink is listed, not followed, unless it is PATH and leads to a directory.
+    """
     output = sys.stdout.buffer
     is_terminal = output.isatty()  # A name's control characters must not reach it.
-    with open_location(location, path) as (dataset, target):
+    with open_location(location, path, follow_symlinks=False) as (dataset, target):
+        if (resolved := dataset.find_file(target.path)) and resolved.is_directory:
+            target = resolved
         files = dataset.iterate_descendants(target) if recursive else dataset.iterate_children(target)
         prefix = target.path if target.is_directory else b""
         for file in files if target.is_directory else [target]:
             if is_long:
                 modified = time.strftime("%Y-%m-%d %H:%M", time.localtime(file.entry.mtime_ns // 10**9))
-                output.write(f"{stat.filemode(file.entry.mode)} {file.entry.size:>14} {modified} ".encode())
+                output.write(
+                    f"{stat.filemode(file.entry.mode)} {file.entry.stat_size:>14} {modified} ".encode()
+                )
             name = file.path.removeprefix(prefix).lstrip(b"/")
+            if is_long and file.entry.is_symlink:
+                name += b" -> " + file.entry.content
             output.write(
                 (quote_path(name).encode() if is_terminal else name) + b"/" * file.is_directory + b"\n"
             )

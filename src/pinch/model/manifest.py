@@ -3,7 +3,10 @@
 Items are sorted by (depth, parent directory, name). A directory's children are therefore adjacent and
 sorted, and the upper directories share the first page. Inner pages count the items below each child, so
 every file has an ordinal that serves as its inode number and needs no table. The chunk digests of large
-files are separate items after all entries, so that `stat` and listings do not load them.
+files and the data of inline files are separate items after all entries, so that `stat` and listings do not
+load them.
+
+Format version 1 has no symlinks, and has the data of an inline file in its entry.
 """
 
 import stat
@@ -25,8 +28,9 @@ from pinch.model.digest import (
     count_chunks,
     create_chunk_reference,
 )
+from pinch.model.symlinks import is_target_contained, resolve_path
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 MAX_INLINE_BYTES = 2048
 MAX_PAGE_BYTES = BLOCK_BYTES
 MAX_PATH_BYTES = 4095
@@ -38,19 +42,34 @@ MIN_PAGE_BYTES = 8 << 10
 MEAN_EXTRA_PAGE_BYTES = 16 << 10
 ENTRY_PREFIX = b"e"
 SEGMENT_PREFIX = b"s"
+INLINE_PREFIX = b"t"
 
 
 class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """A file or directory.
+    """A file, directory or symlink. Only a file has a `size`.
 
-    `content` is the data of a file of up to MAX_INLINE_BYTES, otherwise its concatenated chunk digests.
-    In a stored page, the digests of a file with more than CHUNKS_PER_SEGMENT chunks are in segment items.
+    `content` is the target of a symlink, the data of an inline file (of up to MAX_INLINE_BYTES), or the
+    concatenated chunk digests of a larger one. In a stored page, it is empty if it is in separate items: for
+    an inline file, and for a file with more than CHUNKS_PER_SEGMENT chunks.
     """
 
     mode: Annotated[int, msgspec.Meta(ge=0, le=0xFFFF)]
     size: Annotated[int, msgspec.Meta(ge=0, le=MAX_FILE_BYTES)]
     mtime_ns: int
     content: bytes = b""
+
+    @property
+    def is_symlink(self) -> bool:
+        return stat.S_ISLNK(self.mode)
+
+    @property
+    def has_inline_item(self) -> bool:
+        return 0 < self.size <= MAX_INLINE_BYTES and not self.content
+
+    @property
+    def stat_size(self) -> int:
+        """The `st_size`, which for a symlink is the length of its target."""
+        return self.size or len(self.content)
 
 
 class PageReference(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -117,6 +136,10 @@ def create_segment_key(path: bytes, segment_index: int) -> bytes:
     return b"%b%b\0%b" % (SEGMENT_PREFIX, path, segment_index.to_bytes(4))
 
 
+def create_inline_key(entry_key: bytes) -> bytes:
+    return INLINE_PREFIX + entry_key[len(ENTRY_PREFIX) :]
+
+
 def parse_entry_key(key: bytes) -> bytes:
     directory, _, name = key[3:].partition(b"\0")
     return join_path(directory, name)
@@ -135,13 +158,24 @@ def validate_entry(key: bytes, entry: Entry) -> None:
         or (path and not {b"", b".", b".."}.isdisjoint(path.split(b"/")))
     ):
         raise FormatError(f"manifest has the invalid path {path!r}")
+    if entry.is_symlink:
+        if entry.size or len(entry.content) > MAX_PATH_BYTES or not is_target_contained(path, entry.content):
+            raise FormatError(f"manifest has the invalid symlink target {entry.content!r} for {path!r}")
+        return
     chunk_count = count_chunks(entry.size)
     if entry.size <= MAX_INLINE_BYTES:
-        expected_length = entry.size
+        expected_length = entry.size if entry.content else 0
     else:
         expected_length = chunk_count * DIGEST_BYTES if chunk_count <= CHUNKS_PER_SEGMENT else 0
     if len(entry.content) != expected_length or stat.S_IFMT(entry.mode) not in (stat.S_IFREG, stat.S_IFDIR):
         raise FormatError(f"manifest has an invalid entry for {path!r}")
+
+
+def get_inline_data(path: bytes, entry: Entry, item: Entry | None) -> bytes:
+    """Return the data in `item`, the value of the inline key of `path`."""
+    if item is None or len(item.content) != entry.size:
+        raise FormatError(f"manifest has no valid data for {path!r}")
+    return item.content
 
 
 def decode_page(data: bytes) -> Page:
@@ -151,8 +185,8 @@ def decode_page(data: bytes) -> Page:
         page = msgspec.msgpack.decode(data, type=Page)
     except (msgspec.DecodeError, RecursionError) as error:
         raise FormatError(f"malformed manifest page: {error}") from None
-    if page.format_version != FORMAT_VERSION:
-        raise FormatError(f"manifest format version {page.format_version} is not supported")
+    if not 1 <= page.format_version <= FORMAT_VERSION:
+        raise FormatError(f"manifest format version {page.format_version} is not supported: upgrade Pinch")
     if not page.keys or sorted((len(page.entries), len(page.children))) != [0, len(page.keys)]:
         raise FormatError("manifest page does not have one value for each key")
     if any(previous >= key for previous, key in pairwise(page.keys)):
@@ -165,8 +199,8 @@ def build_manifest(
 ) -> PageReference:
     """Pass every page to `write_page` and return the root.
 
-    `entries` has the root directory (path b"") and every path below it, in any order, with all chunk
-    digests in `content`. Directories have size 0.
+    `entries` has the root directory (path b"") and every path below it, in any order, with all of its
+    `content`.
     """
     items: list[tuple[bytes, Entry]] = []
     segment_bytes = CHUNKS_PER_SEGMENT * DIGEST_BYTES
@@ -175,6 +209,9 @@ def build_manifest(
             for index, start in enumerate(range(0, len(entry.content), segment_bytes)):
                 digests = entry.content[start : start + segment_bytes]
                 items.append((create_segment_key(path, index), Entry(0, 0, 0, digests)))
+            entry = msgspec.structs.replace(entry, content=b"")
+        elif 0 < entry.size <= MAX_INLINE_BYTES:
+            items.append((create_inline_key(create_entry_key(path)), Entry(0, 0, 0, entry.content)))
             entry = msgspec.structs.replace(entry, content=b"")
         items.append((create_entry_key(path), entry))
     builder = ManifestBuilder(write_page)
@@ -187,6 +224,7 @@ class ManifestBuilder:
     """Builds the tree from items in key order, and holds one unfinished page for each level.
 
     A page ends after a key whose hash is small, so that an insertion changes only the pages around it.
+    The data of inline files begins a new leaf.
     """
 
     def __init__(self, write_page: Callable[[ChunkReference, bytes], None], level: int = 0) -> None:
@@ -200,9 +238,10 @@ class ManifestBuilder:
     def add_item(self, key: bytes, value: Entry | PageReference) -> None:
         if key <= self._last_key:
             raise FormatError(f"the manifest key {key!r} is repeated or out of order")
+        begins_data = self._level == 0 and self._last_key < INLINE_PREFIX <= key
         self._last_key = key
         item_bytes = len(msgspec.msgpack.encode((key, value)))
-        if self._page_bytes + item_bytes > MAX_PAGE_BYTES - 64:
+        if self._page_bytes + item_bytes > MAX_PAGE_BYTES - 64 or (begins_data and self._page.keys):
             self._end_page()
         self._page_bytes += item_bytes
         self._page.keys.append(key)
@@ -252,6 +291,7 @@ class Manifest:
         self._get_page = get_page
 
     def find_file(self, path: bytes) -> File | None:
+        """Return the entry at exactly `path`, without following any symlink."""
         if len(path) > MAX_PATH_BYTES:
             return None
         key = create_entry_key(path)
@@ -260,6 +300,22 @@ class Manifest:
             return None
         file = self._create_file(ordinal, key, entry)
         return file if file.path == path else None
+
+    def resolve_file(self, path: bytes, follows_last: bool = True) -> File | None:
+        """Look up `path` as a file system does. A loop of symlinks raises OSError(ELOOP)."""
+        path = path.lstrip(b"/")
+        if file := self.find_file(path):
+            if not (follows_last and file.entry.is_symlink):
+                return file
+        else:
+            directory, _, name = path.rpartition(b"/")
+            if (
+                name not in (b"", b".", b"..")
+                and (parent := self.find_file(directory))
+                and parent.is_directory
+            ):
+                return None
+        return self.find_file(resolve_path(path, self._read_link, follows_last))
 
     def get_file(self, ordinal: int) -> File | None:
         """Return the entry with this ordinal, or None if there is none. The root directory's is 0."""
@@ -279,6 +335,15 @@ class Manifest:
                     return
                 yield self._create_file(ordinal, page.keys[index], page.entries[index])
                 ordinal += 1
+
+    def read_inline_file(self, file: File) -> bytes:
+        if not file.entry.has_inline_item:
+            return file.entry.content
+        item = self._search(create_inline_key(create_entry_key(file.path)))[1]
+        try:
+            return get_inline_data(file.path, file.entry, item)
+        except FormatError as error:
+            raise self._create_error(str(error)) from None
 
     def get_chunk(self, file: File, chunk_index: int) -> ChunkReference:
         digests = file.entry.content
@@ -300,6 +365,10 @@ class Manifest:
             reference, level = stack.pop()
             yield reference.chunk
             stack.extend((child, level + 1) for child in self._load_page(reference, level).children)
+
+    def _read_link(self, path: bytes) -> bytes | None:
+        file = self.find_file(path)
+        return file.entry.content if file and file.entry.is_symlink else None
 
     def _load_page(self, reference: PageReference, level: int) -> Page:
         page = self._get_page(reference.chunk)

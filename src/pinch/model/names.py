@@ -6,6 +6,7 @@ import re
 from decimal import Decimal
 
 from pinch.common.errors import UsageError
+from pinch.model.symlinks import split_path
 
 NAME_PATTERN = r"[A-Za-z0-9][A-Za-z0-9._-]{0,127}"
 LATEST_TAG = "latest"
@@ -24,10 +25,10 @@ def parse_reference(reference: str) -> tuple[str, str]:
 
 
 def parse_location(location: str) -> tuple[str, bytes]:
-    """Split [pinch://]NAME[@VERSION][/PATH] into a valid reference and a normalized path."""
+    """Split [pinch://]NAME[@VERSION][/PATH] into a valid reference and a path, in which `..` remains."""
     reference, _, path = location.removeprefix("pinch://").partition("/")
     parse_reference(reference)
-    return reference, normalize_path(path)
+    return reference, b"/".join(split_path(os.fsencode(path)))
 
 
 def validate_tag(tag: str) -> str:

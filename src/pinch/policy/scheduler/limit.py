@@ -5,20 +5,28 @@ from collections.abc import Iterable
 
 from pinch.common.errors import UsageError
 from pinch.model.access import BLOCK_INDEX_MASK
-from pinch.model.digest import BLOCK_BYTES
+from pinch.model.digest import BLOCK_BYTES, ChunkReference
 from pinch.model.names import parse_size
 
-MAX_PERCENTAGE = 10_000  # A larger one allows no more, and could overflow a counter.
 MASK_SHIFT = 10
 BIT_INDEX_MASK = (1 << MASK_SHIFT) - 1
+# A limit is sized for data, and the manifest of a small version can be larger than its data.
+EXEMPT_PAGE_BYTES = BLOCK_BYTES
+UNLIMITED_BYTES = 1 << 56
 
 
 class BlockSet:
-    """A sparse bitmap of block keys, with the total size of its blocks."""
+    """A sparse bitmap of block keys, and a set of manifest pages."""
 
     def __init__(self) -> None:
-        self.size = 0
+        self.size = 0  # The bytes that count towards the limit.
+        self._page_bytes = 0
+        self._page_ids: set[int] = set()
         self._masks: dict[int, int] = {}
+
+    @property
+    def total_bytes(self) -> int:
+        return self.size + min(self._page_bytes, EXEMPT_PAGE_BYTES)
 
     def __contains__(self, key: int) -> bool:
         return bool(self._masks.get(key >> MASK_SHIFT, 0) >> (key & BIT_INDEX_MASK) & 1)
@@ -38,13 +46,33 @@ class BlockSet:
                 self._masks[key >> MASK_SHIFT] = mask | bit
                 self.size += min(BLOCK_BYTES, file_size - (key & BLOCK_INDEX_MASK) * BLOCK_BYTES)
 
+    def count_new_page_bytes(self, page: ChunkReference) -> int:
+        """Return how much `add_page` would increase `size`."""
+        if get_page_id(page) in self._page_ids:
+            return 0
+        return min(max(self._page_bytes + page.size - EXEMPT_PAGE_BYTES, 0), page.size)
+
+    def add_page(self, page: ChunkReference) -> None:
+        if get_page_id(page) not in self._page_ids:
+            self.size += self.count_new_page_bytes(page)
+            self._page_bytes += page.size
+            self._page_ids.add(get_page_id(page))
+
+
+def get_page_id(page: ChunkReference) -> int:
+    return int.from_bytes(page.digest[:7])
+
 
 def resolve_max_fetch(text: str | None, version_bytes: int, budget_bytes: int) -> int:
-    """Return the bytes that `text`, a size or a percentage of the version, allows."""
+    """Return the bytes that `text`, a size or a percentage of the version, allows.
+
+    `version_bytes` omits the manifest, so 100%, and the default for a version within the budget, is no limit.
+    """
     if text is None:
-        return max(version_bytes // 2, budget_bytes)
+        return UNLIMITED_BYTES if version_bytes <= budget_bytes else max(version_bytes // 2, budget_bytes)
     if not text.rstrip().endswith("%"):
         return parse_size(text)
     if not re.fullmatch(r"\s*(\d+\.?\d*|\.\d+)\s*%\s*", text, re.ASCII):
         raise UsageError(f"invalid percentage {text!r}: expected a number and %, such as 50%")
-    return int(version_bytes * min(float(text.rstrip()[:-1]), MAX_PERCENTAGE) / 100)
+    percentage = float(text.rstrip()[:-1])
+    return UNLIMITED_BYTES if percentage >= 100 else int(version_bytes * percentage / 100)

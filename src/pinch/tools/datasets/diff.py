@@ -4,8 +4,18 @@ import stat
 from collections.abc import AsyncIterator
 from typing import Literal, NamedTuple
 
+from msgspec.structs import replace
+
 from pinch.common.transport.tasks import gather_all
-from pinch.model.manifest import MAX_LEVEL, Entry, parse_entry_key, parse_segment_path, validate_entry
+from pinch.model.manifest import (
+    ENTRY_PREFIX,
+    INLINE_PREFIX,
+    MAX_LEVEL,
+    Entry,
+    parse_entry_key,
+    parse_segment_path,
+    validate_entry,
+)
 from pinch.tools.datasets.tree import KeyRanges, VersionTree, create_entry_ranges, create_segment_ranges
 
 ChangeKind = Literal["added", "removed", "modified", "metadata"]
@@ -24,7 +34,7 @@ async def iterate_changes(old_tree: VersionTree, new_tree: VersionTree, root: by
         await new_tree.get_entry(root)
     segments = _iterate_unequal_items(old_tree, new_tree, create_segment_ranges(root))
     changed_large_files = {parse_segment_path(key) async for key, _, _ in segments}
-    async for key, old, new in _iterate_unequal_items(old_tree, new_tree, create_entry_ranges(root)):
+    async for key, old, new in _iterate_unequal_entries(old_tree, new_tree, root):
         for entry in filter(None, (old, new)):
             validate_entry(key, entry)
         path = parse_entry_key(key)
@@ -32,7 +42,7 @@ async def iterate_changes(old_tree: VersionTree, new_tree: VersionTree, root: by
             yield Change("added" if old is None else "removed", path, old, new)
         elif path in changed_large_files or _describe_content(old) != _describe_content(new):
             yield Change("modified", path, old, new)
-        elif old.mode != new.mode or not stat.S_ISDIR(new.mode):
+        elif old.mode != new.mode or (old.mtime_ns != new.mtime_ns and not stat.S_ISDIR(new.mode)):
             yield Change("metadata", path, old, new)
         changed_large_files.discard(path)
     for path in sorted(changed_large_files):  # Their sizes, modes and times are equal.
@@ -42,6 +52,34 @@ async def iterate_changes(old_tree: VersionTree, new_tree: VersionTree, root: by
 
 def _describe_content(entry: Entry) -> tuple[int, int, bytes]:
     return stat.S_IFMT(entry.mode), entry.size, entry.content
+
+
+async def _iterate_unequal_entries(
+    old_tree: VersionTree, new_tree: VersionTree, root: bytes
+) -> AsyncIterator[tuple[bytes, Entry | None, Entry | None]]:
+    """Where the inline items of a file differ, its entries have the data, as in format version 1."""
+    entries = _iterate_unequal_items(old_tree, new_tree, create_entry_ranges(root))
+    pending = await anext(entries, None)
+    async for inline_key, old_item, new_item in _iterate_unequal_items(
+        old_tree, new_tree, create_entry_ranges(root, INLINE_PREFIX)
+    ):
+        key = ENTRY_PREFIX + inline_key.removeprefix(INLINE_PREFIX)
+        while pending is not None and pending[0] < key:
+            yield pending
+            pending = await anext(entries, None)
+        if pending is not None and pending[0] == key:
+            _, old, new = pending
+            pending = await anext(entries, None)
+        else:
+            old = new = await new_tree.get_entry(parse_entry_key(key))
+        yield key, _attach_data(old, old_item), _attach_data(new, new_item)
+    while pending is not None:
+        yield pending
+        pending = await anext(entries, None)
+
+
+def _attach_data(entry: Entry | None, item: Entry | None) -> Entry | None:
+    return replace(entry, content=item.content) if entry and item else entry
 
 
 async def _iterate_unequal_items(

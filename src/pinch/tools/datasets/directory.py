@@ -1,6 +1,7 @@
 """Compares a local directory with a version, by hashing every file that has the expected size."""
 
 import contextlib
+import errno
 import os
 import stat
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Iterator
@@ -12,6 +13,7 @@ from pinch.common.errors import PinchError
 from pinch.common.transport.client import MetadataClient
 from pinch.model.digest import CHUNK_BYTES, create_chunk_reference
 from pinch.model.manifest import join_path, parse_entry_key
+from pinch.tools.datasets.symlinks import Origin, iterate_contained_pieces
 from pinch.tools.datasets.tree import VersionPiece, VersionTree, create_entry_ranges
 from pinch.tools.process_pool import ProcessPool
 from pinch.tools.publisher.batches import create_batches
@@ -49,9 +51,11 @@ class Selection(NamedTuple):
     exclusions: Exclusions
     directory: LocalDirectory
     size: int  # 0 if it is unknown.
+    source_root: bytes  # `root` without symlinks.
 
     def iterate_pieces(self) -> AsyncIterator[VersionPiece]:
-        return self.tree.iterate_pieces(self.root, self.exclusions.is_excluded)
+        origin = Origin(self.source_root, self.root)
+        return iterate_contained_pieces(self.tree, origin, self.exclusions.is_excluded)
 
 
 async def create_selection(
@@ -62,12 +66,14 @@ async def create_selection(
     follows_symlinks: bool = False,
 ) -> Selection:
     """If `root` is a file, it corresponds to the file of that name in `directory`."""
-    entry = await tree.get_entry(root)
+    _, source_root, entry = await tree.resolve_file(root)
     base = root if stat.S_ISDIR(entry.mode) else root.rpartition(b"/")[0]
     local_directory = LocalDirectory(os.path.realpath(directory), base)
     exclusions = Exclusions(exclude_patterns, local_directory.path, base, follows_symlinks)
     await check_exclusions(tree, exclusions)
-    return Selection(tree, root, exclusions, local_directory, entry.size if root else tree.version.size)
+    return Selection(
+        tree, root, exclusions, local_directory, entry.size if root else tree.version.size, source_root
+    )
 
 
 async def check_exclusions(tree: VersionTree, exclusions: Exclusions) -> None:
@@ -97,6 +103,16 @@ def is_piece_equal(local_path: bytes, piece: VersionPiece) -> bool:
     if piece.chunk is None or not data:
         return data == piece.content
     return create_chunk_reference(data) == piece.chunk
+
+
+def is_link_equal(local_path: bytes, target: bytes, allows_other_text: bool) -> bool:
+    """A publish rewrites some targets, such as absolute ones."""
+    local_target = os.readlink(local_path)
+    if local_target == target or not allows_other_text:
+        return local_target == target
+    directory = os.path.dirname(local_path)
+    expected_path = os.path.realpath(os.path.normpath(os.path.join(directory, target)))
+    return os.path.realpath(os.path.join(directory, local_target)) == expected_path
 
 
 async def compare_files(
@@ -129,7 +145,7 @@ async def compare_directory(
     record_difference: Callable[[bytes, FileState], None],
     report_progress: ProgressCallback,
 ) -> None:
-    """Report each path that is not EQUAL. Symlinks are followed, as they are in a publish."""
+    """Report each path that is not EQUAL. A symlink is followed unless the version has one at its path."""
     unlisted_directories: dict[bytes, None] = {}
     # A directory's children are adjacent in the manifest, so one listing is held at a time.
     listed_directory: bytes | None = None
@@ -168,13 +184,19 @@ def _create_comparer(
         entry, local_path = piece.entry, directory.get_local_path(piece.path)
         with convert_os_errors("read", local_path):
             try:
-                status = os.stat(local_path, follow_symlinks=follows_symlinks)
-            except (FileNotFoundError, NotADirectoryError):
+                status = os.stat(local_path, follow_symlinks=follows_symlinks and not entry.is_symlink)
+            except OSError as error:
+                if error.errno not in (errno.ENOENT, errno.ENOTDIR, errno.ELOOP):
+                    raise
                 return FileState.MISSING
             if stat.S_IFMT(status.st_mode) != stat.S_IFMT(entry.mode):
                 return FileState.MODIFIED
             if piece.is_directory:
                 is_equal = status.st_mode == entry.mode or piece.path == directory.base
+            elif entry.is_symlink:
+                if not is_link_equal(local_path, piece.content, follows_symlinks):
+                    return FileState.MODIFIED
+                is_equal = status.st_mtime_ns == entry.mtime_ns
             elif status.st_size != entry.size or not is_piece_equal(local_path, piece):
                 return FileState.MODIFIED
             else:

@@ -165,7 +165,7 @@ class _Export:
         partial_path = b"%b/.pinch-%b.partial" % (local_path.rpartition(b"/")[0], name.encode())
         if is_resumed := not self._is_new and os.path.lexists(partial_path):
             status = os.lstat(partial_path)
-            if is_resumed := stat.S_ISREG(status.st_mode) and status.st_size <= piece.entry.size:
+            if is_resumed := stat.S_ISREG(status.st_mode) and 0 < status.st_size <= piece.entry.size:
                 os.chmod(partial_path, 0o600)
             else:
                 os.unlink(partial_path)
@@ -195,6 +195,9 @@ def _create_downloader(
             nonlocal downloaded_bytes
             piece = download.piece
             with convert_os_errors("write", download.local_path):
+                if piece.entry.is_symlink:
+                    os.symlink(piece.content, download.partial_path)
+                    return
                 if download.is_resumed and is_piece_equal(download.partial_path, piece):
                     return
                 chunk = piece.chunk
@@ -211,7 +214,13 @@ def _create_downloader(
 
         with convert_os_errors("write in", destination), synchronizer.begin_writes() as sync_paths:
             await run_for_each(download_piece, batch, PIECE_CONCURRENCY)
-            sync_paths({os.fsdecode(download.partial_path) for download in batch})
+            sync_paths(
+                {
+                    os.fsdecode(download.partial_path)
+                    for download in batch
+                    if not download.piece.entry.is_symlink
+                }
+            )
         for download in batch:
             if download.piece.entry.size <= CHUNK_BYTES:
                 _finish_file(download)
@@ -232,5 +241,6 @@ def _finish_file(download: Download) -> None:
 def _restore_attributes(local_path: bytes, entry: Entry) -> None:
     """A file loses its set-user-ID and set-group-ID bits, which would grant the exporter's privileges."""
     mask = 0 if stat.S_ISDIR(entry.mode) else stat.S_ISUID | stat.S_ISGID
-    os.utime(local_path, ns=(entry.mtime_ns, entry.mtime_ns))
-    os.chmod(local_path, stat.S_IMODE(entry.mode) & ~mask)
+    os.utime(local_path, ns=(entry.mtime_ns, entry.mtime_ns), follow_symlinks=not entry.is_symlink)
+    if not entry.is_symlink:
+        os.chmod(local_path, stat.S_IMODE(entry.mode) & ~mask)

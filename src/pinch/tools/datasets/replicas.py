@@ -16,6 +16,7 @@ from pinch.model.ownership import REPLICA_COUNT, Placement
 from pinch.model.topology import count_machines
 from pinch.server.storage.client import ChunkClient, fetch_placement, split_into_batches
 from pinch.tools.datasets.fetcher import ChunkFetcher
+from pinch.tools.datasets.symlinks import Origin, iterate_contained_pieces
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.publisher.publish import ProgressCallback
 from pinch.tools.publisher.spool import ChunkTable, open_spool
@@ -49,12 +50,12 @@ async def verify_replicas(
     record_problem: Callable[[Problem], None],
     report_progress: ProgressCallback,
 ) -> ReplicaReport:
-    await tree.get_entry(root)
+    selection = Origin((await tree.resolve_file(root)).path, root)
     report_progress("reading the manifest", 0, 0)
     with open_spool() as database:
         chunks = ChunkTable(database)
         size = 0
-        async for piece in tree.iterate_pieces(root, is_excluded):
+        async for piece in iterate_contained_pieces(tree, selection, is_excluded):
             if piece.chunk is not None:
                 chunks.add_chunk(piece.content, piece.size, piece.path, piece.chunk_index)
                 size += piece.size

@@ -10,21 +10,27 @@ from typing import NamedTuple
 
 import msgspec
 
-from pinch.common.errors import FormatError, NotFoundError
+from pinch.common.errors import FormatError, NotFoundError, UsageError
 from pinch.model.digest import CHUNK_BYTES, DIGEST_BYTES, ChunkReference, count_chunks
 from pinch.model.manifest import (
     CHUNKS_PER_SEGMENT,
     ENTRY_PREFIX,
+    INLINE_PREFIX,
     MAX_INLINE_BYTES,
     MAX_LEVEL,
     MAX_PATH_BYTES,
     SEGMENT_PREFIX,
     Entry,
+    File,
+    Manifest,
     Page,
+    PageMissingError,
     PageReference,
     create_entry_key,
+    create_inline_key,
     create_segment_key,
     decode_page,
+    get_inline_data,
     parse_entry_key,
     validate_entry,
 )
@@ -56,13 +62,14 @@ def _create_subtree_ranges(prefix: bytes, path: bytes) -> list[tuple[bytes, byte
     return [(prefix + path + b"\0", prefix + path + b"\1"), (prefix + path + b"/", prefix + path + b"0")]
 
 
-def create_entry_ranges(path: bytes) -> KeyRanges:
-    """Select the entries of `path` and of everything below it."""
+def create_entry_ranges(path: bytes, prefix: bytes = ENTRY_PREFIX) -> KeyRanges:
+    """Select the entries of `path` and of everything below it, or with INLINE_PREFIX their inline data."""
     if not path:
-        return KeyRanges(_create_subtree_ranges(ENTRY_PREFIX, path))
-    ranges = [(create_entry_key(path), create_entry_key(path) + b"\0")]
+        return KeyRanges(_create_subtree_ranges(prefix, path))
+    key = prefix + create_entry_key(path).removeprefix(ENTRY_PREFIX)
+    ranges = [(key, key + b"\0")]
     for depth in range(path.count(b"/") + 2, MAX_PATH_BYTES // 2 + 2):
-        ranges += _create_subtree_ranges(ENTRY_PREFIX + depth.to_bytes(2), path)
+        ranges += _create_subtree_ranges(prefix + depth.to_bytes(2), path)
     return KeyRanges(ranges)
 
 
@@ -78,13 +85,13 @@ class Subtree(NamedTuple):
 
 
 class VersionPiece(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """One chunk of a file, or the whole of an inline file, an empty file or a directory."""
+    """One chunk of a file, or the whole of an inline file, an empty file, a directory or a symlink."""
 
     path: bytes
     entry: Entry
     chunk_index: int
     size: int
-    content: bytes  # The digest, or the data if the file is inline.
+    content: bytes  # The digest, an inline file's data, or a symlink's target.
 
     @property
     def is_directory(self) -> bool:
@@ -97,6 +104,13 @@ class VersionPiece(msgspec.Struct, frozen=True, array_like=True, gc=False):
     @property
     def chunk(self) -> ChunkReference | None:
         return ChunkReference(self.content, self.size) if self.entry.size > MAX_INLINE_BYTES else None
+
+
+async def _advance_to_key(items: AsyncIterator[tuple[bytes, Entry]], key: bytes) -> Entry | None:
+    async for item_key, value in items:
+        if item_key >= key:
+            return value if item_key == key else None
+    return None
 
 
 class VersionTree:
@@ -112,18 +126,21 @@ class VersionTree:
         self._find_page = find_page
         self.root = Subtree(b"", b"\xff", self.version.root)
         self.loaded_pages: set[ChunkReference] = set()
-        self._pages: OrderedDict[PageReference, Page] = OrderedDict()
+        self._pages: OrderedDict[ChunkReference, Page] = OrderedDict()
 
     async def load_page(self, subtree: Subtree) -> Page:
-        reference = subtree.page
-        page = self._pages.pop(reference, None)
-        if page is None:
-            data = self._find_page(reference.chunk.digest)
-            page = decode_page(data or bytes(await self.fetcher.fetch_chunk(reference.chunk, None)))
-            self.loaded_pages.add(reference.chunk)
+        page = await self._load_chunk(subtree.page.chunk)
         if page.keys[0] < subtree.start_key or page.keys[-1] >= subtree.stop_key:
-            raise FormatError(f"manifest page {reference.chunk.digest.hex()} does not match its parent")
-        self._pages[reference] = page
+            raise FormatError(f"manifest page {subtree.page.chunk.digest.hex()} does not match its parent")
+        return page
+
+    async def _load_chunk(self, chunk: ChunkReference) -> Page:
+        page = self._pages.pop(chunk, None)
+        if page is None:
+            data = self._find_page(chunk.digest)
+            page = decode_page(data or bytes(await self.fetcher.fetch_chunk(chunk, None)))
+            self.loaded_pages.add(chunk)
+        self._pages[chunk] = page
         if len(self._pages) > CACHED_PAGE_COUNT:
             self._pages.popitem(last=False)
         return page
@@ -160,22 +177,55 @@ class VersionTree:
         entries = [entry async for _, entry in self.iterate_items(KeyRanges([(key, key + b"\0")]))]
         return entries[0] if entries else None
 
+    async def resolve_file(self, path: bytes) -> File:
+        """Return the file or directory that `path` leads to, through any symlinks."""
+        pages: dict[ChunkReference, Page] = {}
+
+        def get_page(chunk: ChunkReference) -> Page:
+            if chunk not in pages:
+                raise PageMissingError(chunk)
+            return pages[chunk]
+
+        while True:
+            try:
+                if file := Manifest(self.version.root, get_page).resolve_file(path):
+                    return file
+                raise self._create_path_error(path)
+            except PageMissingError as error:
+                pages[error.chunk] = await self._load_chunk(error.chunk)
+            except OSError:
+                raise UsageError(
+                    f"{os.fsdecode(path)!r} in {self.version.label} is a cyclic symlink"
+                ) from None
+
+    def _create_path_error(self, path: bytes) -> NotFoundError:
+        return NotFoundError(f"{self.version.label} has no path {os.fsdecode(path)!r}")
+
     async def get_entry(self, path: bytes) -> Entry:
         if (entry := await self.find_entry(path)) is None:
-            raise NotFoundError(f"{self.version.label} has no path {os.fsdecode(path)!r}")
+            raise self._create_path_error(path)
         return entry
 
     async def iterate_pieces(
         self, root: bytes, is_excluded: Callable[[bytes], bool]
     ) -> AsyncIterator[VersionPiece]:
         """Yield the pieces at and below `root` in manifest order, so each directory before its children."""
-        excluded_directories = set()
+        directories: dict[bytes, bool] = {}  # Whether each is excluded.
+        inline_items = self.iterate_items(create_entry_ranges(root, INLINE_PREFIX))
         async for key, entry in self.iterate_items(create_entry_ranges(root)):
             validate_entry(key, entry)
             path = parse_entry_key(key)
-            if path != root and (path.rpartition(b"/")[0] in excluded_directories or is_excluded(path)):
-                if stat.S_ISDIR(entry.mode):
-                    excluded_directories.add(path)
+            parent = path.rpartition(b"/")[0]
+            if path != root and parent not in directories:  # Such as a path below a symlink.
+                raise FormatError(f"manifest has no parent directory for {path!r}")
+            is_skipped = path != root and (directories[parent] or is_excluded(path))
+            if stat.S_ISDIR(entry.mode):
+                directories[path] = is_skipped
+            if is_skipped:
+                continue
+            if entry.has_inline_item:
+                item = await _advance_to_key(inline_items, create_inline_key(key))
+                yield VersionPiece(path, entry, 0, entry.size, get_inline_data(path, entry, item))
             elif entry.size <= CHUNK_BYTES:
                 yield VersionPiece(path, entry, 0, entry.size, entry.content)
             else:

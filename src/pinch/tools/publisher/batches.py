@@ -32,7 +32,7 @@ P = TypeVar("P", bound=SizedPiece)
 
 
 class Piece(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """One chunk of a file, or the whole of an inline file, an empty file or a directory."""
+    """One chunk of a file, or the whole of an inline file, an empty file, a directory or a symlink."""
 
     file: SourceFile
     chunk_index: int

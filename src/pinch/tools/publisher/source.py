@@ -18,6 +18,7 @@ from pinch.common.system.linux import F_GET_SEALS
 from pinch.model.digest import CHUNK_BYTES
 from pinch.model.manifest import MAX_FILE_BYTES, MAX_PATH_BYTES
 from pinch.tools.publisher.placeholders import MAX_PLACEHOLDER_BYTES, describe_placeholder
+from pinch.tools.publisher.symlinks import ExcludedTargetError
 
 MAX_LISTED_PLACEHOLDER_COUNT = 20
 TIMESTAMP_TICK_SECONDS = 0.02
@@ -35,7 +36,7 @@ class PlaceholderError(SourceError):
 
 
 class SourceFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """A file or directory. A write changes ctime_ns, which a user cannot set, unless it uses mmap."""
+    """A file, directory or symlink. A write changes ctime_ns, which a user cannot set, unless by mmap."""
 
     path: bytes  # Relative to the root, which is empty.
     mode: int
@@ -43,6 +44,7 @@ class SourceFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
     mtime_ns: int
     ctime_ns: int
     inode: int
+    link_target: bytes = b""
 
     @property
     def is_directory(self) -> bool:
@@ -59,9 +61,12 @@ def is_git_repository(path: bytes) -> bool:
 
 
 def scan_tree(
-    root: bytes, is_excluded: Callable[[bytes], bool], check_symlink: Callable[[bytes], None]
+    root: bytes, is_excluded: Callable[[bytes], bool], get_link_target: Callable[[bytes], bytes | None]
 ) -> Iterator[SourceFile]:
-    """Yield the root and everything below it, following symlinks, depth first and sorted by name."""
+    """Yield the root and everything below it, depth first and sorted by name.
+
+    A symlink is followed if `get_link_target` returns None.
+    """
     stack: list[tuple[bytes, tuple[tuple[int, int], ...]]] = [(b"", ())]
     while stack:
         path, ancestors = stack.pop()
@@ -69,17 +74,25 @@ def scan_tree(
         try:
             status = os.stat(full_path, follow_symlinks=not path)
             if stat.S_ISLNK(status.st_mode):
-                check_symlink(path)
+                if target := get_link_target(path):
+                    yield _describe_file(path, status, target)
+                    continue
                 status = os.stat(full_path)
             names = (
                 sorted(os.listdir(full_path), reverse=True)
                 if stat.S_ISDIR(status.st_mode) or not path
                 else None
             )
+        except ExcludedTargetError as error:
+            target_path = os.fsdecode(error.path)
+            problem = (
+                f"it is a symlink to {target_path}, which is excluded: remove the symlink, or exclude it too"
+            )
+            raise create_source_error(root, path, problem) from None
         except OSError as error:
             problem = str(error.strerror)
-            if os.path.islink(full_path) and error.errno in (errno.ENOENT, errno.ELOOP):
-                problem = f"it is a {'dangling' if error.errno == errno.ENOENT else 'cyclic'} symlink"
+            if os.path.islink(full_path) and error.errno in (errno.ENOENT, errno.ENOTDIR, errno.ELOOP):
+                problem = f"it is a {'cyclic' if error.errno == errno.ELOOP else 'dangling'} symlink"
                 if b"annex/objects/" in os.readlink(full_path):
                     problem += " to annexed content: run `datalad get` or `git annex get`, or pass --exclude"
             raise create_source_error(root, path, problem) from None
@@ -189,6 +202,8 @@ def _are_writes_tracked(descriptor: int) -> bool:
     return True
 
 
-def _describe_file(path: bytes, status: os.stat_result) -> SourceFile:
-    size = 0 if stat.S_ISDIR(status.st_mode) else status.st_size
-    return SourceFile(path, status.st_mode, size, status.st_mtime_ns, status.st_ctime_ns, status.st_ino)
+def _describe_file(path: bytes, status: os.stat_result, link_target: bytes = b"") -> SourceFile:
+    size = status.st_size if stat.S_ISREG(status.st_mode) else 0
+    return SourceFile(
+        path, status.st_mode, size, status.st_mtime_ns, status.st_ctime_ns, status.st_ino, link_target
+    )

@@ -4,6 +4,7 @@ import os
 import re
 from collections.abc import Collection, Iterator
 
+from pinch.model.symlinks import MAX_FOLLOWED_LINK_COUNT
 from pinch.tools.publisher.bookkeeping import (
     CLUSTER_SIGNATURES,
     EXPORT_MARKER_NAME,
@@ -21,9 +22,9 @@ from pinch.tools.publisher.source import (
     is_git_repository,
     scan_tree,
 )
+from pinch.tools.publisher.symlinks import ExcludedTargetError, LinkClassifier
 from pinch.worker.reports.history import get_history_directory
 
-MAX_SYMLINK_COUNT = 40  # The kernel's limit for one path.
 MAX_LISTED_PATH_COUNT = 5
 ANNEX_OBJECT_PATTERN = re.compile(r"/\.git/(.+/)?annex/objects/")
 
@@ -46,7 +47,23 @@ class SourceFilter:
         self.first_excluded_paths, self.skipped_repositories, self.skipped_state = [], [], []
         self._checked_directories.clear()
         self._check_ancestors(b"", self._real_root)
-        return scan_tree(self._root, self._is_excluded, self._check_symlink)
+        links = LinkClassifier(self._root, self._is_unpublished)
+
+        def get_link_target(path: bytes) -> bytes | None:
+            self._check_symlink(path)
+            return links.get_target(path)
+
+        return scan_tree(self._root, self._is_excluded, get_link_target)
+
+    def _is_unpublished(self, path: bytes) -> bool:
+        return self.exclusions.is_excluded(path) or self._is_state(path) or self._is_skipped_repository(path)
+
+    def _is_state(self, path: bytes) -> bool:
+        name = path.rpartition(b"/")[2]
+        return name == OVERLAY_NAME or (name == b"runs" and self._is_history_directory(path))
+
+    def _is_skipped_repository(self, path: bytes) -> bool:
+        return not self._includes_git and is_git_repository(path)
 
     def _is_excluded(self, path: bytes) -> bool:
         """Raise SourceError if `path` shows that its directory must not be published."""
@@ -65,27 +82,23 @@ class SourceFilter:
             self.excluded_count += 1
             if len(self.first_excluded_paths) < MAX_LISTED_PATH_COUNT:
                 self.first_excluded_paths.append(path)
-        elif name == OVERLAY_NAME or (name == b"runs" and self._is_history_directory(path)):
+        elif self._is_state(path):
             self.skipped_state.append(path)
-        elif not self._includes_git and is_git_repository(name):
+        elif self._is_skipped_repository(path):
             self.skipped_repositories.append(path)
         else:
             return False
         return True
 
     def _check_symlink(self, path: bytes) -> None:
-        """Raise SourceError if the symlink leads to something that is not published under its own path."""
+        """Raise an error if the symlink's real target is something that must not be published."""
         for target in _iterate_targets(os.fsdecode(os.path.join(self._root, path))):
             if ANNEX_OBJECT_PATTERN.search(target):  # The content of the symlink's own file.
                 return
             names = os.fsencode(find_relative_path(self._real_root, target) or "").split(b"/")
             is_skipped = OVERLAY_NAME in names or (not self._includes_git and b".git" in names)
             if is_skipped or self.exclusions.is_target_excluded(target):
-                raise create_source_error(
-                    self._root,
-                    path,
-                    f"it is a symlink to {target}, which is excluded: remove the symlink, or exclude it too",
-                )
+                raise ExcludedTargetError(os.fsencode(target))
             self._check_ancestors(path, os.path.dirname(target))
 
     def _is_history_directory(self, path: bytes) -> bool:
@@ -109,7 +122,7 @@ class SourceFilter:
 
 def _iterate_targets(path: str) -> Iterator[str]:
     """Yield each step of a chain of symlinks, with the symlinks in its directory resolved."""
-    for _ in range(MAX_SYMLINK_COUNT):
+    for _ in range(MAX_FOLLOWED_LINK_COUNT):
         try:
             target = os.readlink(path)
         except OSError:

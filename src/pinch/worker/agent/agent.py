@@ -21,6 +21,8 @@ from pinch.worker.agent.disk import DiskTier
 from pinch.worker.agent.driver import Driver
 from pinch.worker.agent.earlier_runs import check_earlier_runs
 from pinch.worker.agent.guarded_arena import GuardedArena
+from pinch.worker.agent.limit_stalls import LimitStalls
+from pinch.worker.agent.page_requests import PageRequests
 from pinch.worker.agent.reads import MIN_POLL_SECONDS, ReadTracker
 from pinch.worker.agent.record import RunRecord
 from pinch.worker.agent.report import create_report
@@ -57,7 +59,6 @@ class Agent:
         self._is_step_scheduled = False
         self._is_finished = False
         self._poll_seconds = MIN_POLL_SECONDS
-        self._page_requests: set[tuple[Reader, int]] = set()
         self._admissions = admissions
         budget = resolve_budget(settings.budget_bytes) if lease is None else lease.budget
         self._arena = GuardedArena(budget.memory_slot_count)
@@ -83,7 +84,9 @@ class Agent:
         address = listener.getsockname()[1:].decode()
         self._shared_cache = None if lease is None else lease.create_cache(self._arena, self._services)
         self._driver = Driver(self._services, self._sessions, self._arena, disk, self._shared_cache)
-        self._reads = ReadTracker(self._services, self._sessions, self._driver, f"pinch limit {address} 100%")
+        self._stalls = LimitStalls(self._services, f"pinch limit {address} 100%")
+        self._reads = ReadTracker(self._services, self._sessions, self._driver, self._stalls)
+        self._page_requests = PageRequests(self._services.record, self._sessions, self._stalls)
         self._server = ReaderServer(
             listener, budget, self._arena.descriptor, self._handle_request, self._remove_reader
         )
@@ -142,6 +145,7 @@ class Agent:
     def _poll_logs(self) -> None:
         is_active = self._consume_logs()
         self._reads.check_misses()
+        self._page_requests.retry_blocked_requests()
         # Slow down gradually, so that a reader with pauses is still followed closely.
         self._poll_seconds = (
             self._reads.poll_seconds if is_active else min(self._poll_seconds * 1.02, MAX_POLL_SECONDS)
@@ -151,14 +155,12 @@ class Agent:
     def _announce_failure(self, error: PinchError) -> None:
         self._arena.failure_flag[0] = 1
         self._reads.fail_misses(Failure.from_error(error))
-        for reader, request_id in list(self._page_requests):
-            self._end_page_request(reader, request_id, Failure.from_error(error))
+        self._page_requests.fail_requests(Failure.from_error(error))
 
     def _remove_reader(self, reader: Reader) -> None:
         self._consume_logs()
         self._reads.release_reader(reader)
-        for key in [key for key in self._page_requests if key[0] is reader]:
-            self._end_page_request(*key, Done())
+        self._page_requests.release_reader(reader)
         self._schedule_step()
 
     def _handle_request(self, reader: Reader, request_id: int, request: Request) -> None:
@@ -175,40 +177,26 @@ class Agent:
                     [(request.time, request.file_id, request.offset, request.length, request.stream)]
                 )
             case messages.InlineRead():
-                session = self._sessions[request.file_id >> ORDINAL_BITS]
-                with contextlib.suppress(PageMissingError):
-                    session.predictors.index.observe_inline_file(
-                        session.get_file(request.file_id & ORDINAL_MASK)
-                    )
+                self._observe_inline_read(request)
             case messages.GetPage():
-                self._page_requests.add((reader, request_id))
-                self._services.record.start_stall(time.monotonic())
-                self._send_page(reader, request_id, request)
+                self._page_requests.add_request(reader, request_id, request)
             case messages.Hint():
                 self._add_hints(request)
             case messages.Interrupt():
                 self._services.fetcher.expire_awaited_transfers(INTERRUPT_GRACE_SECONDS)
-                self._reads.expire_blocked_misses()
+                self._stalls.expire_requests()
             case _:
                 self._start_task(self._answer_request(reader, request_id, request))
         self._schedule_step()
 
-    def _send_page(self, reader: Reader, request_id: int, request: messages.GetPage) -> None:
-        pages = self._sessions[request.file_id_base >> ORDINAL_BITS].pages
-        if (failure := self._services.record.failure) is not None:
-            self._end_page_request(reader, request_id, Failure.from_error(failure))
-            return
-        try:
-            self._end_page_request(reader, request_id, messages.PageData(pages.get_data(request.chunk)))
-        except PageMissingError:
-            retry = functools.partial(self._send_page, reader, request_id, request)
-            pages.call_after_load(request.chunk, retry, lambda: (reader, request_id) in self._page_requests)
-
-    def _end_page_request(self, reader: Reader, request_id: int, reply: messages.Reply) -> None:
-        if (reader, request_id) in self._page_requests:
-            self._page_requests.remove((reader, request_id))
-            self._services.record.end_stall()
-            reader.send(request_id, reply)
+    def _observe_inline_read(self, read: messages.InlineRead) -> None:
+        self._services.record.read_count += 1
+        self._services.record.bytes_read += read.length
+        session = self._sessions[read.file_id >> ORDINAL_BITS]
+        session.pages.preload_inline_data()
+        if read.offset == 0:
+            with contextlib.suppress(PageMissingError):
+                session.predictors.index.observe_inline_file(session.get_file(read.file_id & ORDINAL_MASK))
 
     def _add_hints(self, hint: messages.Hint) -> None:
         predictor = self._sessions[hint.extents[0][0] >> ORDINAL_BITS].predictors.hints

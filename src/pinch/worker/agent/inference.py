@@ -15,7 +15,7 @@ import sys
 import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 
@@ -78,6 +78,9 @@ def spawn_process(connection: socket.socket) -> int:
             (os.POSIX_SPAWN_DUP2, 1, 2),
         ],
     )
+
+
+Result = TypeVar("Result")
 
 
 class InferenceHost:
@@ -208,7 +211,7 @@ class InferenceHost:
             self._session.manifest.find_file, path.encode(PATH_ENCODING, "replace")
         )
 
-    async def _query_manifest(self, query: Callable[[Any], File | None], argument: Any) -> File | None:
+    async def _query_manifest(self, query: Callable[[Any], Result], argument: Any) -> Result | None:
         deadline = time.monotonic() + FETCH_TIMEOUT_SECONDS
         while time.monotonic() < deadline:
             try:
@@ -223,8 +226,11 @@ class InferenceHost:
         length = min(length, file.entry.size - offset)
         if offset < 0 or length > MAX_READ_BYTES:
             return None
-        if length <= 0 or file.is_inline:
-            return file.entry.content[offset : offset + max(length, 0)]
+        if length <= 0:
+            return b""
+        if file.is_inline:
+            data = await self._query_manifest(self._session.manifest.read_inline_file, file)
+            return data and data[offset : offset + length]
         scheduler = self._services.scheduler
         cache = scheduler.cache
         keys = get_block_keys(self._session.file_id_base + file.ordinal, offset, length)

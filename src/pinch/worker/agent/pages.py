@@ -1,23 +1,29 @@
 """A version's manifest pages, fetched and verified like data and held within their share of the budget."""
 
 import asyncio
+import contextlib
 import functools
-from collections import OrderedDict
+from bisect import bisect_left
+from collections import OrderedDict, deque
 from collections.abc import Callable
 from itertools import chain, pairwise
 
 from pinch.common.errors import FormatError
 from pinch.model.digest import Buffer, ChunkReference, create_chunk_reference
-from pinch.model.manifest import Page, PageMissingError, decode_page
+from pinch.model.manifest import INLINE_PREFIX, Page, PageMissingError, decode_page
 from pinch.model.protocol import Admission
+from pinch.policy.scheduler.limit import BlockSet
 from pinch.worker.agent.record import RunRecord
 from pinch.worker.fetch.fetcher import Fetcher
 from pinch.worker.fetch.transfer import Origin, Transfer
 from pinch.worker.ipc.messages import MissingChunk
 
 DECODED_PAGE_COUNT = 8
-READAHEAD_PAGE_COUNT = 2
-READAHEAD_SHARE_BYTES = 512 << 10  # Of the capacity, for each page of readahead.
+MAX_READAHEAD_PAGE_COUNT = 16
+READAHEAD_SHARE_BYTES = 128 << 10  # Of the capacity, for each page of readahead.
+NONSEQUENTIAL_READAHEAD_DIVISOR = 6
+RECENT_REQUEST_COUNT = 8
+PRELOAD_LIMIT_DIVISOR = 8  # A preload is a guess, so it gets this part of --max-fetch.
 MAX_SUCCESSOR_COUNT = 1024
 RETRY_SECONDS = 1
 
@@ -41,8 +47,7 @@ class PageLoad:
         asyncio.get_running_loop().call_later(RETRY_SECONDS, self.store.retry_load, self)
 
     def report_stall(self, errors: dict[str, str], is_final: bool) -> None:
-        chunk = MissingChunk(self.store.label, None, None, self.chunk.digest.hex(), dict(errors))
-        self.store.record.report_stall(chunk, is_final)
+        self.store.record.report_stall(self.store.describe_page(self.chunk, errors), is_final)
 
 
 class PageStore:
@@ -55,15 +60,20 @@ class PageStore:
         metadata_addresses: list[str],
         capacity_bytes: int,
         on_load: Callable[[], None],
+        fetched_blocks: BlockSet,
+        get_max_fetch_bytes: Callable[[], int],
     ) -> None:
-        self.label = admission.version.label
+        self._label = admission.version.label
         self.record = record
         self.capacity_bytes = capacity_bytes
         self._root = admission.version.root.chunk
         self._root_data = admission.root_page
         if create_chunk_reference(self._root_data) != self._root:
-            raise FormatError(f"the root page of {self.label} does not match the manifest digest")
+            raise FormatError(f"the root page of {self._label} does not match the manifest digest")
         self._root_page = decode_page(self._root_data)
+        fetched_blocks.add_page(self._root)
+        self._fetched_blocks = fetched_blocks
+        self._get_max_fetch_bytes = get_max_fetch_bytes
         self._origin = origin
         self._fetcher = fetcher
         self._metadata_addresses = metadata_addresses
@@ -72,7 +82,9 @@ class PageStore:
         self._size = 0
         self._readahead_count = 0
         self._loads: dict[ChunkReference, PageLoad] = {}
-        self._preload_bytes = capacity_bytes * 3 // 4
+        self._recent_requests: deque[ChunkReference] = deque(maxlen=RECENT_REQUEST_COUNT)
+        self._preload_bytes = {False: 0, True: 0}  # What remains, by whether the pages hold inline data.
+        self._is_data_preload_due = False
         self._decode_page = functools.lru_cache(DECODED_PAGE_COUNT)(self._decode_loaded_page)
         self._successors = self._find_successors(self._root_page)
 
@@ -80,7 +92,7 @@ class PageStore:
         return self._root_page if chunk == self._root else self._decode_page(chunk)
 
     def _decode_loaded_page(self, chunk: ChunkReference) -> Page:
-        page = decode_page(self.get_data(chunk))
+        page = decode_page(self._get_data(chunk))
         if len(self._successors) > MAX_SUCCESSOR_COUNT:
             self._successors = self._find_successors(self._root_page)
         self._successors |= self._find_successors(page)
@@ -88,28 +100,56 @@ class PageStore:
 
     @staticmethod
     def _find_successors(parent: Page) -> dict[ChunkReference, ChunkReference]:
-        return dict(pairwise(child.chunk for child in parent.children))
+        """The last entries have no successor in the inline data, which a listing must not fetch."""
+        return {
+            child.chunk: next_child.chunk
+            for (key, child), (next_key, next_child) in pairwise(
+                zip(parent.keys, parent.children, strict=False)
+            )
+            if not key < INLINE_PREFIX <= next_key
+        }
 
-    def _read_ahead(self, chunk: ChunkReference) -> None:
+    def _read_ahead(self, chunk: ChunkReference, page_count: int) -> None:
         """Listings and loops over files go through the pages in order."""
-        for _ in range(self._readahead_count):
+        for _ in range(page_count):
             if chunk not in self._successors:
                 return
             chunk = self._successors[chunk]
-            if chunk not in self._pages:
-                self._get_load(chunk)
+            self._prefetch_page(chunk)
 
-    def get_data(self, chunk: ChunkReference) -> bytes:
-        """Return a page, or start to prefetch it and raise PageMissingError."""
-        if chunk == self._root:
-            return self._root_data
-        if chunk not in self._pages:
+    def _prefetch_page(self, chunk: ChunkReference) -> None:
+        if chunk not in self._pages and self._may_prefetch(chunk):
             self._get_load(chunk)
-            self._read_ahead(chunk)
+
+    def _may_prefetch(self, chunk: ChunkReference) -> bool:
+        is_below_limit = self._fetched_blocks.size < self._get_max_fetch_bytes()
+        return is_below_limit or not self._fetched_blocks.count_new_page_bytes(chunk)
+
+    def _get_data(self, chunk: ChunkReference) -> bytes:
+        """Return a page, or start to prefetch it and raise PageMissingError."""
+        self._prefetch_page(chunk)
+        self._read_ahead(chunk, self._readahead_count // NONSEQUENTIAL_READAHEAD_DIVISOR)
+        if chunk not in self._pages:
             raise PageMissingError(chunk)
         self._pages.move_to_end(chunk)
-        self._read_ahead(chunk)
         return self._pages[chunk]
+
+    def get_requested_data(self, chunk: ChunkReference) -> bytes:
+        """Return a page for a reader, or raise PageMissingError."""
+        if chunk == self._root:
+            return self._root_data
+        try:
+            data = self._get_data(chunk)
+        finally:
+            if chunk in map(self._successors.get, self._recent_requests):
+                self._read_ahead(chunk, self._readahead_count)
+        self._recent_requests.append(chunk)
+        with contextlib.suppress(FormatError):  # The reader reports it.
+            self.get_page(chunk)  # Records the successors of its children.
+        return data
+
+    def describe_page(self, chunk: ChunkReference, errors: dict[str, str]) -> MissingChunk:
+        return MissingChunk(self._label, None, None, chunk.digest.hex(), dict(errors))
 
     def call_after_load(
         self, chunk: ChunkReference, callback: Callable[[], None], is_awaited: Callable[[], bool]
@@ -127,6 +167,7 @@ class PageStore:
 
     def _get_load(self, chunk: ChunkReference) -> PageLoad:
         if chunk not in self._loads:
+            self._fetched_blocks.add_page(chunk)
             self._loads[chunk] = PageLoad(self, chunk)
             self._start_transfer(self._loads[chunk])
         return self._loads[chunk]
@@ -148,15 +189,34 @@ class PageStore:
         self._on_load()
 
     def start_prefetch(self) -> None:
-        self._readahead_count = min(READAHEAD_PAGE_COUNT, self.capacity_bytes // READAHEAD_SHARE_BYTES)
-        self._preload_children(self._root)
+        self._readahead_count = min(MAX_READAHEAD_PAGE_COUNT, self.capacity_bytes // READAHEAD_SHARE_BYTES)
+        self._is_data_preload_due = True
+        self._start_preload(False, self.capacity_bytes * 3 // 4)
 
-    def _preload_children(self, parent: ChunkReference) -> None:
-        """Load a fixed amount of the tree: the upper directories come first in it, and chunk digests last."""
+    def preload_inline_data(self) -> None:
+        """An analysis that reads one inline file, such as a Zarr array's metadata, usually reads more."""
+        if self._is_data_preload_due:
+            self._is_data_preload_due = False
+            self._start_preload(True, self.capacity_bytes // 4)
+
+    def _start_preload(self, is_data: bool, size: int) -> None:
+        self._preload_bytes[is_data] = min(size, self._get_max_fetch_bytes() // PRELOAD_LIMIT_DIVISOR)
+        self._preload_children(self._root, is_data)
+
+    def _preload_children(self, parent: ChunkReference, is_data: bool) -> None:
+        """Load a fixed amount from both ends: the upper directories come first, and chunk digests last."""
         if parent != self._root and parent not in self._pages:
             return
-        children = [child.chunk for child in self.get_page(parent).children]
+        page = self.get_page(parent)
+        data_index = bisect_left(page.keys, INLINE_PREFIX)
+        # The child before the first key of inline data may be an inner page that ends with such keys.
+        selected = page.children[max(data_index - 1, 0) :] if is_data else page.children[:data_index]
+        children = [child.chunk for child in selected]
         for chunk in dict.fromkeys(chain.from_iterable(zip(children, reversed(children), strict=True))):
-            if chunk.size <= self._preload_bytes and chunk not in self._pages:
-                self._preload_bytes -= chunk.size
-                self.call_after_load(chunk, functools.partial(self._preload_children, chunk), lambda: False)
+            if chunk in self._pages:
+                self._preload_children(chunk, is_data)
+            elif chunk.size <= self._preload_bytes[is_data] and self._may_prefetch(chunk):
+                self._preload_bytes[is_data] -= chunk.size
+                self.call_after_load(
+                    chunk, functools.partial(self._preload_children, chunk, is_data), lambda: False
+                )

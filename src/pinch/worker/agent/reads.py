@@ -2,17 +2,15 @@
 
 import functools
 import itertools
-import math
 import time
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from pinch.common.system.notices import print_notice
 from pinch.model.access import ORDINAL_BITS, ORDINAL_MASK, Access, get_block_keys
 from pinch.model.manifest import PageMissingError
-from pinch.model.names import format_size
 from pinch.worker.agent.driver import Driver, describe_block
+from pinch.worker.agent.limit_stalls import LimitStalls
 from pinch.worker.agent.server import Reader
 from pinch.worker.agent.session import Services, Session
 from pinch.worker.agent.timeline import TimelineRecorder
@@ -34,20 +32,19 @@ class Miss:
     demand: Demand
     scheduler_id: int | None = None  # Set while the scheduler has the request.
     reply_time: float | None = None
-    limit_deadline: float | None = None  # Set while --max-fetch blocks it.
     is_released: bool = False
 
 
 class ReadTracker:
     def __init__(
-        self, services: Services, sessions: list[Session], driver: Driver, raise_command: str
+        self, services: Services, sessions: list[Session], driver: Driver, stalls: LimitStalls
     ) -> None:
         self._driver = driver
         self.timeline = TimelineRecorder(services.record, services.scheduler, services.budget)
         self.poll_seconds = MIN_POLL_SECONDS  # How long hits may wait in the readers' logs.
         self._services = services
         self._sessions = sessions
-        self._raise_command = raise_command
+        self._stalls = stalls
         self._misses: dict[tuple[Reader, int], Miss] = {}
         self._scheduled_misses: dict[int, Miss] = {}
         self._scheduler_ids = itertools.count()
@@ -98,6 +95,7 @@ class ReadTracker:
         if miss is None:
             return
         miss.is_released = True
+        self._stalls.release_request(miss)
         if miss.reply_time is None:
             self._services.record.end_stall()
         if miss.scheduler_id is not None:
@@ -114,11 +112,6 @@ class ReadTracker:
                 miss.reader.send(miss.request_id, failure)
                 self.release_miss(miss.reader, miss.request_id)
 
-    def expire_blocked_misses(self) -> None:
-        for miss in self._misses.values():
-            if miss.limit_deadline is not None:
-                miss.limit_deadline = 0
-
     def check_misses(self) -> None:
         """Take back old pins, and retry or fail the misses that --max-fetch blocks."""
         self.timeline.poll_counters()
@@ -127,7 +120,7 @@ class ReadTracker:
             if miss.reply_time is not None and now - miss.reply_time > PIN_LEASE_SECONDS:
                 self.release_miss(miss.reader, miss.request_id)
                 self._services.schedule_step()
-            elif miss.limit_deadline is not None:
+            elif miss in self._stalls:
                 self._admit_miss(miss)
 
     def _observe_hits(self) -> None:
@@ -170,16 +163,15 @@ class ReadTracker:
         try:
             file = session.get_file(demand.file_id & ORDINAL_MASK)
             new_bytes = session.read_blocks.count_new_bytes(keys, file.entry.size)
-            if new_bytes and session.read_blocks.size + new_bytes > session.max_fetch_bytes:
-                session.blocked_bytes = session.read_blocks.size + new_bytes
-                self._block_miss(miss, session, keys)
+            if session.exceeds_limit(new_bytes):
+                self._stalls.block_request(miss, session, new_bytes, describe_block(session, keys[-1], {}))
                 return
         except PageMissingError as error:
-            miss.limit_deadline = None
+            self._stalls.release_request(miss)
             retry = functools.partial(self._admit_miss, miss)
             session.pages.call_after_load(error.chunk, retry, lambda: not miss.is_released)
             return
-        miss.limit_deadline = None
+        self._stalls.release_request(miss)
         send_demand = functools.partial(self._send_demand, miss, keys)
         self._observe_read(
             demand.time, demand.file_id, demand.offset, demand.length, demand.stream, send_demand
@@ -191,18 +183,3 @@ class ReadTracker:
         self._scheduled_misses[miss.scheduler_id] = miss
         self._services.scheduler.request_blocks(miss.scheduler_id, keys)
         self._driver.start_demands(keys, self.reply)
-
-    def _block_miss(self, miss: Miss, session: Session, keys: range) -> None:
-        chunk = describe_block(session, keys[-1], {})
-        limit = f"the --max-fetch limit of {format_size(session.max_fetch_bytes)}"
-        if miss.limit_deadline is None:
-            timeout = self._services.settings.stall_timeout
-            if not any(other.limit_deadline is not None for other in self._misses.values()):
-                deadline = f" within {timeout:g} s" if math.isfinite(timeout) else ""
-                print_notice(
-                    f"reads of {session.version.label} have reached {limit} and are stalled. "
-                    f"To raise it, run{deadline}: {self._raise_command}"
-                )
-            miss.limit_deadline = time.monotonic() + timeout
-        elif time.monotonic() > miss.limit_deadline:
-            self._services.record.fail_chunk(chunk, f"was not fetched, because the run reached {limit}")

@@ -27,7 +27,7 @@ def create_report(
         bytes_from_caches=services.fetcher.sharing.bytes_from_caches,
         bytes_reused=record.bytes_reused,
         distinct_bytes_read=sum(session.read_blocks.size for session in sessions),
-        distinct_bytes_fetched=sum(session.fetched_blocks.size for session in sessions),
+        distinct_bytes_fetched=sum(session.fetched_blocks.total_bytes for session in sessions),
         unused_prefetch_bytes=scheduler.unused_prefetch_bytes,
         stall_seconds=record.get_stall_seconds(time.monotonic()),
         cache_budget_bytes=services.budget.total_bytes,

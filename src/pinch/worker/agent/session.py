@@ -77,6 +77,8 @@ class Session:
             services.metadata.addresses,
             services.budget.page_bytes,
             services.schedule_step,
+            self.fetched_blocks,
+            lambda: self.max_fetch_bytes,
         )
         self.manifest = Manifest(self.version.root, self.pages.get_page)
         self.get_file = functools.lru_cache(FILE_CACHE_SIZE)(self._get_file)
@@ -102,6 +104,10 @@ class Session:
     @property
     def distinct_bytes(self) -> int:
         return max(self.read_blocks.size, self.blocked_bytes)
+
+    def exceeds_limit(self, new_bytes: int) -> bool:
+        """Whether --max-fetch blocks a read that adds `new_bytes` to the distinct bytes read."""
+        return new_bytes > 0 and self.read_blocks.size + new_bytes > self.max_fetch_bytes
 
     def start(self, admission: Admission, connections: list[Connection], has_shared_cache: bool) -> None:
         services = self._services

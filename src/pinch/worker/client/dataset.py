@@ -11,7 +11,7 @@ from typing import Any, Self
 from pinch.common.errors import UsageError
 from pinch.model.access import Extent
 from pinch.model.manifest import File
-from pinch.model.names import normalize_path, parse_reference, parse_size
+from pinch.model.names import parse_reference, parse_size
 from pinch.worker.client.attachment import get_reader
 from pinch.worker.client.file import LazyFile
 from pinch.worker.client.reader import HINT_BATCH_SIZE, VersionReader
@@ -23,7 +23,8 @@ class Dataset:
     """One pinned version. It may be shared by threads, inherited by fork and pickled.
 
     Paths are relative to the version's root. FileNotFoundError always means that the version has no such
-    path; data that cannot be fetched raises ChunkUnavailableError and fails the run.
+    path. Symlinks are followed as on a local disk. Data that cannot be fetched raises
+    ChunkUnavailableError and fails the run.
     """
 
     def __init__(self, reader: VersionReader) -> None:
@@ -65,9 +66,16 @@ class Dataset:
     def exists(self, path: PathLike) -> bool:
         return self.find_file(path) is not None
 
-    def stat(self, path: PathLike) -> os.stat_result:
-        file = self.get_file(path)
-        mode, size, mtime_ns = file.entry.mode, file.entry.size, file.entry.mtime_ns
+    def readlink(self, path: PathLike) -> str:
+        """Return the target of a symlink, which is relative and within the version."""
+        entry = self.get_file(path, follow_symlinks=False).entry
+        if not entry.is_symlink:
+            raise create_os_error(errno.EINVAL, path)
+        return os.fsdecode(entry.content)
+
+    def stat(self, path: PathLike, *, follow_symlinks: bool = True) -> os.stat_result:
+        file = self.get_file(path, follow_symlinks)
+        mode, size, mtime_ns = file.entry.mode, file.entry.stat_size, file.entry.mtime_ns
         fields = (mode, file.ordinal + 1, 0, 1, os.getuid(), os.getgid(), size, *(mtime_ns // 10**9,) * 3)
         return os.stat_result((*fields, *(mtime_ns / 1e9,) * 3, *(mtime_ns,) * 3))
 
@@ -118,12 +126,18 @@ class Dataset:
                     break
                 yield data
 
-    def find_file(self, path: PathLike) -> File | None:
-        self.reader.client.check_run()
-        return self.reader.manifest.find_file(normalize_path(path))
+    def find_file(self, path: PathLike, follow_symlinks: bool = True) -> File | None:
+        """Like `os.path.exists`, this treats a loop of symlinks as an absent path."""
+        try:
+            return self.get_file(path, follow_symlinks)
+        except OSError as error:
+            if error.errno not in (errno.ENOENT, errno.ELOOP):
+                raise
+            return None
 
-    def get_file(self, path: PathLike) -> File:
-        file = self.find_file(path)
+    def get_file(self, path: PathLike, follow_symlinks: bool = True) -> File:
+        self.reader.client.check_run()
+        file = self.reader.manifest.resolve_file(os.fsencode(path), follow_symlinks)
         if file is None:
             raise create_os_error(errno.ENOENT, path)
         return file
@@ -145,7 +159,7 @@ class Dataset:
         return manifest.iterate_files(manifest.get_child_ordinals(directory.path))
 
     def iterate_descendants(self, directory: File) -> Iterator[File]:
-        """Yield everything below `directory`, each directory before its contents."""
+        """Yield everything below `directory`, each directory before its contents. No symlink is followed."""
         for file in self.iterate_children(directory):
             yield file
             if file.is_directory:

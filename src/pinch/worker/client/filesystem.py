@@ -14,6 +14,7 @@ from fsspec.utils import tokenize
 from pinch.common.errors import UsageError
 from pinch.model.access import Extent
 from pinch.model.manifest import File
+from pinch.model.symlinks import split_path
 from pinch.worker.client.attachment import restore_reader
 from pinch.worker.client.dataset import Dataset, create_os_error, open_dataset
 from pinch.worker.client.file import LazyFile
@@ -55,7 +56,9 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     def info(self, path: str, **kwargs: Any) -> dict[str, Any]:
         dataset, reference, relative_path = self._resolve_path(path)
-        return describe_file(reference, dataset.get_file(relative_path))
+        link = dataset.get_file(relative_path, follow_symlinks=False)
+        target = dataset.get_file(relative_path) if link.entry.is_symlink else link
+        return describe_file(create_name(reference, relative_path), target) | describe_link(link)
 
     def exists(self, path: str, **kwargs: Any) -> bool:
         # The base class answers False for every exception.
@@ -70,8 +73,11 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def ls(self, path: str, detail: bool = True, **kwargs: Any) -> list[Any]:
         dataset, reference, relative_path = self._resolve_path(path)
         target = dataset.get_file(relative_path)
-        files = dataset.iterate_children(target) if target.is_directory else [target]
-        entries = [describe_file(reference, file) for file in files]
+        if target.is_directory:
+            directory = create_name(reference, relative_path)
+            entries = [describe_child(dataset, directory, file) for file in dataset.iterate_children(target)]
+        else:
+            entries = [self.info(path)]
         return entries if detail else [entry["name"] for entry in entries]
 
     def modified(self, path: str) -> datetime:
@@ -155,7 +161,7 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
         prefix = WILDCARD_PREFIX_PATTERN.match(pattern)
         if prefix is None or self.exists(prefix[0]):
             return [pattern]
-        return [name for name, entry in self.glob(pattern, detail=True).items() if entry["type"] == "file"]
+        return [name for name in self.glob(pattern) if self.isfile(name)]
 
     def _resolve_range(self, path: str, start: int | None, end: int | None) -> tuple[Dataset, Extent]:
         dataset, _, relative_path = self._resolve_path(path)
@@ -164,9 +170,29 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
         return dataset, (file, start, max(end - start, 0))
 
 
-def describe_file(reference: str, file: File) -> dict[str, Any]:
+def create_name(reference: str, relative_path: str) -> str:
+    """`..` remains, since the directory before it may be a symlink."""
+    return "/".join([reference, *map(os.fsdecode, split_path(os.fsencode(relative_path)))])
+
+
+def describe_child(dataset: Dataset, directory: str, file: File) -> dict[str, Any]:
+    """As in LocalFileSystem, a listed symlink has the type "other", so that `find` does not follow it."""
+    description = describe_file(f"{directory}/{os.fsdecode(file.path.rpartition(b'/')[2])}", file)
+    if file.entry.is_symlink:
+        target = dataset.find_file(file.path)
+        description |= {"type": "other", "size": target.entry.size if target else 0}
+    return description | describe_link(file)
+
+
+def describe_link(file: File) -> dict[str, Any]:
+    if file.entry.is_symlink:
+        return {"islink": True, "destination": os.fsdecode(file.entry.content)}
+    return {"islink": False}
+
+
+def describe_file(name: str, file: File) -> dict[str, Any]:
     return {
-        "name": f"{reference}/{os.fsdecode(file.path)}".rstrip("/"),
+        "name": name,
         "size": file.entry.size,
         "type": "directory" if file.is_directory else "file",
         "mode": file.entry.mode,

@@ -174,7 +174,9 @@ class VersionReader:
         """Like `read`, but return None instead of waiting."""
         length = min(length, file.entry.size - offset)
         if length <= 0 or file.is_inline:
-            return self.read(file, offset, length)
+            return (
+                self.read(file, offset, length) if length <= 0 or self._is_inline_data_cached(file) else None
+            )
         if length > self.client.max_piece_bytes:
             return None
         self.client.check_run()
@@ -230,9 +232,20 @@ class VersionReader:
             self.client.get_thread_state().channel.send(Hint(batch, is_certain))
 
     def _read_inline_file(self, file: File, offset: int, length: int) -> bytes:
-        if offset == 0:
-            self.client.get_thread_state().channel.send(InlineRead(self._file_id_base + file.ordinal))
-        return file.entry.content[offset : offset + length]
+        self.client.get_thread_state().channel.send(
+            InlineRead(self._file_id_base + file.ordinal, offset, length)
+        )
+        return self.manifest.read_inline_file(file)[offset : offset + length]
+
+    def _is_inline_data_cached(self, file: File) -> bool:
+        token = may_wait_for_pages.set(False)
+        try:
+            self.manifest.read_inline_file(file)
+        except PageMissingError:
+            return False
+        finally:
+            may_wait_for_pages.reset(token)
+        return True
 
     def _fetch_page(self, chunk: ChunkReference) -> Page:
         if not may_wait_for_pages.get():

@@ -94,8 +94,10 @@ class PinchStore(Store):
     async def list_prefix(self, prefix: str) -> AsyncIterator[str]:
         if directory := self._find_file(prefix):
             for file in self.dataset.iterate_descendants(directory):
-                if not file.is_directory:
-                    yield os.fsdecode(file.path).removeprefix(self.root).lstrip("/")
+                target = self.dataset.find_file(file.path) if file.entry.is_symlink else file
+                if target and not target.is_directory:
+                    name = os.fsdecode(file.path.removeprefix(directory.path))
+                    yield posixpath.normpath(f"{prefix}/{name.lstrip('/')}").lstrip("/")
 
     async def list_dir(self, prefix: str) -> AsyncIterator[str]:
         if directory := self._find_file(prefix):

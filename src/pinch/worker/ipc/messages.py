@@ -67,6 +67,8 @@ class InlineRead(Message):
     """Notifies of a read of a file whose content is in the manifest, since it may be an index."""
 
     file_id: int
+    offset: int
+    length: int
 
 
 class Release(Message):
@@ -165,7 +167,7 @@ class Report(msgspec.Struct):
     def format_summary(self) -> str:
         if not self.cache_budget_bytes:
             return f"pinch: the run failed: {self.failure}"
-        share = self.distinct_bytes_fetched / max(self.version_bytes, 1)
+        share = min(self.distinct_bytes_fetched / max(self.version_bytes, 1), 1)  # The manifest is extra.
         reused = f", {format_size(self.bytes_reused)} from the shared cache" if self.bytes_reused else ""
         summary = (
             f"pinch: {self.version}: fetched {share:.2%} of {format_size(self.version_bytes)} "

@@ -23,11 +23,12 @@ def get_mode(file: File | Node) -> int:
 
 def pack_attributes(file: File | Node) -> bytes:
     status, link_count = (file, len(file.links) or file.exists) if isinstance(file, Node) else (file.entry, 1)
+    size = file.size if isinstance(file, Node) else file.entry.stat_size
     seconds, nanoseconds = divmod(status.mtime_ns, 10**9)
     return kernel.ATTRIBUTES.pack(
         get_node_id(file),
-        status.size,
-        -(-status.size // 512),
+        size,
+        -(-size // 512),
         *(seconds,) * 3,
         *(nanoseconds,) * 3,
         status.mode,

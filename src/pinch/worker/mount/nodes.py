@@ -54,7 +54,7 @@ class Node:
 
     @classmethod
     def from_file(cls, file: File) -> "Node":
-        return cls(file.ordinal + 1, file.entry.mode, file.entry.size, file.entry.mtime_ns, file)
+        return cls(file.ordinal + 1, file.entry.mode, file.entry.stat_size, file.entry.mtime_ns, file)
 
     @property
     def is_directory(self) -> bool:

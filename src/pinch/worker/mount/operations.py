@@ -54,6 +54,7 @@ class Operations:
             Opcode.INIT: self._initialize,
             Opcode.LOOKUP: self._look_up,
             Opcode.GETATTR: self._get_attributes,
+            Opcode.READLINK: self._read_link,
             Opcode.OPEN: self._open_file,
             Opcode.READ: self._reads.read_file,
             Opcode.OPENDIR: self._open_directory,
@@ -127,6 +128,12 @@ class Operations:
     def _get_attributes(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         self._reader.client.check_run()
         return pack_attributes_reply(self._nodes.get(node_id) or self._get_file(node_id))
+
+    def _read_link(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        self._reader.client.check_run()
+        if node_id >= FIRST_CREATED_NODE_ID:
+            return self._writes.read_link(node_id)
+        return self._get_file(node_id).entry.content
 
     def _open_file(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         self._reader.client.check_run()

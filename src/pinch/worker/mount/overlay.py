@@ -275,7 +275,7 @@ class Overlay:
                 os.unlink(path)
             if node.source.is_inline and node.size:
                 with open(node.descriptor, "wb", closefd=False) as file:
-                    file.write(node.source.entry.content)
+                    file.write(self.manifest.read_inline_file(node.source))
                 node.inherited = []
             node.has_patch = True
 

@@ -44,7 +44,6 @@ class WriteOperations:
             Opcode.SETATTR: self._set_attributes,
         }
         self.table = {opcode: self._serialize(operation) for opcode, operation in operations.items()}
-        self.table[Opcode.READLINK] = self._read_link
         self.table[Opcode.FSYNC] = self.table[Opcode.FSYNCDIR] = self._sync
 
     @contextlib.contextmanager
@@ -112,7 +111,7 @@ class WriteOperations:
         self.overlay.create_hard_link(node, self.overlay.get_node(node_id), name)
         return pack_entry(node)
 
-    def _read_link(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+    def read_link(self, node_id: int) -> bytes:
         with self.lock_overlay() as overlay:
             if not (node := overlay.nodes[node_id]).exists:
                 raise OperationError(errno.ENOENT)

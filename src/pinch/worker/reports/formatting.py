@@ -34,7 +34,7 @@ def format_time(unix_time: float) -> str:
 
 
 def format_share(part: float, total: float) -> str:
-    return f"{part / total:.1%}" if total else "0%"
+    return f"{min(part / total, 1):.1%}" if total else "0%"
 
 
 def print_fields(fields: Sequence[tuple[str, str | None]]) -> None:
