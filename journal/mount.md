@@ -87,6 +87,23 @@ The 4,100 faults of a run now cost about 0.8 s: `posix_fadvise` with reclaim 0.2
 from the cache 0.08, and other Python 0.13. Filling the *next* window while the analysis computes, all but its first page,
 was estimated to remove about half. The next section has the attempt.
 
+## Readahead that nobody reads
+
+**Problem.** The kernel's readahead was served like any read. A buffered reader that stopped at the end of a chunk failed with status
+69 if the next chunk was lost, and so did one that stayed just within `--max-fetch`. `posix_fadvise` did the same on every kernel.
+
+FUSE does not mark a readahead. But Linux requests a page that a process waits for by itself, after any failed readahead, so a
+request of the page cache for several pages may be failed without harm. Such a request is a `Demand` with `is_readahead`, which the
+agent declines where another would stall or fail the run. A readahead of exactly one page cannot be told apart, and is a read.
+
+| Option | Why not |
+| --- | --- |
+| Decline whatever is not cached (not built) | Every miss would be requested a page at a time |
+| A timeout in the mount server (not built) | It races with the agent's own final errors, and drops readahead on a slow link |
+| Do not count readahead towards `--max-fetch` (not built) | Hits in the page cache are invisible, so a scan could pass the limit |
+
+Counting it overstates scattered reads, so the last 32 MiB below a limit are kept for touched blocks.
+
 ## Filling predicted windows
 
 **This was removed** (aecaf1f added it, and 02b9fe6 is its last form). It saved about 0.6 s of each `spike_waveforms` run, but a rehearsal of

@@ -39,6 +39,10 @@ class ChunkUnavailableError(UnavailableError):
     """A chunk that the run needs could not be fetched and verified. The run has failed."""
 
 
+class ReadaheadDeclinedError(PinchError):
+    """Data that no process has asked for yet is unavailable, or beyond --max-fetch. The run goes on."""
+
+
 class AdmissionError(PinchError):
     """The run was refused before the analysis started."""
 

@@ -87,6 +87,7 @@ class Agent:
         self._stalls = LimitStalls(self._services, f"pinch limit {address} 100%")
         self._reads = ReadTracker(self._services, self._sessions, self._driver, self._stalls)
         self._page_requests = PageRequests(self._services.record, self._sessions, self._stalls)
+        self._services.fetcher.on_stall = self._reads.decline_readaheads
         self._server = ReaderServer(
             listener, budget, self._arena.descriptor, self._handle_request, self._remove_reader
         )

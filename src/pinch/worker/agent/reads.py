@@ -7,6 +7,7 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from pinch.common.errors import ReadaheadDeclinedError
 from pinch.model.access import ORDINAL_BITS, ORDINAL_MASK, Access, get_block_keys
 from pinch.model.manifest import PageMissingError
 from pinch.worker.agent.driver import Driver, describe_block
@@ -112,6 +113,15 @@ class ReadTracker:
                 miss.reader.send(miss.request_id, failure)
                 self.release_miss(miss.reader, miss.request_id)
 
+    def decline_readaheads(self) -> None:
+        for miss in list(self._misses.values()):
+            if miss.demand.is_readahead and miss.reply_time is None:
+                self._decline_readahead(miss)
+
+    def _decline_readahead(self, miss: Miss) -> None:
+        miss.reader.send(miss.request_id, Failure.from_error(ReadaheadDeclinedError()))
+        self.release_miss(miss.reader, miss.request_id)
+
     def check_misses(self) -> None:
         """Take back old pins, and retry or fail the misses that --max-fetch blocks."""
         self.timeline.poll_counters()
@@ -164,6 +174,9 @@ class ReadTracker:
             file = session.get_file(demand.file_id & ORDINAL_MASK)
             new_bytes = session.read_blocks.count_new_bytes(keys, file.entry.size)
             if session.exceeds_limit(new_bytes):
+                if demand.is_readahead:
+                    self._decline_readahead(miss)
+                    return
                 self._stalls.block_request(miss, session, new_bytes, describe_block(session, keys[-1], {}))
                 return
         except PageMissingError as error:

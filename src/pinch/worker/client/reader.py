@@ -42,6 +42,7 @@ Result = TypeVar("Result")
 join_pieces = b"".join
 # While it is false, a manifest query raises PageMissingError instead of asking the agent for a page.
 may_wait_for_pages = contextvars.ContextVar("may_wait_for_pages", default=True)
+is_reading_ahead = contextvars.ContextVar("is_reading_ahead", default=False)  # See Demand.is_readahead.
 
 
 class ThreadState:
@@ -117,7 +118,9 @@ class AgentClient:
         while result is None:
             request_id = state.channel.create_request_id()
             try:
-                demand = Demand(file_id, offset, length, stream, time.monotonic(), is_retry)
+                demand = Demand(
+                    file_id, offset, length, stream, time.monotonic(), is_retry, is_reading_ahead.get()
+                )
                 state.channel.call(demand, Done, request_id)
                 result = self.arena.copy_range(file_id, offset, length, copy)
             finally:

@@ -63,6 +63,7 @@ class Fetcher:
         on_transfer: Callable[[int, float, float], None],
     ) -> None:
         self.sharing = Sharing(memory_slot_count)
+        self.on_stall: Callable[[], None] = lambda: None  # It may stop awaiting transfers.
         self._sources = SourcePool(tls_context)
         self.proxies = ProxyGroup(self._sources)
         self._corruption_reporter = CorruptionReporter(tls_context)
@@ -263,11 +264,16 @@ class Fetcher:
         if not transfer.is_awaited:
             self.end_transfer(transfer)
         elif not transfer.has_transient_error and is_grace_over:
-            transfer.receiver.report_stall(transfer.errors, is_final=True)
+            self._report_stall(transfer, is_final=True)
             self.end_transfer(transfer)
         else:
             self._retry_times[transfer] = now + draw_backoff_seconds(0.05, transfer.round_count)
             transfer.round_count += 1
+
+    def _report_stall(self, transfer: Transfer, is_final: bool) -> None:
+        self.on_stall()
+        if transfer.is_awaited:
+            transfer.receiver.report_stall(transfer.errors, is_final)
 
     def end_transfer(self, transfer: Transfer) -> None:
         """Abandon the missing blocks. No request for them is sent afterwards."""
@@ -323,7 +329,7 @@ class Fetcher:
             transfer.awaited_since = transfer.awaited_since or now
             is_final = now - transfer.awaited_since > self._stall_timeout
             if is_final or now - transfer.awaited_since > STALL_NOTICE_SECONDS:
-                transfer.receiver.report_stall(transfer.errors, is_final)
+                self._report_stall(transfer, is_final)
             if is_final:
                 self.end_transfer(transfer)
                 return

@@ -61,6 +61,7 @@ class Demand(Read):
     """A miss. The reply means that the blocks are in the arena, where they stay until Release."""
 
     is_retry: bool
+    is_readahead: bool = False  # It gets ReadaheadDeclinedError instead of stalling or failing the run.
 
 
 class InlineRead(Message):

@@ -4,6 +4,7 @@ A fault requests one page. The server reads the first piece of the fault's windo
 kernel request the piece's other pages. That request starts the next piece, while the reader runs.
 """
 
+import contextlib
 import functools
 import mmap
 import threading
@@ -11,11 +12,13 @@ from collections import deque
 from collections.abc import Callable
 from typing import NamedTuple
 
+from pinch.common.errors import ReadaheadDeclinedError
 from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES
 from pinch.model.manifest import File
 from pinch.worker.client.reader import VersionReader
 from pinch.worker.mount.fault_windows import FaultWindows, Run
 from pinch.worker.mount.readahead import MAX_ADVICE_BYTES, Readahead
+from pinch.worker.mount.speculation import is_near_limit, read_ahead, read_kernel_readahead
 from pinch.worker.mount.writes import WriteOperations
 
 MAX_MAPPED_FILE_COUNT = 256
@@ -69,12 +72,16 @@ class PageFaults:
                     self._request_piece(node_id, piece.run, end, None, piece.thread_id)
                 return
 
-    def read_file(self, file: File, offset: int, length: int, thread_id: int) -> bytes | memoryview:
+    def read_file(
+        self, file: File, offset: int, length: int, thread_id: int, is_readahead: bool = False
+    ) -> bytes | memoryview:
         """Like `VersionReader.read`, but record no second access for the pages of a piece."""
         end = min(offset + length, file.entry.size)
         for node_id, start, piece_end, content, _, _ in tuple(self._pieces):
             if start <= offset and end <= piece_end and node_id == file.ordinal + 1 and content:
                 return content[offset - start : end - start]
+        if is_readahead:
+            return read_kernel_readahead(self._reader, file, offset, length, thread_id)
         return self._reader.read(file, offset, length, thread_id)
 
     def _request_piece(self, node_id: int, run: Run, start: int, offset: int | None, thread_id: int) -> None:
@@ -90,16 +97,21 @@ class PageFaults:
             limit, path = min(limit, run.window_end, file.entry.size), file.path
         if not path:  # A deleted file cannot be opened, so it is read a page at a time.
             return
+        if is_near_limit(self._reader):  # Stay in the block that is being read.
+            block_start = (start - 1 if offset is None else offset) // BLOCK_BYTES * BLOCK_BYTES
+            start, limit = max(start, block_start), min(limit, block_start + BLOCK_BYTES)
+            run.trim_window(start, max(start, limit))
         end, content = min(limit, start + MAX_ADVICE_BYTES), None
         if file and start < end:
             first, data = self._read_cached_blocks(
                 file, start, end, start if offset is None else offset, thread_id
             )
             if not data and offset is not None:
-                # The fault has to wait anyway. A guess needs no other chunk, so that it fails no run.
+                # The fault has to wait anyway. It must not wait for another chunk too.
                 chunk_start = offset - offset % CHUNK_BYTES
                 first, end = max(start, chunk_start), min(limit, chunk_start + CHUNK_BYTES)
-                data = self._reader.read(file, first, end - first, thread_id)
+                with contextlib.suppress(ReadaheadDeclinedError):  # Only the fault's own page is read.
+                    data = read_ahead(self._reader, file, first, end - first, thread_id)
             if first + len(data) < end or first > start:
                 run.trim_window(first, first + len(data))
             start, end, content = first, first + len(data), memoryview(data)

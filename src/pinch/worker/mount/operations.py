@@ -102,6 +102,8 @@ class Operations:
             self._open_flags |= kernel.FOPEN_DIRECT_IO
             self._reads.handles_page_faults = True
         flags &= offered
+        # A sandbox's kernel without readahead may send a process's own read as if it were the page cache's.
+        self._reads.may_decline_readahead = bool(flags & kernel.FUSE_ASYNC_READ)
         return kernel.INIT_OUT.pack(
             kernel.MAJOR_VERSION,
             min(minor, kernel.MINOR_VERSION),

@@ -1,18 +1,25 @@
 """The READ operation, for `read` calls and for the kernel's page cache."""
 
+import errno
+import functools
 import mmap
+from collections import deque
 from collections.abc import Callable
 
+from pinch.common.errors import ReadaheadDeclinedError
 from pinch.model.manifest import File
 from pinch.worker.client.reader import VersionReader
 from pinch.worker.mount import kernel
 from pinch.worker.mount.faults import PageFaults
+from pinch.worker.mount.kernel import OperationError
 from pinch.worker.mount.readahead import Readahead
 from pinch.worker.mount.replies import ReplyBuffer
+from pinch.worker.mount.speculation import read_kernel_readahead
 from pinch.worker.mount.threads import LeaderPool
 from pinch.worker.mount.writes import WriteOperations
 
 MIN_LARGE_READ_BYTES = 128 << 10
+MAX_DECLINED_RANGE_COUNT = 1024
 
 ReadFile = Callable[[File, int, int, int], bytes | memoryview]  # file, offset, length, thread ID
 
@@ -27,21 +34,28 @@ class ReadOperation:
         readahead: Readahead,
     ) -> None:
         self.handles_page_faults = False  # The kernel's own readahead is off.
+        self.may_decline_readahead = False
         self._reader = reader
         self._writes = writes
         self._nodes = writes.overlay.nodes
         self._get_file = get_file
         self._threads = threads
         self._faults = PageFaults(reader, writes, get_file, readahead)
+        self._read_window_piece = functools.partial(self._faults.read_file, is_readahead=True)
+        self._read_kernel_readahead = functools.partial(read_kernel_readahead, reader)
+        self._declined_ranges: deque[tuple[int, int, int]] = deque(maxlen=MAX_DECLINED_RANGE_COUNT)
         self.reply_buffer = ReplyBuffer(reader)
 
     def read_file(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes | memoryview:
         _, offset, size, flags = kernel.READ_IN.unpack_from(arguments)
-        if not flags & kernel.FUSE_READ_LOCKOWNER and self.handles_page_faults:
+        if not flags & kernel.FUSE_READ_LOCKOWNER:
             if thread_id in self._threads.thread_ids:
                 self._faults.continue_window(node_id, offset + size)
-                return self._read_range(node_id, offset, size, thread_id, self._faults.read_file)
-            if size <= mmap.PAGESIZE:
+                return self._read_ahead(node_id, offset, size, thread_id, self._read_window_piece)
+            # The kernel requests a page that a process waits for by itself.
+            if size > mmap.PAGESIZE and self.may_decline_readahead:
+                return self._read_ahead(node_id, offset, size, thread_id, self._read_kernel_readahead)
+            if size <= mmap.PAGESIZE and self.handles_page_faults:
                 self._faults.start_window(node_id, offset, thread_id)
                 return self._read_range(node_id, offset, size, thread_id, self._faults.read_file)
         if size >= MIN_LARGE_READ_BYTES and node_id not in self._nodes:
@@ -51,6 +65,22 @@ class ReadOperation:
                 reply = self.reply_buffer.read_if_cached(file, offset, size, thread_id)
                 if reply is not None:
                     return reply
+        return self._read_range(node_id, offset, size, thread_id, self._reader.read)
+
+    def _read_ahead(
+        self, node_id: int, offset: int, size: int, thread_id: int, read: ReadFile
+    ) -> bytes | memoryview:
+        try:
+            return self._read_range(node_id, offset, size, thread_id, read)
+        except ReadaheadDeclinedError:
+            # A kernel with large folios would repeat a needed one whole, and pass that error to a process.
+            is_folio = size & size - 1 == 0 == offset % size and thread_id not in self._threads.thread_ids
+            if not is_folio or not any(
+                other_id == node_id and start <= offset and offset + size <= end
+                for other_id, start, end in tuple(self._declined_ranges)
+            ):
+                self._declined_ranges.append((node_id, offset, offset + size))
+                raise OperationError(errno.EIO) from None
         return self._read_range(node_id, offset, size, thread_id, self._reader.read)
 
     def _read_range(

@@ -1,0 +1,33 @@
+"""Reads of pages that no process may ever touch, and that therefore must fail no run (journal/mount.md).
+
+If a readahead fails, the kernel tells no process, and requests each of its pages again when it is needed.
+"""
+
+from pinch.common.errors import ReadaheadDeclinedError
+from pinch.model.manifest import File
+from pinch.worker.client.reader import VersionReader, is_reading_ahead
+
+# The last bytes below --max-fetch are kept for blocks that a process has really touched.
+RESERVED_BYTES = 32 << 20
+
+
+def is_near_limit(reader: VersionReader) -> bool:
+    read_bytes, max_fetch_bytes = reader.client.arena.fetch_counters
+    return max_fetch_bytes < min(read_bytes + RESERVED_BYTES, reader.version.size)
+
+
+def read_ahead(reader: VersionReader, file: File, offset: int, length: int, thread_id: int) -> bytes:
+    """Like `reader.read`, but raise ReadaheadDeclinedError instead of stalling or failing the run."""
+    token = is_reading_ahead.set(True)
+    try:
+        return reader.read(file, offset, length, thread_id)
+    finally:
+        is_reading_ahead.reset(token)
+
+
+def read_kernel_readahead(
+    reader: VersionReader, file: File, offset: int, length: int, thread_id: int
+) -> bytes:
+    if is_near_limit(reader):
+        raise ReadaheadDeclinedError
+    return read_ahead(reader, file, offset, length, thread_id)
