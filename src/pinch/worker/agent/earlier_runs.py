@@ -19,7 +19,7 @@ from pinch.worker.agent.identity import create_key, find_program
 from pinch.worker.ipc.settings import RunInputs
 from pinch.worker.reports.history import get_history_directory
 
-IGNORED_VARIABLES = (b"PINCH_", b"TMPDIR=", b"OLDPWD=", b"SHLVL=", b"_=")  # Prefixes of NAME=VALUE.
+IGNORED_VARIABLES = {b"PINCH_CACHE_DIR", b"PINCH_CONFIG", b"TMPDIR", b"OLDPWD", b"SHLVL", b"_"}
 LOG_SUFFIXES = (b".log", b".out", b".err")
 MAX_ENTRY_COUNT = 10_000
 MAX_PATH_BYTES, MAX_TOTAL_PATH_BYTES = 512, 32 << 10  # So that the settings fit into one packet.
@@ -34,8 +34,7 @@ def describe_inputs(command: list[str], config: ClientConfig) -> RunInputs | Non
         directory = os.getcwdb()
     except OSError:
         return None
-    variables = sorted(b"%b=%b" % item for item in os.environb.items())
-    variables = [variable for variable in variables if not variable.startswith(IGNORED_VARIABLES)]
+    variables = sorted(b"%b=%b" % item for item in os.environb.items() if item[0] not in IGNORED_VARIABLES)
     words = [*map(os.fsencode, command), *variables]
     paths = [path for word in words if len(path := word.rpartition(b"=")[2]) <= MAX_PATH_BYTES]
     if sum(len(path) + 3 for path in paths) > MAX_TOTAL_PATH_BYTES:
