@@ -127,9 +127,11 @@ class FaultInjector:
             if entry is None or status["is_healthy"]:
                 return False
             if node.role == "metadata":  # A hung disk may also silence it.
-                return entry["phase"] != "serving" and ("disk" in entry["detail"] or kind == "hung_disk")
+                return entry["phase"] != "serving" and (
+                    "disk failure" in entry["detail"] or kind == "hung_disk"
+                )
             is_settled = status["under_replicated_group_count"] == status["migrating_group_count"] == 0
-            return is_settled and entry["state"] == "dead" and "disk" in entry["error"]
+            return is_settled and entry["state"] == "dead" and "disk failure" in entry["error"]
 
         start_time = time.time()
         result = wait_until(is_repaired, DISK_REPAIR_TIMEOUT_SECONDS, interval=0.3)

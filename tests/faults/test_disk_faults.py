@@ -4,6 +4,7 @@ import contextlib
 import os
 import shutil
 import subprocess
+import sys
 
 import psutil
 import pytest
@@ -32,6 +33,34 @@ CAUSES = {
     "read_only_disk": "Read-only file system",
     "unmounted_disk": "unmounted or replaced",
 }
+
+# Runs a node in which one function of `os` is faulty for the paths that match a pattern, while a file exists.
+FAULTY_NODE_SCRIPT = """
+import errno, os, re, runpy, sys, time
+
+trigger_path, function_name, pattern, effect = sys.argv[1:5]
+function = getattr(os, function_name)
+
+def call_faulty_function(target, *arguments, **options):
+    path = os.readlink(f"/proc/self/fd/{target}") if isinstance(target, int) else str(target)
+    while re.search(pattern, path) and os.path.exists(trigger_path):
+        if effect == "error":
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
+        time.sleep(0.5)
+        if effect == "delay":
+            break
+    return function(target, *arguments, **options)
+
+setattr(os, function_name, call_faulty_function)
+sys.argv = sys.argv[sys.argv.index("pinch") :]
+runpy.run_module("pinch", run_name="__main__")
+"""
+
+
+def restart_with_faulty_function(cluster, name, trigger_path, *fault):
+    cluster.kill_nodes(name)
+    cluster.start_node(name, [sys.executable, "-c", FAULTY_NODE_SCRIPT, str(trigger_path), *fault])
+    cluster.wait_until_healthy()
 
 
 @contextlib.contextmanager
@@ -94,6 +123,40 @@ def test_storage_node_with_a_failed_disk_is_replaced_and_rejoins(create_cluster,
         wait_for_exactly_two_replicas(cluster, version, chunks)
         wait_for_exactly_two_replicas(cluster, later_version, later_chunks)
         assert "storage-1" in cluster.find_chunk_files(later_version.dataset_id)
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        ("readv", "/chunks/", "error"),
+        ("readv", "/chunks/", "hang"),
+        ("rename", "/incoming/", "error"),
+        ("listdir", "/chunks/", "error"),
+    ],
+    ids="-".join,
+)
+def test_fault_of_some_operations_is_repaired_too(create_cluster, tmp_path, fault):
+    cluster = create_cluster(3, disk_timeout_seconds=DISK_TIMEOUT_SECONDS)
+    restart_with_faulty_function(cluster, "storage-1", tmp_path / "trigger", *fault)
+    version = cluster.publish_files(FILES)
+    chunks = list_chunks(cluster, version)
+    (tmp_path / "trigger").touch()
+    cluster.publish_files(LATER_FILES)
+    wait_for_repair(cluster, 1, "disk failure")
+    assert count_replicas(cluster, version, chunks, ["storage-1"]) == {2}
+    (tmp_path / "trigger").unlink()
+    cluster.wait_until_healthy()
+    wait_for_exactly_two_replicas(cluster, version, chunks)
+
+
+def test_slow_disk_has_not_failed(create_cluster, tmp_path):
+    """One request takes longer than the disk timeout."""
+    cluster = create_cluster(2, disk_timeout_seconds=DISK_TIMEOUT_SECONDS)
+    restart_with_faulty_function(cluster, "storage-1", tmp_path / "trigger", "rename", "/incoming/", "delay")
+    epoch = cluster.get_status().epoch
+    (tmp_path / "trigger").touch()
+    cluster.publish_files(create_random_files(12, 5000, 0))
+    assert cluster.wait_until_healthy().epoch == epoch
 
 
 def test_replaced_directory_denies_no_chunk_and_an_old_copy_is_reconciled(create_cluster, tmp_path):

@@ -26,3 +26,13 @@ def test_cache_hits_and_writes_do_not_excuse_a_read():
 
 def test_busy_disk_has_a_longer_timeout():
     assert find_hang_time("read", 5) == 120
+
+
+def test_device_that_writes_for_others_has_a_longer_timeout_for_writes():
+    detector = StallDetector(15)
+    detector.start_operation("write", "chunk")
+    for _ in range(45):
+        assert detector.find_hung_operation() is None
+        detector.advance_time(1)
+        detector.record_device_writes()
+    assert detector.find_hung_operation()

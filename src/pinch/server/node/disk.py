@@ -64,6 +64,7 @@ class DiskMonitor:
         self.failure_count = failure_count  # Of this process, since the disk last worked for a long time.
         self.usage = shutil.disk_usage(data_directory)
         self.resources = contextlib.ExitStack()  # Closed on a failure, so that the disk can be unmounted.
+        self.probe_interval_seconds = timeout_seconds / PROBES_PER_TIMEOUT
         self._node_name = node_name
         self._timeout_seconds = timeout_seconds
         self._tick_seconds = timeout_seconds / TICKS_PER_TIMEOUT
@@ -138,7 +139,7 @@ class DiskMonitor:
         self.check_health()
 
     async def run_until_failure(self, coroutines: Iterable[Coroutine[Any, Any, object]]) -> None:
-        probes = repeat_forever(self._run_probe, self._timeout_seconds / PROBES_PER_TIMEOUT)
+        probes = repeat_forever(self._run_probe, self.probe_interval_seconds)
         try:
             await gather_all([*coroutines, probes, self._watch_operations()])
         except DiskFailedError:
@@ -178,10 +179,9 @@ class DiskMonitor:
         while not self.failure:
             await asyncio.sleep(self._tick_seconds)
             self._stalls.advance_time(self._tick_seconds)
-            # A sync also waits for the data of other files and processes.
             previous_bytes, written_bytes = written_bytes, _read_written_bytes(self._device)
             if written_bytes - previous_bytes >= MIN_BUSY_BYTES_PER_SECOND * self._tick_seconds:
-                self._stalls.record_progress("write")
+                self._stalls.record_device_writes()
             if hung := self._stalls.find_hung_operation():
                 self._failed_operations.add((hung.access, hung.path))
                 self._record_failure(

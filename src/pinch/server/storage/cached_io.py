@@ -11,7 +11,9 @@ from pinch.common.system.synchronizer import get_filesystem_type
 _SYS_OPENAT2 = 437  # The same on every architecture that Python supports, except MIPS.
 _AT_FDCWD = -100
 _RESOLVE_CACHED = 0x20
-_OPEN_HOW = (ctypes.c_uint64 * 3)(os.O_RDONLY | os.O_CLOEXEC, 0, _RESOLVE_CACHED)
+_OPEN_HOW = (ctypes.c_uint64 * 3)(os.O_RDONLY | os.O_CLOEXEC | os.O_NONBLOCK, 0, _RESOLVE_CACHED)
+# Their `open` waits for a server, even for a cached name.
+_SERVED_FILESYSTEM_TYPES = ("fuse", "nfs", "cifs", "smb", "ceph", "9p", "virtiofs", "lustre")
 
 _syscall = ctypes.CDLL(None).syscall
 _syscall.argtypes = (ctypes.c_long, ctypes.c_long, ctypes.c_char_p, ctypes.c_void_p, ctypes.c_size_t)
@@ -19,11 +21,15 @@ _syscall.argtypes = (ctypes.c_long, ctypes.c_long, ctypes.c_char_p, ctypes.c_voi
 
 class CachedIO:
     def __init__(self, directory: Path) -> None:
+        filesystem_type = get_filesystem_type(directory)
         # tmpfs has no disk to wait for, and rejects RWF_NOWAIT.
-        self._read_flags = 0 if get_filesystem_type(directory) == "tmpfs" else RWF_NOWAIT
+        self._read_flags = 0 if filesystem_type == "tmpfs" else RWF_NOWAIT
+        self._may_open_block = filesystem_type.startswith(_SERVED_FILESYSTEM_TYPES)
 
     def open_file(self, path: str) -> int:
         """Any failure, such as a kernel before Linux 5.12, is left for a blocking `open` to classify."""
+        if self._may_open_block:
+            raise BlockingIOError
         descriptor: int = _syscall(_SYS_OPENAT2, _AT_FDCWD, os.fsencode(path), _OPEN_HOW, 24)
         if descriptor < 0:
             raise BlockingIOError

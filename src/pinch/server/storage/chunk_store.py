@@ -11,6 +11,7 @@ import errno
 import itertools
 import logging
 import os
+import random
 import re
 import struct
 import threading
@@ -145,12 +146,12 @@ class ChunkStore:
         unsynced_paths = []
         for reference in references:
             path = self.get_path(dataset_id, reference.digest.hex())
-            with self.disk.guard_operation("read", path):
-                try:
-                    is_present = os.stat(path).st_size == get_file_size(reference.size)
-                except FileNotFoundError:
-                    is_present = False
-            if not is_present or (verifies and not self.read_chunk(dataset_id, reference.digest, True)):
+            if verifies:
+                chunk = self.read_chunk(dataset_id, reference.digest, is_direct=True)
+                is_present = chunk is not None and chunk.reference == reference
+            else:
+                is_present = self._get_file_size(path) == get_file_size(reference.size)
+            if not is_present:
                 missing.append(reference)
             # The writer may be between its rename and its directory sync, or may have crashed there.
             elif path in self._unsynced_paths or path.rpartition("/")[0] not in self._durable_directories:
@@ -212,29 +213,48 @@ class ChunkStore:
         return {
             int(name, 16)
             for dataset_id in self._list_dataset_ids()
+            for name in self._list_prefix_names(dataset_id)
+        }
+
+    def probe_random_chunk(self) -> None:
+        """Read one sector of stored data, which may be unreadable on a disk that accepts new writes."""
+        with contextlib.suppress(IndexError):  # A directory is empty.
+            dataset_id = random.choice(self._list_dataset_ids())
+            directory = f"{self.root}/{dataset_id}/{random.choice(self._list_prefix_names(dataset_id))}"
+            name = random.choice(self._list_names(directory))
+            if DIGEST_PATTERN.fullmatch(name):
+                try:
+                    with self.disk.track_operation("read", f"{directory}/{name}"):
+                        _read_chunk_file(f"{directory}/{name}", is_direct=True, max_bytes=0)
+                except OSError:
+                    self.read_chunk(dataset_id, bytes.fromhex(name), is_direct=True)
+
+    def _list_prefix_names(self, dataset_id: str) -> list[str]:
+        return [
+            name
             for name in self._list_names(f"{self.root}/{dataset_id}")
             if re.fullmatch("[0-9a-f]{2}", name)
-        }
+        ]
 
     def _list_dataset_ids(self) -> list[str]:
         return [name for name in self._list_names(self.root) if _DATASET_ID_PATTERN.fullmatch(name)]
 
     def _list_names(self, directory: str) -> list[str]:
-        with self.disk.guard_operation("read", directory):
+        with self.disk.guard_operation("read", directory), contextlib.suppress(FileNotFoundError):
             return os.listdir(directory)
+        return []
 
     def _list_directory(self, directory: str) -> list[ChunkReference]:
         references = []
-        with self.disk.guard_operation("read", directory):
-            try:
-                names = os.listdir(directory)
-            except FileNotFoundError:
-                return []
-        for name in filter(DIGEST_PATTERN.fullmatch, names):
-            path = f"{directory}/{name}"
-            with self.disk.guard_operation("read", path), contextlib.suppress(FileNotFoundError):
-                references.append(ChunkReference(bytes.fromhex(name), get_data_size(os.stat(path).st_size)))
+        for name in filter(DIGEST_PATTERN.fullmatch, self._list_names(directory)):
+            if (file_size := self._get_file_size(f"{directory}/{name}")) is not None:
+                references.append(ChunkReference(bytes.fromhex(name), get_data_size(file_size)))
         return references
+
+    def _get_file_size(self, path: str) -> int | None:
+        with self.disk.guard_operation("read", path), contextlib.suppress(FileNotFoundError):
+            return os.stat(path).st_size
+        return None
 
     def _load_chunk(self, path: str, digest: bytes, is_direct: bool = False) -> Chunk | None:
         """Return None if the content is damaged."""
@@ -297,21 +317,25 @@ def _write_chunk_file(path: str, chunk: Chunk) -> None:
         file.write(chunk.data)
 
 
-def _read_chunk_file(path: str, is_direct: bool) -> memoryview:
-    """Read at least one byte more than the largest valid file has."""
-    alignment, direct = DIRECT_IO_ALIGNMENT_BYTES, os.O_DIRECT if is_direct else 0
+def _read_chunk_file(path: str, is_direct: bool, max_bytes: int = get_file_size(CHUNK_BYTES)) -> memoryview:
+    """Read the whole file, or at least one byte more than max_bytes."""
+    alignment = DIRECT_IO_ALIGNMENT_BYTES
     try:
-        with open(path, "rb", buffering=0, opener=lambda name, flags: os.open(name, flags | direct)) as file:
-            file_size = min(os.fstat(file.fileno()).st_size, get_file_size(CHUNK_BYTES))
-            size = file_size + alignment - file_size % alignment
+        descriptor = os.open(path, os.O_RDONLY | (os.O_DIRECT if is_direct else 0))
+        try:
+            expected_bytes = min(os.fstat(descriptor).st_size, max_bytes)
+            size = expected_bytes + alignment - expected_bytes % alignment
             memory = bytearray(size + alignment)
             offset = -ctypes.addressof(ctypes.c_char.from_buffer(memory)) % alignment
             buffer = memoryview(memory)[offset : offset + size]
-            length = file.readinto(buffer)
-            if length < file_size:  # A read that fails midway is short, and the next returns the error.
-                length += file.readinto(buffer[length:])
+            length = os.readv(descriptor, [buffer])
+            # A read that fails midway is short, and the next returns the error.
+            while length < expected_bytes and (count := os.readv(descriptor, [buffer[length:]])):
+                length += count
             return buffer[:length]
+        finally:
+            os.close(descriptor)
     except OSError as error:
         if is_direct and error.errno == errno.EINVAL:  # The file system has no direct I/O.
-            return _read_chunk_file(path, False)
+            return _read_chunk_file(path, False, max_bytes)
         raise

@@ -123,6 +123,9 @@ async def serve_storage(settings: NodeSettings, disk: DiskMonitor) -> None:
                     checkpoints.run(),
                     follow_revocations(),
                     poll_replicas(fence.refresh_placement, PLACEMENT_INTERVAL_SECONDS),
+                    repeat_forever(
+                        partial(asyncio.to_thread, store.probe_random_chunk), disk.probe_interval_seconds
+                    ),
                     repeat_forever(partial(run_scrub_pass, store, settings.tuning), 1),
                     repeat_forever(
                         partial(asyncio.to_thread, store.refresh_quarantine), QUARANTINE_INTERVAL_SECONDS
