@@ -191,3 +191,16 @@ def test_fixed_directories_serve_one_run_at_a_time(cluster, version, tmp_path):
     assert (tmp_path / "data/notes.txt").read_text() == "one\n"
     analysis.finish(0, "\n")
     assert not (tmp_path / "data").exists()
+
+
+def test_access_fallocate_and_ctime_are_as_on_a_local_copy(cluster, source, version, tmp_path):
+    script = """
+        test -x notes.txt || echo no; test -x many; chmod +x notes.txt; test -x notes.txt
+        fallocate -l 1M new.bin; fallocate -l 9 notes.txt; fallocate -o 1M -l 1M session.h5
+        cksum new.bin notes.txt session.h5
+        touch -d 2001-01-01 notes.txt; find notes.txt -newerct 2002-01-01
+    """
+    result = run_shell(cluster, version, script, tmp_path)
+    local_copy = shutil.copytree(source, tmp_path / "local")
+    expected = subprocess.check_output(["sh", "-ec", script], cwd=local_copy, text=True)
+    assert (result.returncode, result.stdout) == (0, expected)

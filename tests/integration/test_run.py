@@ -361,3 +361,8 @@ def test_extreme_options_give_no_traceback(cluster, version, options, exit_statu
         True,
         False,
     )
+
+
+def test_ls_prints_one_line_for_each_name(cluster):
+    version = cluster.publish_files({"a\nb": b"", "c d": b""})
+    assert cluster.run_pinch("ls", version.label).stdout == "'a\\nb'\nc d\n"

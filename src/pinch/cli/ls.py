@@ -18,7 +18,8 @@ from pinch.cli._paths import open_location
 def command(location: str, path: str, is_long: bool, recursive: bool) -> None:
     """List a directory of a version. Names of directories end in a slash.
 
-    A symlink is listed, not followed, unless it is PATH and leads to a directory.
+    A symlink is listed, not followed, unless it is PATH and leads to a directory. A name with a line break is
+    quoted.
     """
     output = sys.stdout.buffer
     is_terminal = output.isatty()  # A name's control characters must not reach it.
@@ -36,7 +37,7 @@ def command(location: str, path: str, is_long: bool, recursive: bool) -> None:
             name = file.path.removeprefix(prefix).lstrip(b"/")
             if is_long and file.entry.is_symlink:
                 name += b" -> " + file.entry.content
-            output.write(
-                (quote_path(name).encode() if is_terminal else name) + b"/" * file.is_directory + b"\n"
-            )
+            if is_terminal or b"\n" in name or b"\r" in name:
+                name = quote_path(name).encode()
+            output.write(name + b"/" * file.is_directory + b"\n")
         output.flush()

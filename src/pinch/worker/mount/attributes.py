@@ -25,12 +25,17 @@ def pack_attributes(file: File | Node) -> bytes:
     status, link_count = (file, len(file.links) or file.exists) if isinstance(file, Node) else (file.entry, 1)
     size = file.size if isinstance(file, Node) else file.entry.stat_size
     seconds, nanoseconds = divmod(status.mtime_ns, 10**9)
+    ctime_ns = file.ctime_ns if isinstance(file, Node) else status.mtime_ns
     return kernel.ATTRIBUTES.pack(
         get_node_id(file),
         size,
         -(-size // 512),
-        *(seconds,) * 3,
-        *(nanoseconds,) * 3,
+        seconds,
+        seconds,
+        ctime_ns // 10**9,
+        nanoseconds,
+        nanoseconds,
+        ctime_ns % 10**9,
         status.mode,
         link_count,
         USER_ID,

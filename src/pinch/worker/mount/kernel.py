@@ -21,7 +21,8 @@ ENTRY_OUT = struct.Struct("<QQQQ8x")  # node ID, generation, entry and attribute
 ATTRIBUTES_OUT = struct.Struct("<Q8x")  # lifetime; ATTRIBUTES follow
 OPEN_OUT = struct.Struct("<QI4x")  # handle, flags
 READ_IN = struct.Struct("<QQII")  # handle, offset, size, flags
-OPEN_IN = struct.Struct("<I")  # flags
+OPEN_IN = ACCESS_IN = struct.Struct("<I")  # flags
+FALLOCATE_IN = struct.Struct("<8xQQI4x")  # offset, length, mode
 HANDLE = NODE_ID = struct.Struct("<Q")
 CREATE_IN = struct.Struct("<4xI8x")  # mode; the name follows
 MKNOD_IN = struct.Struct("<I12x")  # mode; the name follows
@@ -96,10 +97,12 @@ class Opcode(IntEnum):
     READDIR = 28
     RELEASEDIR = 29
     FSYNCDIR = 30
+    ACCESS = 34
     CREATE = 35
     INTERRUPT = 36
     DESTROY = 38
     BATCH_FORGET = 42
+    FALLOCATE = 43
     READDIRPLUS = 44
 
 

@@ -18,6 +18,7 @@ class Node:
     __slots__ = (
         "added_names",
         "children",
+        "ctime_ns",
         "descriptor",
         "has_patch",
         "hidden_names",
@@ -36,6 +37,7 @@ class Node:
 
     def __init__(self, node_id: int, mode: int, size: int, mtime_ns: int, source: File | None = None) -> None:
         self.node_id, self.mode, self.size, self.mtime_ns, self.source = node_id, mode, size, mtime_ns, source
+        self.ctime_ns = mtime_ns  # The output directory does not keep it.
         self.links: list[tuple[Node, bytes]] = []  # Parent and name; empty for the root and once deleted.
         self.is_at_source_path = False  # Its parent inherits it from the version.
         self.is_stored = False  # It exists at its path in the output directory.

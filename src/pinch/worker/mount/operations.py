@@ -1,8 +1,10 @@
 """The FUSE operations that read a version and the overlay above it."""
 
+import errno
 import functools
 import mmap
 import os
+import stat
 from collections.abc import Iterator
 
 from pinch.model.digest import BLOCK_BYTES
@@ -10,7 +12,7 @@ from pinch.model.manifest import File, join_path
 from pinch.worker.client.reader import VersionReader
 from pinch.worker.mount import kernel
 from pinch.worker.mount.attributes import get_mode, get_node_id, pack_attributes_reply, pack_entry
-from pinch.worker.mount.kernel import Opcode, Operation
+from pinch.worker.mount.kernel import Opcode, Operation, OperationError
 from pinch.worker.mount.nodes import FIRST_CREATED_NODE_ID, Node
 from pinch.worker.mount.readahead import Readahead
 from pinch.worker.mount.reads import ReadOperation
@@ -55,6 +57,7 @@ class Operations:
             Opcode.LOOKUP: self._look_up,
             Opcode.GETATTR: self._get_attributes,
             Opcode.READLINK: self._read_link,
+            Opcode.ACCESS: self._check_access,
             Opcode.OPEN: self._open_file,
             Opcode.READ: self._reads.read_file,
             Opcode.OPENDIR: self._open_directory,
@@ -130,6 +133,14 @@ class Operations:
     def _get_attributes(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         self._reader.client.check_run()
         return pack_attributes_reply(self._nodes.get(node_id) or self._get_file(node_id))
+
+    def _check_access(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        """Report what the kernel enforces: only a file with an execute bit can be run."""
+        if kernel.ACCESS_IN.unpack_from(arguments)[0] & os.X_OK:
+            mode = get_mode(self._nodes.get(node_id) or self._get_file(node_id))
+            if not (stat.S_ISDIR(mode) or mode & 0o111):
+                raise OperationError(errno.EACCES)
+        return b""
 
     def _read_link(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         self._reader.client.check_run()

@@ -116,7 +116,7 @@ class Overlay:
         elif replaced:
             self.remove_child(new_parent, new_name)
         parent.detach_child(name)
-        parent.mtime_ns = time.time_ns()
+        parent.mtime_ns = parent.ctime_ns = time.time_ns()
         self._link_node(new_parent, new_name, node)
         self.has_unsaved_changes |= node.is_directory  # It may contain entries of the version.
 
@@ -146,10 +146,15 @@ class Overlay:
             self._finish_write(node, size)
             self.release_descriptor(node)
 
+    def allocate_range(self, node: Node, offset: int, length: int) -> None:
+        self._prepare_write(node, node.size)
+        os.posix_fallocate(self.get_descriptor(node), offset, length)
+        self._finish_write(node, max(node.size, offset + length))
+
     def set_attributes(self, node: Node, mode: int, mtime_ns: int) -> None:
         if (mode, mtime_ns) != (node.mode, node.mtime_ns):
             self.begin_change(node)
-            node.mode, node.mtime_ns = mode, mtime_ns
+            node.mode, node.mtime_ns, node.ctime_ns = mode, mtime_ns, time.time_ns()
             if node.links and not node.source:
                 self._copy_from_snapshot(node, node.size)
                 self.release_descriptor(node)
@@ -229,13 +234,13 @@ class Overlay:
 
     def _link_node(self, parent: Node, name: bytes, node: Node) -> None:
         parent.attach_child(name, node)
-        parent.mtime_ns = time.time_ns()
+        parent.mtime_ns = parent.ctime_ns = node.ctime_ns = time.time_ns()
 
     def _unlink_node(self, parent: Node, name: bytes, node: Node) -> None:
         if node.has_patch:
             os.unlink(self.get_stored_path(node))
         parent.detach_child(name)
-        parent.mtime_ns = time.time_ns()
+        parent.mtime_ns = parent.ctime_ns = node.ctime_ns = time.time_ns()
 
     def _copy_from_snapshot(self, node: Node, kept_bytes: int) -> None:
         """Replace a file that the snapshot has a hard link to by a copy of its first `kept_bytes`."""
@@ -280,7 +285,8 @@ class Overlay:
             node.has_patch = True
 
     def _finish_write(self, node: Node, size: int) -> None:
-        node.size, node.mtime_ns = size, time.time_ns()
+        node.size = size
+        node.mtime_ns = node.ctime_ns = time.time_ns()
         if node.source and node.exists and not node.inherited:  # The patch has become the whole file.
             os.ftruncate(self.get_descriptor(node), size)
             self._store_directory(node.links[0][0])

@@ -123,7 +123,6 @@ def link_file(source: str, destination: str) -> None:
     except OSError:  # The file system has no hard links, or the file has another owner.
         with open(source, "rb") as file:
             copy_file(file.fileno(), destination, os.fstat(file.fileno()).st_size)
-        sync_path(destination)
 
 
 def copy_file(source_descriptor: int, destination: str, size: int) -> None:
@@ -135,6 +134,8 @@ def copy_file(source_descriptor: int, destination: str, size: int) -> None:
         except OSError:
             copy_data(source_descriptor, descriptor, size)
         os.ftruncate(descriptor, size)
+        if size:  # It replaces data that may have been synced.
+            os.fsync(descriptor)
     finally:
         os.close(descriptor)
     copy_attributes(os.fstat(source_descriptor), destination)

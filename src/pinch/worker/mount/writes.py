@@ -41,6 +41,7 @@ class WriteOperations:
             Opcode.RMDIR: self._remove,
             Opcode.RENAME: self._rename,
             Opcode.WRITE: self._write_file,
+            Opcode.FALLOCATE: self._allocate_range,
             Opcode.SETATTR: self._set_attributes,
         }
         self.table = {opcode: self._serialize(operation) for opcode, operation in operations.items()}
@@ -131,6 +132,14 @@ class WriteOperations:
         offset, size = kernel.WRITE_IN.unpack_from(arguments)
         self.overlay.write_file(self.overlay.nodes[node_id], offset, arguments[kernel.WRITE_IN.size :])
         return kernel.WRITE_OUT.pack(size)
+
+    def _allocate_range(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        offset, length, mode = kernel.FALLOCATE_IN.unpack_from(arguments)
+        if mode:  # Callers of the other modes expect that a file system may lack them.
+            raise OperationError(errno.EOPNOTSUPP)
+        self._pass_lead()
+        self.overlay.allocate_range(self.overlay.nodes[node_id], offset, length)
+        return b""
 
     def _set_attributes(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         valid, size, seconds, nanoseconds, mode, user_id, group_id = kernel.SETATTR_IN.unpack_from(arguments)
