@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import itertools
 import json
-import os
 import secrets
 import shutil
 import socket
@@ -20,15 +19,19 @@ import psutil
 
 from pinch.common.errors import UnavailableError
 from pinch.common.transport.certificates import create_certificate_authority, issue_node_certificate
-from pinch.server.metadata.store.directory import SOCKET_NAME
-from pinch.server.metadata.store.gateway import EtcdGateway
+from pinch.server.metadata.store.gateway import Member
 from pinch.server.metadata.store.interface import ABSENT, Record, StoreState
 from pinch.server.metadata.store.settings import MemberSettings
 from tests.store_replica import get_host
 from tests.support.certificates import write_credentials
 
 NAMES = ("a", "b", "c")
-RESULT_TYPES = {"get": Record | None, "get_range": list[Record], "get_state": StoreState}
+RESULT_TYPES = {
+    "get": Record | None,
+    "get_range": list[Record],
+    "get_state": StoreState,
+    "list_members": list[Member],
+}
 
 
 def create_settings(directory, use_proxies=False):
@@ -217,13 +220,7 @@ class StoreCluster:
         return await wait_until(get_leader)
 
     async def list_members(self, name):
-        directory = os.open(self.settings[name].data_directory, os.O_RDONLY)
-        gateway = EtcdGateway(f"/proc/self/fd/{directory}/{SOCKET_NAME}")
-        try:
-            return await wait_until(gateway.list_members)
-        finally:
-            await gateway.close()
-            os.close(directory)
+        return await wait_until(lambda: self.call(name, "list_members"))
 
     def occupy_peer_port(self, name):
         host, port = self.settings[name].peer_addresses[name].split(":")

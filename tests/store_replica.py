@@ -50,6 +50,7 @@ def create_application(settings, http_port, bootstrap=False, before_join=None):
         "get": store.get,
         "get_range": store.get_range,
         "get_state": lambda: asyncio.to_thread(store.get_state),
+        "list_members": lambda: store._get_supervisor().gateway.list_members(),
         "commit": commit,
         "set_connected": set_connected,
     }

@@ -53,9 +53,7 @@ def wait_for_node_state(cluster, name, *states):
 
 def save_disk(cluster, name, destination):
     """Copy the data directory of a stopped node."""
-    return shutil.copytree(
-        cluster.get_data_directory(name), destination, ignore=shutil.ignore_patterns("client:0")
-    )
+    return shutil.copytree(cluster.get_data_directory(name), destination)
 
 
 def replace_disk(cluster, name, saved_directory=None):

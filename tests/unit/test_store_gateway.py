@@ -3,20 +3,22 @@ import time
 
 import pytest
 
+from pinch.common.transport.tls import create_pinning_context
 from pinch.server.metadata.store.gateway import EtcdGateway
 
 
-async def test_cancellation_survives_a_pause_in_which_the_request_times_out(tmp_path, monkeypatch):
+async def test_cancellation_survives_a_pause_in_which_the_request_times_out(monkeypatch):
     """A caller that got UnavailableError instead would retry beyond its own timeout, forever."""
-    monkeypatch.chdir(tmp_path)
     writers = asyncio.Queue()
 
     async def read_request(reader, writer):
         await reader.readline()
         writers.put_nowait(writer)
 
-    async with await asyncio.start_unix_server(read_request, "socket"):
-        gateway = EtcdGateway("socket")
+    async with await asyncio.start_server(read_request, "127.0.0.1") as server:
+        gateway = EtcdGateway(
+            f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}", create_pinning_context()
+        )
         call = asyncio.create_task(gateway.call("kv/txn", {}, dict, timeout_seconds=100))
         writer = await writers.get()
         loop = asyncio.get_running_loop()

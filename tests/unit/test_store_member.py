@@ -13,9 +13,10 @@ from msgspec.structs import replace
 
 from pinch.common.errors import UnavailableError, UsageError
 from pinch.common.transport.certificates import Credentials, issue_node_certificate
-from pinch.common.transport.tls import create_client_context
+from pinch.common.transport.tls import create_pinning_context
 from pinch.server.metadata.store import directory as directory_module
 from pinch.server.metadata.store import wal
+from pinch.server.metadata.store.client_listener import ClientListener
 from pinch.server.metadata.store.directory import MemberDirectory
 from pinch.server.metadata.store.embedded import EmbeddedStore
 from pinch.server.metadata.store.gateway import EtcdGateway, MessageTooLargeError
@@ -50,13 +51,17 @@ async def call_unreachable_peer(name, path, body):
 async def run_member(settings, mode="create", member_names=()):
     directory = MemberDirectory(settings.data_directory, settings.cluster_id)
     await directory.open()
-    gateway = EtcdGateway(directory.socket_path)
+    listener = ClientListener()
+    gateway = EtcdGateway(listener.url, listener.tls_context)
     try:
-        async with EtcdProcess(settings, directory, settings.data_directory / "copy-1", mode, member_names):
+        async with EtcdProcess(
+            settings, directory, listener, settings.data_directory / "copy-1", mode, member_names
+        ):
             await wait_until(gateway.get_status)
             yield gateway
     finally:
         await gateway.close()
+        listener.close()
         await directory.close()
 
 
@@ -155,14 +160,14 @@ async def test_embedded_store_keeps_records_and_revisions_across_restarts(tmp_pa
 async def test_etcd_is_open_only_to_its_owner_and_to_metadata_certificates(settings, tmp_path):
     authority = Credentials((tmp_path / "ca.pem").read_text(), (tmp_path / "ca.key").read_text())
 
-    async def request_members(role):
-        context = create_client_context(authority.certificate_pem)
+    async def request_members(role, address=settings.peer_addresses["a"], path="members"):
+        context = create_pinning_context()
         context.minimum_version = ssl.TLSVersion.TLSv1_2
         if role:
             files = tmp_path / "client.pem", tmp_path / "client.key"
             write_credentials(issue_node_certificate(authority, get_host(settings, "a"), role), *files)
             context.load_cert_chain(*files)
-        url = f"{settings.get_peer_url('a')}/members"
+        url = f"https://{address}/{path}"
         async with aiohttp.ClientSession() as session, session.get(url, ssl=context) as response:
             return await response.json()
 
@@ -175,7 +180,12 @@ async def test_etcd_is_open_only_to_its_owner_and_to_metadata_certificates(setti
             for connection in child.net_connections("tcp")
             if connection.status == psutil.CONN_LISTEN
         ]
-        assert listeners == [settings.peer_addresses["a"]]
+        listeners.remove(settings.peer_addresses["a"])
+        (client_address,) = listeners
+        assert client_address.startswith("127.0.0.1:")
+        for role in None, "storage", "metadata":
+            with pytest.raises(aiohttp.ClientConnectionError):
+                await request_members(role, client_address, "version")
         assert [member["name"] for member in await request_members("metadata")] == ["a"]
         for role in None, "storage":
             with pytest.raises(aiohttp.ClientError):

@@ -73,6 +73,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     phase: str  # A StoreState phase, "unreachable", or "failed" after a disk failure.
     is_leader: bool = False
     detail: str = ""
+    is_failing: bool = False  # As in StoreState.
 
 
 class NodeStatus(msgspec.Struct, frozen=True):

@@ -113,7 +113,12 @@ class ClusterEndpoints:
         state = self._store.get_state()
         return create_response(
             ReplicaStatus(
-                self._settings.name, self._settings.address, state.phase, state.is_leader, state.detail
+                self._settings.name,
+                self._settings.address,
+                state.phase,
+                state.is_leader,
+                state.detail,
+                state.is_failing,
             )
         )
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import ipaddress
+import signal
 import subprocess
 import time
 from collections.abc import Callable
@@ -13,8 +14,10 @@ from pinch.common.system.files import lock_directory
 from pinch.common.system.machine import read_machine_id
 from pinch.common.transport.addresses import format_address
 from pinch.common.transport.client import MetadataClient
+from pinch.common.transport.tasks import gather_all
 from pinch.model.messages import ClusterStatus
 from pinch.model.ownership import Member
+from pinch.server.metadata.client import probe_replica
 from pinch.server.metadata.store.process import find_etcd
 from pinch.server.metadata.store.settings import MEMBER_COUNT
 from pinch.server.node.settings import NodeRole, Replica, Tuning
@@ -38,6 +41,7 @@ DEFAULT_STORAGE_NODE_COUNT = 4
 START_TIMEOUT_SECONDS = 180
 RECONCILE_WAIT_SECONDS = 5
 POLL_SECONDS = 0.05
+FAILURE_POLL_SECONDS = 0.2
 
 
 def start_cluster(
@@ -88,7 +92,7 @@ def start_cluster(
                     )
             save_local_cluster(directory, cluster)
             call_cluster(
-                lambda metadata: _wait_until_ready(metadata, directory, cluster, started),
+                lambda metadata: _supervise_start(metadata, directory, cluster, started),
                 credentials.create_admin_config(),
             )
             cluster.is_bootstrapped = True
@@ -162,23 +166,46 @@ def _check_options(
         )
 
 
-async def _wait_until_ready(
+async def _supervise_start(
     metadata: MetadataClient,
     directory: Path,
     cluster: LocalCluster,
     started: list[tuple[LocalNode, subprocess.Popen[bytes]]],
 ) -> None:
+    """Return once the cluster is ready, or raise as soon as a node has exited or cannot start its etcd."""
+    ready = asyncio.create_task(_wait_until_ready(metadata, directory, cluster, len(started)))
+    replicas = [node for node in cluster.nodes if node.role == "metadata"]
+    try:
+        while not (await asyncio.wait([ready], timeout=FAILURE_POLL_SECONDS))[0]:
+            _check_processes(directory, started)
+            probes = (probe_replica(metadata.http, node.name, node.address) for node in replicas)
+            for node, status in zip(replicas, await gather_all(probes), strict=True):
+                if status.is_failing:
+                    raise UnavailableError(
+                        f"{node.name} cannot start: {status.detail} (see {get_log_file(directory, node)})"
+                    )
+        _check_processes(directory, started)
+        ready.result()
+    finally:
+        ready.cancel()
+
+
+def _check_processes(directory: Path, started: list[tuple[LocalNode, subprocess.Popen[bytes]]]) -> None:
+    for node, process in started:
+        if (exit_status := process.poll()) is not None:
+            log_file = get_log_file(directory, node)
+            last_line = log_file.read_text(errors="replace").strip().rpartition("\n")[2]
+            reason = last_line.removeprefix("pinch: ") if exit_status >= 0 else signal.strsignal(-exit_status)
+            raise UnavailableError(f"{node.name} exited: {reason} (see {log_file})")
+
+
+async def _wait_until_ready(
+    metadata: MetadataClient, directory: Path, cluster: LocalCluster, started_count: int
+) -> None:
     """Wait until every node answers, and briefly for them to reconcile, which may otherwise take long."""
-    deadline = time.monotonic() + START_TIMEOUT_SECONDS + len(started)
+    deadline = time.monotonic() + START_TIMEOUT_SECONDS + started_count
     reconcile_deadline = None
     while True:
-        for node, process in started:
-            if process.poll() is not None:
-                log_file = get_log_file(directory, node)
-                last_line = log_file.read_text(errors="replace").strip().rpartition("\n")[2]
-                raise UnavailableError(
-                    f"{node.name} exited: {last_line.removeprefix('pinch: ')} (see {log_file})"
-                )
         try:
             if new_nodes := [
                 node for node in cluster.nodes if node.role == "storage" and not node.is_registered

@@ -3,7 +3,6 @@
 member.json     names the current copy
 copy-<id>/      an etcd data directory; a second one exists while the member catches up
 corrupt-<id>/   a quarantined copy, kept for the operator
-client:0        etcd's client socket, which the directory's mode 0700 protects
 """
 
 import asyncio
@@ -27,7 +26,6 @@ from pinch.common.system.files import sync_path, write_private_file
 from pinch.server.metadata.store import wal
 
 FORMAT_VERSION = 1
-SOCKET_NAME = "client:0"  # etcd requires host:port syntax, and resolves it against its working directory.
 LOCK_TIMEOUT_SECONDS = 5.0  # The etcd process of a killed supervisor holds the lock until it has exited.
 
 P = ParamSpec("P")
@@ -63,11 +61,6 @@ class MemberDirectory:
         """Holds the lock. etcd inherits it, so whoever has the lock knows that no earlier etcd runs."""
         self._content = _MemberFile(FORMAT_VERSION, cluster_id)
         self._executor = ThreadPoolExecutor(max_workers=1, thread_name_prefix="etcd-directory")
-
-    @property
-    def socket_path(self) -> str:
-        """A path to the client socket that fits the 107-byte limit whatever the directory's length."""
-        return f"/proc/self/fd/{self.descriptor}/{SOCKET_NAME}"
 
     @property
     def reserved_term(self) -> int:

@@ -1,6 +1,7 @@
-"""A client of one etcd member's JSON gateway, over its Unix socket. It never retries."""
+"""A client of one etcd member's JSON gateway. It never retries."""
 
 import asyncio
+import ssl
 from typing import Any, TypeVar
 
 import aiohttp
@@ -43,8 +44,9 @@ class _MemberList(msgspec.Struct):
 
 
 class EtcdGateway:
-    def __init__(self, socket_path: str) -> None:
-        self._session = aiohttp.ClientSession(connector=aiohttp.UnixConnector(socket_path, limit=0))
+    def __init__(self, url: str, tls_context: ssl.SSLContext) -> None:
+        self._url = url
+        self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=tls_context, limit=0))
 
     async def close(self) -> None:
         await self._session.close()
@@ -62,7 +64,7 @@ class EtcdGateway:
             async with (
                 asyncio.timeout(timeout_seconds),
                 self._session.post(
-                    f"http://localhost/v3/{method}",
+                    f"{self._url}/v3/{method}",
                     data=msgspec.json.encode(request),
                     timeout=aiohttp.ClientTimeout(),
                 ) as response,

@@ -31,6 +31,8 @@ class StoreState(msgspec.Struct, frozen=True):
     is_leader: bool = False
     detail: str = ""
     """What the replica is waiting for, if anything."""
+    is_failing: bool = False
+    """Its start has failed repeatedly on this machine, for the reason in `detail`. It still retries."""
 
     @property
     def has_quorum(self) -> bool:

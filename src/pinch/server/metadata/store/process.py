@@ -20,7 +20,8 @@ from pinch.common.errors import UnavailableError, UsageError
 from pinch.common.transport.addresses import format_address, parse_address
 from pinch.common.transport.certificates import get_common_name
 from pinch.server.metadata.store import quota
-from pinch.server.metadata.store.directory import SOCKET_NAME, MemberDirectory
+from pinch.server.metadata.store.client_listener import ClientListener
+from pinch.server.metadata.store.directory import MemberDirectory
 from pinch.server.metadata.store.interface import MAX_TRANSACTION_KEYS
 from pinch.server.metadata.store.settings import MemberSettings
 
@@ -36,7 +37,7 @@ _PR_SET_PDEATHSIG = 1
 # another recovery procedure (journal/release-review.md).
 _MIN_PATCH_VERSIONS = {"3.4": 16, "3.5": 6}
 _INSTALL_ADVICE = (
-    "Install it with `sudo apt-get install etcd-server` on Debian 12 or 13, "
+    "Install it with `sudo apt-get install etcd-server` on Debian or Ubuntu 24.04, "
     "or with `conda install -c conda-forge 'etcd>=3.4.16,<3.6'`."
 )
 # Inherited ETCD_* and proxy variables would reconfigure etcd.
@@ -55,9 +56,12 @@ def find_etcd() -> str:
     """Return the path of a supported etcd executable, or raise UsageError with the install command."""
     if not (executable := shutil.which("etcd")):
         raise UsageError(f"etcd is not on PATH. {_INSTALL_ADVICE}")
-    output = subprocess.run(
-        [executable, "--version"], capture_output=True, text=True, env=_ENVIRONMENT
-    ).stdout
+    try:
+        output = subprocess.run(
+            [executable, "--version"], capture_output=True, text=True, env=_ENVIRONMENT
+        ).stdout
+    except OSError as error:
+        raise UsageError(f"cannot run {executable}: {error.strerror}. {_INSTALL_ADVICE}") from None
     match = re.search(r"etcd Version: (\d+\.\d+)\.(\d+)", output)
     if not (match and int(match[2]) >= _MIN_PATCH_VERSIONS.get(match[1], math.inf)):
         supported = " or ".join(
@@ -81,17 +85,20 @@ class EtcdProcess:
         self,
         settings: MemberSettings,
         directory: MemberDirectory,
+        listener: ClientListener,
         copy: Path,
         mode: StartMode,
         member_names: Collection[str] = (),
     ) -> None:
         members = [f"{name}={settings.get_peer_url(name)}" for name in member_names or [settings.name]]
         self._directory = directory
+        self._descriptors = [directory.descriptor, *listener.descriptors]
         self._copy = copy
         self._arguments = [
             f"--data-dir={copy}",
             "--initial-cluster=" + ",".join(members),
             *_MODE_ARGUMENTS[mode],
+            *listener.etcd_arguments,
             *_get_common_arguments(settings),
         ]
 
@@ -123,7 +130,6 @@ class EtcdProcess:
             if os.getppid() != supervisor_pid:
                 os._exit(1)
 
-        (self._directory.path / SOCKET_NAME).unlink(missing_ok=True)
         self._process = await asyncio.create_subprocess_exec(
             await asyncio.to_thread(find_etcd),  # A package upgrade may have replaced it.
             *self._arguments,
@@ -133,7 +139,7 @@ class EtcdProcess:
             stdout=asyncio.subprocess.DEVNULL,
             stderr=asyncio.subprocess.PIPE,
             limit=2**24,
-            pass_fds=[self._directory.descriptor],
+            pass_fds=self._descriptors,
             preexec_fn=set_parent_death_signal,
         )
         assert self._process.stderr is not None
@@ -160,8 +166,6 @@ def _get_common_arguments(settings: MemberSettings) -> list[str]:
     return [
         f"--name={settings.name}",
         f"--initial-cluster-token={settings.cluster_id}",
-        f"--listen-client-urls=unix://{SOCKET_NAME}",
-        f"--advertise-client-urls=unix://{SOCKET_NAME}",
         f"--listen-peer-urls=https://{_get_listen_address(settings)}",
         f"--initial-advertise-peer-urls={settings.get_peer_url(settings.name)}",
         f"--peer-trusted-ca-file={settings.ca_certificate_file.absolute()}",

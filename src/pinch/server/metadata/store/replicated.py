@@ -62,7 +62,7 @@ class EtcdStore(KeyValueStore):
             return
         self._task.cancel()
         await asyncio.wait([self._task])
-        await supervisor.gateway.close()
+        await supervisor.close()
         await self._directory.close()
 
     def get_state(self) -> StoreState:

@@ -7,11 +7,13 @@ import logging
 import random
 import secrets
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
+from pathlib import Path
 
 from pinch.common.errors import PinchError, UnavailableError
 from pinch.common.transport.retries import draw_backoff_seconds
 from pinch.common.transport.tasks import repeat_forever
+from pinch.server.metadata.store.client_listener import ClientListener
 from pinch.server.metadata.store.directory import MemberDirectory
 from pinch.server.metadata.store.gate import Join, MemberReport, Recover, Wait, decide_action
 from pinch.server.metadata.store.gateway import EtcdGateway, Member
@@ -36,6 +38,7 @@ QUIET_RETRY_COUNT = 7
 STEP_TIMEOUT_SECONDS = 300.0
 SCRUB_INTERVAL_SECONDS = 600.0
 CRASHES_BEFORE_QUARANTINE = 2
+PERSISTENT_FAILURE_COUNT = 6  # More than the quarantine of a corrupt copy takes.
 
 logger = logging.getLogger(__name__)
 
@@ -49,7 +52,8 @@ class Supervisor:
         before_join: JoinHook | None,
         may_bootstrap: bool,
     ) -> None:
-        self.gateway = EtcdGateway(directory.socket_path)
+        self._listener = ClientListener()
+        self.gateway = EtcdGateway(self._listener.url, self._listener.tls_context)
         self.records = RecordClient(self.gateway, settings.name, self._get_serving_incarnation)
         self.state = StoreState("waiting")
         self.corruption: CorruptRecordError | None = None
@@ -68,7 +72,7 @@ class Supervisor:
 
     async def run(self) -> None:
         """Keep the member in the cluster until cancelled."""
-        retry_count = 0
+        retry_count = failure_count = 0
         while True:
             try:
                 await self._run_member()
@@ -83,10 +87,17 @@ class Supervisor:
                 level = logging.DEBUG if is_lost_race else logging.WARNING
                 logger.log(level, "%s: %s", self._settings.name, error, exc_info=not is_expected)
                 if self.state.phase == "serving":
-                    retry_count = 0
-                self.state = StoreState("waiting", detail=str(error))
+                    retry_count = failure_count = 0
+                is_local = type(error) is not UnavailableError  # etcd or the disk has failed, not a peer.
+                failure_count += is_local
+                is_failing = is_local and failure_count >= PERSISTENT_FAILURE_COUNT
+                self.state = StoreState("waiting", detail=str(error), is_failing=is_failing)
             await asyncio.sleep(draw_backoff_seconds(POLL_SECONDS, retry_count))
             retry_count += 1
+
+    async def close(self) -> None:
+        await self.gateway.close()
+        self._listener.close()
 
     async def handle_request(self, request: PeerRequest) -> object:
         if isinstance(request, GetReport):
@@ -160,6 +171,9 @@ class Supervisor:
         finally:
             self._set_stopped(True)
 
+    def _create_process(self, copy: Path, mode: StartMode, member_names: Collection[str] = ()) -> EtcdProcess:
+        return EtcdProcess(self._settings, self._directory, self._listener, copy, mode, member_names)
+
     def _set_stopped(self, is_stopped: bool) -> None:
         self._is_stopped, self._incarnation = is_stopped, secrets.token_hex(8)
         self._is_voter, self._tail_task, self.corruption = False, None, None
@@ -205,7 +219,7 @@ class Supervisor:
             await self._peers.send_request(sponsor.name, request, type(None))
             return not (await self.gateway.get_status()).is_learner
 
-        async with EtcdProcess(self._settings, self._directory, copy, "join", names) as process:
+        async with self._create_process(copy, "join", names) as process:
             await _wait_until(process, has_started_or_received_snapshot, check_sponsor)
             if not await self._is_answering():
                 # etcd opens its gateway when it applies a log entry that announces its start. If the
@@ -243,7 +257,7 @@ class Supervisor:
             await self._directory.seal_log(tail, term)
             copy, mode = tail.etcd_directory, "recover"
         try:
-            async with EtcdProcess(self._settings, self._directory, copy, mode) as process:
+            async with self._create_process(copy, mode) as process:
                 await _wait_until(process, self._is_only_voter)
                 await self.records.verify_records()
                 if all(report.position == EMPTY_POSITION for report in reports):
@@ -270,7 +284,7 @@ class Supervisor:
             return False
         self._crash_count = 0
         empty_copy = await self._directory.allocate_copy()
-        async with EtcdProcess(self._settings, self._directory, empty_copy, "create") as process:
+        async with self._create_process(empty_copy, "create") as process:
             await _wait_until(process, self._is_only_voter)
         return True
 
