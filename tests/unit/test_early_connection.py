@@ -49,7 +49,7 @@ async def send_request(authority, early_address, *other_addresses):
 
 
 async def test_request_uses_the_early_connection(tmp_path, monkeypatch):
-    monkeypatch.delattr(connection.Connection, "_open_socket")
+    monkeypatch.delattr(connection, "open_socket")
     authority = create_certificate_authority()
     async with serve_replica(tmp_path, authority) as (address, requests):
         assert await send_request(authority, address) == b"ok"

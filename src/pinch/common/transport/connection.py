@@ -7,8 +7,6 @@ over 256 KiB for every connection.
 
 import asyncio
 import contextlib
-import errno
-import os
 import socket
 import ssl
 import sys
@@ -23,7 +21,7 @@ import httptools
 
 from pinch.common.errors import UsageError
 from pinch.common.transport.addresses import parse_address
-from pinch.common.transport.sockets import wait_for_socket
+from pinch.common.transport.sockets import open_socket, wait_for_socket
 from pinch.common.transport.tls import requires_tls
 
 MAX_HEAD_BYTES = 16 << 10
@@ -155,9 +153,7 @@ class Connection:
     ) -> None:
         try:
             host, port = parse_address(self.address)
-            self._socket = await (
-                asyncio.to_thread(get_socket) if get_socket else self._open_socket(host, port)
-            )
+            self._socket = await (asyncio.to_thread(get_socket) if get_socket else open_socket(host, port))
             self.connect_seconds = get_round_trip_seconds(self._socket)
             self.local_host = self._socket.getsockname()[0]
             if not get_socket and (fingerprint or requires_tls(host)):
@@ -172,24 +168,6 @@ class Connection:
         self.last_activity = time.monotonic()
         self._loop.add_reader(self._socket.fileno(), self._read, self._socket)
         self._write(False)
-
-    async def _open_socket(self, host: str, port: int) -> socket.socket:
-        failure = OSError(f"{host} has no address")
-        for family, kind, protocol, _, address in await self._loop.getaddrinfo(
-            host, port, type=socket.SOCK_STREAM
-        ):
-            self._socket = connection = socket.socket(family, kind, protocol)
-            connection.setblocking(False)
-            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            if (error_number := connection.connect_ex(address)) == errno.EINPROGRESS:
-                await wait_for_socket(connection, is_writing=True)
-                error_number = connection.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)
-            if not error_number:
-                return connection
-            failure = OSError(error_number, os.strerror(error_number))
-            self._socket = None
-            connection.close()
-        raise failure
 
     async def _complete_handshake(self, connection: ssl.SSLSocket, fingerprint: bytes) -> None:
         self.last_activity = time.monotonic()

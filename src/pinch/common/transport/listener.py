@@ -6,15 +6,39 @@ the kernel's backlog until they time out, and then completes a TLS handshake for
 
 import asyncio
 import contextlib
+import ipaddress
 import select
 import socket
 import ssl
 from collections.abc import Callable
+from typing import Any
 from weakref import WeakKeyDictionary
+
+from pinch.common.transport.tls import requires_tls
 
 BACKLOG_COUNT = 4096
 MAX_BATCH_COUNT = 16
 RESOURCE_RETRY_SECONDS = 0.1
+
+
+def resolve_listen_addresses(host: str, port: int) -> list[tuple[int, tuple[Any, ...]]]:
+    """Return the family and address of each socket at which other machines can reach `host` on this one."""
+    results = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)
+    addresses: list[tuple[int, tuple[Any, ...]]] = list(dict.fromkeys((item[0], item[4]) for item in results))
+    # Installers map a machine's own name to 127.0.1.1, and other machines resolve it to another address.
+    if requires_tls(host) and any(ipaddress.ip_address(address[0]).is_loopback for _, address in addresses):
+        addresses = [(socket.AF_INET, ("0.0.0.0", port)), (socket.AF_INET6, ("::", port))]
+    usable_addresses, errors = [], []
+    for family, address in addresses:
+        try:
+            with socket.socket(family) as probe:
+                probe.bind((address[0], 0, *address[2:]))
+            usable_addresses.append((family, address))
+        except OSError as error:  # Such as an IPv6 address on a machine without IPv6.
+            errors.append(error)
+    if not usable_addresses:
+        raise errors[0]
+    return usable_addresses
 
 
 class Listener:
@@ -32,7 +56,7 @@ class Listener:
         self._transports: WeakKeyDictionary[asyncio.Protocol, asyncio.Transport] = WeakKeyDictionary()
         self._sockets = [
             socket.create_server(address, family=family, backlog=BACKLOG_COUNT)
-            for family, _, _, _, address in set(socket.getaddrinfo(host, port, type=socket.SOCK_STREAM))
+            for family, address in resolve_listen_addresses(host, port)
         ]
         for listening_socket in self._sockets:
             listening_socket.setblocking(False)

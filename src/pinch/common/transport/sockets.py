@@ -1,12 +1,31 @@
 """Waiting on non-blocking sockets, TLS ones included, which asyncio's socket methods refuse."""
 
 import asyncio
+import contextlib
 import socket
 import ssl
 from collections.abc import Callable
 from typing import TypeVar
 
+from pinch.common.transport.connection_race import ConnectionRace
+
 Result = TypeVar("Result")
+
+
+async def open_socket(host: str, port: int) -> socket.socket:
+    """Return a non-blocking TCP connection to any address of `host`."""
+    loop, is_ready = asyncio.get_running_loop(), asyncio.Event()
+    with ConnectionRace(await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)) as race:
+        loop.add_reader(race.poller.fileno(), is_ready.set)
+        try:
+            while (connection := race.advance()) is None:
+                is_ready.clear()
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(race.timeout_seconds):
+                        await is_ready.wait()
+        finally:
+            loop.remove_reader(race.poller.fileno())
+    return connection
 
 
 async def wait_for_socket(connection: socket.socket, is_writing: bool) -> None:

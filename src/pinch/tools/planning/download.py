@@ -3,12 +3,13 @@
 import asyncio
 import contextlib
 import random
-import time
 from typing import NamedTuple
 
 from pinch.common.errors import FormatError, NotFoundError
 from pinch.common.transport.addresses import parse_address
 from pinch.common.transport.client import MetadataClient
+from pinch.common.transport.connection import get_round_trip_seconds
+from pinch.common.transport.sockets import open_socket
 from pinch.common.transport.tasks import gather_all
 from pinch.model.protocol import Admission, TraceQuery
 from pinch.model.trace import Segment
@@ -58,11 +59,10 @@ async def sample_best_trace(metadata: MetadataClient, admission: Admission) -> T
 
 async def time_connection(address: str) -> float:
     """Return the time of a TCP handshake, or the timeout."""
-    start_time = time.monotonic()
     try:
         async with asyncio.timeout(PROBE_TIMEOUT_SECONDS):
-            _, writer = await asyncio.open_connection(*parse_address(address))
+            connection = await open_socket(*parse_address(address))
     except OSError:
         return PROBE_TIMEOUT_SECONDS
-    writer.close()
-    return time.monotonic() - start_time
+    with connection:
+        return get_round_trip_seconds(connection)

@@ -9,6 +9,7 @@ import threading
 from pinch.common.config import ClientConfig
 from pinch.common.errors import UsageError
 from pinch.common.transport.addresses import parse_address
+from pinch.common.transport.connection_race import ConnectionRace
 
 # The thread needs the interpreter lock about ten times, and would wait 5 ms each time by default.
 SWITCH_INTERVAL_SECONDS = 0.0002
@@ -37,8 +38,10 @@ class EarlyConnection:
         try:
             host, port = parse_address(self.address)
             # As bytes, the ASCII host needs no import of the IDNA codec.
-            connection = socket.create_connection((host.encode(), port))  # type: ignore[arg-type]
-            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            with ConnectionRace(socket.getaddrinfo(host.encode(), port, type=socket.SOCK_STREAM)) as race:
+                while (connection := race.advance()) is None:
+                    race.poller.poll(race.timeout_seconds)
+            connection.setblocking(True)
             from pinch.common.transport.tls import create_client_context, requires_tls
 
             if requires_tls(host):
