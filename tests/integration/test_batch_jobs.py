@@ -41,10 +41,26 @@ def job_directory():
     shutil.rmtree(directory)
 
 
-def test_preempted_job_without_root_leaves_nothing_after_its_requeue(cluster, version, job_directory):
+@pytest.fixture
+def on_node(tmp_path):
+    """A command prefix for a mount namespace whose /dev/fuse has the mode that udev gives it, 0666."""
+    script = """set -e
+        mount -t tmpfs none "$0"
+        mknod -m 666 "$0/fuse" c 10 229
+        mount --bind "$0/fuse" /dev/fuse
+        echo ready; exec cat"""
+    command = ["unshare", "--mount", "sh", "-c", script, tmp_path]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        assert holder.stdout.readline()
+        yield ["nsenter", f"--target={holder.pid}", "--mount", "--wd"]
+
+
+def test_preempted_job_without_root_leaves_nothing_after_its_requeue(
+    cluster, version, job_directory, on_node
+):
     environment = cluster.environment | {"TMPDIR": str(job_directory)}
     environment.pop("PINCH_CACHE_DIR", None)
-    command = [*AS_NOBODY, *PINCH_COMMAND, "run", version.label, "--"]
+    command = [*on_node, *AS_NOBODY, *PINCH_COMMAND, "run", version.label, "--"]
     with create_memory_cgroup(256 * MIB) as cgroup:
         # `wc` has exited before its result is printed, so every listed process still exists below.
         script = 'echo $(wc -c < "$PINCH_DATA/data.bin"); exec sleep 999'
@@ -65,11 +81,11 @@ def test_preempted_job_without_root_leaves_nothing_after_its_requeue(cluster, ve
     wait_until(lambda: not os.listdir(job_directory))
 
 
-def test_shared_agent_works_without_root_and_serves_only_its_user(cluster, version, job_directory):
+def test_shared_agent_works_without_root_and_serves_only_its_user(cluster, version, job_directory, on_node):
     environment = cluster.environment | dict.fromkeys(("TMPDIR", "PINCH_CACHE_DIR"), str(job_directory))
 
     def run_as_nobody(*arguments):
-        command = [*AS_NOBODY, *PINCH_COMMAND, *arguments]
+        command = [*on_node, *AS_NOBODY, *PINCH_COMMAND, *arguments]
         return subprocess.run(command, env=environment, capture_output=True, check=True)
 
     run_as_nobody("agent", "serve", "--detach")

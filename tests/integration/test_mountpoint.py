@@ -1,7 +1,10 @@
 import os
+import shutil
 
 import pytest
 
+from pinch.common.errors import AdmissionError
+from pinch.tools.doctor.machine import check_mount
 from pinch.worker.mount import mountpoint
 
 
@@ -22,3 +25,35 @@ def test_mount_succeeds_if_the_previous_server_removes_the_directory(tmp_path, m
     finally:
         os.close(descriptor)
         mountpoint.remove_mount(directory)
+
+
+@pytest.fixture
+def confined_fusermount(tmp_path, monkeypatch):
+    """Mount through a fusermount3 with AppArmor's rules, whose only permitted parent is $HOME."""
+    (tmp_path / "home").mkdir()
+    (tmp_path / "fusermount3").write_text(
+        f"""#!/bin/bash
+        [[ "${{@: -1}}" == "$HOME"/* && "$*" != *noatime* ]] && exec {shutil.which("fusermount3")} "$@"
+        echo "fusermount3: mount failed: Permission denied" >&2; exit 1"""
+    )
+    (tmp_path / "fusermount3").chmod(0o755)
+    monkeypatch.setenv("PATH", f"{tmp_path}:{os.environ['PATH']}")
+    monkeypatch.setenv("HOME", str(tmp_path / "home"))
+    monkeypatch.setattr(os, "geteuid", lambda: 1000)
+
+
+@pytest.mark.parametrize("name", [".", "absent"])
+def test_private_mount_finds_a_permitted_directory(tmp_path, monkeypatch, confined_fusermount, name):
+    monkeypatch.setenv("TMPDIR", str(tmp_path / name))
+    finding = check_mount()
+    assert (finding.status, finding.detail) == ("ok", f"mounted and unmounted in {tmp_path / 'home'}")
+    assert not list(tmp_path.rglob("pinch-mount-*"))
+
+
+def test_denied_mount_names_the_remedy(tmp_path, monkeypatch, confined_fusermount):
+    with pytest.raises(AdmissionError, match="as AppArmor requires"):
+        mountpoint.create_mount(str(tmp_path / "data"))
+    monkeypatch.delenv("HOME")
+    monkeypatch.setenv("PATH", str(tmp_path / "home"))
+    finding = check_mount()
+    assert finding.status == "failed" and "Install fuse3" in finding.detail

@@ -110,9 +110,8 @@ def test_doctor_names_the_remedies_on_a_broken_machine(cluster, call_pinch, envi
     name = cluster.publish_files({"file": b"content"}).dataset_name
     assert get_problems(call_pinch, name) == {}
     (tmp_path / "cache").touch()
-    broken = environment | {"TMPDIR": str(tmp_path / "absent"), "PINCH_CONFIG": ""}
+    broken = environment | {"PINCH_CONFIG": ""}
     problems = get_problems(call_pinch, "--cache-budget", "1000TiB", environment=broken)
-    assert "TMPDIR" in problems["FUSE"]
     assert "PINCH_CACHE_DIR" in problems["Scratch space"]
     assert "PINCH_CONFIG" in problems["Configuration"]
 

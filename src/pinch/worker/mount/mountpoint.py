@@ -12,9 +12,14 @@ from typing import NamedTuple
 from pinch.common.errors import AdmissionError, UsageError
 
 DIRECTORY_PREFIX = "pinch-mount-"
-MS_NOSUID, MS_NODEV, MS_NOATIME = 2, 4, 1024
+MS_NOSUID, MS_NODEV = 2, 4
 MNT_DETACH = 2
 IDLE_BLOCK_BYTES = 512  # The block size in statfs that marks a mount as replaceable.
+FUSE_REMEDY = (
+    "Install fuse3 and make /dev/fuse readable and writable "
+    "(in a container: --device /dev/fuse --cap-add SYS_ADMIN)"
+)
+APPARMOR_REMEDY = "Choose a mount point below your home directory, /tmp, /mnt or /media, as AppArmor requires"
 REMEDY = "or pass --no-mount and read through pinch.open"
 
 libc = ctypes.CDLL(None, use_errno=True)
@@ -44,29 +49,43 @@ class MountPoint(NamedTuple):
 def create_mount(path: str | None = None) -> tuple[str, int]:
     """Mount on `path`, or on a new private directory. Return the directory and the descriptor to serve."""
     remove_stale_mounts()
-    if path is not None:
-        # The server of the previous mount may remove the directory, once, while this call takes it over.
-        with contextlib.suppress(AdmissionError):
-            return mount_directory(path)
+    if path is None:
+        return mount_private_directory()
+    # The server of the previous mount may remove the directory, once, while this call takes it over.
+    with contextlib.suppress(AdmissionError):
+        return mount_directory(path)
     return mount_directory(path)
 
 
-def mount_directory(path: str | None) -> tuple[str, int]:
-    try:
-        if path is None:
-            parent = os.path.realpath(os.environ.get("TMPDIR") or "/tmp")
-            directory = f"{parent}/{DIRECTORY_PREFIX}{os.getpid()}-{os.urandom(4).hex()}"
+def mount_private_directory() -> tuple[str, int]:
+    """fusermount3 refuses some file systems, and its AppArmor profile allows only a few directories."""
+    candidates = (os.environ.get("TMPDIR"), "/tmp", os.environ.get("XDG_RUNTIME_DIR"), os.environ.get("HOME"))
+    errors = []
+    for parent in dict.fromkeys(os.path.realpath(item) for item in candidates if item):
+        directory = f"{parent}/{DIRECTORY_PREFIX}{os.getpid()}-{os.urandom(4).hex()}"
+        try:
             os.mkdir(directory, 0o700)
-        else:
-            directory = path
-            if is_mounted(directory) and is_replaceable(directory):
-                detach_mount(directory)
-            check_unmounted(directory)  # Opening a mount whose server has died would block.
-            os.makedirs(directory, 0o700, exist_ok=True)
+        except OSError as error:
+            remedy = "Set TMPDIR to a writable directory"
+            errors.append(AdmissionError(f"cannot create the mount point: {error}. {remedy}"))
+            continue
+        try:
+            return mount_directory(directory)
+        except AdmissionError as error:
+            os.rmdir(directory)
+            errors.insert(0, error)
+    raise errors[0]
+
+
+def mount_directory(directory: str) -> tuple[str, int]:
+    try:
+        if is_mounted(directory) and is_replaceable(directory):
+            detach_mount(directory)
+        check_unmounted(directory)  # Opening a mount whose server has died would block.
+        os.makedirs(directory, 0o700, exist_ok=True)
         lock = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
     except OSError as error:
-        remedy = "Set TMPDIR to a writable directory" if path is None else "Choose another path"
-        raise AdmissionError(f"cannot create the mount point: {error}. {remedy}") from None
+        raise AdmissionError(f"cannot create the mount point: {error}. Choose another path") from None
     try:
         fcntl.flock(lock, fcntl.LOCK_EX)
         check_unmounted(directory)
@@ -74,12 +93,8 @@ def mount_directory(path: str | None) -> tuple[str, int]:
             raise UsageError(f"the mount point {directory} is not empty")
         return directory, mount_as_root(directory) if os.geteuid() == 0 else mount_as_user(directory)
     except OSError as error:
-        if path is None:
-            os.rmdir(directory)
-        raise AdmissionError(
-            f"cannot mount the dataset: {error}. Install fuse3 and make /dev/fuse readable and writable "
-            f"(in a container: --device /dev/fuse --cap-add SYS_ADMIN), {REMEDY}"
-        ) from None
+        remedy = APPARMOR_REMEDY if "mount failed: Permission denied" in str(error) else FUSE_REMEDY
+        raise AdmissionError(f"cannot mount the dataset: {error}. {remedy}, {REMEDY}") from None
     finally:
         os.close(lock)
 
@@ -95,7 +110,7 @@ def check_unmounted(directory: str) -> None:
 def mount_as_root(directory: str) -> int:
     descriptor = os.open("/dev/fuse", os.O_RDWR)
     options = f"fd={descriptor},rootmode=40000,user_id={os.getuid()},group_id={os.getgid()}"
-    flags = ctypes.c_ulong(MS_NOSUID | MS_NODEV | MS_NOATIME)
+    flags = ctypes.c_ulong(MS_NOSUID | MS_NODEV)
     if libc.mount(b"pinch", os.fsencode(directory), b"fuse.pinch", flags, options.encode()):
         os.close(descriptor)
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
@@ -108,7 +123,7 @@ def mount_as_user(directory: str) -> int:
     receiver, sender = socket.socketpair()
     with receiver, sender:
         result = subprocess.run(
-            ["fusermount3", "-o", "nosuid,nodev,noatime,fsname=pinch,subtype=pinch", "--", directory],
+            ["fusermount3", "-o", "nosuid,nodev,fsname=pinch,subtype=pinch", "--", directory],
             env={**os.environ, "_FUSE_COMMFD": str(sender.fileno())},
             pass_fds=[sender.fileno()],
             stdin=subprocess.DEVNULL,
