@@ -1,4 +1,4 @@
-"""A scratch disk that fills or fails during a run, and `ulimit -f`."""
+"""A scratch disk that fills or fails during a run, and `ulimit`."""
 
 import hashlib
 import os
@@ -95,6 +95,12 @@ def test_default_budget_fits_the_file_size_limit(cluster, version, tmp_path, lim
     ).finish()
     assert outcome.stdout == hashlib.md5(CONTENT).hexdigest() + "\n"
     assert outcome.report["cache_budget_bytes"] <= 2 * limit_mib * MIB
+
+
+def test_default_budget_fits_the_address_space_limit(cluster, version, tmp_path):
+    prefix = ["prlimit", f"--as={1000 * MIB}"]
+    outcome = Analysis(cluster, version.label, CHECKSUM, tmp_path, prefix=prefix).finish()
+    assert outcome.stdout == hashlib.md5(CONTENT).hexdigest() + "\n"
 
 
 @pytest.mark.parametrize("limit_mib, options", [(1, []), (30, ["--cache-budget", "256MiB"])])

@@ -9,6 +9,11 @@ import pytest
 from tests.libraries.launching import create_variables
 
 
+def pytest_itemcollected(item):
+    if "study_directory" in item.fixturenames:
+        item.add_marker("study")
+
+
 @pytest.fixture(scope="session")
 def study_directory(tmp_path_factory, worker_id):
     """The local copy. It is written once for all xdist workers, so tests must not change it."""

@@ -31,7 +31,8 @@ def test_workers_that_open_first_share_one_agent_and_version(cluster, name, tmp_
         import subprocess
         with context.Pool(3) as pool:
             results = pool.map(read_file, range(3))
-        subprocess.run([sys.executable, "-m", "pinch", "publish", os.path.dirname(__file__), sys.argv[1]])
+        command = [sys.executable, "-m", "pinch", "publish", "--allow-removal"]
+        subprocess.run([*command, os.path.dirname(__file__), sys.argv[1]])
         with context.Pool(3) as pool:
             results += pool.map(read_file, range(3))
         print(len({*results, read_file()}), results[0][0])

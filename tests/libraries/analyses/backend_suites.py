@@ -58,6 +58,7 @@ class TestZarrStore(zarr_suite.StoreTests):
     test_set = test_set_not_open = test_set_many = test_set_if_not_exists = test_set_sync = None
     test_delete = test_delete_dir = test_delete_nonexistent_key_does_not_raise = test_clear = None
     test_delete_sync = test_delete_sync_missing = test_with_read_only_store = None
+    test_sync_async_set_get_parity = test_delete_sync_visible_to_async_get = None
 
     async def set(self, store, key, value):
         await store.set(key, value)

@@ -2,10 +2,15 @@
 
 import contextlib
 import os
+import re
 import resource
 import sys
 from collections.abc import Iterator
 from pathlib import Path
+
+
+def get_kernel_version() -> list[int]:
+    return [int(number) for number in re.findall(r"\d+", os.uname().release)[:2]]
 
 
 def iterate_limits(controller: str, v1_name: str, v2_name: str) -> Iterator[tuple[Path, int]]:
@@ -34,7 +39,8 @@ def get_physical_memory() -> int:
 
 
 def get_memory_limit() -> int:
-    limits = (limit for _, limit in iterate_memory_limits())
+    limits = [limit for _, limit in iterate_memory_limits()]
+    limits.append(get_process_limit(resource.RLIMIT_AS))  # Every reader maps the whole memory tier.
     return min([get_slurm_memory_limit() or get_physical_memory(), get_physical_memory(), *limits])
 
 
@@ -53,7 +59,11 @@ def get_slurm_memory_limit() -> int:
 
 def get_file_size_limit() -> int:
     """Return `ulimit -f` in bytes. It applies to memory files too."""
-    limit, _ = resource.getrlimit(resource.RLIMIT_FSIZE)
+    return get_process_limit(resource.RLIMIT_FSIZE)
+
+
+def get_process_limit(kind: int) -> int:
+    limit, _ = resource.getrlimit(kind)
     return sys.maxsize if limit == resource.RLIM_INFINITY else limit
 
 

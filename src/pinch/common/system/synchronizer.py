@@ -2,7 +2,6 @@
 
 import ctypes
 import os
-import re
 from collections.abc import Callable, Collection, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -10,6 +9,7 @@ from pathlib import Path
 import psutil
 
 from pinch.common.system.files import sync_path
+from pinch.common.system.resources import get_kernel_version
 
 MIN_PATHS_FOR_SYNCFS = 16
 # Elsewhere, for example on FUSE, syncfs may do less than fsync.
@@ -30,9 +30,8 @@ class Synchronizer:
 
     def __init__(self, directory: Path) -> None:
         self._directory = directory
-        kernel_version = [int(number) for number in re.findall(r"\d+", os.uname().release)[:2]]
         self._has_syncfs = (
-            kernel_version >= MIN_SYNCFS_KERNEL_VERSION
+            get_kernel_version() >= MIN_SYNCFS_KERNEL_VERSION
             and get_filesystem_type(directory) in SYNCFS_FILESYSTEM_TYPES
         )
 

@@ -1,10 +1,10 @@
-"""Checks of this machine: FUSE, the cache and the history."""
+"""Checks of this machine: the kernel, FUSE, the cache and the history."""
 
 import os
 import tempfile
 
 from pinch.common.errors import AdmissionError, PinchError
-from pinch.common.system.resources import get_memory_limit
+from pinch.common.system.resources import get_kernel_version, get_memory_limit
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.names import format_size
 from pinch.tools.doctor.finding import Finding
@@ -13,6 +13,17 @@ from pinch.worker.mount.mountpoint import create_mount, remove_mount
 from pinch.worker.reports.history import create_history_directory, get_history_directory
 from pinch.worker.shared_agent.address import connect_to_shared_agent
 from pinch.worker.shared_agent.protocol import GetStatus, StatusReply, call_shared_agent
+
+MIN_KERNEL_VERSION = [4, 18]  # RHEL 8's. Every later feature that Pinch uses has a fallback.
+
+
+def check_kernel() -> Finding:
+    detail = f"Linux {os.uname().release}"
+    if get_kernel_version() >= MIN_KERNEL_VERSION:
+        return Finding("Kernel", "ok", detail)
+    # Not a failure: vendors backport features, and sandboxes report a fixed version.
+    minimum = ".".join(map(str, MIN_KERNEL_VERSION))
+    return Finding("Kernel", "warning", f"{detail} is not supported", f"Use Linux {minimum} or later")
 
 
 def check_mount() -> Finding:

@@ -21,6 +21,7 @@ class PinchStore(Store):
     supports_writes = False
     supports_deletes = False
     supports_listing = True
+    supports_partial_writes = False
 
     def __init__(self, dataset: Dataset, root: str) -> None:
         super().__init__(read_only=True)
@@ -83,6 +84,10 @@ class PinchStore(Store):
         return self.dataset.get_regular_file(f"{self.root}/{key}").entry.size
 
     async def set(self, key: str, value: Buffer) -> None:
+        self._check_writable()
+
+    async def set_partial_values(self, key_start_values: object) -> None:
+        """Abstract before zarr 3.1.3."""
         self._check_writable()
 
     async def delete(self, key: str) -> None:
