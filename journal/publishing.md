@@ -129,3 +129,21 @@ every configuration file is that small, and their data leaves the machine only w
   migration could starve the commit. They are now kept for at most 16,384 buckets.
 - Admission first overwrote the run's record. A hedged request that arrived after a new publish would have registered
   the run on the wrong version. It now returns the version that is already registered.
+
+## Exclusions and removals
+
+`pinch publish source study --exclude source/private`, as the shell completes it, matched nothing and published the
+directory. Choosing one meaning for a value is wrong for someone: `data/raw` may be relative to the version or to the
+shell, and `scan[1]` may be a glob or a name. A value therefore excludes all of its meanings, and the publish lists what
+it excluded. The first version escaped whole values, and missed `lab [2024]/key*`: brackets are now literal or not
+independently of `*`. A symlink to an excluded file is refused rather than skipped, since skipping would silently drop a
+whole tree of links into an excluded cache. Links into git-annex's objects are the exception.
+
+Directories' modification times stay in the manifest, but `diff` ignores them, and so does the decision whether a tree is
+new: creating and deleting an excluded file changes them.
+
+The changes come from a diff of the two manifests just before the commit, which skips shared pages. A comparison before
+the upload would read the whole previous manifest, so only the file counts are compared then. The commit carries the number
+of the version that was compared, so a concurrent publish forces a new comparison; an older replica ignores that field.
+"Most" is more than half of the files, or of the bytes with 4 KiB added to each file, so that the sizes of a few tiny files
+decide nothing. Rewritten files do not count, because replacing content is what a new version is for.

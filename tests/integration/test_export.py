@@ -10,13 +10,10 @@ import pytest
 from pinch.model.digest import CHUNK_BYTES, create_chunk_reference
 from pinch.model.manifest import CHUNKS_PER_SEGMENT
 from pinch.tools.cluster.administration import call_cluster
-from pinch.tools.datasets.directory import create_selection
-from pinch.tools.datasets.export import export_selection
 from pinch.tools.datasets.fetcher import open_fetcher
-from pinch.tools.datasets.tree import VersionTree
-from pinch.tools.process_pool import ProcessPool
 from pinch.tools.publisher import batches
 from tests.support.cluster import PINCH_COMMAND
+from tests.support.exports import describe_tree, export_version
 from tests.support.faults import count_replicas
 from tests.support.trees import create_random_bytes, create_random_files, write_tree
 from tests.support.waiting import wait_until
@@ -30,27 +27,6 @@ FILES = {
     "a b/file": b"1",
     "a0": b"2",
 }
-
-
-def describe_tree(directory):
-    return {
-        path.relative_to(directory): (
-            path.lstat().st_mode,
-            path.lstat().st_mtime_ns,
-            path.is_file() and path.read_bytes(),
-        )
-        for path in directory.rglob("*")
-    }
-
-
-def export_version(cluster, label, destination, process_count=1, report_progress=lambda *_: None):
-    async def export(metadata):
-        async with open_fetcher(metadata, label, 60) as fetcher:
-            selection = await create_selection(VersionTree(fetcher), b"", (), bytes(destination))
-            pool = ProcessPool(cluster.config, metadata, process_count)
-            return await export_selection(pool, selection, False, report_progress)
-
-    return call_cluster(export, cluster.config)
 
 
 @pytest.fixture(scope="module")

@@ -16,10 +16,11 @@ from pinch.cli._datasets import (
     show_progress,
     timeout_option,
 )
-from pinch.cli._output import print_json
+from pinch.cli._output import print_json, quote_path, summarize_paths
 from pinch.model.names import format_size, parse_location
 from pinch.tools.datasets.directory import create_selection
 from pinch.tools.datasets.export import export_selection
+from pinch.tools.datasets.leftovers import ExportOptions
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.process_pool import ProcessPool
 
@@ -27,7 +28,19 @@ from pinch.tools.process_pool import ProcessPool
 @click.command()
 @click.argument("location", metavar="NAME[@VERSION][/PATH]")
 @click.argument("directory", type=click.Path(file_okay=False), callback=refuse_empty_path)
-@click.option("--overwrite", is_flag=True, help="Replace existing files whose content differs.")
+@click.option(
+    "--overwrite",
+    is_flag=True,
+    help="Replace files whose content differs, and remove unchanged files of other versions.",
+)
+@click.option(
+    "--delete", is_flag=True, help="Remove every path that the version lacks, except excluded ones and .git."
+)
+@click.option(
+    "--keep-extra",
+    is_flag=True,
+    help="Keep the paths that would remain of other versions, instead of refusing.",
+)
 @exclude_option
 @processes_option
 @timeout_option
@@ -36,6 +49,8 @@ def command(
     location: str,
     directory: str,
     overwrite: bool,
+    delete: bool,
+    keep_extra: bool,
     exclude: tuple[str, ...],
     processes: int | None,
     timeout: float,
@@ -51,11 +66,17 @@ def command(
     async def export_version(pool: ProcessPool, tree: VersionTree) -> None:
         selection = await create_selection(tree, path, exclude, os.fsencode(directory))
         with show_progress() as report_progress:
-            result = await export_selection(pool, selection, overwrite, report_progress)
+            result = await export_selection(
+                pool, selection, ExportOptions(overwrite, delete, keep_extra), report_progress
+            )
         version = tree.version
         print_unused_patterns(selection.exclusions.check_unused_patterns(version.label))
+        if paths := result.kept_paths:
+            click.echo(f"pinch: kept {summarize_paths(paths)}, which {version.label} lacks", err=True)
+        changes = f"replaced {result.replaced_count} and removed {result.removed_count} path(s); "
         click.echo(
             f"pinch: exported {version.label}: {result.file_count} files, {format_size(result.size)}; "
+            f"{changes if result.replaced_count or result.removed_count else ''}"
             f"downloaded {format_size(result.downloaded_bytes)} in {time.monotonic() - started_at:.1f} s",
             err=True,
         )
@@ -65,6 +86,7 @@ def command(
                     "version": version.label,
                     "manifest_digest": version.manifest_digest,
                     **dataclasses.asdict(result),
+                    "kept_paths": list(map(quote_path, result.kept_paths)),
                 }
             )
 

@@ -85,6 +85,8 @@ async def print_differences(
     skipped_repositories: list[bytes] = []
 
     def print_difference(path: bytes, state: FileState) -> None:
+        if state == FileState.EQUAL or (state == FileState.EXTRA and selection.exclusions.is_excluded(path)):
+            return
         if state == FileState.EXTRA and (is_git_repository(path) or os.path.basename(path) == OVERLAY_NAME):
             skipped_repositories.append(path)
             return
@@ -95,7 +97,7 @@ async def print_differences(
         )
 
     with show_progress() as report_progress:
-        await compare_directory(pool, selection, print_difference, report_progress)
+        await compare_directory(pool, selection, True, print_difference, report_progress)
     print_unused_patterns(selection.exclusions.check_unused_patterns(directory))
     is_equal = sum(counts.values()) == counts["metadata"]
     if skipped_repositories:

@@ -115,14 +115,15 @@ def is_link_equal(local_path: bytes, target: bytes, allows_other_text: bool) -> 
     return os.path.realpath(os.path.join(directory, local_target)) == expected_path
 
 
-async def compare_files(
+async def compare_pieces(
     pool: ProcessPool,
-    selection: Selection,
+    pieces: AsyncIterator[VersionPiece],
+    directory: LocalDirectory,
     follows_symlinks: bool,
     record_state: Callable[[VersionPiece, FileState], None],
-    report_progress: ProgressCallback,
+    record_done_bytes: Callable[[int], None],
 ) -> None:
-    """Call record_state with the last piece of each of the selection's entries, in manifest order."""
+    """Call record_state with the last piece of each entry, in the order of `pieces`."""
     state = FileState.EQUAL
     done_bytes = 0
 
@@ -133,19 +134,23 @@ async def compare_files(
             done_bytes += piece.size
             if piece.is_last:
                 record_state(piece, state)
-        report_progress("comparing", done_bytes, selection.size)
+        record_done_bytes(done_bytes)
 
-    create_handler = partial(_create_comparer, selection.directory, follows_symlinks)
-    await pool.run_batches(create_handler, create_batches(selection.iterate_pieces()), record_result)
+    create_handler = partial(_create_comparer, directory, follows_symlinks)
+    await pool.run_batches(create_handler, create_batches(pieces), record_result)
 
 
 async def compare_directory(
     pool: ProcessPool,
     selection: Selection,
-    record_difference: Callable[[bytes, FileState], None],
+    follows_symlinks: bool,
+    record_state: Callable[[bytes, FileState], None],
     report_progress: ProgressCallback,
 ) -> None:
-    """Report each path that is not EQUAL. A symlink is followed unless the version has one at its path."""
+    """Report each of the selection's entries in order, and each other local path as EXTRA, excluded or not.
+
+    A symlink is never followed if the version has one at its path.
+    """
     unlisted_directories: dict[bytes, None] = {}
     # A directory's children are adjacent in the manifest, so one listing is held at a time.
     listed_directory: bytes | None = None
@@ -154,8 +159,7 @@ async def compare_directory(
     def begin_listing(directory: bytes | None) -> None:
         nonlocal listed_directory
         for path in sorted(extra_paths):
-            if not selection.exclusions.is_excluded(path):
-                record_difference(path, FileState.EXTRA)
+            record_state(path, FileState.EXTRA)
         extra_paths.clear()
         listed_directory = directory
         if directory is not None and directory in unlisted_directories:
@@ -163,16 +167,25 @@ async def compare_directory(
             with convert_os_errors("list", local_path := selection.directory.get_local_path(directory)):
                 extra_paths.update(join_path(directory, name) for name in os.listdir(local_path))
 
-    def record_state(piece: VersionPiece, state: FileState) -> None:
+    def record_entry(piece: VersionPiece, state: FileState) -> None:
         if piece.path != selection.root and (parent := piece.path.rpartition(b"/")[0]) != listed_directory:
             begin_listing(parent)
+        # The comparison may have reached the path through a symlink, or under a name in another case.
+        if piece.path != selection.root and piece.path not in extra_paths:
+            state = FileState.MISSING
         extra_paths.discard(piece.path)
         if piece.is_directory and state <= FileState.METADATA:
             unlisted_directories[piece.path] = None
-        if state != FileState.EQUAL:
-            record_difference(piece.path, state)
+        record_state(piece.path, state)
 
-    await compare_files(pool, selection, True, record_state, report_progress)
+    await compare_pieces(
+        pool,
+        selection.iterate_pieces(),
+        selection.directory,
+        follows_symlinks,
+        record_entry,
+        lambda done_bytes: report_progress("comparing", done_bytes, selection.size),
+    )
     for directory in [*unlisted_directories, None]:  # Those that are empty in the version.
         begin_listing(directory)
 

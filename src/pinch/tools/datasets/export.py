@@ -1,43 +1,54 @@
 """Copies a version into a local directory.
 
 Existing files are compared before anything is written. A file is written under a partial name, and is
-renamed once all of its chunks are verified and durable. The only state of an interrupted export is in those
-files, and it is hashed again.
+renamed once all of its chunks are verified and durable. If anything is replaced or removed, all downloads
+come first, then all removals, and then all renames, so that the directory never has files of two versions.
+The only state of an interrupted export is in the partial files, and it is hashed again.
 """
 
+import contextlib
 import errno
 import os
 import stat
 from collections.abc import AsyncIterator, Awaitable, Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
 import msgspec
 from blake3 import blake3
 
-from pinch.common.system.files import lock_directory, sync_path
+from pinch.common.errors import PinchError
+from pinch.common.system.files import sync_path
 from pinch.common.system.synchronizer import Synchronizer
 from pinch.common.transport.client import MetadataClient
 from pinch.common.transport.status import ConflictError
 from pinch.common.transport.tasks import run_for_each
 from pinch.model.digest import CHUNK_BYTES
 from pinch.model.manifest import Entry
+from pinch.tools.datasets.destination import ExportRecord, lock_destination, save_record
 from pinch.tools.datasets.directory import (
     FileState,
     Selection,
-    compare_files,
+    compare_directory,
     convert_os_errors,
     is_piece_equal,
 )
 from pinch.tools.datasets.fetcher import ChunkFetcher, Registration
+from pinch.tools.datasets.leftovers import (
+    ExportOptions,
+    Leftovers,
+    create_conflict_error,
+    get_signature,
+    plan_leftovers,
+)
 from pinch.tools.datasets.tree import VersionPiece
 from pinch.tools.process_pool import ProcessPool
 from pinch.tools.publisher.batches import create_batches
+from pinch.tools.publisher.bookkeeping import EXPORT_MARKER_NAME
 from pinch.tools.publisher.publish import ProgressCallback
 
 PIECE_CONCURRENCY = 64
-MAX_LISTED_CONFLICT_COUNT = 5
 
 
 @dataclass
@@ -46,6 +57,9 @@ class ExportResult:
     size: int = 0
     existing_file_count: int = 0  # Files that had the right content already.
     downloaded_bytes: int = 0
+    replaced_count: int = 0
+    removed_count: int = 0
+    kept_paths: list[bytes] = field(default_factory=list)  # Local paths that the version lacks.
 
 
 class Download(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -53,7 +67,7 @@ class Download(msgspec.Struct, frozen=True, array_like=True, gc=False):
     local_path: bytes
     partial_path: bytes
     is_resumed: bool
-    may_replace: bool
+    is_staged: bool  # It keeps its partial name until all downloads are complete.
 
     @property
     def size(self) -> int:
@@ -61,18 +75,23 @@ class Download(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 async def export_selection(
-    pool: ProcessPool, selection: Selection, overwrite: bool, report_progress: ProgressCallback
+    pool: ProcessPool, selection: Selection, options: ExportOptions, report_progress: ProgressCallback
 ) -> ExportResult:
     destination = selection.directory.path
     with convert_os_errors("create", destination):
         if is_new := not os.path.isdir(destination):
-            os.makedirs(destination)
-    with lock_directory(Path(os.fsdecode(destination))):
-        export = _Export(pool, selection, report_progress, is_new)
-        if not is_new:
-            await export.compare_existing_files(overwrite)
-        await export.download_files()
-        export.finish_directories()
+            os.makedirs(destination, exist_ok=True)
+    with contextlib.ExitStack() as stack:
+        try:
+            stack.enter_context(lock_destination(destination, selection.root == selection.directory.base))
+            export = _Export(pool, selection, report_progress, is_new and not os.listdir(destination))
+            await export.compare_existing_files(options)
+        except ConflictError:
+            if is_new:
+                with contextlib.suppress(OSError):
+                    os.rmdir(destination)
+            raise
+        await export.write_files()
         return export.result
 
 
@@ -83,103 +102,209 @@ class _Export:
         self.result = ExportResult()
         self._pool = pool
         self._selection = selection
+        self._destination = selection.directory.path
+        self._is_directory = selection.root == selection.directory.base
         self._report_progress = report_progress
         self._is_new = is_new
         self._states = bytearray()  # A FileState for each entry, in manifest order.
+        self._replaced_paths: list[bytes] = []  # Local paths of files and symlinks.
+        self._leftovers = Leftovers()
+        self._is_staged = False
         self._directories: list[tuple[bytes, Entry]] = []
         self._done_bytes = 0
 
-    async def compare_existing_files(self, overwrite: bool) -> None:
-        conflicts: list[str] = []
+    async def compare_existing_files(self, options: ExportOptions) -> None:
+        unlisted_paths: list[bytes] = []
+        modified_paths: list[bytes] = []
+        obstructing_paths: list[bytes] = []
 
-        def record_state(piece: VersionPiece, state: FileState) -> None:
+        def record_state(path: bytes, state: FileState) -> None:
+            if state == FileState.EXTRA:
+                unlisted_paths.append(path)
+                return
             self._states.append(state)
-            if state == FileState.MODIFIED and len(conflicts) < MAX_LISTED_CONFLICT_COUNT:
-                conflicts.append(repr(os.fsdecode(self._selection.directory.get_local_path(piece.path))))
+            if state == FileState.MODIFIED:
+                modified_paths.append(local_path := self._selection.directory.get_local_path(path))
+                if os.path.isdir(local_path) and not os.path.islink(local_path):
+                    obstructing_paths.append(path)
+                else:
+                    self._replaced_paths.append(local_path)
 
-        await compare_files(self._pool, self._selection, False, record_state, self._report_progress)
-        if conflicts and not overwrite:
-            raise ConflictError(
-                f"{self._states.count(FileState.MODIFIED)} existing path(s) differ from "
-                f"{self._selection.tree.version.label}, such as {', '.join(conflicts)}: nothing was written; "
-                "pass --overwrite to replace them"
+        if not self._is_new:
+            await compare_directory(self._pool, self._selection, False, record_state, self._report_progress)
+        if modified_paths and not options.overwrites:
+            problem = f"differ from {self._selection.tree.version.label}"
+            raise create_conflict_error(problem, modified_paths, "pass --overwrite to replace them")
+        self._report_progress("comparing with other versions", 0, 0)
+        has_version_paths = len(self._states) - self._states.count(FileState.MISSING) > 1
+        self._leftovers = await plan_leftovers(
+            self._pool, self._selection, unlisted_paths, obstructing_paths, has_version_paths, options
+        )
+        self._is_staged = bool(modified_paths or self._leftovers.removals)
+        self.result.replaced_count = len(modified_paths)
+        self.result.removed_count = len(self._leftovers.removals)
+        self.result.kept_paths = self._leftovers.kept_paths
+
+    async def write_files(self) -> None:
+        convert_errors = partial(convert_os_errors, "write in", self._destination)
+        with convert_errors():
+            original_mode = _make_writable(self._destination)
+        try:
+            with convert_errors():
+                self._mark_unfinished()
+            if self._is_staged:
+                await self._download_files()
+                self._report_progress("replacing", 0, 0)
+                with convert_errors():
+                    self._remove_old_files()
+                self._save_record()
+                async for download in self._plan_downloads(is_committing=True):
+                    if download.piece.is_last:
+                        _finish_file(download)
+            else:
+                self._save_record()
+                await self._download_files()
+            with convert_errors():
+                self._finish_directories()
+        finally:
+            if original_mode is not None:
+                with convert_errors():
+                    os.chmod(self._destination, original_mode)
+
+    def _mark_unfinished(self) -> None:
+        if self._is_directory and (self._is_new or self._is_staged or FileState.MISSING in self._states):
+            path = os.path.join(self._destination, EXPORT_MARKER_NAME)
+            with open(
+                os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC | os.O_NOFOLLOW, 0o644), "w"
+            ) as file:
+                file.write(f"The export of {self._selection.tree.version.label} has not finished.\n")
+            sync_path(os.fsdecode(self._destination))
+            self._leftovers.partial_paths.append(path)
+
+    def _save_record(self) -> None:
+        if self._is_directory:
+            version = self._selection.tree.version
+            save_record(
+                self._destination, ExportRecord(version.dataset_id, version.number, self._selection.root)
             )
 
-    async def download_files(self) -> None:
+    async def _download_files(self) -> None:
         def record_result(batch: list[Download], downloaded_bytes: int) -> None:
             for download in batch:
                 self._done_bytes += download.size
                 # Results arrive in order, so the file's earlier chunks are durable too.
-                if download.piece.chunk_index and download.piece.is_last:
+                if download.piece.chunk_index and download.piece.is_last and not download.is_staged:
                     _finish_file(download)
             self.result.downloaded_bytes += downloaded_bytes
             self._report_progress("downloading", self._done_bytes, self._selection.size)
 
-        registration = self._selection.tree.fetcher.registration
-        create_handler = partial(_create_downloader, registration, self._selection.directory.path)
-        await self._pool.run_batches(create_handler, create_batches(self._plan_downloads()), record_result)
+        create_handler = partial(
+            _create_downloader, self._selection.tree.fetcher.registration, self._destination
+        )
+        downloads = self._plan_downloads(is_committing=False)
+        await self._pool.run_batches(create_handler, create_batches(downloads), record_result)
 
-    def finish_directories(self) -> None:
+    def _remove_old_files(self) -> None:
+        removals = self._leftovers.removals
+        for local_path, signature in removals:
+            with convert_os_errors("remove", local_path):
+                if signature is None:
+                    _make_writable(local_path)
+                elif signature != get_signature(os.lstat(local_path)):
+                    raise PinchError(f"{os.fsdecode(local_path)!r} changed during the export: run it again")
+        directories = {local_path for local_path, signature in removals if signature is None}
+        paths = [path for path in self._leftovers.partial_paths if os.path.dirname(path) in directories]
+        paths += self._replaced_paths + [local_path for local_path, _ in removals]
+        with Synchronizer(Path(os.fsdecode(self._destination))).begin_writes() as sync_paths:
+            for local_path in paths:
+                with convert_os_errors("remove", local_path):
+                    mode = _make_writable(parent := os.path.dirname(local_path))
+                    (os.rmdir if local_path in directories else os.unlink)(local_path)
+                    if mode is not None:
+                        os.chmod(parent, mode)
+            sync_paths([os.fsdecode(path) for path in set(map(os.path.dirname, paths)) - directories])
+
+    def _finish_directories(self) -> None:
         """Make the renames durable, and restore attributes from the deepest directory up."""
-        destination = self._selection.directory.path
-        with (
-            convert_os_errors("sync", destination),
-            Synchronizer(Path(os.fsdecode(destination))).begin_writes() as sync_paths,
-        ):
-            sync_paths([os.fsdecode(path) for path, _ in self._directories] or [os.fsdecode(destination)])
-            if self._is_new:
-                sync_path(os.fsdecode(os.path.dirname(destination)))
+        with Synchronizer(Path(os.fsdecode(self._destination))).begin_writes() as sync_paths:
+            sync_paths(
+                [os.fsdecode(path) for path, _ in self._directories] or [os.fsdecode(self._destination)]
+            )
+        if self._is_new:
+            sync_path(os.fsdecode(os.path.dirname(self._destination)))
+        for local_path in self._leftovers.partial_paths:
+            with convert_os_errors("remove", local_path), contextlib.suppress(FileNotFoundError):
+                os.unlink(local_path)
         for local_path, entry in reversed(self._directories):
-            if local_path != destination or self._is_new:
+            if local_path != self._destination or self._is_new:
                 with convert_os_errors("set the mode and time of", local_path):
                     _restore_attributes(local_path, entry)
 
-    async def _plan_downloads(self) -> AsyncIterator[Download]:
+    async def _plan_downloads(self, is_committing: bool) -> AsyncIterator[Download]:
+        """A staged export calls this twice, and changes nothing of the old version the first time."""
+        changes_tree = is_committing or not self._is_staged
+        # For each directory that a staged export has yet to create, the one that has its partial files.
+        staging_directories: dict[bytes, bytes] = {}
         states = iter(self._states)
         download = None
         async for piece in self._selection.iterate_pieces():
-            if piece.chunk_index == 0:
-                local_path = self._selection.directory.get_local_path(piece.path)
-                with convert_os_errors("write", local_path):
-                    download = self._plan_entry(piece, local_path, next(states, FileState.MISSING))
-            if download is not None:
-                yield msgspec.structs.replace(download, piece=piece) if piece.chunk_index else download
+            if piece.chunk_index:
+                if download is not None:
+                    yield msgspec.structs.replace(download, piece=piece)
+                continue
+            local_path = self._selection.directory.get_local_path(piece.path)
+            state, parent = next(states, FileState.MISSING), os.path.dirname(local_path)
+            staging_directory = staging_directories.get(parent, parent)
+            download = None
+            with convert_os_errors("write", local_path):
+                if changes_tree:
+                    self._prepare_entry(piece, local_path, state)
+                if state <= FileState.METADATA:
+                    self._done_bytes += piece.entry.size
+                    if piece.is_directory and not changes_tree:
+                        _make_writable(local_path)
+                elif not piece.is_directory:
+                    download = self._plan_download(piece, local_path, staging_directory, is_committing)
+                    yield download
+                elif self._is_staged:
+                    staging_directories[local_path] = staging_directory
 
-    def _plan_entry(self, piece: VersionPiece, local_path: bytes, state: int) -> Download | None:
-        # The comparison may have reached the path through a symlink that has been replaced since.
-        if state != FileState.MISSING and not os.path.lexists(local_path):
-            state = FileState.MISSING
+    def _prepare_entry(self, piece: VersionPiece, local_path: bytes, state: int) -> None:
         if piece.is_directory:
-            self._prepare_directory(piece.entry, local_path, state)
-            return None
+            self._directories.append((local_path, piece.entry))
+            if local_path != self._destination and state >= FileState.MODIFIED:
+                os.mkdir(local_path, 0o700)
+            if local_path != self._destination or self._is_new:
+                os.chmod(local_path, stat.S_IMODE(piece.entry.mode) | 0o700)
+            return
         self.result.file_count += 1
         self.result.size += piece.entry.size
-        if state <= FileState.METADATA:
-            if state == FileState.METADATA:
-                _restore_attributes(local_path, piece.entry)
-            self.result.existing_file_count += 1
-            self._done_bytes += piece.entry.size
-            return None
+        self.result.existing_file_count += state <= FileState.METADATA
+        if state == FileState.METADATA:
+            _restore_attributes(local_path, piece.entry)
+
+    def _plan_download(
+        self, piece: VersionPiece, local_path: bytes, directory: bytes, is_committing: bool
+    ) -> Download:
         # With the manifest digest in it, the name cannot be that of one of the version's own files.
         name = blake3(self._selection.tree.version.root.chunk.digest + piece.path).hexdigest(12)
-        partial_path = b"%b/.pinch-%b.partial" % (local_path.rpartition(b"/")[0], name.encode())
-        if is_resumed := not self._is_new and os.path.lexists(partial_path):
+        partial_path = b"%b/.pinch-%b.partial" % (directory, name.encode())
+        if is_resumed := not (self._is_new or is_committing) and os.path.lexists(partial_path):
             status = os.lstat(partial_path)
             if is_resumed := stat.S_ISREG(status.st_mode) and 0 < status.st_size <= piece.entry.size:
                 os.chmod(partial_path, 0o600)
             else:
                 os.unlink(partial_path)
-        return Download(piece, local_path, partial_path, is_resumed, state == FileState.MODIFIED)
+        return Download(piece, local_path, partial_path, is_resumed, self._is_staged)
 
-    def _prepare_directory(self, entry: Entry, local_path: bytes, state: int) -> None:
-        self._directories.append((local_path, entry))
-        if local_path == self._selection.directory.path and not self._is_new:
-            return
-        if state == FileState.MODIFIED:
-            os.unlink(local_path)
-        if state >= FileState.MODIFIED and local_path != self._selection.directory.path:
-            os.mkdir(local_path, 0o700)
-        os.chmod(local_path, stat.S_IMODE(entry.mode) | 0o700)
+
+def _make_writable(directory: bytes) -> int | None:
+    """Return the earlier mode if it had to change, as in the copy of a read-only directory."""
+    status = os.stat(directory)
+    if status.st_mode & stat.S_IWUSR or status.st_uid != os.geteuid():
+        return None
+    os.chmod(directory, stat.S_IMODE(status.st_mode) | stat.S_IWUSR)
+    return stat.S_IMODE(status.st_mode)
 
 
 def _create_downloader(
@@ -222,7 +347,7 @@ def _create_downloader(
                 }
             )
         for download in batch:
-            if download.piece.entry.size <= CHUNK_BYTES:
+            if download.piece.entry.size <= CHUNK_BYTES and not download.is_staged:
                 _finish_file(download)
         return downloaded_bytes
 
@@ -233,7 +358,7 @@ def _finish_file(download: Download) -> None:
     with convert_os_errors("write", download.local_path):
         _restore_attributes(download.partial_path, download.piece.entry)
         # Also detects two names that a case-insensitive file system treats as one.
-        if not download.may_replace and os.path.lexists(download.local_path):
+        if os.path.lexists(download.local_path):
             raise FileExistsError(errno.EEXIST, "it appeared during the export")
         os.rename(download.partial_path, download.local_path)
 

@@ -58,7 +58,7 @@ async def iterate_contained_pieces(
             ):
                 text = create_relative_target(path, container.translate_path(target.path))
                 yield VersionPiece(path, replace(piece.entry, content=text), 0, 0, text)
-            elif any(is_excluded(os.fsencode(item)) for item in iterate_ancestors(os.fsdecode(target.path))):
+            elif any(map(is_excluded, iterate_ancestors(target.path))):
                 raise UsageError(
                     f"{os.fsdecode(path)!r} in {tree.version.label} is a symlink to the excluded path "
                     f"{os.fsdecode(target.path)!r}: exclude the symlink too"

@@ -25,11 +25,14 @@ CLUSTER_SIGNATURES = {
         "a Pinch node's data directory",
     ),
 }
-INCOMPLETE_EXPORT_PROBLEM = "it is an export that has not finished: run `pinch export` again"
 
 
 def is_partial_file(path: bytes) -> bool:
     return PARTIAL_NAME_PATTERN.match(os.path.basename(path)) is not None
+
+
+def describe_partial_file(name: bytes) -> str:
+    return f"it is an export that has not finished, as {os.fsdecode(name)} shows: run `pinch export` again"
 
 
 def find_cluster_problem(directory: bytes, name: bytes) -> str | None:

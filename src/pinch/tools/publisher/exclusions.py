@@ -10,6 +10,7 @@ import re
 import unicodedata
 from collections.abc import Collection, Iterable, Iterator
 from functools import lru_cache
+from typing import AnyStr
 
 from pinch.common.errors import UsageError
 
@@ -27,11 +28,11 @@ def find_relative_path(directory: str, path: str) -> str | None:
     return path[len(prefix) :] if path.startswith(prefix) else None
 
 
-def iterate_ancestors(path: str) -> Iterator[str]:
+def iterate_ancestors(path: AnyStr) -> Iterator[AnyStr]:
     """Yield `path` and the directories above it, without the root."""
-    while path.strip("/"):
+    while (parent := os.path.dirname(path)) != path:
         yield path
-        path = path.rpartition("/")[0]
+        path = parent
 
 
 class _Pattern:

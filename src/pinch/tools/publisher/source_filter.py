@@ -8,8 +8,8 @@ from pinch.model.symlinks import MAX_FOLLOWED_LINK_COUNT
 from pinch.tools.publisher.bookkeeping import (
     CLUSTER_SIGNATURES,
     EXPORT_MARKER_NAME,
-    INCOMPLETE_EXPORT_PROBLEM,
     OVERLAY_NAME,
+    describe_partial_file,
     find_cluster_problem,
     find_output_problem,
     is_partial_file,
@@ -75,7 +75,7 @@ class SourceFilter:
         elif name == OVERLAY_NAME:
             problem = find_output_problem(os.path.join(self._root, directory), not is_matched)
         elif name.startswith(b".pinch-") and is_partial_file(name):
-            problem = INCOMPLETE_EXPORT_PROBLEM
+            problem = describe_partial_file(name)
         if problem:
             raise create_source_error(self._root, directory, problem)
         if is_matched:
@@ -113,7 +113,7 @@ class SourceFilter:
             directory = os.fsencode(ancestor)
             problem = find_output_problem(directory, requires_all_changes=False)
             if os.path.lexists(os.path.join(directory, EXPORT_MARKER_NAME)):
-                problem = INCOMPLETE_EXPORT_PROBLEM
+                problem = describe_partial_file(EXPORT_MARKER_NAME)
             if problem:
                 subject = os.fsdecode(os.path.join(self._root, path)).rstrip("/")
                 location = "" if ancestor == self._real_root else f" from {ancestor}"

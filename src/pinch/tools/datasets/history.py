@@ -1,0 +1,94 @@
+"""Finds the local files that other versions of a dataset have left, by their paths and contents."""
+
+import os
+import stat
+from collections.abc import AsyncIterator, Collection, Iterator
+from dataclasses import dataclass, field
+
+from pinch.model.manifest import MAX_PATH_BYTES, Entry, create_entry_key, parse_entry_key
+from pinch.model.protocol import Version
+from pinch.tools.datasets.diff import iterate_changes
+from pinch.tools.datasets.directory import FileState, LocalDirectory, compare_pieces
+from pinch.tools.datasets.tree import KeyRanges, VersionPiece, VersionTree
+from pinch.tools.iteration import chain_items, map_in_order
+from pinch.tools.process_pool import ProcessPool
+from pinch.tools.publisher.exclusions import iterate_ancestors
+
+VERSION_CONCURRENCY = 16
+
+
+@dataclass
+class OtherPaths:
+    """Local paths at which another version differs from the exported one."""
+
+    directories: set[bytes] = field(default_factory=set)
+    files: set[bytes] = field(default_factory=set)
+    copies: dict[bytes, str] = field(default_factory=dict)  # The label of the version that a file equals.
+
+
+async def find_entries(tree: VersionTree, paths: Collection[bytes]) -> dict[bytes, Entry]:
+    keys = (create_entry_key(path) for path in paths if len(path) <= MAX_PATH_BYTES)
+    ranges = KeyRanges((key, key + b"\0") for key in keys)
+    return {parse_entry_key(key): entry async for key, entry in tree.iterate_items(ranges)}
+
+
+async def find_other_paths(
+    pool: ProcessPool,
+    tree: VersionTree,
+    versions: list[Version],
+    directory: LocalDirectory,
+    roots: set[bytes],
+) -> OtherPaths:
+    """Search at and below `roots`. Each version is compared with the next one in the direction of `tree`."""
+    result = OtherPaths()
+
+    async def find_roots(pair: tuple[Version, Version]) -> list[bytes]:
+        return list(await find_entries(VersionTree(tree.fetcher, pair[0]), roots))
+
+    pairs = chain_items(_iterate_neighbors(tree.version, versions))
+    async for (version, neighbor), found_roots in map_in_order(find_roots, pairs, VERSION_CONCURRENCY):
+        if not (found_roots := [root for root in found_roots if root not in result.copies]):
+            continue
+        other_tree, files = VersionTree(tree.fetcher, version), set()
+        changes = iterate_changes(
+            other_tree, VersionTree(tree.fetcher, neighbor), os.path.commonpath(found_roots)
+        )
+        async for kind, path, old, _ in changes:
+            if old and kind != "metadata" and not roots.isdisjoint(iterate_ancestors(path)):
+                if stat.S_ISDIR(old.mode):
+                    result.directories.add(path)
+                elif path not in result.copies and os.path.lexists(directory.get_local_path(path)):
+                    files.add(path)
+        result.files |= files
+        result.copies |= dict.fromkeys(
+            await find_equal_files(pool, other_tree, directory, files), version.label
+        )
+    return result
+
+
+async def find_equal_files(
+    pool: ProcessPool, tree: VersionTree, directory: LocalDirectory, paths: Collection[bytes]
+) -> set[bytes]:
+    """Return the `paths` whose local content is that of `tree`."""
+    equal_paths: set[bytes] = set()
+
+    async def iterate_pieces() -> AsyncIterator[VersionPiece]:
+        async for piece in tree.iterate_pieces(os.path.commonpath(list(paths)), lambda path: False):
+            if piece.path in paths:
+                yield piece
+
+    def record_state(piece: VersionPiece, state: FileState) -> None:
+        if state <= FileState.METADATA:
+            equal_paths.add(piece.path)
+
+    if paths:
+        await compare_pieces(pool, iterate_pieces(), directory, False, record_state, lambda done_bytes: None)
+    return equal_paths
+
+
+def _iterate_neighbors(version: Version, versions: list[Version]) -> Iterator[tuple[Version, Version]]:
+    ordered = sorted(versions, key=lambda item: item.number)
+    earlier = [item for item in reversed(ordered) if item.number < version.number]
+    later = [item for item in ordered if item.number > version.number]
+    for others in (earlier, later):
+        yield from zip(others, [version, *others], strict=False)

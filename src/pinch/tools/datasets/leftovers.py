@@ -1,0 +1,191 @@
+"""Decides about the local paths that an export does not write, so that no two versions are mixed.
+
+A path is removed only if the cluster has its content, or if the user has asked for that.
+journal/export.md has the alternatives.
+"""
+
+import contextlib
+import os
+import stat
+from collections.abc import Collection, Iterable
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from pinch.common.transport.status import ConflictError
+from pinch.model.manifest import join_path
+from pinch.model.protocol import Version
+from pinch.tools.cluster.administration import fetch_versions
+from pinch.tools.datasets.destination import load_record
+from pinch.tools.datasets.directory import LocalDirectory, Selection, convert_os_errors
+from pinch.tools.datasets.history import OtherPaths, find_entries, find_equal_files, find_other_paths
+from pinch.tools.process_pool import ProcessPool
+from pinch.tools.publisher.bookkeeping import OVERLAY_NAME, is_partial_file
+from pinch.tools.publisher.exclusions import iterate_ancestors
+from pinch.tools.publisher.source import is_git_repository
+
+MAX_LISTED_PATH_COUNT = 5
+
+
+class ExportOptions(NamedTuple):
+    overwrites: bool = False
+    deletes_extra: bool = False
+    keeps_extra: bool = False
+
+
+class Removal(NamedTuple):
+    local_path: bytes
+    signature: tuple[int, int, int] | None  # A file's, from `get_signature`. None for a directory.
+
+
+@dataclass
+class Leftovers:
+    """Local paths."""
+
+    removals: list[Removal] = field(default_factory=list)  # A directory follows its content.
+    partial_paths: list[bytes] = field(default_factory=list)
+    kept_paths: list[bytes] = field(default_factory=list)
+
+
+def get_signature(status: os.stat_result) -> tuple[int, int, int]:
+    return status.st_ino, status.st_size, status.st_mtime_ns
+
+
+def create_conflict_error(problem: str, local_paths: Collection[bytes], remedy: str) -> ConflictError:
+    examples = ", ".join(repr(os.fsdecode(path)) for path in sorted(local_paths)[:MAX_LISTED_PATH_COUNT])
+    return ConflictError(
+        f"{len(local_paths)} existing path(s) {problem}, such as {examples}: nothing was written; {remedy}"
+    )
+
+
+async def plan_leftovers(
+    pool: ProcessPool,
+    selection: Selection,
+    unlisted_paths: list[bytes],
+    obstructing_paths: list[bytes],
+    has_version_paths: bool,
+    options: ExportOptions,
+) -> Leftovers:
+    """Raise ConflictError unless `options` settle every path that is or may be another version's.
+
+    The selection lacks or excludes `unlisted_paths`, and has files where `obstructing_paths` are directories.
+    """
+    tree, label = selection.tree, selection.tree.version.label
+    directory, outer_paths = _list_outer_paths(selection)
+    inner_paths = unlisted_paths + obstructing_paths
+    planner = _Planner(selection, options, OtherPaths())
+    versions: list[Version] = []
+    if roots := {path for path in inner_paths + outer_paths if not is_partial_file(path)}:
+        versions = await fetch_versions(pool.metadata, tree.version.dataset_name)
+        planner.other = await find_other_paths(pool, tree, versions, directory, roots)
+    for path in unlisted_paths:
+        planner.plan_path(path)
+
+    def refuse_paths(paths: Iterable[bytes], problem: str, remedy: str) -> None:
+        if local_paths := [directory.get_local_path(path) for path in paths]:
+            raise create_conflict_error(problem, local_paths, remedy)
+
+    refuse_paths(
+        [path for path in obstructing_paths if not planner.plan_path(path)],
+        f"are directories with other content where {label} has files",
+        "move them, or pass --delete",
+    )
+    if options.keeps_extra:
+        return planner.result
+    refuse_paths(
+        planner.removable_paths,
+        f"are from other versions, and {label} lacks them",
+        "pass --overwrite to remove them",
+    )
+    choice = "pass --delete to remove every path that it lacks, or --keep-extra to keep them"
+    refuse_paths(planner.edited_paths, f"are edited files of other versions, and {label} lacks them", choice)
+    if planner.unknown_paths and not await _is_history_complete(
+        selection, versions, planner.unknown_paths, has_version_paths
+    ):
+        refuse_paths(planner.unknown_paths, f"may be from an earlier export, and {label} lacks them", choice)
+    copies = planner.other.copies.keys() - planner.removed_paths
+    current_paths = await find_equal_files(pool, tree, directory, await find_entries(tree, copies))
+    if mixed_paths := copies - current_paths:
+        refuse_paths(
+            mixed_paths,
+            f"outside this export are from another version ({planner.other.copies[min(mixed_paths)]})",
+            f"export all of {label}, choose another directory, or pass --keep-extra to mix the versions",
+        )
+    return planner.result
+
+
+async def _is_history_complete(
+    selection: Selection, versions: list[Version], paths: list[bytes], has_version_paths: bool
+) -> bool:
+    """Return whether a manifest of `versions` would have had `paths` if an export had written them."""
+    version, record = selection.tree.version, load_record(selection.directory.path)
+    if record is not None:
+        if (record.dataset_id, record.number) == (version.dataset_id, version.number):
+            return True
+        is_listed = any(item.number == record.number for item in versions)
+        if not (is_listed and (record.dataset_id, record.root) == (version.dataset_id, selection.root)):
+            return False
+    elif not has_version_paths:
+        return True
+    elif len(versions) < max(item.number for item in versions):  # Some are deleted.
+        return False
+    # The copy of a symlink's target has other paths in the manifests.
+    entries = await find_entries(selection.tree, {item for path in paths for item in iterate_ancestors(path)})
+    return not any(entry.is_symlink for entry in entries.values())
+
+
+def _list_outer_paths(selection: Selection) -> tuple[LocalDirectory, list[bytes]]:
+    """Return the outermost directory that may be a copy, and its paths that are not in the selection.
+
+    If `sub-01` is exported to `copy/sub-01`, the rest of `copy` may be the rest of a version.
+    """
+    directory, path, paths = selection.directory, selection.root, []
+    while path:
+        if path == directory.base:
+            if os.path.basename(directory.path) != os.path.basename(path):
+                break
+            directory = LocalDirectory(os.path.dirname(directory.path), os.path.dirname(path))
+        with contextlib.suppress(OSError):
+            names = os.listdir(directory.path)
+            paths += [join_path(directory.base, name) for name in names if name != os.path.basename(path)]
+        path = directory.base
+    return directory, paths
+
+
+class _Planner:
+    def __init__(self, selection: Selection, options: ExportOptions, other: OtherPaths) -> None:
+        self.result = Leftovers()
+        self.other = other
+        self.removed_paths: set[bytes] = set()
+        self.removable_paths: list[bytes] = []  # With --overwrite.
+        self.edited_paths: list[bytes] = []
+        self.unknown_paths: list[bytes] = []
+        self._selection = selection
+        self._options = options
+
+    def plan_path(self, path: bytes) -> bool:
+        """Return whether the path will be removed."""
+        is_protected = is_git_repository(path) or os.path.basename(path) == OVERLAY_NAME
+        if is_protected or self._selection.exclusions.is_excluded(path):
+            return False
+        local_path = self._selection.directory.get_local_path(path)
+        with convert_os_errors("read", local_path):
+            status = os.lstat(local_path)
+            is_directory = stat.S_ISDIR(status.st_mode)
+            if is_partial_file(path) and not is_directory:
+                self.result.partial_paths.append(local_path)
+                return True
+            is_known = path in (self.other.directories if is_directory else self.other.copies)
+            if not (is_known or self._options.deletes_extra):
+                (self.edited_paths if path in self.other.files else self.unknown_paths).append(path)
+                self.result.kept_paths.append(local_path)
+                return False
+            names = sorted(os.listdir(local_path)) if is_directory else []
+        if [name for name in names if not self.plan_path(join_path(path, name))]:
+            return False
+        if not (self._options.overwrites or self._options.deletes_extra):
+            self.removable_paths.append(path)
+            self.result.kept_paths.append(local_path)
+            return False
+        self.removed_paths.add(path)
+        self.result.removals.append(Removal(local_path, None if is_directory else get_signature(status)))
+        return True

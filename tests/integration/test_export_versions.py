@@ -1,0 +1,226 @@
+"""An export to a directory that has another version."""
+
+import json
+import os
+import shutil
+
+import pytest
+
+from pinch.common.errors import PinchError
+from pinch.model.digest import CHUNK_BYTES
+from pinch.tools.datasets import export
+from pinch.tools.publisher import batches
+from tests.support.cluster import create_dataset_name
+from tests.support.exports import describe_tree, export_version
+from tests.support.trees import create_random_bytes, write_tree
+
+OLD_FILES = {
+    "same": b"1",
+    "a/changed": b"old",
+    "a/large": create_random_bytes(2 * CHUNK_BYTES, 0),
+    "a/removed": create_random_bytes(5000, 1),
+    "b/changed": b"old",
+    "gone/deep/file": b"old",
+    "gone/empty": None,
+    "becomes-file/file": b"old",
+    "becomes-directory": b"old",
+}
+NEW_FILES = {
+    "same": b"1",
+    "a/changed": b"new",
+    "a/large": create_random_bytes(2 * CHUNK_BYTES, 2),
+    "b/changed": b"new",
+    "added/deep/file": b"new",
+    "becomes-file": b"new",
+    "becomes-directory/file": b"new",
+}
+
+
+def read_files(directory):
+    paths = (path for path in directory.rglob("*") if path.is_file() and path.suffix != ".partial")
+    return {str(path.relative_to(directory)): path.read_bytes() for path in paths}
+
+
+@pytest.fixture(scope="module")
+def sources(tmp_path_factory):
+    old, new = (write_tree(tmp_path_factory.mktemp("source"), files) for files in (OLD_FILES, NEW_FILES))
+    (old / "link").symlink_to("gone")
+    (new / "link").symlink_to("added")
+    return old, new
+
+
+@pytest.fixture(scope="module")
+def name(cluster, sources):
+    name = create_dataset_name()
+    for source in sources:
+        cluster.publish_directory(source, name)
+    return name
+
+
+@pytest.fixture
+def copy(sources, tmp_path):
+    """A copy of the first version, without the record of an export."""
+    return shutil.copytree(sources[0], tmp_path / "copy", symlinks=True)
+
+
+def assert_refused(cluster, directory, message, *arguments):
+    before = describe_tree(directory)
+    result = cluster.run_pinch("export", *arguments, check=False)
+    assert (result.returncode, message in result.stderr) == (1, True), result.stderr
+    assert describe_tree(directory) == before
+
+
+def test_overwrite_replaces_a_version_in_both_directions(cluster, name, sources, copy):
+    for number in (2, 1):
+        cluster.run_pinch("export", f"{name}@{number}", copy, "--overwrite")
+        assert describe_tree(copy) == describe_tree(sources[number - 1])
+
+
+def test_user_files_are_removed_only_with_delete(cluster, name, sources, copy):
+    user_files = {"notes": b"mine", "a/notes": b"mine", "gone/deep/notes": b"mine"}
+    write_tree(copy, user_files)
+    report = json.loads(cluster.run_pinch("export", name, copy, "--overwrite", "--json").stdout)
+    assert sorted(report["kept_paths"]) == sorted(str(copy / path) for path in user_files)
+    assert read_files(copy) == NEW_FILES | user_files
+
+    write_tree(copy, {".git/config": b"mine"})
+    cluster.run_pinch("export", name, copy, "--delete", "--exclude", "a/notes")
+    assert read_files(copy) == NEW_FILES | {".git/config": b"mine", "a/notes": b"mine"}
+
+
+def test_edited_file_of_the_old_version_needs_a_choice(cluster, name, copy):
+    status = (copy / "gone/deep/file").stat()
+    (copy / "gone/deep/file").write_bytes(b"own")
+    os.utime(copy / "gone/deep/file", ns=(status.st_atime_ns, status.st_mtime_ns))
+    assert_refused(cluster, copy, "are edited files of other versions", name, copy, "--overwrite")
+    cluster.run_pinch("export", name, copy, "--overwrite", "--keep-extra")
+    assert read_files(copy) == NEW_FILES | {"gone/deep/file": b"own"}
+
+
+def test_directory_with_a_user_file_is_not_replaced_by_a_file(cluster, name, copy):
+    write_tree(copy, {"becomes-file/notes": b"mine"})
+    assert_refused(cluster, copy, "are directories", name, copy, "--overwrite", "--keep-extra")
+
+
+def test_version_that_only_removes_files_needs_overwrite(cluster, tmp_path):
+    name = cluster.publish_files({"a": b"1", "b": b"2"}).dataset_name
+    for files in ({"a": b"1", "b": b"3"}, {"a": b"1"}):
+        cluster.publish_files(files, name)
+    cluster.run_pinch("export", f"{name}@1", tmp_path)
+    assert_refused(cluster, tmp_path, "pass --overwrite to remove them", name, tmp_path)
+    cluster.run_pinch("export", name, tmp_path, "--overwrite")
+    assert read_files(tmp_path) == {"a": b"1"}
+
+
+def test_subset_is_not_exported_into_a_copy_of_another_version(cluster, name, copy):
+    for arguments in (
+        [name, copy, "--exclude=b"],
+        [name, copy, "--exclude=removed"],
+        [f"{name}/a", copy / "a"],
+        [f"{name}/added", copy / "added"],
+        [f"{name}/a/changed", copy / "a"],
+    ):
+        before = read_files(copy)
+        result = cluster.run_pinch("export", *arguments, "--overwrite", check=False)
+        assert (result.returncode, "outside this export" in result.stderr) == (1, True), result.stderr
+        assert (read_files(copy), (copy / "added").exists()) == (before, False)
+    cluster.run_pinch("export", f"{name}/b", copy / "b", "--overwrite", "--keep-extra")
+    assert (copy / "b/changed").read_bytes() == b"new"
+
+
+def test_subsets_of_one_version_share_a_directory(cluster, name, tmp_path):
+    write_tree(tmp_path, {"notes": b"mine"})
+    for path, directory in (("a", "a"), ("b", "b"), ("same", ".")):
+        cluster.run_pinch("export", f"{name}/{path}", tmp_path / directory)
+    cluster.run_pinch("export", name, tmp_path, "--exclude=b")
+    assert read_files(tmp_path) == NEW_FILES | {"notes": b"mine"}
+
+
+@pytest.mark.parametrize(
+    "origin", ["deleted version", "deleted version, no record", "dataset", "directory", "symlink"]
+)
+def test_files_of_an_unknown_origin_need_a_choice(cluster, tmp_path, origin):
+    source = write_tree(tmp_path / "source", {"x/a": b"1", "x/old": b"2", "y/a": b"1"})
+    (source / "latest").symlink_to("x")
+    name, copy = cluster.publish_directory(source).dataset_name, tmp_path / "copy"
+    cluster.run_pinch("export", f"{name}/{'latest' if origin == 'symlink' else 'x'}", copy)
+    (source / "x/old").unlink()
+    name = cluster.publish_directory(source, None if origin == "dataset" else name).dataset_name
+    if origin.startswith("deleted"):
+        cluster.run_pinch("delete", f"{name}@1")
+    if origin.endswith("no record"):
+        copy = write_tree(tmp_path / "plain", read_files(copy))
+    location = f"{name}/{ {'directory': 'y', 'symlink': 'latest'}.get(origin, 'x') }"
+    assert_refused(cluster, copy, "may be from an earlier export", location, copy, "--overwrite")
+    cluster.run_pinch("export", location, copy, "--delete")
+    assert read_files(copy) == {"a": b"1"}
+
+
+def test_delete_does_not_follow_a_symlink(cluster, name, tmp_path):
+    outside = write_tree(tmp_path / "outside", {"deep/notes": b"mine"})
+    copy = write_tree(tmp_path / "copy", {})
+    for path in ("added", "other"):
+        (copy / path).symlink_to(outside)
+    cluster.run_pinch("export", name, copy, "--overwrite", "--delete")
+    assert (read_files(outside), read_files(copy)) == ({"deep/notes": b"mine"}, NEW_FILES)
+
+
+def interrupt_download(step, done_bytes, total_bytes):
+    if step == "downloading" and done_bytes >= CHUNK_BYTES:
+        raise KeyError
+
+
+@pytest.mark.parametrize("resumed_number", [1, 2])
+@pytest.mark.parametrize("step", ["first download", "download", "rename"])
+def test_interrupted_export_has_one_version_and_resumes_with_either(
+    cluster, name, sources, copy, monkeypatch, step, resumed_number
+):
+    monkeypatch.setattr(batches, "BATCH_BYTES", CHUNK_BYTES)
+    finish_file = export._finish_file
+
+    def interrupt_rename(download):
+        finish_file(download)
+        if download.piece.path == b"a/changed":
+            raise KeyError
+
+    if step == "first download":
+        shutil.rmtree(copy)
+    if step == "rename":
+        monkeypatch.setattr(export, "_finish_file", interrupt_rename)
+    report_progress = (lambda *_: None) if step == "rename" else interrupt_download
+    with pytest.raises(KeyError):
+        export_version(cluster, name, copy, report_progress=report_progress, overwrites=True)
+    if step == "download":
+        assert read_files(copy) == read_files(sources[0])
+    else:
+        assert read_files(copy).items() < NEW_FILES.items()
+    for source in (copy, copy / "a"):
+        with pytest.raises(PinchError, match="an export that has not finished"):
+            cluster.publish_directory(source)
+
+    cluster.run_pinch("export", f"{name}@{resumed_number}", copy, "--overwrite")
+    assert describe_tree(copy) == describe_tree(sources[resumed_number - 1])
+
+
+def test_file_that_is_edited_during_the_export_is_not_removed(cluster, name, copy):
+    def edit_file(step, *_):
+        if step == "downloading":
+            (copy / "a/removed").write_bytes(b"mine")
+
+    with pytest.raises(PinchError, match="changed during the export"):
+        export_version(cluster, name, copy, report_progress=edit_file, overwrites=True)
+    assert (copy / "a/removed").read_bytes() == b"mine"
+
+
+def test_exports_to_nested_directories_exclude_each_other(cluster, name, tmp_path):
+    results = {}
+
+    def export_again(step, *_):
+        if step == "downloading" and not results:
+            for path in ("outer/copy", "outer/copy/a", "outer", "outer/other"):
+                result = cluster.run_pinch("export", f"{name}@1/b", tmp_path / path, check=False)
+                results[path] = result.returncode
+
+    export_version(cluster, name, tmp_path / "outer/copy", report_progress=export_again)
+    assert results == {"outer/copy": 2, "outer/copy/a": 2, "outer": 2, "outer/other": 0}
+    assert read_files(tmp_path / "outer/copy") == NEW_FILES
