@@ -65,7 +65,8 @@ class IndexSimulation(Simulation):
 
     def _process_reads(self):
         self._has_reads = False
-        forecasts = list(self.engine.process_reads(self.ensemble.index.take_reads()))
+        self.engine.add_reads(self.ensemble.index.take_reads())
+        forecasts = list(self.engine.update_tracks())
         self._schedule(self._now + BATCH_SECONDS, lambda: self._apply_forecasts(forecasts))
 
     def _apply_forecasts(self, forecasts):

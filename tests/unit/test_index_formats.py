@@ -167,5 +167,7 @@ def test_corrupt_index_leaves_other_indexes_usable(tmp_path, name):
             create_whole_read(tmp_path, path) for path in ("rows.npy", "index.npy", "index.tsv", "index/c/0")
         ]
         reads += [Read("data.npy", 20_000_128, 128 + 1000 * int(row), 1000, 0, False) for row in rows[:10]]
-        *_, forecast = Engine(DirectorySource(tmp_path)).process_reads(reads)
+        engine = Engine(DirectorySource(tmp_path))
+        engine.add_reads(reads)
+        *_, forecast = engine.update_tracks()
         assert forecast.extents[0] == ("data.npy", 128 + 1000 * rows[10], 1000)

@@ -80,11 +80,11 @@ def test_next_subject_is_predicted_before_it_is_opened(directory):
     assert (offset, length) == pytest.approx((expected.offset, expected.length), abs=2048)
 
 
-def test_inference_is_not_consulted_without_an_index(directory):
+def test_inference_forecasts_nothing_without_an_index(directory):
     data_directory, reads = create_workload("spikes.units", directory)
     simulation = IndexSimulation(data_directory)
     simulation.run([read for read in reads if read.path == b"probe.bin"])
-    assert not simulation.is_started
+    assert not simulation.forecasts
 
 
 def test_a_plain_zarr_array_is_not_its_own_index(directory):
@@ -93,7 +93,7 @@ def test_a_plain_zarr_array_is_not_its_own_index(directory):
     simulation = IndexSimulation(data_directory)
     result = simulation.run([read for read in reads if read.path.startswith(target + b"/")])
     assert result.miss_count > 20
-    assert not simulation.is_started
+    assert "index" not in result.statistics
 
 
 def test_a_sharded_zarr_array_is_not_its_own_index(directory):
@@ -112,12 +112,12 @@ def test_forecasts_are_ignored_while_most_of_their_blocks_go_unused(directory):
     size, generator = (data_directory / "probe.bin").stat().st_size, np.random.default_rng(0)
     forecast_ids = itertools.count()
 
-    def forecast_wrongly(reads):
+    def forecast_wrongly():
         extents = [("probe.bin", int(offset), 1) for offset in generator.integers(0, size, 100)]
         forecast_id = next(forecast_ids)
         yield Forecast(forecast_id, [forecast_id - 1], extents, len(extents), 3, False)
 
-    simulation.engine.process_reads = forecast_wrongly
+    simulation.engine.update_tracks = forecast_wrongly
     result = simulation.run(reads[:200])
     assert len(simulation.forecasts) > 50
     assert result.statistics["index"].prefetched_blocks < 1500

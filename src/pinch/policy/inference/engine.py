@@ -4,7 +4,7 @@ import contextlib
 import itertools
 import math
 from collections import OrderedDict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
 from pinch.policy.inference.catalog import Catalog
@@ -23,7 +23,7 @@ from pinch.policy.inference.search import (
 from pinch.policy.inference.selections import choose_best
 from pinch.policy.inference.shifts import MIN_CONFIDENT_COUNT, Shift, find_shift
 from pinch.policy.inference.source import Extent, Read, Source
-from pinch.policy.inference.targets import GridTarget, Target
+from pinch.policy.inference.targets import GridTarget, Location, Target
 from pinch.policy.inference.transfer import find_substitution, iterate_successors, transfer_model
 from pinch.policy.inference.update import create_model
 from pinch.policy.inference.visits import ALL_AXES, History
@@ -40,6 +40,7 @@ BITS_PER_CONFIDENT_ROW = 2
 MAX_CONFIDENT_ROWS = 48
 MAX_REORDER_COUNT = 128
 MIN_SHIFT_SCORE = 4
+ACCURACY_VISIT_COUNT = 32
 MAX_SUCCESSOR_INDEX_BYTES = 1 << 20
 SUCCESSOR_VISIT_FRACTION = 1 / 24  # How much of the next subject to fetch on speculation.
 
@@ -66,6 +67,11 @@ class Track:
         return next(reversed(self.models.values()), None)
 
     @property
+    def is_accurate(self) -> bool:
+        visits = itertools.islice(reversed(self.history.visits), ACCURACY_VISIT_COUNT)
+        return sum(visit.is_predicted is False for visit in visits) <= ACCURACY_VISIT_COUNT // 4
+
+    @property
     def is_shift_conclusive(self) -> bool:
         """Whether the reader repeats many positions of an earlier pass, which leaves no role for an index."""
         shift = self.shift
@@ -86,25 +92,49 @@ class Engine:
         self._tracks: OrderedDict[tuple[str, str], Track] = OrderedDict()
         self._seen_paths: dict[str, None] = {}
         self._forecast_ids = itertools.count()
+        self._new_paths: list[str] = []
+        self._touched_tracks: dict[int, Track] = {}
 
-    def process_reads(self, reads: list[Read]) -> Iterator[Forecast]:
-        """Yield each forecast as soon as it is ready. A later one may replace it."""
+    @property
+    def has_work(self) -> bool:
+        return bool(self._new_paths or self._touched_tracks)
+
+    def add_reads(self, reads: list[Read]) -> list[tuple[Read, Location]]:
+        """Return what the reads touch in arrays."""
         paths = {read.path: self._catalog.get_owner_path(read.path) for read in reads}
         new_paths = [path for path in dict.fromkeys(paths.values()) if path not in self._seen_paths]
         self._seen_paths = dict.fromkeys([*self._seen_paths, *new_paths][-256:])
-        touched: dict[int, Track] = {}
+        self._new_paths += new_paths
+        locations = []
         for path, group in itertools.groupby(reads, lambda read: paths[read.path]):
             with contextlib.suppress(*self._ignored_errors):
-                for read, (target, position) in self._catalog.locate_reads(path, list(group)):
+                for read, location in self._catalog.locate_reads(path, list(group)):
+                    target, position = location
                     track = self._get_track(target)
                     track.history.add_read(read, position)
-                    touched[id(track)] = track
+                    self._touched_tracks[id(track)] = track
+                    locations.append((read, location))
+        return locations
+
+    def update_tracks(
+        self, is_followed: Callable[[Target], bool] = lambda target: False
+    ) -> Iterator[Forecast]:
+        """Yield each forecast as soon as it is ready. A later one may replace it.
+
+        A target for which `is_followed` holds has other forecasts, and keeps these only while they are right.
+        """
+        new_paths, touched = self._new_paths, self._touched_tracks
+        self._new_paths, self._touched_tracks = [], {}
         for path in new_paths[-TRANSFER_SOURCE_COUNT:]:
             with contextlib.suppress(*self._ignored_errors):
                 yield from self._transfer_models(path)
         for track in reversed(touched.values()):
             with contextlib.suppress(*self._ignored_errors):
-                yield from self._update_track(track)
+                if track.is_accurate or not is_followed(track.history.target):
+                    yield from self._update_track(track)
+                elif track.models:
+                    yield Forecast(next(self._forecast_ids), list(track.models), [], 0, 0, False)
+                    track.models.clear()
 
     def _get_track(self, target: Target) -> Track:
         key = (target.path, target.name)
@@ -192,7 +222,7 @@ class Engine:
             max(projection.row_ends[: shift.confident_count], default=0),
             3,
             previous is not None and (previous.axis, previous.distance) == (shift.axis, shift.distance),
-            is_shift=True,
+            source="grid",
         )
 
     def _transfer_models(self, path: str) -> Iterator[Forecast]:

@@ -2,12 +2,17 @@
 
 The process sends, and the agent answers:
 
-    ["wait"]                             a list of Read, once there are any
+    ["root"]                             the manifest's root reference
+    ["page", chunk]                      null, with the manifest page as the payload if it is available
+    ["pages", chunks]                    no answer; starts to load them
     ["read", path, offset, length]       whether the range is available, with its bytes as the payload
     ["size", path]                       a size or null
     ["sibling", path]                    a path or null
     ["prefetch", extents]                no answer
     ["forecast", *fields of Forecast]    no answer
+
+On a second socket, the process sends one byte when it is ready for reads, and the agent answers once there
+are any: [the seconds that a miss costs, a list of Read].
 
 This module is imported by the agent, so it must not import NumPy.
 """
@@ -17,6 +22,7 @@ from typing import NamedTuple
 
 from pinch.policy.inference.source import BLOCK_BYTES, Extent
 
+REQUEST_DESCRIPTOR, READS_DESCRIPTOR = 0, 3
 PATH_ENCODING = "latin-1"
 FRAME_HEADER = struct.Struct("<II")
 MAX_MESSAGE_BYTES = 1 << 20
@@ -30,10 +36,10 @@ INDEX_SUFFIXES = (".npy", *ZARR_SUFFIXES, *TEXT_SUFFIXES, *HDF5_SUFFIXES)
 
 
 class Forecast(NamedTuple):
-    forecast_id: int
+    forecast_id: int  # If it is that of an earlier forecast, the extents continue that one's.
     replaced_ids: list[int]
     extents: list[Extent]  # In order of use.
     confident_count: int  # The extents that are worth fetching before any is confirmed.
     reorder_count: int  # How far reads may differ from the order of the extents.
     is_continuation: bool  # It selects the same rows as the forecast that it replaces.
-    is_shift: bool = False  # It comes from the order of earlier chunks, and not from an index.
+    source: str = "index"  # Or "grid" if it comes from the order of earlier chunks, or "lookahead".

@@ -21,6 +21,8 @@ class Read(NamedTuple):
     length: int
     stream: int
     is_predicted: bool | None  # None if it only repeats recent blocks.
+    is_missed: bool = False  # It needed a block that was neither cached nor on its way.
+    ordinal: int = 0  # Of its file in the manifest.
 
 
 class Source(Protocol):

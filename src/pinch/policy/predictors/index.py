@@ -27,6 +27,8 @@ MAX_INDEX_FILE_COUNT = 32
 MAX_PLAN_COUNT = 8
 MAX_INITIAL_BLOCKS = 256
 DIVERGENCE_JUMP_COUNT = 1.5  # Above this many recent unexplained jumps, a replay plan is not enough.
+MISS_JUMP_WEIGHT = 0.34  # Without an index file, three misses start the search in the analysis's memory.
+MAX_MISS_AGE = 16  # In accesses. Later reads are sent only if a forecast has named them.
 JUMP_DECAY = 0.99  # For each read that a replay plan explains.
 CARRIED_CREDIT_ACCURACY = 0.9
 EXTRA_WINDOW_FRACTION = 0.08  # Of the blocks predicted so far, beyond what the reader's pace needs.
@@ -57,6 +59,8 @@ class IndexPredictor:
         self._jump_count = 0.0
         self._last_match = b"", 0  # The target's key and the access index.
         self._plans: dict[int, Plan] = {}
+        self._pending_extents: dict[Plan, deque[source.Extent]] = {}  # Of plans that a forecast may continue.
+        self._miss_index = 0  # The access index of the last miss that started a run.
 
     def observe(self, access: Access, matched_plans: list[Plan]) -> None:
         own_plans = [plan for plan in matched_plans if plan.prediction.priority == Priority.INDEX]
@@ -65,17 +69,23 @@ class IndexPredictor:
             self._queue_read(access, None)
             return
         # A plan that names a read without having fetched it has lost its position or its credit.
-        is_predicted = bool(own_plans) and not self._context.scheduler.was_read_absent
-        self._queue_read(access, is_predicted)
+        scheduler = self._context.scheduler
+        is_missed = scheduler.was_read_absent
+        is_predicted = not is_missed and any(plan.prediction.source != "lookahead" for plan in own_plans)
+        self._queue_read(access, is_predicted, is_missed)
+        is_jump = self._context.runs.current.access_count == 1
+        if is_missed and is_jump:
+            self._miss_index = scheduler.access_index
         for plan in own_plans:
             self._limit_credit(plan)
             if plan.credit >= TRUSTED_BLOCKS // 2 and plan.accuracy > MIN_FOLLOWING_ACCURACY:
                 self._last_match = get_target_key(access.file.path), self._context.scheduler.access_index
                 self._cancel_spurious_plans(matched_plans)
-        if not self._is_useful and self._has_index and self._context.runs.current.access_count == 1:
+        if not self._is_useful and is_jump and (self._has_index or is_missed):
             # Zarr's chunks and an HDF5 file's header start at offset 0.
             path = self._path
-            self._jump_count += access.offset > 0 or path[-1].isdigit() or path.endswith(HDF5_SUFFIXES)
+            is_seek = access.offset > 0 or path[-1].isdigit() or path.endswith(HDF5_SUFFIXES)
+            self._jump_count += 1 if is_seek and self._has_index else MISS_JUMP_WEIGHT
             is_replaying = any(
                 plan.is_trusted and plan.prediction.priority < Priority.READ
                 for plan in self._context.scheduler.plans
@@ -83,9 +93,12 @@ class IndexPredictor:
             self._is_useful = self._jump_count >= (DIVERGENCE_JUMP_COUNT if is_replaying else 1)
             if not is_replaying:
                 self.on_index()
-        if self._is_useful:
+        if self._is_useful and (
+            self._has_index or own_plans or scheduler.access_index - self._miss_index < MAX_MISS_AGE
+        ):
             # The start of another file may be the next subject's, whose forecast is needed at once.
-            self.on_reads(not is_predicted or (not access.offset and self._path in self._index_reads))
+            is_index = not access.offset and self._path in self._index_reads
+            self.on_reads(is_missed or (self._has_index and (is_index or not own_plans)))
 
     def is_following(self, file: File) -> bool:
         """Whether an index has just explained this target's reads, so that a miss may start a new group."""
@@ -99,7 +112,10 @@ class IndexPredictor:
 
     def observe_same_blocks(self, offset: int, length: int, stream: int) -> None:
         if self._is_useful:
-            self._queue.append(source.Read(self._path, self._file.entry.size, offset, length, stream, None))
+            file = self._file
+            self._queue.append(
+                source.Read(self._path, file.entry.size, offset, length, stream, None, False, file.ordinal)
+            )
 
     def observe_inline_file(self, file: File) -> None:
         """See a read of a file whose content is in the manifest."""
@@ -116,7 +132,18 @@ class IndexPredictor:
         return reads
 
     def apply_forecast(self, forecast: Forecast) -> None:
-        scheduler, source = self._context.scheduler, "grid" if forecast.is_shift else "index"
+        scheduler, source = self._context.scheduler, forecast.source
+        self._pending_extents = {
+            plan: other for plan, other in self._pending_extents.items() if plan.is_active
+        }
+        if (plan := self._plans.get(forecast.forecast_id)) in self._pending_extents:
+            self._pending_extents[plan] += forecast.extents
+            plan.prediction.min_reorder_count = max(plan.prediction.min_reorder_count, forecast.reorder_count)
+            return
+        if not forecast.extents:
+            for key in self._plans.keys() & forecast.replaced_ids:
+                scheduler.cancel_plan(self._plans.pop(key))
+            return
         # Most forecast blocks go unused if the right rows are read in another order.
         if scheduler.is_wasteful(
             source, 1, MIN_WASTED_BLOCKS + RETRY_BLOCKS_PER_ACCESS * scheduler.access_index
@@ -132,27 +159,29 @@ class IndexPredictor:
         blocks = max(
             blocks, int(min(used_blocks * EXTRA_WINDOW_FRACTION, scheduler.link.round_trip_blocks / 3))
         )
+        pending = deque(extents)
         prediction = Prediction(
             source,
             Priority.INDEX,
-            self._resolve_extents(extents),
-            min(blocks, MAX_INITIAL_BLOCKS),
+            self._resolve_extents(pending, is_open=source == "lookahead"),
+            min(blocks, MAX_INITIAL_BLOCKS * (1 + (source == "lookahead"))),
             is_exhaustive=True,
             ignores_source_accuracy=True,  # Being replaced early says nothing against a forecast.
             min_reorder_count=forecast.reorder_count,
         )
         replaced = [self._plans.pop(key) for key in forecast.replaced_ids if key in self._plans]
         self._plans = {key: plan for key, plan in self._plans.items() if plan.is_active}
-        if len(self._plans) >= MAX_PLAN_COUNT:
+        if len(self._plans) >= MAX_PLAN_COUNT + scheduler.stream_count:
             replaced.append(self._plans.pop(next(iter(self._plans))))
         plan = self._plans[forecast.forecast_id] = self._context.start_plan(prediction)
+        self._pending_extents[plan] = pending
         for other in replaced:
             if forecast.is_continuation and other.accuracy > CARRIED_CREDIT_ACCURACY:
                 plan.credit = max(plan.credit, other.credit)
                 plan.confirmed_count = other.confirmed_count
             self._context.scheduler.cancel_plan(other)
 
-    def _queue_read(self, access: Access, is_predicted: bool | None) -> None:
+    def _queue_read(self, access: Access, is_predicted: bool | None, is_missed: bool = False) -> None:
         if access.file is not self._file:
             self._file, self._path = access.file, access.file.path.decode(PATH_ENCODING)
             self._has_index = self._has_index or self._detect_index(access.file)
@@ -160,7 +189,16 @@ class IndexPredictor:
         if self._zarr_target_key and is_predicted is False and self._context.scheduler.was_read_absent:
             self._has_index |= access.offset > 0 and self._context.runs.current.access_count == 1
         size = access.file.entry.size
-        read = source.Read(self._path, size, access.offset, access.length, access.stream, is_predicted)
+        read = source.Read(
+            self._path,
+            size,
+            access.offset,
+            access.length,
+            access.stream,
+            is_predicted,
+            is_missed,
+            access.file.ordinal,
+        )
         self._queue.append(read)
         if access.offset == 0 and self._path.lower().endswith(INDEX_SUFFIXES):
             touch_entry(self._index_reads, self._path, lambda: read, MAX_INDEX_FILE_COUNT)
@@ -188,6 +226,7 @@ class IndexPredictor:
         scheduler = self._context.scheduler
         confirmed_blocks = scheduler.statistics[plan.prediction.source].used_blocks
         required_blocks = plan.get_required_blocks(LEAD_LATENCY_MULTIPLE * scheduler.link.latency_seconds)
+        required_blocks += plan.pinned_count - plan.lead_count  # Those that wait for slower readers.
         plan.credit = min(
             plan.credit, max(required_blocks + confirmed_blocks * EXTRA_WINDOW_FRACTION, TRUSTED_BLOCKS)
         )
@@ -213,9 +252,14 @@ class IndexPredictor:
         self._queue.extend(reads)
         return extents[reached_index:]
 
-    def _resolve_extents(self, extents: list[source.Extent]) -> Iterator[Extent | None]:
+    def _resolve_extents(self, extents: deque[source.Extent], is_open: bool) -> Iterator[Extent | None]:
+        """While `is_open`, further extents may be appended."""
         find_file = functools.lru_cache(16)(self._context.manifest.find_file)
-        for path, offset, length in extents:
+        while extents or is_open:
+            if not extents:
+                yield None
+                continue
+            path, offset, length = extents.popleft()
             if len(path) > MAX_PATH_BYTES:
                 return
             if file := (yield from wait_for_pages(find_file, path.encode(PATH_ENCODING, "replace"))):

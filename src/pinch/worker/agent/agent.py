@@ -31,9 +31,10 @@ from pinch.worker.agent.server import Reader, ReaderServer
 from pinch.worker.agent.session import Services, Session
 from pinch.worker.fetch.fetcher import Fetcher
 from pinch.worker.ipc import messages
+from pinch.worker.ipc.credentials import get_peer_credentials
 from pinch.worker.ipc.enclosing_run import create_version_error
 from pinch.worker.ipc.messages import Done, Failure, Request
-from pinch.worker.ipc.settings import AgentSettings
+from pinch.worker.ipc.settings import AgentSettings, is_lookahead_enabled
 
 if TYPE_CHECKING:
     from pinch.worker.shared_agent.cache import Lease
@@ -81,6 +82,8 @@ class Agent:
             self._schedule_step,
             self._start_task,
         )
+        # A listening socket has the credentials of the process that created it, which owns the run.
+        self._lookahead_pid = get_peer_credentials(listener)[0] if is_lookahead_enabled() else 0
         address = listener.getsockname()[1:].decode()
         self._shared_cache = None if lease is None else lease.create_cache(self._arena, self._services)
         self._driver = Driver(self._services, self._sessions, self._arena, disk, self._shared_cache)
@@ -274,6 +277,6 @@ class Agent:
     def _start_session(self, session: Session, admission: Admission, connections: list[Connection]) -> None:
         from pinch.worker.agent.inference import InferenceHost
 
-        InferenceHost(session, self._services, self._arena).attach()
+        InferenceHost(session, self._services, self._arena, self._lookahead_pid).attach()
         session.start(admission, connections, self._shared_cache is not None)
         self._schedule_step()

@@ -22,7 +22,7 @@ import msgspec
 from pinch.common.errors import PinchError
 from pinch.common.system.resources import get_memory_headroom
 from pinch.model.access import Extent, get_block_keys
-from pinch.model.digest import BLOCK_BYTES, count_blocks
+from pinch.model.digest import BLOCK_BYTES, ChunkReference, count_blocks
 from pinch.model.manifest import File, PageMissingError
 from pinch.policy.inference import source
 from pinch.policy.inference.protocol import (
@@ -30,6 +30,8 @@ from pinch.policy.inference.protocol import (
     MAX_MESSAGE_BYTES,
     MAX_READ_BYTES,
     PATH_ENCODING,
+    READS_DESCRIPTOR,
+    REQUEST_DESCRIPTOR,
     Forecast,
 )
 from pinch.policy.predictors.base import Priority
@@ -49,8 +51,8 @@ MAX_PREFETCH_BLOCKS = 64
 MAX_PLAN_COUNT = 4
 # Isolated from the working directory, the environment and .pth files, but with the agent's import path.
 BOOTSTRAP = (
-    "import sys; sys.path = sys.argv[1:]; "
-    "from pinch.policy.inference.process import serve_agent; serve_agent()"
+    "import sys; sys.path = sys.argv[2:]; "
+    "from pinch.worker.lookahead.process import serve_agent; serve_agent(int(sys.argv[1]))"
 )
 ENVIRONMENT = {
     "OPENBLAS_NUM_THREADS": "1",
@@ -61,30 +63,47 @@ ENVIRONMENT = {
     "MALLOC_TRIM_THRESHOLD_": str(2 << 20),
 }
 
+Result = TypeVar("Result")
+
 # One process at a time, however many datasets a run opens.
 _process_lock = asyncio.Lock()
 
 
-def spawn_process(connection: socket.socket) -> int:
+def spawn_process(requests: socket.socket, reads: socket.socket, owner_pid: int) -> int:
     import_path = [entry for entry in sys.path if entry not in ("", os.getcwd())]
     inherited = {name: os.environ[name] for name in ("LD_LIBRARY_PATH",) if name in os.environ}
     return os.posix_spawn(
         sys.executable,
-        [sys.executable, "-I", "-S", "-c", BOOTSTRAP, *import_path, str(Path(source.__file__).parents[3])],
+        [
+            sys.executable,
+            "-I",
+            "-S",
+            "-c",
+            BOOTSTRAP,
+            str(owner_pid),
+            *import_path,
+            str(Path(source.__file__).parents[3]),
+        ],
         ENVIRONMENT | inherited,
         file_actions=[
-            (os.POSIX_SPAWN_DUP2, connection.fileno(), 0),
+            (os.POSIX_SPAWN_DUP2, requests.fileno(), REQUEST_DESCRIPTOR),
+            (os.POSIX_SPAWN_DUP2, reads.fileno(), READS_DESCRIPTOR),
             (os.POSIX_SPAWN_OPEN, 1, os.devnull, os.O_WRONLY, 0),
             (os.POSIX_SPAWN_DUP2, 1, 2),
         ],
     )
 
 
-Result = TypeVar("Result")
+async def send_frame(writer: asyncio.StreamWriter, answer: Any, payload: bytes | None) -> None:
+    text = msgspec.json.encode(answer)
+    writer.writelines([FRAME_HEADER.pack(len(text), len(payload or b"")), text, payload or b""])
+    await writer.drain()
 
 
 class InferenceHost:
-    def __init__(self, session: Session, services: Services, arena: ArenaWriter) -> None:
+    def __init__(self, session: Session, services: Services, arena: ArenaWriter, owner_pid: int) -> None:
+        """`owner_pid` is the process that started the run, or 0 if its memory must not be read."""
+        self._owner_pid = owner_pid
         self._session = session
         self._services = services
         self._arena = arena
@@ -139,10 +158,11 @@ class InferenceHost:
                     await self._supervise_process()
 
     async def _supervise_process(self) -> None:
-        own_end, other_end = socket.socketpair()
-        with other_end:
-            process_id = spawn_process(other_end)
+        (own_end, other_end), (own_reads_end, other_reads_end) = socket.socketpair(), socket.socketpair()
+        with other_end, other_reads_end:
+            process_id = spawn_process(other_end, other_reads_end, self._owner_pid)
         watcher = self._services.start_task(self._watch_memory(process_id))
+        sender = self._services.start_task(self._send_reads(own_reads_end))
         try:
             # Under memory pressure the kernel kills this process before the analysis.
             Path(f"/proc/{process_id}/oom_score_adj").write_text("1000")
@@ -152,6 +172,7 @@ class InferenceHost:
                 await self._serve_process(reader, writer)
         finally:
             watcher.cancel()
+            sender.cancel()
             self._cancel_plans()
             os.kill(process_id, signal.SIGKILL)
             await asyncio.to_thread(os.waitpid, process_id, 0)
@@ -161,6 +182,18 @@ class InferenceHost:
             while get_memory_headroom() >= STOP_HEADROOM_BYTES:
                 await asyncio.sleep(MEMORY_CHECK_SECONDS)
             os.kill(process_id, signal.SIGKILL)
+
+    async def _send_reads(self, connection: socket.socket) -> None:
+        reader, writer = await asyncio.open_unix_connection(sock=connection)
+        with contextlib.closing(writer), contextlib.suppress(ConnectionError):
+            while await reader.read(1):
+                await self._has_reads.wait()
+                self._has_reads.clear()
+                if self._timer is not None:
+                    self._timer.cancel()
+                    self._timer = None
+                miss_seconds = self._services.scheduler.link.round_trip_seconds
+                await send_frame(writer, [miss_seconds, self._predictor.take_reads()], None)
 
     async def _serve_process(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         while True:
@@ -177,21 +210,19 @@ class InferenceHost:
                 self._start_plan(
                     [(file, *extent[1:]) for file, extent in zip(files, extents, strict=True) if file]
                 )
+            elif kind == "pages":
+                for chunk in msgspec.convert(arguments[0], list[ChunkReference]):
+                    with contextlib.suppress(PageMissingError):
+                        self._session.pages.get_requested_data(chunk)
             else:
-                answer, payload = await self._answer_request(kind, arguments)
-                text = msgspec.json.encode(answer)
-                writer.writelines([FRAME_HEADER.pack(len(text), len(payload or b"")), text, payload or b""])
-                await writer.drain()
+                await send_frame(writer, *await self._answer_request(kind, arguments))
 
     async def _answer_request(self, kind: str, arguments: list[Any]) -> tuple[Any, bytes | None]:
-        if kind == "wait":
-            self._cancel_plans()
-            await self._has_reads.wait()
-            self._has_reads.clear()
-            if self._timer is not None:
-                self._timer.cancel()
-                self._timer = None
-            return self._predictor.take_reads(), None
+        if kind == "root":
+            return self._session.version.root, None
+        if kind == "page":
+            chunk = msgspec.convert(arguments[0], ChunkReference)
+            return None, await self._query_manifest(self._session.pages.get_requested_data, chunk)
         file = await self._find_file(arguments[0])
         if kind == "sibling":
             sibling = file and await self._query_manifest(self._session.manifest.get_file, file.ordinal + 1)

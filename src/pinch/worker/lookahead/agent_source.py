@@ -1,25 +1,30 @@
-"""The inference process. Its standard input is a socket to the agent, and it exits when that closes."""
+"""The content and the manifest of the version, read through the agent."""
 
-import ctypes
 import functools
 import json
 import os
-import resource
-import signal
 from collections import OrderedDict
 from typing import Any, BinaryIO
 
-import numpy as np
+import msgspec
 
-from pinch.policy.inference.engine import Engine
+from pinch.model.digest import ChunkReference
+from pinch.model.manifest import PageReference
 from pinch.policy.inference.protocol import FRAME_HEADER, MAX_READ_BYTES
-from pinch.policy.inference.source import BLOCK_BYTES, Extent, Read, UnreadableError
+from pinch.policy.inference.source import BLOCK_BYTES, Extent, UnreadableError
 
-PR_SET_PDEATHSIG = 1
-MAX_EXTRA_DATA_BYTES = 32 << 20  # Beyond this, an allocation fails, and so does only the step that needs it.
 SMALL_READ_BYTES = 16 << 10
 SMALL_READ_CACHE_SIZE = 16
 SCAN_READAHEAD = 4
+
+
+def receive_frame(incoming: BinaryIO) -> tuple[Any, bytes]:
+    """Exits once the agent has."""
+    header = incoming.read(FRAME_HEADER.size)
+    if len(header) < FRAME_HEADER.size:
+        os._exit(0)
+    text_length, payload_length = FRAME_HEADER.unpack(header)
+    return json.loads(incoming.read(text_length)), incoming.read(payload_length)
 
 
 class AgentSource:
@@ -37,14 +42,7 @@ class AgentSource:
 
     def call(self, *message: Any) -> tuple[Any, bytes]:
         self.send(*message)
-        return self._receive_answer()
-
-    def _receive_answer(self) -> tuple[Any, bytes]:
-        header = self._input.read(FRAME_HEADER.size)
-        if len(header) < FRAME_HEADER.size:
-            os._exit(0)
-        text_length, payload_length = FRAME_HEADER.unpack(header)
-        return json.loads(self._input.read(text_length)), self._input.read(payload_length)
+        return receive_frame(self._input)
 
     def read(self, path: str, offset: int, length: int) -> bytes:
         index, start = divmod(offset, SMALL_READ_BYTES)
@@ -70,7 +68,7 @@ class AgentSource:
         self.prefetch(extents)
         for extent in extents:
             self.send("read", *extent)
-        return [self._receive_answer()[1] for _ in extents]
+        return [receive_frame(self._input)[1] for _ in extents]
 
     def prefetch(self, extents: list[Extent]) -> None:
         self.send("prefetch", extents)
@@ -83,33 +81,16 @@ class AgentSource:
         sibling: str | None = self.call("sibling", path)[0]
         return sibling
 
+    def get_root(self) -> PageReference:
+        return msgspec.convert(self.call("root")[0], PageReference)
+
+    def read_pages(self, chunks: list[ChunkReference]) -> list[bytes]:
+        references = msgspec.to_builtins(chunks)
+        self.send("pages", references)
+        return [self.call("page", reference)[1] for reference in references]
+
     def _read_piece(self, path: str, offset: int, length: int) -> bytes:
         is_available, data = self.call("read", path, offset, length)
         if not is_available:
             raise UnreadableError(f"{length} bytes at offset {offset} of {path} are unavailable")
         return data
-
-
-def limit_memory() -> None:
-    with open("/proc/self/statm", "rb") as statistics:
-        data_bytes = int(statistics.read().split()[5]) * resource.getpagesize()
-    hard_limit = resource.getrlimit(resource.RLIMIT_DATA)[1]
-    limit = data_bytes + MAX_EXTRA_DATA_BYTES
-    if hard_limit == resource.RLIM_INFINITY or limit < hard_limit:
-        resource.setrlimit(resource.RLIMIT_DATA, (limit, hard_limit))
-    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
-
-
-def serve_agent() -> None:
-    # The closed socket does not end a decoder that loops on malformed content.
-    libc = ctypes.CDLL(None)
-    libc.prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
-    limit_memory()
-    np.seterr(all="ignore")
-    source = AgentSource(os.fdopen(0, "rb"), os.fdopen(os.dup(0), "wb"))
-    engine = Engine(source)
-    while True:
-        for forecast in engine.process_reads([Read(*fields) for fields in source.call("wait")[0]]):
-            source.send("forecast", *forecast)
-        if hasattr(libc, "malloc_trim"):
-            libc.malloc_trim(0)

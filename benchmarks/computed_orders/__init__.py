@@ -1,0 +1,1 @@
+"""First runs of loops whose read order is computed."""

@@ -1,0 +1,279 @@
+"""Follows readers along a sequence that has explained their steps, and forecasts the next ones."""
+
+import itertools
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+
+from pinch.policy.inference.columns import Array
+from pinch.policy.inference.protocol import MAX_FORECAST_EXTENTS, Forecast
+from pinch.policy.inference.source import BLOCK_BYTES, Extent
+from pinch.worker.lookahead.mapping import AxisMap, Sample
+from pinch.worker.lookahead.matching import Pairs
+from pinch.worker.lookahead.sequences import UNBOUNDED, Sequence
+from pinch.worker.lookahead.spaces import Box, get_volume
+from pinch.worker.lookahead.steps import Step, StepHistory, join_boxes
+
+MIN_HORIZON, MAX_HORIZON = 128, 2048  # In steps ahead of the foremost reader.
+MAX_SKIPPED_COUNT = 32  # Values that one reader may pass, because their data is cached or it filters them.
+BACKWARD_COUNT = 256  # Other readers may be this far behind those that are known.
+MAX_REFIT_INTERVAL = 256
+CONFIDENT_STEP_COUNT = 32
+SECTION_STEP_COUNT = 8
+MAX_WASTE_FACTOR = 4
+MAX_WASTE_BYTES = 16 * BLOCK_BYTES
+
+forecast_ids = itertools.count(1 << 32)  # Apart from those of index inference.
+
+
+class Column(NamedTuple):
+    """The values that select the positions on one axis."""
+
+    sequence: Sequence
+    axis_map: AxisMap
+    read_values: Callable[[Sequence, range], Array] = Sequence.read_values
+
+
+class Cursor:
+    def __init__(self, history: StepHistory, column: Column, pairs: Pairs, step_bits: float) -> None:
+        self.history = history
+        self.columns = [column]  # Their elements of equal index belong to one step.
+        self.step_bits = step_bits
+        self.pairs = pairs[-SECTION_STEP_COUNT * 4 :]
+        self.is_repeated = False  # It restarts a loop that ran to the end of its sequence.
+        self.forecast_id = -1
+        self.step_count = len(pairs)
+        self._positions = {step.stream: (index, step.number) for index, step in pairs}
+        self._indexes = range(0)
+        self._values = self._bounds = np.empty((0, 0))
+        self._read_indexes = {index for index, _ in pairs}
+        self._is_loaded = False  # `_indexes` end where the sequence does.
+        self._forecast_indexes = range(0)
+        self._section: Box = ()
+        self._next_fit_count = self._next_replacement_count = 0
+        self._is_outdated = True
+
+    @property
+    def last_step(self) -> Step:
+        return self.pairs[-1][1]
+
+    @property
+    def is_finished(self) -> bool:
+        return self._is_loaded and self._get_span().stop + 1 >= self._indexes.stop
+
+    @property
+    def is_useful(self) -> bool:
+        """Whether its forecast of a step costs less than the miss that it avoids."""
+        if not self.history.space.is_bytes:
+            volumes = sorted(get_volume(step.box) for _, step in self.pairs)
+            lengths = {
+                column.axis_map.axis: column.axis_map.length + column.axis_map.error
+                for column in self.columns
+            }
+            box = tuple(
+                (0, int(lengths[axis])) if axis in lengths else side
+                for axis, side in enumerate(self._section)
+            )
+            return get_volume(box) <= MAX_WASTE_FACTOR * volumes[len(volumes) * 3 // 4]
+        axis_map = self.columns[0].axis_map
+        return axis_map.error <= max(axis_map.length, MAX_WASTE_BYTES)
+
+    def list_missing_axes(self) -> list[int]:
+        """Return the axes on which the steps differ, and that no column explains."""
+        axes = set(range(len(self.last_step.box))) - {column.axis_map.axis for column in self.columns}
+        steps = [step for _, step in self.pairs[-SECTION_STEP_COUNT - 1 : -1]]
+        return [axis for axis in axes if len({step.box[axis][0] for step in steps}) > 1]
+
+    def add_column(self, column: Column) -> None:
+        self.columns.append(column)
+        self.start_following()
+
+    def start_following(self) -> None:
+        """Read the values around the matched steps, and find the positions of the other readers."""
+        span, count = self._get_span(), max(len(column.axis_map.samples) for column in self.columns)
+        start = min(span.start - BACKWARD_COUNT * (len(self.history.list_streams()) > 1), self.pairs[0][0])
+        self._indexes = range(first := max(start, self.columns[0].sequence.bounds.start), first)
+        self._values, self._is_loaded = np.empty((len(self.columns), 0)), False
+        self._read_more_values(
+            span.stop + MIN_HORIZON + BACKWARD_COUNT * (len(self.history.list_streams()) > 1)
+        )
+        for row, column in enumerate(self.columns):
+            known_steps = {sample.step for sample in column.axis_map.samples}
+            for index, step in self.pairs:
+                if step not in known_steps and index in self._indexes:
+                    self._add_sample(row, index, step)
+        self._fit_maps(refits=count < MAX_REFIT_INTERVAL)
+        own_streams = set(self._positions)
+        for step in self.history.list_steps(BACKWARD_COUNT):
+            if step.stream not in own_streams and not step.is_explained:
+                self.follow_step(step)
+        self._is_outdated = True
+
+    def follow_step(self, step: Step) -> bool:
+        """Return whether one of the next values explains `step`."""
+        mask = np.ones(len(self._indexes), bool)
+        for column, (_, _, lows, highs) in zip(self.columns, self._bounds, strict=True):
+            start, stop = step.box[column.axis_map.axis]
+            mask &= (lows < stop) & (highs > start)
+        position = self._positions.get(step.stream)
+        expected = position[0] + 1 if position else self._get_span().stop
+        is_shared = len(self._positions) > 1 or position is None
+        best_index, best_distance = 0, np.inf
+        for index in (np.flatnonzero(mask) + self._indexes.start).tolist():
+            distance = abs(index - expected) + MAX_SKIPPED_COUNT * 3 // 4 * (index in self._read_indexes)
+            is_near = distance <= MAX_SKIPPED_COUNT or (is_shared and index not in self._read_indexes)
+            if is_near and distance < best_distance:
+                best_index, best_distance = index, distance
+        if best_distance == np.inf:
+            return False
+        if best_index not in self._read_indexes:
+            for row in range(len(self.columns)):
+                self._add_sample(row, best_index, step)
+        self._read_indexes.add(best_index)
+        self._positions[step.stream] = best_index, step.number
+        self.pairs = [*self.pairs[1 - SECTION_STEP_COUNT * 4 :], (best_index, step)]
+        self.step_count += 1
+        self._is_outdated |= step.is_missed and self.step_count >= self._next_replacement_count
+        return True
+
+    def remove_stream(self, stream: int) -> bool:
+        """Return whether other streams still follow the sequence."""
+        if len(self._positions) > 1 or stream not in self._positions:
+            self._positions.pop(stream, None)
+            return not self.is_finished
+        return False
+
+    def create_forecast(self) -> Forecast | None:
+        """Return a forecast that extends or replaces the last one, if one is due."""
+        span = self._get_span()
+        horizon = min(max(4 * self.step_count, MIN_HORIZON), MAX_HORIZON) + len(span)
+        if self.step_count >= self._next_fit_count or self._is_outdated:
+            self._fit_maps(refits=bool(self._forecast_indexes))
+        if not self._is_loaded and self._indexes.stop < span.stop + horizon // 2:
+            self._drop_values(span.start - BACKWARD_COUNT)
+            self._read_more_values(span.stop + horizon)
+            self._predict_bounds()
+        start = span.start if self._is_outdated else max(self._forecast_indexes.stop, span.start)
+        stop = min(span.stop + horizon, self._indexes.stop)
+        if start >= stop or start > span.stop + horizon // 2 or not self.is_useful:
+            return None
+        extents, ends, stop = self._map_steps(range(start, stop))
+        if stop == start or not (extents or self._is_outdated):
+            self._forecast_indexes = range(self._forecast_indexes.start, stop)
+            return None
+        replaced_ids = []
+        if self._is_outdated:
+            replaced_ids, self.forecast_id = [self.forecast_id], next(forecast_ids)
+            self._next_replacement_count = (
+                self.step_count + min(self.step_count // 8, CONFIDENT_STEP_COUNT) + 2
+            )
+        self._forecast_indexes, self._is_outdated = range(span.start, stop), False
+        confident_count = len(span) + (MAX_HORIZON if self.is_repeated else CONFIDENT_STEP_COUNT)
+        extents_per_step = -(-len(extents) // max(len(ends), 1))
+        reorder_count = (2 * extents_per_step + 2) + 2 * extents_per_step * len(span)
+        return Forecast(
+            self.forecast_id,
+            replaced_ids,
+            extents,
+            max(ends[:confident_count], default=0),
+            reorder_count,
+            True,
+            "lookahead",
+        )
+
+    def _get_span(self) -> range:
+        """Return the indexes from the hindmost reader's next value to the foremost reader's."""
+        newest_number = max(number for _, number in self._positions.values())
+        idle_streams = [
+            stream
+            for stream, (_, number) in self._positions.items()
+            if number < newest_number - MAX_HORIZON // 4
+        ]
+        for stream in idle_streams:
+            del self._positions[stream]
+        indexes = [index + 1 for index, _ in self._positions.values()]
+        return range(min(indexes), max(indexes))
+
+    def _add_sample(self, row: int, index: int, step: Step) -> None:
+        value, next_value = [*self._values[row, index - self._indexes.start :][:2].tolist(), np.nan][:2]
+        if value == value:  # Not NaN.
+            self.columns[row].axis_map.samples.append(Sample(value, next_value, step))
+
+    def _fit_maps(self, refits: bool) -> None:
+        self._next_fit_count = self.step_count + min(
+            max(len(self.columns[0].axis_map.samples), 4), MAX_REFIT_INTERVAL
+        )
+        for column in self.columns * refits:
+            column.axis_map.fit_samples()
+        old_bounds, old_section = self._bounds, self._section
+        steps = [step for _, step in self.pairs[-SECTION_STEP_COUNT:]]
+        self._section = steps[-1].box
+        for step in steps:
+            self._section = join_boxes(self._section, step.box)
+        self._predict_bounds()
+        if old_bounds.shape == self._bounds.shape:
+            change = np.nan_to_num(np.abs(old_bounds - self._bounds)[:, :2]).max(initial=0)
+            self._is_outdated |= bool(change >= self.history.space.tolerance)
+            axes = set(range(len(old_section))) - {column.axis_map.axis for column in self.columns}
+            self._is_outdated |= any(old_section[axis] != self._section[axis] for axis in axes)
+
+    def _predict_bounds(self) -> None:
+        """For each column and value: the start and the stop of its range, and both with their slack."""
+        rows = []
+        for column, values in zip(self.columns, self._values, strict=True):
+            (starts, stops), slacks = (
+                column.axis_map.predict_ranges(values),
+                column.axis_map.predict_slacks(values),
+            )
+            rows.append([starts, stops, starts - slacks, stops + slacks])
+        self._bounds = np.array(rows)
+
+    def _read_more_values(self, stop: int) -> None:
+        indexes = self.columns[0].sequence.clip_indexes(self._indexes.stop, stop)
+        values = np.array([column.read_values(column.sequence, indexes) for column in self.columns])
+        self._values = np.concatenate([self._values, values], axis=1)
+        self._indexes = range(self._indexes.start, self._indexes.stop + len(indexes))
+        self._is_loaded = self._indexes.stop >= self.columns[0].sequence.bounds.stop
+
+    def _drop_values(self, start: int) -> None:
+        count = max(start - self._indexes.start, 0)
+        self._values, self._indexes = self._values[:, count:], self._indexes[count:]
+        self._read_indexes = {index for index in self._read_indexes if index >= start}
+
+    def _map_steps(self, indexes: range) -> tuple[list[Extent], list[int], int]:
+        """Return the unread steps' extents, their count after each step, and the first index left out."""
+        space, offsets = self.history.space, (0, *self.history.grouping.offsets)
+        part = slice(indexes.start - self._indexes.start, indexes.stop - self._indexes.start)
+        sides = np.array([[side] * len(indexes) for side in self._section], np.float64)
+        for column, bounds in zip(self.columns, self._bounds, strict=True):
+            sides[column.axis_map.axis] = bounds[:2, part].T.clip(0, space.sizes[column.axis_map.axis])
+        is_valid: Array = (sides[..., 0] < sides[..., 1]).min(axis=0)
+        if self.columns[0].sequence.bounds == UNBOUNDED and not is_valid.all():
+            # What follows a raw array is rarely in range.
+            count = int(is_valid.argmin())
+            is_valid[count:] = False
+            self._indexes, self._is_loaded = self._indexes[: part.start + count], True
+            self._values, self._bounds = (
+                self._values[:, : len(self._indexes)],
+                self._bounds[..., : len(self._indexes)],
+            )
+        ranks = [
+            rank for rank in np.flatnonzero(is_valid).tolist() if indexes[rank] not in self._read_indexes
+        ]
+        volume = 1 if space.is_bytes else get_volume(self.last_step.box)
+        count = min(len(ranks), MAX_FORECAST_EXTENTS // (volume * len(offsets)) + 1)
+        boxes = [
+            tuple((start + offset, stop + offset) for start, stop in box)
+            for box in sides[:, ranks[:count]].astype(np.int64).transpose(1, 0, 2).tolist()
+            for offset in offsets
+        ]
+        extents: list[Extent] = []
+        ends = []
+        for box_count, box_extents in enumerate(space.map_boxes(boxes) if boxes else (), 1):
+            extents += box_extents
+            if not box_count % len(offsets):
+                ends.append(len(extents))
+                if len(extents) >= MAX_FORECAST_EXTENTS:
+                    break
+        return extents, ends, indexes[ranks[len(ends)]] if len(ends) < len(ranks) else indexes.stop

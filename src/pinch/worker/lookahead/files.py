@@ -1,0 +1,259 @@
+"""Spaces of files that a loop chooses by rank, by number or by name.
+
+Paths that are built from the analysis's memory are looked up in this process. The agent sees only requests
+for manifest pages, and the paths of files that exist.
+"""
+
+import itertools
+import os
+import re
+from collections import OrderedDict
+from collections.abc import Callable, Iterator
+from collections.abc import Sequence as ReadOnlyList
+from typing import NamedTuple, Protocol, TypeVar
+
+import numpy as np
+
+from pinch.model.digest import ChunkReference
+from pinch.model.manifest import (
+    MAX_ITEM_COUNT,
+    File,
+    Manifest,
+    Page,
+    PageMissingError,
+    PageReference,
+    decode_page,
+)
+from pinch.policy.inference.columns import Array
+from pinch.policy.inference.protocol import PATH_ENCODING
+from pinch.policy.inference.source import BLOCK_BYTES, WHOLE_FILE, Extent, Read
+from pinch.worker.lookahead.sequences import Sequence
+from pinch.worker.lookahead.spaces import Box, Space, list_cells
+
+Argument = TypeVar("Argument")
+
+NUMBER = re.compile(r"(\d{1,12})")
+CACHED_PAGE_COUNT = 48
+RECENT_FILE_COUNT = 8
+MAX_RANGE_COUNT = 8
+MIN_CORE_LENGTH = 2
+
+
+class PageSource(Protocol):
+    def get_root(self) -> PageReference: ...
+
+    def read_pages(self, chunks: list[ChunkReference]) -> list[bytes]:
+        """Return the content of each page, or no bytes if it is unavailable."""
+
+
+class FileFinder:
+    """Answers many queries on the manifest with one wait for each level of its tree."""
+
+    def __init__(self, source: PageSource) -> None:
+        self._source = source
+        self._pages: OrderedDict[ChunkReference, Page] = OrderedDict()
+        self._manifest = Manifest(source.get_root(), self._get_page)
+
+    def find_files(self, paths: list[str]) -> list[File | None]:
+        return self._run_queries(self._manifest.find_file, [path.encode(PATH_ENCODING) for path in paths])
+
+    def get_files(self, ordinals: ReadOnlyList[int]) -> list[File | None]:
+        return self._run_queries(self._manifest.get_file, ordinals)
+
+    def _get_page(self, chunk: ChunkReference) -> Page:
+        if chunk not in self._pages:
+            raise PageMissingError(chunk)
+        self._pages.move_to_end(chunk)
+        return self._pages[chunk]
+
+    def _run_queries(
+        self, query: Callable[[Argument], File | None], arguments: ReadOnlyList[Argument]
+    ) -> list[File | None]:
+        files: list[File | None] = [None] * len(arguments)
+        indexes = list(range(len(arguments)))
+        while indexes:
+            missing: dict[ChunkReference, list[int]] = {}
+            for index in indexes:
+                try:
+                    files[index] = query(arguments[index])
+                except PageMissingError as error:
+                    missing.setdefault(error.chunk, []).append(index)
+            chunks = list(missing)[: CACHED_PAGE_COUNT // 2]
+            for chunk, data in zip(chunks, self._source.read_pages(chunks), strict=True):
+                if data:
+                    self._pages[chunk] = decode_page(data)
+                else:
+                    del missing[chunk]
+            while len(self._pages) > CACHED_PAGE_COUNT:
+                self._pages.popitem(last=False)
+            indexes = list(itertools.chain.from_iterable(missing.values()))
+        return files
+
+
+class ReadParts:
+    """Which parts of its files a loop reads."""
+
+    def __init__(self) -> None:
+        self._files: dict[
+            str, tuple[int, set[int]]
+        ] = {}  # The size of each recent file, and its blocks that were read.
+
+    def add_read(self, read: Read) -> None:
+        blocks = self._files.setdefault(read.path, (read.file_size, set()))[1]
+        if len(blocks) < 1 << 12:
+            blocks.update(
+                range(read.offset // BLOCK_BYTES, (read.offset + read.length - 1) // BLOCK_BYTES + 1)
+            )
+        if len(self._files) > RECENT_FILE_COUNT:
+            del self._files[next(iter(self._files))]
+
+    def list_ranges(self) -> list[tuple[int, int]]:
+        """Return (offset, length) for what most files had read. A negative offset counts from the end."""
+        files = list(self._files.values())
+        if 2 * sum(2 * len(blocks) * BLOCK_BYTES >= size for size, blocks in files) >= len(files):
+            return [(0, WHOLE_FILE)]
+        indexes = sorted(
+            index
+            for index in set().union(*(blocks for _, blocks in files))
+            if 2 * sum(index in blocks for _, blocks in files) > len(files)
+        )
+        runs = [list(run) for _, run in itertools.groupby(enumerate(indexes), lambda item: item[1] - item[0])]
+        ranges = [(run[0][1] * BLOCK_BYTES, len(run) * BLOCK_BYTES) for run in runs[:MAX_RANGE_COUNT]]
+        has_footer = 2 * sum((size - 1) // BLOCK_BYTES in blocks for size, blocks in files) > len(files)
+        return ranges + [(-BLOCK_BYTES, BLOCK_BYTES)] * has_footer
+
+
+class FileSpace(Space):
+    def __init__(
+        self, key: tuple[object, ...], sizes: tuple[int, ...], get_finder: Callable[[], FileFinder]
+    ) -> None:
+        super().__init__(key, key, sizes)
+        self.get_finder = get_finder
+        self.parts = ReadParts()
+
+    def map_boxes(self, boxes: list[Box]) -> Iterator[list[Extent]]:
+        groups, ranges = [list_cells(box) for box in boxes], self.parts.list_ranges()
+        files = iter(self.find_files(list(itertools.chain.from_iterable(groups))))
+        for cells in groups:
+            yield [
+                (file.path.decode(PATH_ENCODING), max(offset + file.entry.size * (offset < 0), 0), length)
+                for file in itertools.islice(files, len(cells))
+                if file is not None and not file.is_directory
+                for offset, length in ranges
+            ]
+
+    def find_files(self, cells: list[tuple[int, ...]]) -> list[File | None]:
+        raise NotImplementedError
+
+
+class RankSpace(FileSpace):
+    """The files of one depth and suffix, by their ordinals, which follow the order of sorted listings."""
+
+    def __init__(self, read: Read, get_finder: Callable[[], FileFinder]) -> None:
+        super().__init__(get_family(read.path), (MAX_ITEM_COUNT,), get_finder)
+
+    def find_files(self, cells: list[tuple[int, ...]]) -> list[File | None]:
+        files = self.get_finder().get_files([cell[0] for cell in cells])
+        return [
+            file if file and get_family(file.path.decode(PATH_ENCODING)) == self.key else None
+            for file in files
+        ]
+
+
+class NumberSpace(FileSpace):
+    """The files whose paths differ only in numbers, with one axis for each number."""
+
+    def __init__(self, read: Read, get_finder: Callable[[], FileFinder]) -> None:
+        self._parts = NUMBER.split(read.path)
+        super().__init__(tuple(self._parts[::2]), (10**12,) * (len(self._parts) // 2), get_finder)
+        self._widths = [len(digits) for digits in self._parts[1::2]]
+
+    def locate_path(self, parts: list[str]) -> Box:
+        """`parts` is a path split at its numbers."""
+        self._widths = [
+            min(width, len(digits)) for width, digits in zip(self._widths, parts[1::2], strict=True)
+        ]
+        return tuple((int(digits), int(digits) + 1) for digits in parts[1::2])
+
+    def find_files(self, cells: list[tuple[int, ...]]) -> list[File | None]:
+        """Numbers may be padded to the shortest width so far, or not padded at all."""
+        files = self.get_finder().find_files([self._format_path(cell, self._widths) for cell in cells])
+        absent = [index for index, file in enumerate(files) if file is None]
+        paddings = [
+            width * digits.startswith("0")
+            for width, digits in zip(self._widths, self._parts[1::2], strict=True)
+        ]
+        others = self.get_finder().find_files([self._format_path(cells[index], paddings) for index in absent])
+        for index, file in zip(absent, others, strict=True):
+            files[index] = file
+        return files
+
+    def _format_path(self, cell: tuple[int, ...], widths: list[int]) -> str:
+        parts = self._parts.copy()
+        parts[1::2] = map(str.zfill, map(str, cell), widths)
+        return "".join(parts)
+
+
+def get_family(path: str) -> tuple[int, str]:
+    name = path.rpartition("/")[2]
+    return path.count("/"), NUMBER.sub("", name.rpartition(".")[2] if "." in name else "")
+
+
+class NameRule(NamedTuple):
+    """A text is `prefix + core + suffix`, and names the path that is `core.join(path_parts)`."""
+
+    prefix: str
+    suffix: str
+    path_parts: tuple[str, ...]
+
+    def create_path(self, text: str) -> str:
+        return text.removeprefix(self.prefix).removesuffix(self.suffix).join(self.path_parts)
+
+
+def get_common_prefix(texts: list[str]) -> str:
+    return os.path.commonprefix(texts)  # noqa: RUF071 (characters are meant, and not components)
+
+
+def get_common_suffix(texts: list[str]) -> str:
+    return get_common_prefix([text[::-1] for text in texts])[::-1]
+
+
+def list_cores(paths: list[str]) -> list[list[str]]:
+    """Return the parts in which `paths` differ: for the whole paths, and for each of their components."""
+    columns = [paths, *map(list, zip(*(path.split("/") for path in paths), strict=True))]
+    cores = []
+    for texts in columns:
+        start, end = (
+            len(get_common_prefix(texts)),
+            len(get_common_suffix(texts)),
+        )
+        parts = [text[start : len(text) - end] for text in texts]
+        if len(set(parts)) == len(parts) and min(map(len, parts)) >= MIN_CORE_LENGTH and parts not in cores:
+            cores.append(parts)
+    return cores
+
+
+def find_name_rule(texts: list[str], paths: list[str], core: str) -> NameRule | None:
+    """Return the rule that maps each text to its path. The first text and the first path contain `core`."""
+    (text_head, _, text_tail), (path_head, _, path_tail) = (
+        texts[0].rpartition(core),
+        paths[0].rpartition(core),
+    )
+    # Other names may differ in more characters than these few do, so the core is made as long as possible.
+    head = get_common_suffix([text_head, path_head])
+    tail = get_common_prefix([text_tail, path_tail])
+    rule = NameRule(
+        text_head.removesuffix(head), text_tail.removeprefix(tail), tuple(paths[0].split(head + core + tail))
+    )
+    return rule if list(map(rule.create_path, texts)) == paths else None
+
+
+class NamedFiles(NamedTuple):
+    """A sequence of names, as the ordinals of their files."""
+
+    rule: NameRule
+    finder: FileFinder
+
+    def read_ordinals(self, sequence: Sequence, indexes: range) -> Array:
+        files = self.finder.find_files([self.rule.create_path(text) for text in sequence.read_texts(indexes)])
+        return np.array([file.ordinal if file else np.nan for file in files], np.float64)

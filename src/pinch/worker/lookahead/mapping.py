@@ -1,0 +1,136 @@
+"""The increasing map from a loop's values to the ranges that it reads on one axis.
+
+The map is affine, up to rounding to rows, pages or chunks. Where blocks are compressed it is not, and the
+deviation is interpolated between the values that have been read.
+"""
+
+import math
+from collections import deque
+from typing import NamedTuple
+
+import numpy as np
+
+from pinch.policy.inference.columns import Array, get_quantile
+from pinch.worker.lookahead.spaces import Space
+from pinch.worker.lookahead.steps import Step
+
+MAX_SAMPLE_COUNT = 512
+MIN_INTERPOLATED_COUNT = 12
+OUTLIER_SHARE = 0.05
+
+
+class Sample(NamedTuple):
+    value: float
+    next_value: float  # Its range may have joined the step's.
+    step: Step  # It may still grow.
+
+
+class Edge(NamedTuple):
+    """A range's start is `center + offset`, rounded down to `phase` modulo `granule`. A stop is negated."""
+
+    offset: float
+    granule: int
+    phase: int
+
+    def predict_edges(self, centers: Array) -> Array:
+        edges: Array = (centers + self.offset - self.phase) // self.granule * self.granule + self.phase
+        return edges
+
+
+def get_granule(positions: Array) -> int:
+    return max(int(np.gcd.reduce(positions.astype(np.int64) - int(positions[0]))), 1)
+
+
+def fit_edge(centers: Array, edges: Array, granule: int) -> Edge:
+    """Of the offsets that agree with `edges`, choose one that does not cut ranges short."""
+    residuals = edges - centers
+    low, high = get_quantile(residuals, OUTLIER_SHARE), get_quantile(residuals, 1 - OUTLIER_SHARE)
+    is_exact = high - low < granule / 4
+    offset = (high + low + granule) / 2 if is_exact else min(high, low + 0.9 * granule)
+    return Edge(offset, granule, int(get_quantile(edges % granule)))
+
+
+def fit_line(values: Array, positions: Array) -> tuple[Array, Array]:
+    """Return the least-squares scale and the residuals for each row of `values`."""
+    deviations = values - values.mean(axis=-1, keepdims=True)
+    scales = (deviations * (positions - positions.mean())).sum(axis=-1) / (deviations**2).sum(axis=-1)
+    return scales, positions - positions.mean() - scales[..., None] * deviations
+
+
+class AxisMap:
+    def __init__(self, space: Space, axis: int) -> None:
+        self.space = space
+        self.axis = axis
+        self.samples: deque[Sample] = deque(maxlen=MAX_SAMPLE_COUNT)
+        self.scale = 1.0
+        self.error = 0.0  # The width of the band in which starts lie, beyond rounding.
+        self.length = 0.0  # Of a typical step.
+        self._scale_error = 0.0
+        self._value_range = 0.0, 0.0
+        self._knots: tuple[Array, Array] | None = None
+        self._start = self._stop = Edge(0, 1, 0)
+
+    def fit_samples(self) -> None:
+        rows = [(value, next_value, *step.box[self.axis]) for value, next_value, step in self.samples]
+        values, next_values, starts, stops = np.array(rows, np.float64).T
+        granule = get_granule(starts) if self.space.is_bytes else 1
+        scale, residuals = fit_line(values, starts)
+        # Pages that the kernel has cached hide the start of a step, and earlier steps may join it.
+        is_inlier = np.abs(residuals) <= max(4 * get_quantile(np.abs(residuals)), granule)
+        if not is_inlier.all():
+            scale, residuals = fit_line(values[is_inlier], starts[is_inlier])
+        if not 0 < scale < math.inf:
+            return
+        self._value_range = float(values.min()), float(values.max())
+        self._scale_error = 2 * float(np.ptp(residuals)) / float(np.ptp(values)) / math.sqrt(len(values))
+        self._choose_scale(float(scale), is_integer=not (values % 1).any())
+        self._knots = None
+        centers = self._interpolate_centers(values, starts, max(granule, self.space.tolerance))
+        self._start = fit_edge(centers, starts, granule)
+        residuals = starts - centers
+        self.error = max(
+            get_quantile(residuals, 1 - OUTLIER_SHARE) - get_quantile(residuals, OUTLIER_SHARE) - granule, 0
+        )
+        distances = (next_values - values) * self.scale
+        is_single = ~((distances > 0) & (distances < stops - starts))
+        is_single[:-1] |= not is_single[:-1].any()
+        is_single[-1] = False  # It may be incomplete.
+        granule = math.gcd(get_granule(stops[is_single]), granule)
+        self._stop = fit_edge(-centers[is_single], -stops[is_single], granule)
+        self.length = get_quantile((stops - starts)[is_single])
+
+    def predict_ranges(self, values: Array) -> tuple[Array, Array]:
+        centers = self.scale * values + (np.interp(values, *self._knots) if self._knots else 0)
+        return self._start.predict_edges(centers), -self._stop.predict_edges(-centers)
+
+    def predict_slacks(self, values: Array) -> Array:
+        """Return how far each value's step may be from its predicted range, because it is extrapolated."""
+        low, high = self._value_range
+        slacks: Array = self.error + self._scale_error * np.maximum(low - values, values - high).clip(0)
+        return slacks
+
+    def _choose_scale(self, scale: float, is_integer: bool) -> None:
+        """A row's length or a sampling rate is exact, and so stays right far from the samples."""
+        guesses = self.space.list_scales(self.axis) + [round(scale)] * (
+            is_integer and self._scale_error < 0.5
+        )
+        self.scale = min(guesses, key=lambda guess: abs(guess - scale))
+        if not self.scale or abs(self.scale - scale) > max(self._scale_error, 1e-9 * scale):
+            self.scale = scale
+
+    def _interpolate_centers(self, values: Array, starts: Array, tolerance: int) -> Array:
+        """Set the knots if they halve the error. Return each sample's center, as the others predict it."""
+        centers, order = self.scale * values, values.argsort()
+        knots, residuals = values[order], (starts - centers)[order]
+        error = get_quantile(np.abs(residuals - get_quantile(residuals)), 0.75)
+        if len(values) < MIN_INTERPOLATED_COUNT or error <= tolerance:
+            return centers
+        estimates = np.empty(len(values))
+        for parity in (0, 1):
+            estimates[parity::2] = np.interp(
+                knots[parity::2], knots[1 - parity :: 2], residuals[1 - parity :: 2]
+            )
+        if 2 * get_quantile(np.abs(residuals - estimates), 0.75) < error:
+            self._knots = knots, residuals
+            centers[order] += estimates
+        return centers

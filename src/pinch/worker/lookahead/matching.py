@@ -1,0 +1,152 @@
+"""Finds the values that an increasing affine map takes to the starts of consecutive steps.
+
+Such a map keeps the ratio of two consecutive differences, so a few comparisons reject almost every position
+in memory. A survivor is scored in bits: how unlikely its agreement with all recent steps is by chance.
+"""
+
+import itertools
+import math
+from collections.abc import Iterator
+
+import numpy as np
+
+from pinch.policy.inference.columns import Array, get_quantile
+from pinch.worker.lookahead.mapping import fit_line, get_granule
+from pinch.worker.lookahead.spaces import Space
+from pinch.worker.lookahead.steps import Step
+
+MIN_PATTERN_BITS = 15
+MIN_PATTERN_LENGTH, MAX_PATTERN_LENGTH = 4, 24
+LOOSE_BITS = 3  # For each step, where compression or read-ahead moves the starts by more than their rounding.
+RATIO_TEST_COUNT = 4
+MAX_SURVIVOR_COUNT = 1 << 12
+MAX_SEED_COUNT = 4
+RESIDUAL_MARGIN = 1.3  # Least squares do not minimize the range of the residuals.
+UNMATCHED_STEP_BITS = 2
+
+Pairs = list[tuple[int, Step]]  # Each step that a sequence explains, with the index of its value.
+
+
+def estimate_spread(starts: Array) -> float:
+    """Return the width of the interval in which a step's start is uncertain, given the previous start."""
+    jumps = np.diff(starts)
+    return 3 * get_quantile(np.abs(jumps - get_quantile(jumps)))
+
+
+def get_starts(steps: list[Step], axis: int) -> Array:
+    return np.array([step.box[axis][0] for step in steps], np.float64)
+
+
+class Pattern:
+    """The steps at `indexes` of `steps`, which are the recent ones of a thread, a process or all readers."""
+
+    def __init__(
+        self, steps: list[Step], indexes: range, axis: int, tolerance: float, step_bits: float
+    ) -> None:
+        self.steps = steps
+        self.indexes = indexes
+        self.axis = axis
+        self.tolerance = tolerance
+        self.step_bits = step_bits
+        self.starts = get_starts(steps[indexes.start : indexes.stop], axis)
+        self._tests = [list_ratio_tests(starts, tolerance) for starts in (self.starts, self.starts[::-1])]
+
+    def find_seeds(self, values: Array, ratios: Array) -> Iterator[tuple[int, bool]]:
+        """Yield the index of the first step's value, and whether the later values precede it."""
+        length = len(self.starts)
+        count = len(values) - length + 1
+        for is_reversed, tests in zip((False, True), self._tests, strict=True):
+            if count <= 0 or not tests:
+                continue
+            mask = np.ones(count, bool)
+            for offset, low, high in tests:
+                mask &= (ratios[offset : offset + count] >= low) & (ratios[offset : offset + count] <= high)
+            if len(survivors := np.flatnonzero(mask)[:MAX_SURVIVOR_COUNT]):
+                offsets = np.arange(length)[:: -1 if is_reversed else 1]
+                scales, residuals = fit_line(values[survivors[:, None] + offsets], self.starts)
+                errors = np.where(scales > 0, np.ptp(residuals, axis=1), np.inf)
+                for rank in errors.argsort(kind="stable")[:MAX_SEED_COUNT].tolist():
+                    if errors[rank] <= RESIDUAL_MARGIN * self.tolerance:
+                        yield int(survivors[rank] + offsets[0]), is_reversed
+
+    def score_values(self, values: Array, first_index: int) -> tuple[float, Pairs]:
+        """`values[0]` has index `first_index` in a sequence whose element 0 belongs to the first step."""
+        seed = values[-first_index:][: len(self.starts)]
+        if len(seed) < len(self.starts) or first_index > 0:
+            return 0, []
+        scale, residuals = fit_line(seed, self.starts)
+        if not np.ptp(residuals) <= RESIDUAL_MARGIN * self.tolerance:  # Memory has changed.
+            return 0, []
+        predictions = self.starts.mean() + scale * (values - seed.mean())
+        slacks = self.tolerance * (0.75 + np.abs(values - seed.mean()) / np.ptp(seed))
+        hits = np.abs(predictions - get_starts(self.steps, self.axis)[:, None]) <= slacks
+        gains = self.step_bits - np.log2(2 * slacks / self.tolerance)
+        bits, pairs = extend_match(self.steps, self.indexes, hits, gains, first_index)
+        return bits + (len(seed) - 2) * self.step_bits, pairs
+
+
+def extend_match(
+    steps: list[Step], rows: range, hits: Array, gains: Array, first_index: int
+) -> tuple[float, Pairs]:
+    """Align the steps around those at `rows`, whose values have the indexes from 0 on.
+
+    `hits` has a row for each step and a column for each value. Values may be skipped or slightly reordered,
+    since caches hide reads and threads overtake each other. Earlier steps may belong to another loop.
+    """
+    pairs = list(enumerate(steps[rows.start : rows.stop]))
+    total_bits = 0.0
+    for direction, column, others in (
+        (1, len(rows) - 1 - first_index, range(rows.stop, len(steps))),
+        (-1, -first_index, range(rows.start - 1, -1, -1)),
+    ):
+        bits = best_bits = 0.0
+        pending: Pairs = []
+        for row in others:
+            columns = np.flatnonzero(hits[row])
+            distances = np.abs(columns - column - direction)
+            scores = gains[columns] - 2 * np.log2(1 + distances) - (distances > 0)
+            if len(columns) and scores.max() > 0:
+                bits, column = bits + float(scores.max()), int(columns[scores.argmax()])
+                pending.append((column + first_index, steps[row]))
+            else:
+                bits -= UNMATCHED_STEP_BITS
+            if bits > best_bits:
+                pairs, pending, best_bits = pairs + pending, [], bits
+        total_bits += bits if direction > 0 else best_bits
+    return total_bits, sorted(pairs, key=lambda pair: pair[1].number)
+
+
+def compute_ratios(values: Array) -> Array:
+    jumps = values[1:] - values[:-1]
+    ratios: Array = jumps[1:] / jumps[:-1]
+    return ratios
+
+
+def list_ratio_tests(starts: Array, tolerance: float) -> list[tuple[int, float, float]]:
+    """Return (offset, low, high) for the ratios of differences that `starts` constrain the most."""
+    tests = []
+    for offset, (first, second) in enumerate(itertools.pairwise(np.diff(starts).tolist())):
+        if abs(first) > tolerance:
+            errors = (-tolerance, tolerance)
+            corners = [(second + error) / (first + other) for error in errors for other in errors]
+            tests.append((offset, min(corners), max(corners)))
+    return sorted(tests, key=lambda test: math.atan(test[2]) - math.atan(test[1]))[:RATIO_TEST_COUNT]
+
+
+def create_patterns(space: Space, steps: list[Step], axis: int, count: int) -> list[Pattern]:
+    """Return the shortest selective patterns: up to `count` tight ones, newest first, and a loose one."""
+    starts = get_starts(steps, axis)
+    if len(steps) < MIN_PATTERN_LENGTH or not (spread := estimate_spread(starts[-MAX_PATTERN_LENGTH:])):
+        return []
+    granule = get_granule(starts[-2 * MIN_PATTERN_LENGTH :]) if space.is_bytes else 1
+    tolerances = [(float(max(granule, space.tolerance)), count)]
+    if spread / 2**LOOSE_BITS > 2 * tolerances[0][0]:
+        tolerances.append((spread / 2**LOOSE_BITS, 1))
+    patterns = []
+    for tolerance, pattern_count in tolerances:
+        step_bits = math.log2(1 + spread / tolerance)
+        length = max(2 + math.ceil(MIN_PATTERN_BITS / step_bits), MIN_PATTERN_LENGTH)
+        stops = range(len(steps), length - 1, -max(length // 2, 3)) if length <= MAX_PATTERN_LENGTH else ()
+        for stop in stops[:pattern_count]:
+            patterns.append(Pattern(steps, range(stop - length, stop), axis, tolerance, step_bits))
+    return patterns

@@ -1,0 +1,128 @@
+"""Read-only access to the resident anonymous pages of another process.
+
+Reading /proc/PID/mem neither stops nor signals the process. Every other page reads as zeros: touching it
+would swap it in, or read a file on the process's behalf.
+"""
+
+import functools
+import mmap
+import os
+import struct
+import weakref
+from collections.abc import Iterator
+
+import numpy as np
+
+from pinch.common.system.procfs import read_process_file
+from pinch.policy.inference.columns import Array, mark_changes
+
+PAGE_BYTES = mmap.PAGESIZE
+ZERO_PAGE = bytes(PAGE_BYTES)
+WORD = struct.Struct("Q")
+WORD_BYTES = WORD.size
+MIN_ADDRESS, MAX_ADDRESS = 1 << 16, 1 << 48
+# Bits 63 to 61 of an entry in /proc/PID/pagemap are: present, swapped, and file-backed or shared.
+PAGE_STATE_SHIFT, RESIDENT_ANONYMOUS = 61, 0b100
+CACHED_PAGE_COUNT = 256
+
+
+class ProcessMemory:
+    def __init__(self, pid: int, memory_descriptor: int) -> None:
+        """Takes ownership of `memory_descriptor`, an open /proc/PID/mem."""
+        self.pid = pid
+        self._memory_descriptor = memory_descriptor
+        weakref.finalize(self, os.close, memory_descriptor)
+        self._pagemap_descriptor = os.open(f"/proc/{pid}/pagemap", os.O_RDONLY)
+        weakref.finalize(self, os.close, self._pagemap_descriptor)
+
+    @property
+    def is_alive(self) -> bool:
+        """False once the process has exited or replaced its program."""
+        return bool(os.pread(self._pagemap_descriptor, WORD_BYTES, 0))
+
+    def iterate_regions(self) -> Iterator[range]:
+        """Yield the addresses of the private, writable mappings that have no file."""
+        for line in read_process_file(self.pid, "maps").splitlines():
+            addresses, permissions, _, _, inode, *_ = line.split(maxsplit=5)
+            if inode == b"0" and permissions == b"rw-p":
+                yield range(*(int(address, 16) for address in addresses.split(b"-")))
+
+    def get_residency(self, address: int, page_count: int) -> Array:
+        """Return whether each page from the one at `address` on is resident and anonymous."""
+        entries = np.zeros(page_count, np.uint64)
+        os.preadv(self._pagemap_descriptor, [entries.data], address // PAGE_BYTES * WORD_BYTES)
+        is_resident: Array = entries >> np.uint64(PAGE_STATE_SHIFT) == RESIDENT_ANONYMOUS
+        return is_resident
+
+    def read_bytes(self, address: int, length: int) -> Array:
+        start = address - address % PAGE_BYTES
+        page_count = -(-(address + length - start) // PAGE_BYTES)
+        content = np.zeros(page_count * PAGE_BYTES, np.uint8)
+        if MIN_ADDRESS <= address < MAX_ADDRESS:
+            for first, stop in find_runs(self.get_residency(start, page_count)).tolist():
+                self._read_into(
+                    content[first * PAGE_BYTES : stop * PAGE_BYTES].data, start + first * PAGE_BYTES
+                )
+        return content[address - start :][:length]
+
+    def read_page(self, page_index: int) -> bytes:
+        try:
+            entry = os.pread(self._pagemap_descriptor, WORD_BYTES, page_index * WORD_BYTES)
+            if entry and WORD.unpack(entry)[0] >> PAGE_STATE_SHIFT == RESIDENT_ANONYMOUS:
+                return os.pread(self._memory_descriptor, PAGE_BYTES, page_index * PAGE_BYTES) or ZERO_PAGE
+        except OSError:  # The page has been unmapped since its entry was read.
+            pass
+        return ZERO_PAGE
+
+    def load_word(self, address: int) -> int:
+        """Return 0 for an address that cannot be read."""
+        if not is_pointer(address):
+            return 0
+        page = get_cached_page(self, address // PAGE_BYTES)
+        word: int = WORD.unpack_from(page, address % PAGE_BYTES)[0]
+        return word
+
+    def load_words(self, addresses: Array) -> Array:
+        """Like `load_word` for each element of an int64 array, reading each page once."""
+        flat_addresses = addresses.ravel()
+        words = np.zeros(len(flat_addresses), np.int64)
+        order = np.flatnonzero(find_pointers(flat_addresses))
+        order = order[flat_addresses[order].argsort()]
+        page_indexes, offsets = np.divmod(flat_addresses[order], PAGE_BYTES)
+        is_first = mark_changes(page_indexes)
+        ranks, distinct_indexes = is_first.cumsum() - 1, page_indexes[is_first].tolist()
+        for first_rank in range(0, len(distinct_indexes), CACHED_PAGE_COUNT):
+            group = distinct_indexes[first_rank : first_rank + CACHED_PAGE_COUNT]
+            content = np.frombuffer(b"".join([get_cached_page(self, index) for index in group]), np.int64)
+            part = slice(*ranks.searchsorted([first_rank, first_rank + len(group)]))
+            words[order[part]] = content[
+                ((ranks[part] - first_rank) * PAGE_BYTES + offsets[part]) // WORD_BYTES
+            ]
+        return words.reshape(addresses.shape)
+
+    def _read_into(self, destination: memoryview, address: int) -> None:
+        try:  # noqa: SIM105 (contextlib.suppress costs more than a small read)
+            os.preadv(self._memory_descriptor, [destination], address)
+        except OSError:  # The range has been unmapped since its entries were read.
+            pass
+
+
+# Its user clears it whenever the analysis may have moved on.
+get_cached_page = functools.lru_cache(CACHED_PAGE_COUNT)(ProcessMemory.read_page)
+
+
+def is_pointer(word: int) -> bool:
+    return MIN_ADDRESS <= word < MAX_ADDRESS and not word % WORD_BYTES
+
+
+def find_pointers(words: Array) -> Array:
+    """Like `is_pointer` for each element of an int64 array."""
+    mask: Array = (words >= MIN_ADDRESS) & (words & ~(MAX_ADDRESS - WORD_BYTES) == 0)
+    return mask
+
+
+def find_runs(mask: Array) -> Array:
+    """Return one (start, stop) row for each run of true elements."""
+    padded = np.zeros(len(mask) + 2, bool)
+    padded[1:-1] = mask
+    return np.flatnonzero(padded[1:] != padded[:-1]).reshape(-1, 2)

@@ -1,0 +1,153 @@
+"""Numbers and strings in CPython's objects, recognized by the flags and sizes of their types.
+
+It relies on the object header and on the layouts of int, float, str and list, in builds with a GIL. Other
+containers are searched for pointers, without knowledge of their layouts.
+"""
+
+import functools
+from collections.abc import Iterator
+from enum import Enum, auto
+from typing import NamedTuple
+
+import numpy as np
+
+from pinch.policy.inference.columns import Array
+from pinch.worker.lookahead.memory import WORD_BYTES, ProcessMemory, is_pointer
+
+# Byte offsets in PyObject, PyVarObject, PyListObject and PyTypeObject.
+OB_TYPE, OB_SIZE, OB_ITEM = 8, 16, 24
+TP_BASICSIZE, TP_ITEMSIZE, TP_FLAGS = 32, 40, 168
+HAS_GC, IS_INT, IS_LIST, IS_TUPLE, IS_STR, IS_TYPE = 1 << 14, 1 << 24, 1 << 25, 1 << 26, 1 << 28, 1 << 31
+DIGIT_BITS = 30
+STR_STATE, COMPACT_ASCII = 32, 0b11 << 5
+STR_TRAILER_BYTES = {80: 32, 64: 24}  # By the size of str: its fields that a compact ASCII string omits.
+PREHEADER_BYTES = 32  # An instance's pointer to its attributes precedes it.
+MAX_OBJECT_BYTES = 128
+MAX_BLOCK_BYTES = 320  # Of the part of a dictionary's or a list's storage that is searched.
+MAX_TEXT_BYTES = 512
+MAX_INTEGER = 1 << 45
+MAX_FIELD_DEPTH = 2
+
+Field = tuple[int, ...]  # The byte offsets of the pointers that lead from an object to one of its parts.
+
+
+class Kind(Enum):
+    INT = auto()
+    SCALAR = auto()  # A float, or one of NumPy's scalars.
+    STR = auto()
+    LIST = auto()
+    TUPLE = auto()
+    CONTAINER = auto()
+    OTHER = auto()
+
+
+NUMBER_KINDS = (Kind.INT, Kind.SCALAR)
+
+
+class Type(NamedTuple):
+    kind: Kind
+    offsets: range = range(0)  # Of the words that may point to its parts, or of its characters.
+
+
+@functools.lru_cache(4096)
+def get_type(memory: ProcessMemory, address: int) -> Type | None:
+    """Return None if no type object is at `address`."""
+    if not memory.load_word(memory.load_word(address + OB_TYPE) + TP_FLAGS) & IS_TYPE:
+        return None
+    size, item_bytes, flags = (
+        memory.load_word(address + field) for field in (TP_BASICSIZE, TP_ITEMSIZE, TP_FLAGS)
+    )
+    if flags & IS_INT:
+        return Type(Kind.INT)
+    if flags & IS_STR and size in STR_TRAILER_BYTES:
+        return Type(Kind.STR, range(size - STR_TRAILER_BYTES[size], MAX_TEXT_BYTES))
+    if flags & IS_LIST:
+        return Type(Kind.LIST, range(OB_ITEM, OB_ITEM + 1))
+    if flags & IS_TUPLE:
+        return Type(Kind.TUPLE, range(size, MAX_OBJECT_BYTES, WORD_BYTES))
+    if size == OB_ITEM and not item_bytes and not flags & HAS_GC:
+        return Type(Kind.SCALAR)
+    if flags & HAS_GC and size <= MAX_OBJECT_BYTES and not item_bytes:
+        return Type(Kind.CONTAINER, range(-PREHEADER_BYTES, max(size, MAX_OBJECT_BYTES // 2), WORD_BYTES))
+    return Type(Kind.OTHER)
+
+
+def get_object_type(memory: ProcessMemory, address: int) -> Type | None:
+    type_address = memory.load_word(address + OB_TYPE)
+    return get_type(memory, type_address) if is_pointer(type_address) else None
+
+
+def load_field(memory: ProcessMemory, pointers: Array, field: Field) -> Array:
+    for offset in field:
+        pointers = memory.load_words(pointers + offset)
+        pointers += pointers & 1
+    return pointers
+
+
+def load_numbers(memory: ProcessMemory, pointers: Array) -> Array:
+    """Return the value of each object, or NaN if it is neither a non-negative int nor a scalar."""
+    type_addresses, first, second = memory.load_words(pointers + np.array([[OB_TYPE], [OB_SIZE], [OB_ITEM]]))
+    values = np.full(len(pointers), np.nan)
+    for type_address in set(type_addresses.tolist()):
+        object_type = get_type(memory, type_address)
+        if object_type is None or object_type.kind not in NUMBER_KINDS:
+            continue
+        if object_type.kind is Kind.SCALAR:
+            numbers = np.where((first >= 0) & (first < MAX_INTEGER), first, first.view(np.float64))
+        else:
+            # Python 3.11 stores the digit count. Later versions shift it by 3, above a sign and a flag.
+            digit_counts = np.where(first < 3, first, np.where(first & 3 == 2, -1, first >> 3))
+            digits = second & ((1 << DIGIT_BITS) - 1), second >> 32 << DIGIT_BITS
+            numbers = np.select(
+                [digit_counts == count for count in range(3)], [0, digits[0], sum(digits)], np.nan
+            )
+        values = np.where(type_addresses == type_address, numbers, values)
+    return values
+
+
+def load_texts(memory: ProcessMemory, pointers: Array) -> list[str]:
+    """Return the text of each object, or "" if it is not a short ASCII string."""
+    type_addresses, lengths, states = memory.load_words(
+        pointers + np.array([[OB_TYPE], [OB_SIZE], [STR_STATE]])
+    )
+    type_address = int(type_addresses[(lengths > 0).argmax()])
+    object_type = get_type(memory, type_address)
+    if object_type is None or object_type.kind is not Kind.STR:
+        return [""] * len(pointers)
+    is_valid = (type_addresses == type_address) & (states & COMPACT_ASCII == COMPACT_ASCII)
+    lengths = lengths * (is_valid & (lengths > 0) & (lengths < len(object_type.offsets)))
+    offsets = object_type.offsets.start + np.arange(0, lengths.max() + 1, WORD_BYTES)
+    characters = memory.load_words((pointers * (lengths > 0))[:, None] + offsets).tobytes().decode("latin-1")
+    starts = range(0, len(characters), len(offsets) * WORD_BYTES)
+    return [
+        characters[start : start + length] for start, length in zip(starts, lengths.tolist(), strict=True)
+    ]
+
+
+def iterate_fields(memory: ProcessMemory, samples: list[int], depth: int = 0) -> Iterator[tuple[Field, int]]:
+    """Yield each number or string that the objects at `samples` all have, with its address in the first."""
+    object_type = get_object_type(memory, samples[0])
+    if any(get_object_type(memory, sample) != object_type for sample in samples[1:]):
+        return
+    if object_type is None:  # A container's storage, which is no object.
+        offsets = range(0, MAX_BLOCK_BYTES * (depth > 0), WORD_BYTES)
+    elif object_type.kind in (*NUMBER_KINDS, Kind.STR):
+        yield (), samples[0]
+        return
+    elif depth < 2 * MAX_FIELD_DEPTH:
+        offsets = object_type.offsets
+        if object_type.kind is Kind.TUPLE:
+            offsets = offsets[: memory.load_word(samples[0] + OB_SIZE)]
+    else:
+        return
+    for offset in offsets:
+        # Python 3.12 marks the pointer to an instance's attributes by subtracting 1.
+        tag = memory.load_word(samples[0] + offset) & 1
+        parts = [memory.load_word(sample + offset) + tag for sample in samples]
+        if len(set(parts)) < len(parts) - 1 or not all(map(is_pointer, parts)):
+            continue
+        is_storage = get_object_type(memory, parts[0]) is None
+        if is_storage and (object_type is None or offset in (-2 * WORD_BYTES, -WORD_BYTES)):
+            continue  # The garbage collector's links lead to unrelated objects.
+        for field, address in iterate_fields(memory, parts, depth + 2 - is_storage - (object_type is None)):
+            yield (offset, *field), address

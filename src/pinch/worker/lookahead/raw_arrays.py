@@ -1,0 +1,46 @@
+"""Finds runs of plausible positions in memory of unknown structure, as any language stores its arrays."""
+
+from collections.abc import Iterable, Iterator
+
+import numpy as np
+
+from pinch.policy.inference.columns import Array
+from pinch.worker.lookahead.memory import ProcessMemory
+from pinch.worker.lookahead.objects import MAX_INTEGER
+from pinch.worker.lookahead.sequences import Encoding, Run, Sequence
+
+# Text and floating-point numbers exceed the limit of "i4" when they are read as such.
+VALUE_RANGES = {"i8": (1, MAX_INTEGER), "f8": (1e-3, MAX_INTEGER), "i4": (1, 1 << 29), "f4": (1e-3, 1e9)}
+MIN_RUN_LENGTH = 8  # Twice as many for a column, since the fields of consecutive objects form short ones.
+
+
+def mark_plausible_values(items: Array) -> Array:
+    low, high = VALUE_RANGES[items.dtype.str[1:]]
+    is_plausible: Array = (items >= low) & (items < high)
+    return is_plausible
+
+
+def iterate_raw_runs(
+    memory: ProcessMemory, segment: range, steps: Iterable[int], dtypes: Iterable[str] = VALUE_RANGES
+) -> Iterator[Run]:
+    """`steps` are the distances between consecutive values, in elements."""
+    content = memory.read_bytes(segment.start, len(segment))
+    for dtype in dtypes:
+        items = content.view(dtype)
+        is_plausible = mark_plausible_values(items)
+        for step in steps:
+            starts, span = is_plausible, step
+            while span < step * MIN_RUN_LENGTH * min(step, 2):
+                starts, span = starts[:-span] & starts[span:], 2 * span
+            if not starts.any():
+                continue
+            is_covered = np.zeros(len(items), bool)
+            # Reference counts, sizes and fill values repeat.
+            is_covered[: len(starts)] = starts & (items[: len(starts)] != items[step:][: len(starts)])
+            while (span := span // 2) >= step:
+                is_covered[span:] |= is_covered[:-span].copy()
+            for phase in range(step):
+                if len(indexes := np.flatnonzero(is_covered[phase::step])):
+                    address, stride = segment.start + phase * items.itemsize, step * items.itemsize
+                    sequence = Sequence(memory, address, stride, Encoding(dtype))
+                    yield Run(sequence, items[phase::step][indexes], indexes)

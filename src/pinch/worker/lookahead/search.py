@@ -1,0 +1,175 @@
+"""Passes over the memory of a reader and its ancestors, as generators of batches.
+
+Each yields None between steps of about a millisecond, so that its caller can follow new reads.
+"""
+
+import itertools
+from collections import OrderedDict
+from collections.abc import Callable, Generator, Iterable, Iterator
+
+import numpy as np
+
+from pinch.worker.lookahead.containers import iterate_container_runs, iterate_containers
+from pinch.worker.lookahead.memory import ProcessMemory
+from pinch.worker.lookahead.raw_arrays import iterate_raw_runs
+from pinch.worker.lookahead.segments import SEGMENT_BYTES, list_segments
+from pinch.worker.lookahead.sequences import UNBOUNDED, Batch, Content, Run, Sequence, create_batches
+
+HEAD_LENGTH = 4096  # A loop is probably this close to its start when it is first sought.
+INDIRECT_HEAD_LENGTH = 512
+MAX_TAIL_LENGTH = 1 << 22
+MAX_CONTAINER_COUNT = 2048
+MAX_PAIR_COUNT = 96
+MIN_TABLE_LENGTH = 32
+MAX_RECENT_COUNT = 12
+COLUMN_STEPS = (range(2, 5), range(5, 17))
+
+Pass = Iterator[Batch | None]
+
+
+class Search:
+    def __init__(self, needs_names: Callable[[], bool], on_container: Callable[[Sequence], None]) -> None:
+        self._needs_names = needs_names
+        self._on_container = on_container
+        # The last sequence found in each segment. Allocators reuse addresses, so the next is often there too.
+        self._recent: OrderedDict[tuple[int, int], Sequence] = OrderedDict()
+
+    def add_result(self, sequence: Sequence) -> None:
+        key = sequence.memory.pid, (sequence.owner_address or sequence.address) // SEGMENT_BYTES
+        self._recent.pop(key, None)
+        self._recent[key] = sequence
+        if len(self._recent) > MAX_RECENT_COUNT:
+            self._recent.popitem(last=False)
+
+    def iterate_recent_batches(self, memories: list[ProcessMemory]) -> Iterator[Batch]:
+        """Forked workers have the same layout, so each is searched where any of them had a sequence."""
+        searched = set()
+        for sequence in reversed(self._recent.values()):
+            memory, segment = (
+                sequence.memory if sequence.memory in memories else memories[-1],
+                get_segment(sequence),
+            )
+            if (memory, segment) in searched:
+                continue
+            searched.add((memory, segment))
+            if sequence.bounds == UNBOUNDED:
+                dtype = sequence.encoding.dtype
+                runs = iterate_raw_runs(
+                    memory, segment, [abs(sequence.stride) // np.dtype(dtype).itemsize], [dtype]
+                )
+            else:
+                containers = (
+                    other
+                    for other in iterate_containers(memory, segment)
+                    if other.encoding == sequence.encoding
+                )
+                runs = self._iterate_heads(
+                    (other._replace(table=sequence.table) for other in containers), INDIRECT_HEAD_LENGTH
+                )
+            yield from create_batches(runs)
+
+    def search_likely_sequences(self, memories: list[ProcessMemory]) -> Pass:
+        """The starts of containers, directly and as indexes of each other, and then plain raw arrays."""
+        segment_lists = []
+        for memory in memories:
+            segments = (yield from list_segments(memory)).likely
+            segment_lists.append(segments)
+            containers = yield from self._search_containers(memory, segments)
+            for sequence in pair_containers(containers):
+                yield from create_batches(self._iterate_heads([sequence], INDIRECT_HEAD_LENGTH))
+        for memory, segments in zip(memories, segment_lists, strict=True):
+            yield from search_raw_arrays(memory, segments, [1])
+
+    def search_other_sequences(self, memories: list[ProcessMemory]) -> Pass:
+        """The rest of long containers, the columns of raw matrices, and the content of large arrays."""
+        segment_lists = []
+        for memory in memories:
+            segment_lists.append(segments := (yield from list_segments(memory)))
+            for segment in segments.likely:
+                for sequence in filter(self._is_needed, iterate_containers(memory, segment)):
+                    yield from create_batches(
+                        iterate_container_runs(sequence, range(HEAD_LENGTH, MAX_TAIL_LENGTH))
+                    )
+                yield None
+            yield from search_raw_arrays(memory, segments.likely, COLUMN_STEPS[0])
+        for memory, segments in zip(memories, segment_lists, strict=True):
+            yield from search_raw_arrays(memory, segments.unlikely, [1])
+            yield from search_raw_arrays(memory, segments.likely, COLUMN_STEPS[1])
+
+    def _search_containers(
+        self, memory: ProcessMemory, segments: list[range]
+    ) -> Generator[Batch | None, None, list[Sequence]]:
+        containers: list[Sequence] = []
+        for segment in segments:
+            found = list(filter(self._is_needed, iterate_containers(memory, segment)))
+            for sequence in found:
+                self._on_container(sequence)
+            containers += [sequence for sequence in found if len(sequence.bounds) >= MIN_TABLE_LENGTH]
+            del containers[MAX_CONTAINER_COUNT:]
+            yield from create_batches(self._iterate_heads(found, HEAD_LENGTH))
+            yield None
+        return containers
+
+    def _is_needed(self, sequence: Sequence) -> bool:
+        return sequence.encoding.content is not Content.NAME or self._needs_names()
+
+    @staticmethod
+    def _iterate_heads(sequences: Iterable[Sequence], length: int) -> Iterator[Run]:
+        for sequence in sequences:
+            yield from iterate_container_runs(sequence, range(length))
+
+
+def get_segment(sequence: Sequence) -> range:
+    start = (sequence.owner_address or sequence.address) // SEGMENT_BYTES * SEGMENT_BYTES
+    return range(start, start + SEGMENT_BYTES)
+
+
+def search_raw_arrays(memory: ProcessMemory, segments: list[range], steps: Iterable[int]) -> Pass:
+    for segment in segments:
+        yield from create_batches(iterate_raw_runs(memory, segment, steps))
+        yield None
+
+
+def pair_containers(containers: list[Sequence]) -> list[Sequence]:
+    """Return sequences of unordered indexes, each with a table that its largest index nearly spans."""
+    scored = []
+    for sequence in containers:
+        if (
+            sequence.encoding.content is not Content.NUMBER
+            and "i" not in sequence.encoding.dtype
+            and "u" not in sequence.encoding.dtype
+        ):
+            continue
+        if sequence.encoding.content is Content.NAME:
+            continue
+        length = len(sequence.bounds)
+        head, tail = (
+            sequence.read_values(range(start, start + MIN_TABLE_LENGTH))
+            for start in (0, length - MIN_TABLE_LENGTH)
+        )
+        indexes = np.concatenate([head, tail])
+        if not (indexes % 1 == 0).all() or indexes.min() < 0 or len(set(np.diff(head).tolist())) < 4:
+            continue
+        for table in containers:
+            if table is not sequence and len(table.bounds) / 2 < indexes.max() < len(table.bounds):
+                scored.append((float(indexes.max()) / len(table.bounds) * np.log(length), sequence, table))
+    scored.sort(key=lambda item: -item[0])
+    return [sequence._replace(table=table) for _, sequence, table in scored[:MAX_PAIR_COUNT]]
+
+
+def list_siblings(sequence: Sequence) -> Iterator[Sequence]:
+    """Yield the other columns of the matrix, the records or the table that `sequence` may be a column of."""
+    if sequence.table is not None:
+        yield from (sequence._replace(table=table) for table in list_siblings(sequence.table))
+    elif sequence.bounds == UNBOUNDED:
+        item_bytes = np.dtype(sequence.encoding.dtype).itemsize
+        offsets = range(item_bytes - abs(sequence.stride), abs(sequence.stride), item_bytes)
+        yield from (sequence._replace(address=sequence.address + offset) for offset in offsets if offset)
+    else:
+        others = iterate_containers(sequence.memory, get_segment(sequence))
+        yield from filter(None, map(align_sequence, others, itertools.repeat(sequence)))
+
+
+def align_sequence(container: Sequence, sequence: Sequence) -> Sequence | None:
+    """Return `container` with the indexes of `sequence`, if both have the same length."""
+    return container.rebase(-sequence.bounds.start) if len(container.bounds) == len(sequence.bounds) else None

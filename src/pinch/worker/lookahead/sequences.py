@@ -1,0 +1,172 @@
+"""Sequences of values in a process's memory."""
+
+import contextlib
+import itertools
+from bisect import bisect_right
+from collections.abc import Iterable, Iterator
+from enum import Enum, auto
+from typing import NamedTuple
+
+import numpy as np
+
+from pinch.policy.inference.columns import Array
+from pinch.worker.lookahead.memory import WORD_BYTES, ProcessMemory
+from pinch.worker.lookahead.objects import MAX_INTEGER, Field, load_field, load_numbers, load_texts
+
+POINTER = "i8"
+UNBOUNDED = range(-MAX_INTEGER, MAX_INTEGER)
+BATCH_COST = 1 << 15  # In numbers of an array. It bounds the memory and the time that a batch takes.
+OBJECT_COST, TEXT_COST = 4, 32
+
+
+class Content(Enum):
+    VALUE = auto()  # The item itself is the number.
+    NUMBER = auto()  # It points to a Python number,
+    NUMERAL = auto()  # to a string of digits, as the csv module returns,
+    NAME = auto()  # or to any string. With a string `dtype`, it is the string.
+
+
+class Encoding(NamedTuple):
+    dtype: str
+    content: Content = Content.VALUE
+    field: Field = ()
+
+    @property
+    def cost(self) -> int:
+        return {Content.VALUE: 1, Content.NUMBER: OBJECT_COST}.get(self.content, TEXT_COST)
+
+    def decode_numbers(self, memory: ProcessMemory, items: Array) -> Array:
+        """Return float64 values, with NaN for each item that is no number."""
+        if self.content is Content.NUMBER:
+            return load_numbers(memory, load_field(memory, items, self.field))
+        if self.content is Content.NUMERAL:
+            return np.array([parse_number(text) for text in self.decode_texts(memory, items)])
+        return items.astype(np.float64)
+
+    def decode_texts(self, memory: ProcessMemory, items: Array) -> list[str]:
+        if self.dtype == POINTER:
+            return load_texts(memory, load_field(memory, items, self.field))
+        return [
+            item.tobytes().decode("latin-1").replace("\0", "") for item in items.view(f"V{items.itemsize}")
+        ]
+
+
+def parse_number(text: str) -> float:
+    with contextlib.suppress(ValueError):
+        return float(text.replace(",", "."))
+    return np.nan
+
+
+class Sequence(NamedTuple):
+    memory: ProcessMemory
+    address: int  # Of element 0.
+    stride: int  # In bytes. It is negative for a reversed view.
+    encoding: Encoding
+    bounds: range = UNBOUNDED  # The indexes of its elements, if an array or list object states them.
+    owner_address: int = 0  # Of that object.
+    table: "Sequence | None" = None  # If set, the elements are indexes of its values.
+
+    @property
+    def value_encoding(self) -> Encoding:
+        return (self.table or self).encoding
+
+    def get_address(self, index: int) -> int:
+        return self.address + index * self.stride
+
+    def rebase(self, index: int, is_reversed: bool = False) -> "Sequence":
+        """Return the sequence whose element 0 is element `index`."""
+        start, stop = self.bounds.start - index, self.bounds.stop - index
+        bounds = range(1 - stop, 1 - start) if is_reversed else range(start, stop)
+        return self._replace(
+            address=self.get_address(index),
+            stride=-self.stride if is_reversed else self.stride,
+            bounds=UNBOUNDED if self.bounds == UNBOUNDED else bounds,
+        )
+
+    def clip_indexes(self, start: int, stop: int) -> range:
+        return range(max(start, self.bounds.start), min(stop, self.bounds.stop))
+
+    def read_items(self, indexes: range) -> Array:
+        dtype, step = np.dtype(self.encoding.dtype), abs(self.stride)
+        if not indexes:
+            return np.empty(0, dtype)
+        first_address = min(self.get_address(indexes[0]), self.get_address(indexes[-1]))
+        content = self.memory.read_bytes(first_address, (len(indexes) - 1) * step + dtype.itemsize)
+        return np.ndarray(len(indexes), dtype, content.data, 0, step)[:: 1 if self.stride > 0 else -1].copy()
+
+    def read_values(self, indexes: range) -> Array:
+        encoding, items, is_valid = self.resolve_items(indexes)
+        return np.where(is_valid, encoding.decode_numbers(self.memory, items), np.nan)
+
+    def read_texts(self, indexes: range) -> list[str]:
+        encoding, items, _ = self.resolve_items(indexes)
+        return encoding.decode_texts(self.memory, items)
+
+    def resolve_items(self, indexes: range) -> tuple[Encoding, Array, Array | bool]:
+        """Return the items that the elements are, or that they select from the table, and which exist."""
+        items = self.read_items(indexes)
+        if self.table is None:
+            return self.encoding, items, True
+        values = self.encoding.decode_numbers(self.memory, items)
+        is_valid = (values >= 0) & (values < self.table.bounds.stop)
+        return (
+            self.table.encoding,
+            self.table.gather_items(np.where(is_valid, values, 0).astype(np.int64)),
+            is_valid,
+        )
+
+    def gather_items(self, indexes: Array) -> Array:
+        addresses = self.address + indexes * self.stride
+        offsets, dtype = addresses[:, None] % WORD_BYTES, np.dtype(self.encoding.dtype)
+        words = self.memory.load_words(
+            addresses[:, None] - offsets + np.arange(0, dtype.itemsize + offsets.max(initial=0), WORD_BYTES)
+        )
+        return np.take_along_axis(words.view(np.uint8), offsets + np.arange(dtype.itemsize), 1).view(dtype)[
+            :, 0
+        ]
+
+
+class Run(NamedTuple):
+    """Items of a sequence: those from element 0 on or, if `indexes` is given, those elements."""
+
+    sequence: Sequence
+    items: Array
+    indexes: Array | None = None
+
+
+class Batch:
+    """The numbers or the names of several runs, concatenated so that one comparison covers all."""
+
+    def __init__(self, runs: list[Run]) -> None:
+        self._runs = sorted(runs, key=lambda run: hash(run.sequence.value_encoding))
+        self._starts = list(itertools.accumulate((len(run.items) for run in self._runs), initial=0))
+        self.texts: list[str] = []
+        memory, parts = runs[0].sequence.memory, [np.empty(0)]
+        for encoding, group in itertools.groupby(self._runs, lambda run: run.sequence.value_encoding):
+            items = np.concatenate([run.items for run in group])
+            if encoding.content is Content.NAME:
+                self.texts += encoding.decode_texts(memory, items)
+            else:
+                parts.append(encoding.decode_numbers(memory, items))
+        self.values = np.concatenate(parts)
+
+    def get_sequence(self, index: int, is_reversed: bool = False) -> Sequence:
+        """Return the sequence whose element 0 is the value or the text at `index`."""
+        rank = bisect_right(self._starts, index) - 1
+        sequence, _, indexes = self._runs[rank]
+        index -= self._starts[rank]
+        return sequence.rebase(index if indexes is None else int(indexes[index]), is_reversed)
+
+
+def create_batches(runs: Iterable[Run]) -> Iterator[Batch]:
+    pending: dict[bool, tuple[list[Run], int]] = {}  # With their cost, by whether they are names.
+    for run in runs:
+        encoding = run.sequence.value_encoding
+        is_name = encoding.content is Content.NAME
+        group, cost = pending.pop(is_name, ([], 0))
+        group.append(run)
+        if (cost := cost + len(run.items) * encoding.cost) >= BATCH_COST:
+            yield Batch(group)
+        else:
+            pending[is_name] = group, cost
+    yield from (Batch(group) for group, _ in pending.values())

@@ -1,0 +1,77 @@
+"""The coordinates in which a loop's values may be positions: bytes, chunk cells, and files."""
+
+import itertools
+import math
+import mmap
+from collections.abc import Hashable, Iterator
+
+from pinch.policy.inference.source import Extent
+from pinch.policy.inference.targets import GridTarget, LinearTarget
+
+Box = tuple[tuple[int, int], ...]  # (start, stop) on each axis.
+
+MAX_CELL_COUNT = 1024  # Of one step.
+
+
+class Space:
+    is_bytes = False
+    tolerance = 1  # How far rounding may move the start of a read.
+    merges_threads = False  # A library may read the parts of one step from several threads.
+
+    def __init__(self, key: Hashable, kind: Hashable, sizes: tuple[int, ...]) -> None:
+        self.key = key
+        self.kind = kind  # Spaces of one kind, such as each subject's recording, are probably read alike.
+        self.sizes = sizes
+
+    def list_scales(self, axis: int) -> list[float]:
+        """Return the likely distances on `axis` between values that differ by 1."""
+        return [1]
+
+    def map_boxes(self, boxes: list[Box]) -> Iterator[list[Extent]]:
+        """Yield the extents of each box. It may stop early, to bound the time that it waits for metadata."""
+        raise NotImplementedError
+
+
+class ByteSpace(Space):
+    is_bytes = True
+    tolerance = mmap.PAGESIZE
+
+    def __init__(self, target: LinearTarget) -> None:
+        super().__init__(
+            (target.path, target.name), target.name or target.path.rpartition(".")[2], (target.size,)
+        )
+        self._target = target
+
+    def list_scales(self, axis: int) -> list[float]:
+        return [self._target.row_bytes * rate for rate in (1, *self._target.rates)]
+
+    def map_boxes(self, boxes: list[Box]) -> Iterator[list[Extent]]:
+        return (list(self._target.map_range(*box[0])) for box in boxes)
+
+
+class CellSpace(Space):
+    def __init__(self, target: GridTarget) -> None:
+        super().__init__((target.path, target.name), (target.name, target.chunk_shape), target.grid_shape)
+        self.merges_threads = not target.name  # Zarr, as opposed to a dataset of an HDF5 file.
+        self._target = target
+
+    def list_scales(self, axis: int) -> list[float]:
+        return [rate / self._target.chunk_shape[axis] for rate in (1, *self._target.rates)]
+
+    def map_boxes(self, boxes: list[Box]) -> Iterator[list[Extent]]:
+        groups = [list_cells(box) for box in boxes]
+        extents = self._target.map_cells(list(itertools.chain.from_iterable(groups)))
+        for cells in groups:
+            parts = list(itertools.islice(extents, len(cells)))
+            if parts:
+                yield list(itertools.chain.from_iterable(parts))
+            if len(parts) < len(cells):
+                return
+
+
+def list_cells(box: Box) -> list[tuple[int, ...]]:
+    return list(itertools.islice(itertools.product(*itertools.starmap(range, box)), MAX_CELL_COUNT))
+
+
+def get_volume(box: Box) -> int:
+    return math.prod(stop - start for start, stop in box)

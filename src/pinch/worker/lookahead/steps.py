@@ -1,0 +1,156 @@
+"""Groups the reads of one space into steps: what one iteration of the analysis's loop reads."""
+
+import itertools
+from collections import deque
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from pinch.worker.lookahead.spaces import Box, Space
+
+MAX_STEP_COUNT = 512
+RECENT_STEP_COUNT = 32
+MAX_STREAM_COUNT = 1024
+CONCURRENT_STEP_COUNT = 3  # In a space whose steps are read by several threads at once.
+MAX_MINOR_BYTES = 8 << 10
+MIN_PERIOD_COUNT = 3
+
+
+class Visit(NamedTuple):
+    """One read, in the coordinates of a space."""
+
+    box: Box
+    stream: int
+    pid: int
+    path: str
+    is_missed: bool
+
+
+@dataclass(slots=True, eq=False)
+class Step:
+    box: Box
+    stream: int
+    pid: int
+    path: str
+    is_missed: bool  # Its first read had to wait for a demand fetch.
+    number: int
+    is_reported: bool = False
+    is_explained: bool = False  # A cursor whose forecasts are worth fetching has matched it.
+
+    @property
+    def length(self) -> int:
+        return self.box[0][1] - self.box[0][0]
+
+
+class Grouping(NamedTuple):
+    """By default, a step is a run of adjacent reads. One-dimensional spaces have two alternatives."""
+
+    max_length: int = 0  # Each step is this long, so a longer run is several steps.
+    offsets: tuple[int, ...] = ()  # A step also reads at these distances from its start, as for each channel.
+
+
+class StepHistory:
+    def __init__(self, space: Space, grouping: Grouping) -> None:
+        self.space = space
+        self.grouping = grouping
+        self.steps: deque[Step] = deque(maxlen=MAX_STEP_COUNT)
+        self.step_count = 0
+        self._last_steps: dict[int, Step] = {}  # By stream.
+        self._minor_length = 0
+
+    def add_visit(self, visit: Visit) -> Step | None:
+        """Return the visit's step the first time that it is longer than a file format's metadata."""
+        stream = visit.pid if self.space.merges_threads else visit.stream
+        step = self._extend_step(visit, stream)
+        if step is None:
+            step = Step(visit.box, stream, visit.pid, visit.path, visit.is_missed, self.step_count)
+            if len(self._last_steps) >= MAX_STREAM_COUNT:
+                self._last_steps.clear()
+            self._last_steps[stream] = step
+            self.steps.append(step)
+            self.step_count += 1
+            if self.space.is_bytes and (self.step_count < RECENT_STEP_COUNT or not self.step_count % 8):
+                lengths = sorted(
+                    other.length for other in itertools.islice(reversed(self.steps), RECENT_STEP_COUNT)
+                )
+                self._minor_length = min(lengths[-2:][0] // 16, MAX_MINOR_BYTES)
+        if step.is_reported or step.length <= self._minor_length:
+            return None
+        step.is_reported = True
+        return step
+
+    def list_steps(
+        self, count: int = RECENT_STEP_COUNT, stream: int | None = None, pid: int | None = None
+    ) -> list[Step]:
+        """Return the last `count` steps, oldest first, optionally of one stream or process."""
+        steps = (
+            step
+            for step in reversed(self.steps)
+            if step.length > self._minor_length and stream in (None, step.stream) and pid in (None, step.pid)
+        )
+        return list(itertools.islice(steps, count))[::-1]
+
+    def list_streams(self) -> set[int]:
+        return {step.stream for step in itertools.islice(reversed(self.steps), 2 * RECENT_STEP_COUNT)}
+
+    def find_groupings(self, stream: int) -> list[Grouping]:
+        """Return the alternatives that the complete steps of `stream` suggest."""
+        if len(self.space.sizes) > 1:
+            return []
+        steps = self.list_steps(MAX_STEP_COUNT, stream)[:-1]
+        groupings = []
+        lengths = sorted(step.length for step in steps[-RECENT_STEP_COUNT:])
+        if len(lengths) > MIN_PERIOD_COUNT and not any(length % lengths[0] for length in lengths):
+            groupings += [Grouping(max_length=lengths[0])] * (lengths[-1] > lengths[0])
+        if offsets := find_period([step.box[0][0] for step in steps], self.space.tolerance - 1):
+            groupings.append(Grouping(offsets=offsets))
+        return groupings
+
+    def _extend_step(self, visit: Visit, stream: int) -> Step | None:
+        last, gap = self._last_steps.get(stream), self.space.tolerance - 1
+        if last is None:
+            return None
+        candidates = [last]
+        if self.space.merges_threads and len(self.space.sizes) > 1:
+            candidates += itertools.islice(reversed(self.steps), CONCURRENT_STEP_COUNT)
+        for step in candidates:
+            if step.stream == stream and are_adjacent(step.box, visit.box, gap):
+                box = join_boxes(step.box, visit.box)
+                if 0 < self.grouping.max_length < box[0][1] - box[0][0]:
+                    return None
+                step.box = box
+                return step
+        start = visit.box[0][0] - last.box[0][0]
+        return (
+            last
+            if any(-gap <= start - offset <= last.length + gap for offset in self.grouping.offsets)
+            else None
+        )
+
+
+def are_adjacent(first: Box, second: Box, gap: int) -> bool:
+    return all(
+        one[0] <= other[1] + gap and other[0] <= one[1] + gap
+        for one, other in zip(first, second, strict=True)
+    )
+
+
+def join_boxes(first: Box, second: Box) -> Box:
+    return tuple(
+        (min(one[0], other[0]), max(one[1], other[1])) for one, other in zip(first, second, strict=True)
+    )
+
+
+def find_period(starts: list[int], tolerance: int) -> tuple[int, ...]:
+    """If the last `starts` are equal groups at irregular positions, return the offsets within a group."""
+    jumps = [second - first for first, second in itertools.pairwise(starts)]
+    for period in range(2, len(jumps) // MIN_PERIOD_COUNT + 1):
+        first_index = len(jumps) - (MIN_PERIOD_COUNT - 1) * period
+        changes = (
+            index
+            for index in range(first_index, len(jumps))
+            if abs(jumps[index] - jumps[index - period]) > 2 * tolerance
+        )
+        indexes = list(itertools.islice(changes, MIN_PERIOD_COUNT))
+        if len(indexes) == MIN_PERIOD_COUNT - 1 and indexes[1] - indexes[0] == period:
+            return tuple(itertools.accumulate(jumps[indexes[0] + 1 : indexes[1]]))
+    return ()
