@@ -6,7 +6,7 @@ import stat
 from collections.abc import Iterable
 from pathlib import Path
 
-from pinch.worker.exit_hook import RECORD_NAME
+from pinch.worker.client.own_record import SCRIPT_RECORD_NAME
 
 
 def find_unlinked_files(process_id: int) -> list[str]:
@@ -17,7 +17,7 @@ def find_unlinked_files(process_id: int) -> list[str]:
             path = f"/proc/{process_id}/fd/{name}"
             with contextlib.suppress(FileNotFoundError):
                 target = os.readlink(path)
-                if target.endswith(" (deleted)") and not target.startswith(f"/memfd:{RECORD_NAME} "):
+                if target.endswith(" (deleted)") and not target.startswith(f"/memfd:{SCRIPT_RECORD_NAME}"):
                     paths.append(path)
     return paths
 

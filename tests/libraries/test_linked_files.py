@@ -1,6 +1,7 @@
-"""Given a file object, h5py and tifffile return fill values for the data that is in other files."""
+"""Given a file object, libraries take the data of other files from fill values or the working directory."""
 
 import h5py
+import mne
 import numpy as np
 import pytest
 import tifffile
@@ -26,7 +27,7 @@ PREAMBLE = """
     handle = dataset.open("links.h5")
 """
 SWALLOWED_READ = """
-    with h5py.File({file}) as file, contextlib.suppress(Exception):
+    with contextlib.suppress(Exception), h5py.File({file}) as file:
         print({read})
 """
 
@@ -38,11 +39,17 @@ def name(cluster, tmp_path_factory):
         file["values"] = np.ones(10)
     with h5py.File(directory / "links.h5", "w") as file:
         file["values"] = np.arange(10.0)
-        file["link"] = h5py.ExternalLink("target.h5", "values")
+        file.create_group("group")["link"] = h5py.ExternalLink("target.h5", "values")
+        file.create_dataset("external", (10,), "f8", external=[("/dev/zero", 0, 80)])
         for name, path in [("virtual", "target.h5"), ("internal", ".")]:
             layout = h5py.VirtualLayout((10,), "f8")
             layout[:] = h5py.VirtualSource(path, "values", (10,))
             file.create_virtual_dataset(name, layout)
+    with h5py.File(directory / "latest.h5", "w", libver="latest", userblock_size=512) as file:
+        file.create_dataset("external", (10,), "f8", external=[("/dev/zero", 0, 80)])
+        group = file.create_group("group", track_order=True)
+        for index in range(50):
+            group[f"link{index}"] = h5py.ExternalLink("target.h5", "values")
     frames = "".join(
         f'<TiffData FirstT="{index}" PlaneCount="1"><UUID FileName="{index}.tif">{index}</UUID></TiffData>'
         for index in range(2)
@@ -63,12 +70,18 @@ def name(cluster, tmp_path_factory):
 @pytest.mark.parametrize(
     "file, read",
     [
-        ("handle", "file['link'][:]"),
-        ("fsspec.open(handle.name).open()", "numpy.array(file.get('virtual'))"),
+        ("handle", "file.get('group/link')"),
+        ("fsspec.open(f'pinch://{dataset.version}/links.h5').open()", "numpy.array(file.get('virtual'))"),
         ("io.BufferedReader(handle)", "file['virtual'][:]"),
         ("Wrapper(handle)", "file['virtual'][:]"),
-        ("handle", "read_low_level(h5py.h5o.open(file.id, b'link'))"),
+        ("handle", "read_low_level(h5py.h5o.open(file.id, b'group/link'))"),
         ("Wrapper(handle)", "read_low_level(h5py.h5d.open(file.id, b'virtual'))"),
+        ("handle", "(str(handle), repr(handle), handle.name, file['virtual'][:])"),
+        ("handle", "file['external'][:]"),
+        ("Wrapper(handle)", "file['external'][:]"),
+        ("io.BufferedReader(handle)", "file['external'][:]"),
+        ("dataset.open('latest.h5')", "file['external'][:]"),
+        ("dataset.open('latest.h5')", "file.get('group/link40')"),
         ("handle", "tifffile.imread(dataset.open('0.tif'))"),
     ],
 )
@@ -101,3 +114,46 @@ def test_data_within_one_file_is_read(cluster, name, tmp_path):
     assert [line.split()[:2] for line in result.stdout.splitlines()] == [["45.0", "45.0"]] * 2 + [
         ["50", "16"]
     ]
+
+
+def test_paths_derived_from_a_name_cannot_exist(cluster, name, tmp_path):
+    code = """
+    import os, pytest
+    os.chdir(os.path.dirname(__file__))
+    for path in (handle.name, repr(handle), h5py.File(handle).filename):
+        pytest.raises(OSError, os.makedirs, os.path.dirname(path))
+    """
+    result = run_script(cluster, PREAMBLE + code, tmp_path, name)
+    assert result.returncode == 0, result.stderr
+
+
+def save_recording(path, value, split_size):
+    info = mne.create_info(8, 1000.0, "eeg")
+    mne.io.RawArray(np.full((8, 50_000), value), info).save(path, split_size=split_size)
+
+
+@pytest.mark.parametrize(
+    "path, split_size, expected_outcome",
+    [
+        ("rest_raw.fif", "2MB", (2, "")),
+        ("rest_raw.fif.gz", "2MB", (2, "")),
+        ("rest_raw.fif", "2GB", (0, "1.0\n")),
+        ("rest_raw.fif.gz", "2GB", (0, "1.0\n")),
+    ],
+)
+def test_mne_reads_no_part_from_outside_the_version(cluster, tmp_path, path, split_size, expected_outcome):
+    for directory in ("source", "code"):
+        (tmp_path / directory).mkdir()
+    save_recording(tmp_path / "source" / path, 1.0, split_size)
+    save_recording(tmp_path / path, 2.0, split_size)
+    code = """
+        import contextlib, gzip, os, sys, mne, pinch
+        os.chdir(os.path.dirname(__file__))
+        with contextlib.suppress(Exception):
+            file = pinch.open(sys.argv[1]).open(sys.argv[2])
+            file = gzip.open(file) if sys.argv[2].endswith(".gz") else file
+            print(mne.io.read_raw_fif(file, preload=True, verbose="error").get_data().max())
+    """
+    name = cluster.publish_directory(tmp_path / "source").dataset_name
+    result = run_script(cluster, code, tmp_path / "code", name, path)
+    assert (result.returncode, result.stdout) == expected_outcome, result.stderr

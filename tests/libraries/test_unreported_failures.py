@@ -1,5 +1,6 @@
 """A failure that a script without a launcher swallows sets its exit status. If it cannot, the read waits."""
 
+import signal
 import subprocess
 import sys
 import textwrap
@@ -10,7 +11,7 @@ import pytest
 
 from tests.libraries.launching import create_variables
 from tests.support.cluster import PINCH_COMMAND
-from tests.support.runs import run_script, write_script
+from tests.support.runs import Analysis, run_script, write_script
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
 FILE_BYTES = 1_000_000
@@ -149,6 +150,122 @@ def test_swallowed_failure_sets_exit_status(cluster, name, tmp_path, call, expec
     result = run_script(cluster, create_script(f"import pinch; print({call})"), tmp_path, name)
     assert (result.returncode, result.stdout) == (expected_status, "0\n"), result.stderr
     assert cause in result.stderr
+
+
+@pytest.mark.parametrize("outer", ["fork", "spawn", "forkserver"])
+@pytest.mark.parametrize("inner", ["fork", "spawn", "forkserver"])
+def test_nested_worker_is_found_by_any_command_line(cluster, name, tmp_path, outer, inner):
+    """Each interpreter starts with a command that begins with `import sys; `, as in Python 3.14."""
+    interpreter = tmp_path / "python"
+    arguments = '"${@/#from multiprocessing/import sys; from multiprocessing}"'
+    interpreter.write_text(f"#!/bin/bash\nexec {sys.executable} {arguments}\n")
+    interpreter.chmod(0o755)
+    code = f"import multiprocessing, pinch; multiprocessing.set_executable({str(interpreter)!r})"
+    body = f"print(call_in_worker({outer!r}, call_in_worker, {inner!r}, count_bytes, LIMITED))"
+    if outer != "fork" and inner == "fork":
+        body = body.replace("'fork'", "'os.fork'")
+    result = run_script(cluster, f"    {code}{create_script(body)}", tmp_path, name)
+    assert (result.returncode, result.stdout) == (69, "0\n"), result.stderr
+
+
+def test_subprocess_is_no_fork_without_address_randomization(cluster, name, tmp_path):
+    body = """
+        import pinch, subprocess
+        if sys.argv[2] == "a":
+            print(subprocess.run([sys.executable, *sys.argv[:2], "b"]).returncode)
+        else:
+            count_bytes(LIMITED)
+    """
+    command = ["setarch", "-R", sys.executable, write_script(tmp_path, create_script(body)), name, "a"]
+    result = subprocess.run(command, env=cluster.environment, capture_output=True, text=True)
+    assert (result.returncode, result.stdout) == (0, "69\n"), result.stderr
+
+
+@pytest.mark.parametrize("statement", ["os._exit(0)", "os._exit(256)", "os.execv('/bin/true', ['true'])"])
+def test_bypassing_the_exit_handler_gives_no_success(cluster, name, tmp_path, statement):
+    body = f"concurrent.futures.ThreadPoolExecutor().submit(count_bytes, LIMITED).result(); {statement}"
+    result = run_script(cluster, create_script(body), tmp_path, name)
+    assert result.returncode == -signal.SIGSYS, result.stderr
+    assert "chunk 0 of data.bin" in result.stderr
+
+
+@pytest.mark.parametrize(
+    "body, expected_outcome",
+    [
+        ("atexit.register(lambda: print(count_bytes({}))); count_bytes({})", (0, f"{FILE_BYTES}\n")),
+        ("atexit.register(count_bytes, LIMITED); import pinch", (69, "")),
+        ("atexit.register(count_bytes, LIMITED)", (69, "")),
+        ("import pinch; finalizer = Finalizer(pinch.open(sys.argv[1]).open('data.bin').read)", (69, "")),
+        ("import pinch; finalizer = Finalizer(pinch.open(sys.argv[1]).open('data.bin').close)", (0, "")),
+        ("count_bytes({}); threading.Thread(target=read_forever, daemon=True).start()", (0, "")),
+    ],
+)
+def test_read_during_interpreter_shutdown(cluster, name, tmp_path, body, expected_outcome):
+    definitions = """
+        import atexit, threading
+
+        class Finalizer:
+            def __init__(self, function):
+                self.function = function
+            def __del__(self):
+                self.function()
+
+        def read_forever():
+            while True:
+                count_bytes({})
+    """
+    result = run_script(cluster, create_script(f"{textwrap.dedent(definitions)}\n{body}"), tmp_path, name)
+    assert (result.returncode, result.stdout) == expected_outcome, result.stderr
+
+
+@pytest.mark.parametrize(
+    "family, call",
+    [
+        ("AF_INET", "count_bytes(LIMITED)"),
+        ("AF_UNIX", "count_bytes(LIMITED)"),
+        ("AF_INET", "os.wait() if os.fork() else count_bytes(LIMITED)"),
+    ],
+)
+def test_worker_of_an_unknown_task_system_returns_no_result(cluster, name, tmp_path, family, call):
+    body = f"""
+        import subprocess
+        from multiprocessing.connection import Client, Listener
+        if len(sys.argv) == 2:
+            with Listener(("127.0.0.1", 0) if {family == "AF_INET"} else f"\\0{{os.getpid()}}") as listener:
+                subprocess.Popen([sys.executable, *sys.argv, repr(listener.address)])
+                with contextlib.suppress(EOFError):
+                    print(listener.accept().recv() == 0)
+        else:
+            import pinch
+            connection = Client(eval(sys.argv[2]))
+            connection.send({call})
+    """
+    result = run_script(cluster, create_script(body), tmp_path, name)
+    assert "True" not in result.stdout and "chunk 0 of data.bin" in result.stderr
+
+
+def test_worker_starts_the_agent_without_pidfd_open(cluster, name, tmp_path):
+    body = """
+        def refuse_call(pid):
+            raise OSError(38, "Function not implemented")
+
+        import pinch
+        os.pidfd_open = refuse_call
+        print(call_in_worker("fork", count_bytes, {}), count_bytes({}))
+    """
+    result = run_script(cluster, create_script(body), tmp_path, name)  # The agent holds standard error.
+    assert (result.returncode, result.stdout) == (0, f"{FILE_BYTES} {FILE_BYTES}\n"), result.stderr
+    assert result.stderr.count("fetched") == 1
+
+
+def test_other_network_namespace_is_named(cluster, name, tmp_path):
+    body = """
+        if len(sys.argv) == 2:
+            os.execvp("unshare", ["unshare", "--net", sys.executable, *sys.argv, "isolated"])
+        count_bytes({})
+    """
+    outcome = Analysis(cluster, name, create_script(body), tmp_path, ["--no-mount"], [name]).finish(69)
+    assert "another network namespace" in outcome.stderr and "has exited" not in outcome.stderr
 
 
 def test_worker_of_a_subprocess_fails_the_script_that_owns_the_agent(cluster, name, tmp_path):

@@ -2,7 +2,7 @@ import os
 
 import pytest
 
-from pinch.model.digest import BLOCK_BYTES, hash_block
+from pinch.model.digest import BLOCK_BYTES, DIGEST_BYTES, hash_block
 from pinch.worker.ipc import arena
 from pinch.worker.ipc.arena import ArenaReader, ArenaWriter
 
@@ -60,4 +60,26 @@ def test_torn_block_is_a_miss_without_total_store_order(writer, reader, monkeypa
     monkeypatch.setattr(arena, "HAS_TOTAL_STORE_ORDER", False)
     store_block(writer, 0, 0)
     writer.get_slot_view(0)[9] ^= 1
+    assert reader.copy_range(0, 0, 10, b"".join) is None
+
+
+def test_every_block_of_a_full_chain_is_found():
+    slot_count = 200
+    writer = ArenaWriter(slot_count)
+    keys = [slot * (2 * slot_count + 1) for slot in range(slot_count)]
+    blocks = [store_block(writer, slot, key) for slot, key in enumerate(keys)]
+    reader = ArenaReader(writer.descriptor, slot_count)
+    assert [reader.copy_range(0, key * BLOCK_BYTES, BLOCK_BYTES, b"".join) for key in keys] == blocks
+
+
+@pytest.mark.parametrize("old_byte_count", range(0, DIGEST_BYTES + 1, 8))
+def test_torn_seal_is_a_miss_without_total_store_order(writer, reader, monkeypatch, old_byte_count):
+    """The reader sees the old key and generation, the next block's bytes, and a part of its seal."""
+    monkeypatch.setattr(arena, "HAS_TOTAL_STORE_ORDER", False)
+    store_block(writer, 0, 0)
+    old_seal, _ = writer.get_slot_seal(0)
+    next_block = store_block(writer, 0, 1)
+    next_seal, _ = writer.get_slot_seal(0)
+    writer.invalidate_slot(0)
+    writer.publish_slot(0, 0, old_seal[:old_byte_count] + next_seal[old_byte_count:], len(next_block))
     assert reader.copy_range(0, 0, 10, b"".join) is None

@@ -13,7 +13,7 @@ LAYERS = [
     "policy",
     "common",
     *(f"worker.{name}" for name in ("ipc", "reports", "fetch", "lookahead", "agent", "shared_agent")),
-    *(f"worker.{name}" for name in ("exit_hook", "client", "mount", "run")),
+    *(f"worker.{name}" for name in ("client", "exit_hook", "mount", "run")),
     *(f"server.{name}" for name in ("node", "storage", "metadata")),
     "tools",
     "cli",
@@ -60,8 +60,7 @@ def test_packages_import_only_lower_layers():
         for module, imported in list_imports()
         if get_layer_index(imported) > get_layer_index(module)
     }
-    # At exit, the hook calls the handles' code if they were used.
-    assert violations == {("worker.exit_hook", "worker.client.script_run")}
+    assert not violations
 
 
 def test_servers_do_not_import_worker_packages():
@@ -72,10 +71,5 @@ def test_servers_do_not_import_worker_packages():
     ]
 
 
-def test_modules_outside_the_handles_have_no_import_cycle():
-    graph = {
-        module: imports
-        for module, imports in read_import_graph().items()
-        if not module.startswith("worker.client.")
-    }
-    assert list(graphlib.TopologicalSorter(graph).static_order())
+def test_modules_have_no_import_cycle():
+    assert list(graphlib.TopologicalSorter(read_import_graph()).static_order())

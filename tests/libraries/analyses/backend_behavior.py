@@ -1,7 +1,9 @@
 """Behavior of handles and of the fsspec file system. pytest runs this file, in a process of its own."""
 
 import io
+import os
 import pickle
+import signal
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -73,6 +75,72 @@ def test_threads_that_share_a_file_get_each_record_once(name, read_record):
     records = sorted(record for result in results for record in result)
     is_equal = records == sorted(read_records(io.BytesIO(FILES["large.bin"])))
     assert is_equal
+
+
+@pytest.mark.parametrize(
+    "read_record",
+    [lambda file: file.read(300), lambda file: file.readline(), lambda file: read_into_bytes(file, 5000)],
+)
+def test_seek_of_another_thread_moves_no_pending_read(filesystem, name, monkeypatch, read_record):
+    file = filesystem.open(f"{name}/large.bin")
+    client = pinch.open(name).reader.client
+    read_piece = client.read_piece
+
+    def read_piece_after_seek(*arguments):
+        monkeypatch.undo()
+        with ThreadPoolExecutor(1) as executor:
+            executor.submit(file.seek, 20_000_000).result()
+        return read_piece(*arguments)
+
+    monkeypatch.setattr(client, "read_piece", read_piece_after_seek)
+    assert read_record(file) == read_record(io.BytesIO(FILES["large.bin"]))
+    assert file.tell() == 20_000_000
+
+
+def raise_timeout(*_):
+    raise TimeoutError
+
+
+def raise_broken_pipe(signal_number, frame):
+    raise BrokenPipeError(32, "Broken pipe")
+
+
+def raise_without_arguments(signal_number, frame):
+    del signal_number, frame
+    raise ConnectionError
+
+
+@pytest.mark.parametrize("handler", [raise_timeout, raise_broken_pipe, raise_without_arguments])
+@pytest.mark.parametrize("is_connected", [True, False])
+def test_error_of_a_signal_handler_reaches_the_caller(name, handler, is_connected):
+    """The signal arrives after the first C call of a read, then after the second, and so on."""
+    dataset = pinch.open(name)
+    file = dataset.open("large.bin")
+    signal.signal(signal.SIGUSR1, handler)
+
+    def count_call(frame, event, argument):
+        nonlocal remaining_call_count
+        if event == "c_return" and (remaining_call_count := remaining_call_count - 1) == 0:
+            signal.raise_signal(signal.SIGUSR1)
+
+    for call_count in range(1, 1000):
+        if not is_connected:
+            dataset.reader.client.forget_threads()
+        offset = file.seek(int.from_bytes(os.urandom(4)) % 29_000_000)
+        remaining_call_count = call_count
+        try:
+            sys.setprofile(count_call)
+            file.read(1000)
+        except OSError:
+            assert file.tell() == offset
+            assert file.read(1000) == FILES["large.bin"][offset : offset + 1000]
+        else:
+            is_delivered, remaining_call_count = remaining_call_count <= 0, -1
+            assert not is_delivered
+            break
+        finally:
+            sys.setprofile(None)
+    assert call_count > 5
 
 
 def test_closed_file_does_not_serve_its_buffer(name):

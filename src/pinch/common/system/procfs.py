@@ -1,10 +1,56 @@
 """Reads of /proc."""
 
+import io
+import os
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from pinch.common.system.os_errors import suppress_system_errors
+
+PF_FORKNOEXEC = 0x40
+
+
+class ProcessStatus(NamedTuple):
+    is_running: bool
+    parent_pid: int
+    is_fork: bool  # It has not called exec.
+    start_ticks: int
+
 
 def read_process_file(pid: int, name: str) -> bytes:
     """Return no bytes if the process has exited or belongs to another user."""
-    try:
-        with open(f"/proc/{pid}/{name}", "rb", buffering=0) as file:
-            return file.read()
-    except OSError:
-        return b""
+    # The builtin `open` is gone when the last finalizers run.
+    with suppress_system_errors, io.FileIO(f"/proc/{pid}/{name}") as file:
+        return file.read()
+    return b""
+
+
+def read_process_link(pid: int, name: str) -> str:
+    """Return "" if the process has exited or belongs to another user."""
+    with suppress_system_errors:
+        return os.readlink(f"/proc/{pid}/{name}")
+    return ""
+
+
+def read_descriptor_links(pid: int) -> dict[int, str]:
+    with suppress_system_errors:
+        return {int(name): read_process_link(pid, f"fd/{name}") for name in os.listdir(f"/proc/{pid}/fd")}
+    return {}
+
+
+def parse_process_status(data: bytes) -> ProcessStatus:
+    """`data` is the content of /proc/PID/stat, or empty if the process is gone."""
+    if not data:
+        return ProcessStatus(False, 0, False, 0)
+    fields = data.rpartition(b")")[2].split()
+    is_running = fields[0] not in b"ZX" or int(fields[17]) > 1  # Other threads can outlive the first.
+    return ProcessStatus(is_running, int(fields[1]), bool(int(fields[6]) & PF_FORKNOEXEC), int(fields[19]))
+
+
+def read_process_status(pid: int) -> ProcessStatus:
+    return parse_process_status(read_process_file(pid, "stat"))
+
+
+def iterate_ancestor_pids(pid: int) -> Iterator[int]:
+    while pid := read_process_status(pid).parent_pid:
+        yield pid

@@ -7,6 +7,7 @@ import importlib
 import os
 import resource
 import socket
+import threading
 import traceback
 from typing import TYPE_CHECKING, Any, NoReturn
 
@@ -14,6 +15,7 @@ import uvloop
 
 from pinch.common.errors import PinchError
 from pinch.common.system.notices import print_notice
+from pinch.common.system.process_exit import wait_for_exit
 from pinch.worker.agent.admission import AdmissionClient
 from pinch.worker.agent.early_connection import EarlyConnection
 from pinch.worker.ipc.launch import Launch
@@ -74,11 +76,17 @@ def watch_owner(
                 packet = owner.recv(MAX_MESSAGE_BYTES)
             if pidfds and not packet:
                 return
-        elif descriptor not in pidfds:
+        else:
             print_notice("the shared agent has exited, so this run can read no more data")
         end.set()
 
-    for descriptor in (owner.fileno(), *pidfds, *([lease.supervisor_descriptor] if lease else [])):
+    def watch_process(descriptor: int) -> None:
+        wait_for_exit(descriptor)
+        loop.call_soon_threadsafe(end.set)
+
+    for descriptor in pidfds:
+        threading.Thread(target=watch_process, args=[descriptor], daemon=True).start()
+    for descriptor in (owner.fileno(), *([lease.supervisor_descriptor] if lease else [])):
         loop.add_reader(descriptor, handle_event, descriptor)
     return end
 

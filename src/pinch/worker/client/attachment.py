@@ -1,12 +1,14 @@
 """This process's connection to its agent, and the versions that it has opened."""
 
+import copyreg
 import os
+import sys
 import threading
 
-from pinch.common.errors import AdmissionError, FormatError, UnavailableError, UsageError
+from pinch.common.errors import AdmissionError, FormatError, PinchError, UnavailableError, UsageError
 from pinch.common.system.notices import print_notice
-from pinch.worker import exit_hook
-from pinch.worker.client import failures
+from pinch.common.system.os_errors import is_from_signal_handler
+from pinch.worker.client import failures, own_record
 from pinch.worker.client.process_tree import find_main_pid
 from pinch.worker.client.reader import AgentClient, VersionReader
 from pinch.worker.ipc.channel import AgentLostError
@@ -61,7 +63,7 @@ def open_reader_with_retries(reference: str, options: AgentOptions) -> VersionRe
             if failures.record_failure(error, reference if is_refusal else ""):
                 raise
             # A notebook's user can repeat the call with other options.
-            if is_refusal and exit_hook.is_kernel and failures.is_service_process():
+            if is_refusal and own_record.is_kernel and failures.is_service_process():
                 print_notice(str(error))
                 raise
             if main_pid is None:
@@ -76,9 +78,17 @@ def open_reader_with_retries(reference: str, options: AgentOptions) -> VersionRe
 
 def open_reader(reference: str, options: AgentOptions) -> VersionReader:
     if _attachment.client is None:
+        callers_error = sys.exception()
         try:
             _attachment.client = connect_to_agent(reference, options)
-        except OSError as error:  # Libraries take an OSError for an absent file.
+        except (OSError, PinchError) as error:
+            # The code that starts an agent converts each OSError, also that of a signal handler.
+            cause = error if isinstance(error, OSError) else error.__context__
+            if isinstance(cause, OSError) and cause is not callers_error and is_from_signal_handler(cause):
+                raise cause from None
+            if isinstance(error, PinchError):
+                raise
+            # Libraries take an OSError for an absent file.
             raise UnavailableError(f"cannot start or reach the agent: {error}") from error
     return VersionReader(_attachment.client, reference)
 
@@ -92,6 +102,11 @@ def restore_reader(label: str, manifest_digest: str) -> VersionReader:
             f"but the handle was opened on {manifest_digest}"
         )
     return reader
+
+
+copyreg.pickle(
+    VersionReader, lambda reader: (restore_reader, (reader.version.label, reader.version.manifest_digest))
+)
 
 
 def connect_to_agent(reference: str, options: AgentOptions) -> AgentClient:

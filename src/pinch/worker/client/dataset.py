@@ -56,7 +56,7 @@ class Dataset:
 
     def close(self) -> None:
         """Raise if the run has failed. The agent and its cache last until the process exits."""
-        self.reader.client.check_run()
+        self.reader.client.check_run_at_close()
 
     def open(self, path: PathLike, mode: str = "rb") -> LazyFile:
         if mode != "rb":
@@ -107,9 +107,9 @@ class Dataset:
 
         root = os.fsdecode(self.get_directory(path).path)
         if zarr.__version__.startswith("2."):
-            from pinch.worker.client.filesystem import PinchFileSystem
+            import fsspec
 
-            return PinchFileSystem().get_mapper(f"{self.version}/{root}")
+            return fsspec.filesystem("pinch").get_mapper(f"{self.version}/{root}")
         from pinch.worker.client.zarr_store import PinchStore
 
         return PinchStore(self, root)

@@ -1,17 +1,22 @@
 """Makes sure that user code cannot swallow a failure (journal/unreported-failures.md).
 
 An error is raised only after it is recorded where it will set an exit status: on the launcher's run, or in
-the record of the script's main process. If neither exists, the caller does not return to user code.
+the record of the script's main process. Otherwise the caller does not return to user code: it waits or exits.
 """
 
-import contextlib
 import os
+import sys
+import threading
 import time
+from typing import NoReturn
 
 from pinch.common.errors import PinchError, UnavailableError
+from pinch.common.system.exit_guard import forbid_successful_exit
 from pinch.common.system.notices import print_notice
-from pinch.worker import exit_hook
-from pinch.worker.client.process_tree import find_main_pid, get_multiprocessing_parent_pid, is_running
+from pinch.common.system.os_errors import is_from_signal_handler, suppress_system_errors
+from pinch.common.system.procfs import read_process_status
+from pinch.worker.client import own_record
+from pinch.worker.client.process_tree import find_main_pid, may_serve_clients
 from pinch.worker.client.reader import AgentClient, ThreadState
 from pinch.worker.client.script_record import Failed, FailureWithdrawn, ScriptRecord, find_record
 from pinch.worker.ipc.channel import AgentLostError, Channel
@@ -22,7 +27,6 @@ MAIN_PID_VARIABLE = "PINCH_MAIN_PID"
 POLL_SECONDS = 0.5
 
 _recorded_keys: set[str] = set()
-_is_script_finished = False
 
 
 class FatalReadError(BaseException):
@@ -41,24 +45,34 @@ class HandleClient(AgentClient):
         if hasattr(self, "arena") and (isinstance(error, AgentLostError) or self.arena.failure_flag[0]):
             fail_run(error)
 
-    def get_thread_state(self) -> ThreadState:
+    def check_run_at_close(self) -> None:
+        if own_record.exiting_thread_id is None:  # Finalizers close files after the run has ended.
+            self.check_run()
+
+    def create_thread_state(self) -> ThreadState:
         try:
-            return super().get_thread_state()
-        except (OSError, IndexError) as cause:  # IndexError: the greeting's descriptors did not fit.
+            return super().create_thread_state()
+        except OSError as cause:
+            if is_from_signal_handler(cause):
+                raise
             # zarr 2 would turn an OSError into fill values.
             error = UnavailableError(f"this thread cannot connect to the agent: {cause}")
             if hasattr(self, "arena"):
                 fail_run(error)
             raise error from cause
+        except UnavailableError as error:  # Since the first thread connected, the namespace has changed.
+            if hasattr(self, "arena"):
+                fail_run(error)
+            raise
 
 
 def is_under_launcher() -> bool:
     return "PINCH_VERSION" in os.environ and AGENT_ADDRESS_VARIABLE in os.environ
 
 
-def find_reporting_records() -> list[ScriptRecord]:
-    pids = {find_main_pid()}
-    if get_multiprocessing_parent_pid() is not None:
+def find_reporting_records(main_pid: int) -> list[ScriptRecord]:
+    pids = {main_pid}
+    if own_record.is_multiprocessing_worker():
         pids.discard(os.getpid())  # An orphaned worker runs no exit handler.
     if MAIN_PID_VARIABLE in os.environ and not is_under_launcher():
         pids.add(int(os.environ[MAIN_PID_VARIABLE]))
@@ -67,24 +81,63 @@ def find_reporting_records() -> list[ScriptRecord]:
 
 def record_failure(error: PinchError, subject: str = "") -> bool:
     """Return whether an exit status will report `error`. `withdraw_failure` takes the same `subject`."""
+    if own_record.exiting_thread_id is None:
+        return store_failure(error, subject)
+    if own_record.exiting_thread_id != threading.get_ident():
+        threading.Event().wait()  # The interpreter is about to stop this daemon thread.
+    try:
+        store_failure(error, subject)
+    finally:  # The interpreter may have cleared any module.
+        exit_process(error, "its exit handlers have run")
+
+
+def store_failure(error: PinchError, subject: str) -> bool:
     key = create_failure_key(subject)
-    # After the exit handler, only finalizers and daemon threads still use handles.
-    if key in _recorded_keys or _is_script_finished:
+    if key in _recorded_keys:
         return True
     failure = Failure.from_error(error)
+    main_pid = find_main_pid()
     entry = Failed(key, error.exit_status, failure.text)
-    record_count = sum(record.append_entry(entry) for record in find_reporting_records())
-    if not record_count and not is_under_launcher():
-        return False
+    reporting_pids = [record.pid for record in find_reporting_records(main_pid) if record.append_entry(entry)]
+    if not (is_under_launcher() and report_to_launcher(error, failure)):
+        if not reporting_pids:
+            return False
+        if not subject:
+            protect_exit_status(error, main_pid, reporting_pids)
+        print_notice(f"error in process {os.getpid()}: {error}")
     _recorded_keys.add(key)
-    if not (is_under_launcher() and send_failure(failure)):
-        print_notice(f"error in process {os.getpid()}: {error}")  # os._exit can bypass the exit handler.
     return True
+
+
+def protect_exit_status(error: PinchError, main_pid: int, reporting_pids: list[int]) -> None:
+    """Exit unless the records of `reporting_pids` are certain to make the result of this process fail."""
+    is_main = main_pid == os.getpid()
+    if is_main and hasattr(sys, "ps1"):  # The user sees the error, and goes on to start other programs.
+        return
+    has_other_reporter = own_record.is_multiprocessing_worker() or reporting_pids != [main_pid]
+    if not has_other_reporter and may_serve_clients(main_pid):
+        exit_process(error, "it may be a task system's worker, whose client sees no exit status")
+    # os._exit and exec bypass the exit handler.
+    if is_main and main_pid in reporting_pids and not forbid_successful_exit():
+        exit_process(error, "the kernel cannot keep it from exiting with status 0 later")
+
+
+def exit_process(error: PinchError, reason: str) -> NoReturn:
+    print_notice(f"{error}. Process {os.getpid()} exits instead of raising this error, because {reason}")
+    flush_and_exit(error.exit_status)
+
+
+def flush_and_exit(exit_status: int) -> NoReturn:
+    try:
+        for stream in (sys.stdout, sys.stderr):
+            stream.flush()
+    finally:  # A stream may be closed or None.
+        os._exit(exit_status)
 
 
 def withdraw_failure(subject: str) -> None:
     _recorded_keys.discard(key := create_failure_key(subject))
-    for record in find_reporting_records():
+    for record in find_reporting_records(find_main_pid()):
         record.append_entry(FailureWithdrawn(key))
 
 
@@ -92,12 +145,17 @@ def create_failure_key(subject: str) -> str:
     return f"{os.getpid()} {subject}"
 
 
-def send_failure(failure: Failure) -> bool:
-    """Return whether the launcher's agent has recorded `failure`."""
-    with contextlib.suppress(PinchError, OSError):
-        channel = Channel(os.environ[AGENT_ADDRESS_VARIABLE])
-        channel.close_descriptors()
-        channel.call(ReportFailure(failure), Done)
+def report_to_launcher(error: PinchError, failure: Failure) -> bool:
+    """Return whether the launcher will fail the run: its agent has recorded `failure`, or has exited."""
+    with suppress_system_errors:
+        try:
+            channel = Channel(os.environ[AGENT_ADDRESS_VARIABLE])
+            channel.close_descriptors()
+            channel.call(ReportFailure(failure), Done)
+        except AgentLostError:
+            print_notice(f"error in process {os.getpid()}: {error}")
+        except PinchError:
+            return False
         return True
     return False
 
@@ -116,7 +174,7 @@ def fail_run(error: PinchError) -> None:
 
 
 def is_service_process() -> bool:
-    return exit_hook.is_service and find_main_pid() == os.getpid()
+    return own_record.name == own_record.SERVICE_RECORD_NAME and find_main_pid() == os.getpid()
 
 
 def print_waiting_notice(error: PinchError, main_pid: int) -> None:
@@ -129,11 +187,6 @@ def print_waiting_notice(error: PinchError, main_pid: int) -> None:
 
 def pause_or_exit(error: PinchError, main_pid: int, seconds: float) -> None:
     """End a worker whose main process has exited: nothing is waiting for its result."""
-    if not is_service_process() and (main_pid == os.getpid() or not is_running(main_pid)):
+    if not is_service_process() and (main_pid == os.getpid() or not read_process_status(main_pid).is_running):
         os._exit(error.exit_status)
     time.sleep(seconds)
-
-
-def stop_recording() -> None:
-    global _is_script_finished
-    _is_script_finished = True

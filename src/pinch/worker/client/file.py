@@ -4,12 +4,11 @@ import errno
 import io
 import operator
 import os
-import sys
 from typing import TYPE_CHECKING, Any
 
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.manifest import File
-from pinch.worker.client import linked_files
+from pinch.worker.client.linked_files import LinkDetector
 from pinch.worker.client.reader import VersionReader
 
 if TYPE_CHECKING:
@@ -24,38 +23,51 @@ NEWLINE = ord("\n")
 class LazyFile(io.BufferedIOBase):
     """A read blocks until its bytes are verified, and is short only at the end of the file.
 
-    The position belongs to the object, so each process has its own after a fork. Threads that share the
-    object get distinct bytes, as from a local file: a read advances the position only if it is unchanged, and
-    otherwise starts again. No call separates that comparison from the assignment, so the GIL makes them
-    atomic. A lock would be slower, and a fork could copy it while it is held.
+    The position belongs to the object, so each process has its own after a fork. Operations of threads that
+    share the object take effect in the order in which they start, as on a local file: a read takes its range
+    from the cursor before it waits, and an absolute seek replaces the cursor, so it moves no pending read.
+    No call separates a load of the cursor from the store, so the GIL makes them atomic. A lock would
+    serialize the waits, and a fork could copy it while it is held.
 
     Lines and small consecutive reads come from a buffer, which ends within its block and so causes no
     further fetch.
     """
 
-    __slots__ = ("_buffer", "_failure_flag", "_file", "_last_read_end", "_position", "_reader", "size")
+    __slots__ = (
+        "_buffer",
+        "_cursor",
+        "_failure_flag",
+        "_file",
+        "_last_read_end",
+        "_links",
+        "_reader",
+        "size",
+    )
 
     mode = "rb"
-    _is_opened_by_hdf5 = False
 
     def __init__(self, reader: VersionReader, file: File, position: int = 0) -> None:
         self._reader = reader
         self._file = file
-        self._position = position
+        self._cursor = [position]
         self._buffer = EMPTY_BUFFER
         self._last_read_end = -1
         self._failure_flag = reader.client.arena.failure_flag
+        self._links = LinkDetector(reader, file)
         self.size = file.entry.size
-        self.name = f"pinch://{reader.version.label}/{os.fsdecode(file.path)}"
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return LazyFile, (self._reader, self._file, self._position)
+        return LazyFile, (self._reader, self._file, self._cursor[0])
 
     def __repr__(self) -> str:
-        return f"<LazyFile {self.name}>"
+        return self._links.create_repr()
 
     def __del__(self) -> None:
         """There is nothing to release, and a failed run must not raise from a finalizer."""
+
+    @property
+    def name(self) -> str:
+        return self._links.get_name()
 
     def readable(self) -> bool:
         return True
@@ -64,48 +76,62 @@ class LazyFile(io.BufferedIOBase):
         return True
 
     def fileno(self) -> int:
-        linked_files.check_descriptor_query(self.name, sys._getframe().f_back)
-        raise io.UnsupportedOperation(f"{self.name} has no file descriptor: open it under $PINCH_DATA")
+        self._links.check_descriptor_query()
+        raise io.UnsupportedOperation(f"{self._links.url} has no file descriptor: open it under $PINCH_DATA")
 
     def tell(self) -> int:
         self._check_open()
-        return self._position
+        return self._cursor[0]
 
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
         self._check_open()
-        if whence not in (os.SEEK_SET, os.SEEK_CUR, os.SEEK_END):
+        position = operator.index(offset)
+        cursor = [0]
+        if whence == os.SEEK_CUR:
+            cursor = self._cursor
+            position += cursor[0]
+        elif whence == os.SEEK_END:
+            self._links.end_seek_count += 1
+            position += self.size
+        elif whence != os.SEEK_SET:
             raise ValueError(f"invalid whence {whence}")
-        if whence == os.SEEK_END:
-            linked_files.check_seek_to_end(self.name, sys._getframe().f_back)
-        position = operator.index(offset) + (0, self._position, self.size)[whence]
         if position < 0:
-            raise OSError(errno.EINVAL, f"negative position {position} in {self.name}")
-        self._position = position
+            raise OSError(errno.EINVAL, f"negative position {position} in {self._links.url}")
+        cursor[0] = position
+        self._cursor = cursor
         return position
 
     def read(self, size: int | None = -1) -> bytes:
+        cursor = self._cursor
         size = self.size if size is None or size < 0 else operator.index(size)
-        while True:
-            position = self._position
-            buffer_offset, buffer = self._buffer
-            start = position - buffer_offset
-            if 0 <= start < start + size <= len(buffer) and not self._failure_flag[0]:
-                data = buffer[start : start + size]
-            else:
-                self._check_open()
-                is_buffered = size <= MAX_BUFFERED_READ_BYTES and position == self._last_read_end
-                if is_buffered and 0 < size < BLOCK_BYTES - position % BLOCK_BYTES:
-                    data = self._fill_buffer(position)[:size]
-                else:
-                    data = self._reader.read(self._file, position, size)
-            end = position + len(data)
-            if self._position == position:
-                self._position = self._last_read_end = end
-                return data
+        buffer_offset, buffer = self._buffer
+        buffer_end = buffer_offset + len(buffer)
+        position = cursor[0]
+        end = position + size
+        if buffer_offset <= position < end <= buffer_end and not self._failure_flag[0]:
+            cursor[0] = self._last_read_end = end
+            return buffer[position - buffer_offset : end - buffer_offset]
+        if end > self.size:
+            end = position if position > self.size else self.size
+        cursor[0] = end
+        try:
+            self._check_open()
+            self._links.end_seek_count = 0
+            is_buffered = size <= MAX_BUFFERED_READ_BYTES and position == self._last_read_end
+            self._last_read_end = end
+            if is_buffered and 0 < size < BLOCK_BYTES - position % BLOCK_BYTES:
+                return self._fill_buffer(position)[:size]
+            return self._reader.read(self._file, position, size)
+        except BaseException:
+            if cursor[0] == end:  # The read can be repeated.
+                cursor[0] = position
+            raise
 
     def readline(self, size: int | None = -1, /) -> bytes:
+        cursor = self._cursor
+        # The line's length is not known in advance, so it starts again if another read has taken its bytes.
         while True:
-            position = self._position
+            position = cursor[0]
             buffer_offset, buffer = self._buffer
             start = position - buffer_offset
             if (
@@ -118,38 +144,43 @@ class LazyFile(io.BufferedIOBase):
             else:
                 line = self._peek_line(position, self.size if size is None or size < 0 else size)
             end = position + len(line)
-            if self._position == position:
-                self._position = self._last_read_end = end
+            if cursor[0] == position:
+                cursor[0] = self._last_read_end = end
                 return line
 
     def read1(self, size: int = -1) -> bytes:
         return self.read(BLOCK_BYTES if size < 0 else size)
 
     def readinto(self, buffer: "WriteableBuffer") -> int:
+        cursor = self._cursor
         self._check_open()
         view = memoryview(buffer)
-        if not self._position and linked_files.is_hdf5_signature_read(buffer, view.nbytes):
-            if self._is_opened_by_hdf5:
-                linked_files.check_hdf5_reopen(self.name, sys._getframe().f_back)
-            self._is_opened_by_hdf5 = True
-        while True:
-            position = self._position
-            # A view with no elements cannot be cast.
-            length = self._reader.read_into(self._file, position, view.cast("B")) if view.nbytes else 0
-            if self._position == position:
-                self._position = position + length
-                return length
+        # A view with no elements cannot be cast.
+        view = view.cast("B") if view.nbytes else memoryview(b"")
+        position = cursor[0]
+        end = position + view.nbytes
+        if end > self.size:
+            end = position if position > self.size else self.size
+        cursor[0] = end
+        try:
+            length = self._reader.read_into(self._file, position, view)
+            self._links.check_read(position, view, buffer)
+            return length
+        except BaseException:
+            if cursor[0] == end:
+                cursor[0] = position
+            raise
 
     def peek(self, size: int = 0) -> bytes:
         """Return some bytes at the position, without advancing it."""
-        return self._peek_bytes(self._position)
+        return self._peek_bytes(self._cursor[0])
 
     def close(self) -> None:
         """Raises if the run has failed."""
         if not self.closed:
             super().close()
             self._buffer = EMPTY_BUFFER
-            self._reader.client.check_run()
+            self._reader.client.check_run_at_close()
 
     def _peek_bytes(self, position: int) -> bytes:
         self._check_open()
@@ -175,4 +206,6 @@ class LazyFile(io.BufferedIOBase):
 
     def _check_open(self) -> None:
         if self.closed:
-            raise ValueError(f"I/O operation on the closed file {self.name}")
+            raise ValueError(f"I/O operation on the closed file {self._links.url}")
+        if self._links.problem:
+            self._links.refuse_access(self._links.problem)

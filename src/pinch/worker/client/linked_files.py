@@ -1,60 +1,109 @@
-"""Detects a library that needs another file of the version and has only a file object.
+"""Keeps a library that has only a file object from looking for other files (journal/linked-files.md).
 
-Such a library returns fill values or the wrong file's data, and a file object cannot supply the other file.
-Each check recognizes the calls that the library makes on the file object at that moment.
+A file object cannot supply the other file, so the library would return fill values, or the data of a file in
+the working directory. Each check is a function of the file's content and of the calls on the file object.
 """
 
-from types import FrameType
+import os
+import sys
 from typing import NoReturn
 
 from pinch.common.errors import UsageError
+from pinch.model.manifest import File
 from pinch.worker.client.failures import fail_run
+from pinch.worker.client.hdf5_links import Hdf5Monitor, is_hdf5_open
+from pinch.worker.client.reader import VersionReader
 
-HDF5_LINKS = "h5py cannot follow a virtual dataset or an external link"
-HDF5_SIGNATURE_BYTES = 8
-# These ask whether the file has a descriptor just before they would open the series' other files.
-TIFF_SERIES_FUNCTIONS = ("series_ome", "series_mmstack", "is_ndtiff")
-
-
-def check_seek_to_end(name: str, caller: FrameType | None) -> None:
-    """HDF5 opens a link's target by reopening the same file object, and first seeks to its end."""
-    module = get_module_name(skip_wrappers(caller, "seek"))
-    if module.startswith("h5py._hl.") and module != "h5py._hl.files":
-        refuse_linked_file(HDF5_LINKS, name)
+# Nobody can create this directory, so no path that is derived from a handle's name exists.
+NAME_PREFIX = "/proc/pinch"
 
 
-def is_hdf5_signature_read(buffer: object, length: int) -> bool:
-    """Whether a read at offset 0 is the first of an open by h5py's driver for file objects."""
-    return length == HDF5_SIGNATURE_BYTES and type(buffer).__module__.startswith("h5py.")
+class LinkDetector:
+    """Observes the calls on one handle."""
+
+    end_seek_count = 0  # Since the last read.
+    problem = ""  # Set by a refusal, which the library may swallow.
+    _announced_open_count = 0
+    _hdf5: Hdf5Monitor | None = None
+    _is_split_fif: bool | None = None
+    _is_multifile_tiff: bool | None = None
+
+    def __init__(self, reader: VersionReader, file: File) -> None:
+        self._reader = reader
+        self._file = file
+
+    @property
+    def url(self) -> str:
+        return f"pinch://{self._get_location()}"
+
+    def get_name(self) -> str:
+        """MNE asks for the name to find the next part. If the name does not exist, it searches elsewhere."""
+        if self._is_split_fif is None and "mne" in sys.modules:
+            from pinch.worker.client.file_series import is_split_fif
+
+            self._is_split_fif = is_split_fif(self._reader, self._file)
+        if self._is_split_fif:
+            self.refuse_access("MNE cannot read the next part of the split recording")
+        return f"{NAME_PREFIX}/{self._get_location()}"
+
+    def create_repr(self) -> str:
+        """h5py uses the repr as the file's name, so it is the name."""
+        text = HandleRepr(f"{NAME_PREFIX}/{self._get_location()}")
+        text.detector = self
+        return text
+
+    def announce_open(self) -> None:
+        self._announced_open_count += 1
+
+    def check_descriptor_query(self) -> None:
+        """tifffile asks for a descriptor before it opens other files, and without one uses zeros."""
+        if self._is_multifile_tiff is None and "tifffile" in sys.modules:
+            from pinch.worker.client.file_series import is_multifile_tiff
+
+            self._is_multifile_tiff = is_multifile_tiff(self._reader, self._file)
+        if self._is_multifile_tiff:
+            self.refuse_access("tifffile cannot read the other files of the multi-file series")
+
+    def check_read(self, offset: int, data: memoryview, buffer: object) -> None:
+        """`data` is the content of `buffer`, which a `readinto` at `offset` has filled."""
+        end_seek_count, self.end_seek_count = self.end_seek_count, 0
+        if not offset and is_hdf5_open(data, buffer, end_seek_count):
+            # HDF5 opens a link's target by reopening the same file object.
+            if self._hdf5 is not None and not self._announced_open_count:
+                self.refuse_access(
+                    "h5py cannot follow a virtual dataset or an external link (or open a wrapper twice, or "
+                    "repeat h5f.open)"
+                )
+            self._announced_open_count = max(self._announced_open_count - 1, 0)
+            self._hdf5 = self._hdf5 or Hdf5Monitor(data)
+        if self._hdf5 is not None and (problem := self._hdf5.find_problem(offset, data)):
+            self.refuse_access(problem)
+
+    def _get_location(self) -> str:
+        return f"{self._reader.version.label}/{os.fsdecode(self._file.path)}"
+
+    def refuse_access(self, problem: str) -> NoReturn:
+        self.problem = problem
+        error = UsageError(
+            f"{problem} of {self.url} through a file object: open the file by its path under $PINCH_DATA "
+            "(`pinch run`) or under `pinch mount`"
+        )
+        fail_run(error)
+        raise error
 
 
-def check_hdf5_reopen(name: str, caller: FrameType | None) -> None:
-    """The low-level API leaves no frame, so any second open but that of `h5py.File` counts as a link."""
-    if get_module_name(skip_wrappers(caller, "readinto")) != "h5py._hl.files":
-        refuse_linked_file(f"{HDF5_LINKS} (or repeat h5f.open)", name)
+class HandleRepr(str):
+    """`h5py.File` encodes the repr before it opens a file object. HDF5 does not, when it follows a link.
 
+    If h5py ceases to do so, a second `h5py.File` on one handle is refused, and no link is missed.
+    """
 
-def check_descriptor_query(name: str, caller: FrameType | None) -> None:
-    caller = skip_wrappers(caller, "fileno", "is_file")
-    is_tifffile = get_module_name(caller).startswith("tifffile.")
-    if caller and is_tifffile and caller.f_code.co_name.endswith(TIFF_SERIES_FUNCTIONS):
-        refuse_linked_file("tifffile cannot read the other files of the multi-file series", name)
+    detector: LinkDetector
 
+    def __reduce__(self) -> tuple[type[str], tuple[str]]:
+        return str, (str(self),)
 
-def skip_wrappers(frame: FrameType | None, *function_names: str) -> FrameType | None:
-    while frame is not None and frame.f_code.co_name in function_names:
-        frame = frame.f_back
-    return frame
-
-
-def get_module_name(frame: FrameType | None) -> str:
-    return "" if frame is None else str(frame.f_globals.get("__name__", ""))
-
-
-def refuse_linked_file(problem: str, name: str) -> NoReturn:
-    error = UsageError(
-        f"{problem} of {name} through a file object: open the file by its path under $PINCH_DATA "
-        "(`pinch run`) or under `pinch mount`"
-    )
-    fail_run(error)
-    raise error
+    def encode(self, encoding: str = "utf-8", errors: str = "strict") -> bytes:
+        if (encoding, errors) == ("ASCII", "replace"):
+            self.detector.announce_open()
+        return super().encode(encoding, errors)

@@ -5,21 +5,36 @@ that started before the first `pinch.open` inherits no PINCH_AGENT, so the tree 
 """
 
 import os
-import re
+import resource
+import socket
 import sys
 
 from blake3 import blake3
 
-from pinch.common.system.procfs import read_process_file
+from pinch.common.system.os_errors import suppress_system_errors
+from pinch.common.system.procfs import (
+    read_descriptor_links,
+    read_process_file,
+    read_process_link,
+    read_process_status,
+)
+from pinch.worker.client import own_record
+from pinch.worker.client.script_record import find_record
+from pinch.worker.ipc.credentials import get_peer_credentials
 
-WORKER_COMMAND_PATTERN = rb"\0from multiprocessing\.(spawn|forkserver) import |\.popen_loky_posix\0"
+MAX_SCANNED_DESCRIPTOR_COUNT = 65_536
 
 
 def find_main_pid() -> int:
-    """Return the nearest process that is no worker, or the last ancestor that is still running."""
-    pid, parent_pid = os.getpid(), get_multiprocessing_parent_pid()
-    if parent_pid is not None and is_running(parent_pid):
-        pid = parent_pid
+    """Return the nearest process that is no worker, or the last ancestor that is still running.
+
+    If the search stops too early, its result has no script's record, and the reader waits instead of raising.
+    """
+    pid = os.getpid()
+    if own_record.is_multiprocessing_worker():
+        parent = sys.modules["multiprocessing.process"].parent_process()
+        if parent is not None and read_process_status(parent.pid).is_running:
+            pid = parent.pid
     while parent_pid := find_creator_pid(pid):
         pid = parent_pid
     return pid
@@ -27,31 +42,67 @@ def find_main_pid() -> int:
 
 def find_creator_pid(pid: int) -> int | None:
     """Return the parent of `pid` if `pid` is its worker."""
-    if not (status := read_process_file(pid, "stat")):
+    status = read_process_status(pid)
+    # An orphan's parent is another program.
+    if not (executable := read_process_link(pid, "exe")) or (
+        executable != read_process_link(status.parent_pid, "exe")
+    ):
         return None
-    parent_pid = int(status.rpartition(b")")[2].split()[1])
-    # The auxiliary vector has randomized addresses, which survive fork but not exec.
-    if not (parent_vector := read_process_file(parent_pid, "auxv")):
+    if status.is_fork:
+        return status.parent_pid if has_same_image(pid, status.parent_pid) else None
+    record = find_record(pid)
+    if record is not None and record.name != own_record.WORKER_RECORD_NAME:
         return None
-    if parent_vector == read_process_file(pid, "auxv"):
-        return parent_pid
-    return parent_pid if re.search(WORKER_COMMAND_PATTERN, read_process_file(pid, "cmdline")) else None
+    # A spawned worker and a fork server keep a pipe to their parent. A subprocess has the standard streams.
+    return status.parent_pid if list_private_pipes(pid) & list_private_pipes(status.parent_pid) else None
 
 
-def get_multiprocessing_parent_pid() -> int | None:
-    """Return None unless this process is a multiprocessing worker."""
-    parent = sys.modules["multiprocessing"].parent_process() if "multiprocessing" in sys.modules else None
-    return None if parent is None else parent.pid
+def has_same_image(pid: int, parent_pid: int) -> bool:
+    """A fork has its parent's auxiliary vector. A Python program that has adopted an orphan has another."""
+    return read_process_file(pid, "auxv") == read_process_file(parent_pid, "auxv")
+
+
+def list_private_pipes(pid: int) -> set[str]:
+    links = read_descriptor_links(pid)
+    return {link for descriptor, link in links.items() if descriptor > 2 and link.startswith("pipe:")}
+
+
+def may_serve_clients(pid: int) -> bool:
+    """Whether the process has a socket through which a result could reach another program.
+
+    This needs no free descriptor.
+    """
+    descriptor_count = min(resource.getrlimit(resource.RLIMIT_NOFILE)[0], MAX_SCANNED_DESCRIPTOR_COUNT)
+    for descriptor in range(3, descriptor_count):
+        with suppress_system_errors:
+            protocol = os.getxattr(f"/proc/{pid}/fd/{descriptor}", "system.sockprotoname")
+            if protocol.startswith(b"TCP"):
+                return True
+            if protocol.startswith(b"UNIX") and pid == os.getpid() and has_foreign_peer(descriptor):
+                return True
+    return False
+
+
+def has_foreign_peer(descriptor: int) -> bool:
+    """Socket pairs, the connections to children and the agent's SOCK_SEQPACKET sockets stay in the run."""
+    connection = socket.socket(fileno=descriptor)
+    try:
+        if connection.type != socket.SOCK_STREAM:
+            return False
+        peer_pid = get_peer_credentials(connection)[0]
+        has_address = bool(connection.getsockname())
+    finally:
+        connection.detach()
+    if peer_pid == os.getpid():
+        return has_address  # A listener has its own credentials.
+    return read_process_status(peer_pid).parent_pid != os.getpid()
 
 
 def get_tree_address(main_pid: int) -> str:
     """Other users cannot predict the address, since they cannot read the auxiliary vector."""
-    secret = b"%d %b" % (main_pid, read_process_file(main_pid, "auxv") or os.urandom(16))
+    start_ticks = read_process_status(main_pid).start_ticks
+    secret = b"%d %d %b" % (main_pid, start_ticks, read_process_file(main_pid, "auxv") or os.urandom(16))
     return f"pinch-{blake3(secret).hexdigest(16)}"
-
-
-def is_running(pid: int) -> bool:
-    return bool(read_process_file(pid, "cmdline"))
 
 
 def read_command(pid: int) -> list[str]:

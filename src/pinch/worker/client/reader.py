@@ -1,6 +1,7 @@
 """Reads through the agent. The handles and the mount both get every byte from here."""
 
 import contextvars
+import errno
 import functools
 import io
 import mmap
@@ -12,7 +13,7 @@ from collections.abc import Callable, Iterable
 from itertools import islice
 from typing import TypeVar
 
-from pinch.common.errors import FormatError, PinchError
+from pinch.common.errors import FormatError, PinchError, UnavailableError
 from pinch.model.access import Extent
 from pinch.model.digest import BLOCK_BYTES, ChunkReference
 from pinch.model.manifest import File, Manifest, Page, PageMissingError, decode_page
@@ -37,6 +38,7 @@ from pinch.worker.ipc.messages import (
 
 DECODED_PAGE_COUNT = 16
 HINT_BATCH_SIZE = 2048
+MAX_DEMAND_COUNT = 1000  # For one piece.
 
 Result = TypeVar("Result")
 join_pieces = b"".join
@@ -51,6 +53,8 @@ class ThreadState:
         self.stream = threading.get_native_id()
         greeting = self.channel.greeting
         try:
+            if len(self.channel.descriptors) < 2:  # The kernel drops those that exceed the process's limit.
+                raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
             client.map_memory(self.channel.descriptors[0], self.channel.descriptors[1], greeting.slot_count)
         finally:
             self.channel.close_descriptors()
@@ -83,8 +87,11 @@ class AgentClient:
         try:
             state: ThreadState = self._local.state
         except AttributeError:
-            state = self._local.state = ThreadState(self)
+            state = self._local.state = self.create_thread_state()
         return state
+
+    def create_thread_state(self) -> ThreadState:
+        return ThreadState(self)
 
     def forget_threads(self) -> None:
         self._local = threading.local()
@@ -93,6 +100,9 @@ class AgentClient:
         """Raise the run's failure, if it has one."""
         if self.arena.failure_flag[0]:
             self.get_thread_state().channel.call(GetFailure(), Done)
+
+    def check_run_at_close(self) -> None:
+        self.check_run()
 
     def read_cached_piece(
         self, file_id: int, offset: int, length: int, copy: Callable[[list[memoryview]], Result], stream: int
@@ -113,20 +123,33 @@ class AgentClient:
             return result
         state = self.get_thread_state()
         stream = stream or state.stream
-        is_retry = False
         # The agent takes pins back from a reader that is paused for long, so one demand may not suffice.
-        while result is None:
+        for attempt_index in range(MAX_DEMAND_COUNT):
             request_id = state.channel.create_request_id()
             try:
                 demand = Demand(
-                    file_id, offset, length, stream, time.monotonic(), is_retry, is_reading_ahead.get()
+                    file_id,
+                    offset,
+                    length,
+                    stream,
+                    time.monotonic(),
+                    attempt_index > 0,
+                    is_reading_ahead.get(),
                 )
                 state.channel.call(demand, Done, request_id)
                 result = self.arena.copy_range(file_id, offset, length, copy)
             finally:
                 state.channel.send(Release(), request_id)
-            is_retry = True
-        return result
+            if result is not None:
+                return result
+        error = UnavailableError(f"the cache had no valid copy of a block after {MAX_DEMAND_COUNT} demands")
+        self.report_error(error)
+        raise error
+
+    def report_error(self, error: PinchError) -> None:
+        """Record on the run that this reader cannot use data that the agent gave it."""
+        self.get_thread_state().channel.call(ReportFailure(Failure.from_error(error)), Done)
+        self.handle_error(error)
 
 
 _clients: "weakref.WeakSet[AgentClient]" = weakref.WeakSet()
@@ -151,11 +174,6 @@ class VersionReader:
         self.manifest = Manifest(
             self.version.root, functools.lru_cache(DECODED_PAGE_COUNT)(self._fetch_page), self._report_error
         )
-
-    def __reduce__(self) -> tuple[Callable[[str, str], "VersionReader"], tuple[str, str]]:
-        from pinch.worker.client.attachment import restore_reader
-
-        return restore_reader, (self.version.label, self.version.manifest_digest)
 
     def read(self, file: File, offset: int, length: int, stream: int = 0) -> bytes:
         client = self.client
@@ -262,8 +280,7 @@ class VersionReader:
             raise
 
     def _report_error(self, error: FormatError) -> None:
-        self.client.get_thread_state().channel.call(ReportFailure(Failure.from_error(error)), Done)
-        self.client.handle_error(error)
+        self.client.report_error(error)  # A mount replaces `client` with its agent.
 
 
 def copy_pieces(destination: memoryview, start: int, pieces: list[memoryview], skipped_bytes: int = 0) -> int:

@@ -1,16 +1,19 @@
 """What a script's exit handler must know: the agents that its processes started, and their failures.
 
-The record is a memory file of the main process (exit_hook.py), so it outlasts the workers and the agent.
+The record is a memory file of the main process (own_record.py), so it outlasts the workers and the agent.
 """
 
 import contextlib
 import fcntl
+import io
 import os
 from typing import NamedTuple
 
 import msgspec
 
-from pinch.worker import exit_hook
+from pinch.common.system.os_errors import suppress_system_errors
+from pinch.common.system.procfs import read_descriptor_links, read_process_link
+from pinch.worker.client import own_record
 
 
 class AgentStarted(msgspec.Struct, tag=True):
@@ -34,21 +37,24 @@ RecordEntry = AgentStarted | Failed | FailureWithdrawn
 class ScriptRecord(NamedTuple):
     pid: int
     descriptor: int
-    sets_exit_status: bool
+    name: str
+
+    @property
+    def sets_exit_status(self) -> bool:
+        return self.name == own_record.SCRIPT_RECORD_NAME
 
     def append_entry(self, entry: RecordEntry) -> bool:
         """Return False if the record can no longer be written."""
         line = b"\n%b\n" % msgspec.json.encode(entry)
-        try:
+        with suppress_system_errors:
             if self.pid == os.getpid():  # This needs no free descriptor.
                 fcntl.fcntl(self.descriptor, fcntl.F_SETFL, os.O_APPEND)
                 os.write(self.descriptor, line)
             else:
-                with open(f"/proc/{self.pid}/fd/{self.descriptor}", "ab", buffering=0) as file:
+                with io.FileIO(f"/proc/{self.pid}/fd/{self.descriptor}", "a") as file:
                     file.write(line)
-        except OSError:
-            return False
-        return True
+            return True
+        return False
 
     def take_entries(self) -> list[RecordEntry]:
         """Empty and close this process's own record. A daemon that has inherited it then starts afresh."""
@@ -65,14 +71,11 @@ class ScriptRecord(NamedTuple):
 
 def find_record(pid: int) -> ScriptRecord | None:
     """Return None if the process has not imported pinch, or has run its exit handler."""
-    links = {
-        f"/memfd:{name} (deleted)": name for name in (exit_hook.RECORD_NAME, exit_hook.SERVICE_RECORD_NAME)
-    }
-    is_own = pid == os.getpid()
-    directory = f"/proc/{'self' if is_own else pid}/fd"
-    with contextlib.suppress(OSError):
-        for descriptor in [exit_hook.record_descriptor] if is_own else map(int, os.listdir(directory)):
-            with contextlib.suppress(FileNotFoundError):
-                if name := links.get(os.readlink(f"{directory}/{descriptor}")):
-                    return ScriptRecord(pid, descriptor, name == exit_hook.RECORD_NAME)
+    if pid == os.getpid():  # This needs no free descriptor.
+        links = {own_record.descriptor: read_process_link(pid, f"fd/{own_record.descriptor}")}
+    else:
+        links = read_descriptor_links(pid)
+    for descriptor, link in links.items():
+        if link.startswith(f"/memfd:{own_record.SCRIPT_RECORD_NAME}"):
+            return ScriptRecord(pid, descriptor, link.removeprefix("/memfd:").removesuffix(" (deleted)"))
     return None

@@ -1,6 +1,5 @@
 """The run of a script without a launcher: starts its agent, and ends it with the right exit status."""
 
-import contextlib
 import errno
 import math
 import os
@@ -13,8 +12,8 @@ from typing import Any
 import msgspec
 
 from pinch.common.config import load_client_config
-from pinch.common.system.linux import open_pidfd
 from pinch.common.system.notices import print_notice
+from pinch.common.system.process_exit import open_process
 from pinch.worker.agent.earlier_runs import describe_inputs
 from pinch.worker.agent.identity import create_trace_query
 from pinch.worker.client import failures
@@ -63,7 +62,7 @@ def start_agent(main_pid: int, reference: str, options: dict[str, Any]) -> Agent
         **{name: value for name, value in options.items() if value is not None},
     )
     launch, start = Launch(settings, reference), AgentStarted(get_tree_address(main_pid), time.time())
-    pidfds = [] if is_main else [open_pidfd(main_pid)]
+    pidfds = [] if is_main else [open_process(main_pid)]
     try:
         if shared := launch_shared_run(launch, start.address, pidfds):
             agent = shared[0]
@@ -114,7 +113,6 @@ def finish_script() -> None:
     """The exit handler. If anything failed, end the process with that status, whatever user code did."""
     if find_main_pid() != os.getpid():
         return
-    failures.stop_recording()
     record = find_record(os.getpid())
     owned_start, agent = _owned_agents.get(os.getpid(), (None, None))
     starts = [owned_start] if owned_start else []
@@ -135,10 +133,7 @@ def finish_script() -> None:
     elif failure and not failures.is_under_launcher():
         print_notice(f"the run failed: {failure.message}")
     if exit_status:
-        for stream in (sys.stdout, sys.stderr):
-            with contextlib.suppress(Exception):  # It may be closed or None.
-                stream.flush()
-        os._exit(exit_status)
+        failures.flush_and_exit(exit_status)
 
 
 def finish_run(start: AgentStarted, agent: AgentHandle | None, failure: Failed | None) -> int:

@@ -5,14 +5,17 @@ import os
 import posixpath
 import threading
 from collections.abc import AsyncIterator, Iterable
+from typing import TYPE_CHECKING
 
 from zarr.abc.store import ByteRequest, OffsetByteRequest, RangeByteRequest, Store, SuffixByteRequest
 from zarr.core.buffer import Buffer, BufferPrototype, default_buffer_prototype
 
 from pinch.model.access import Extent
 from pinch.model.manifest import File, PageMissingError
-from pinch.worker.client.dataset import Dataset
 from pinch.worker.client.reader import may_wait_for_pages
+
+if TYPE_CHECKING:
+    from pinch.worker.client.dataset import Dataset
 
 
 class PinchStore(Store):
@@ -23,7 +26,7 @@ class PinchStore(Store):
     supports_listing = True
     supports_partial_writes = False
 
-    def __init__(self, dataset: Dataset, root: str) -> None:
+    def __init__(self, dataset: "Dataset", root: str) -> None:
         super().__init__(read_only=True)
         self.dataset = dataset
         self.root = root

@@ -2,7 +2,8 @@
 
 The agent clears a slot's key and increments its generation, writes verified bytes, then sets the key. A
 reader notes the generation, checks the key, copies, and checks the generation again. That relies on the
-order of loads and stores on x86; elsewhere the reader hashes its copy too.
+order of loads and stores on x86. Elsewhere the reader also checks its copy against the slot's seal, which
+proves the copy's key and content in any order of loads and stores.
 """
 
 import mmap
@@ -10,13 +11,14 @@ import os
 from collections.abc import Callable
 from typing import TypeVar
 
+from blake3 import blake3
+
 from pinch.common.system.linux import create_memory_file
 from pinch.model.access import BLOCK_INDEX_BITS
 from pinch.model.digest import BLOCK_BYTES, BLOCK_SHIFT, DIGEST_BYTES, Buffer, hash_block
 
 HAS_TOTAL_STORE_ORDER = os.uname().machine == "x86_64"
 NO_KEY = -1
-MAX_CHAIN_LENGTH = 64
 BLOCK_OFFSET_MASK = BLOCK_BYTES - 1
 
 Result = TypeVar("Result")
@@ -28,8 +30,8 @@ def get_data_offset(slot_count: int) -> int:
 
 
 def create_seal(key: int, digest: bytes) -> bytes:
-    """Join a key and 24 bytes of its block's digest, so that another block's bytes never match."""
-    return key.to_bytes(8) + digest[8:]
+    """Hash `key` with its block's `digest`, so that a seal that is torn between two blocks matches none."""
+    return blake3(key.to_bytes(8) + digest).digest()
 
 
 class Arena:
@@ -129,12 +131,12 @@ class ArenaReader(Arena):
             base = (row - 1) << BLOCK_SHIFT
             if HAS_TOTAL_STORE_ORDER:
                 pieces.append(data[base + start : base + (end if end < BLOCK_BYTES else BLOCK_BYTES)])
-                stamps.append((row, generation))
             else:
                 block = bytes(data[base : base + self._lengths[row]])
                 if create_seal(key, hash_block(block)) != self._seals[row * DIGEST_BYTES :][:DIGEST_BYTES]:
                     return None
                 pieces.append(memoryview(block)[start:end])
+            stamps.append((row, generation))
             key += 1
             start = 0
             end -= BLOCK_BYTES
@@ -145,8 +147,8 @@ class ArenaReader(Arena):
         return result
 
     def _find_row(self, row: int, key: int) -> int:
-        # A chain can change during the walk. That gives a miss at worst, which the agent resolves.
-        for _ in range(MAX_CHAIN_LENGTH):
+        # A chain can hold every row. A change during the walk gives at worst a miss.
+        for _ in range(len(self._keys)):
             if not row or self._keys[row] == key:
                 return row
             row = self._links[row]

@@ -8,7 +8,10 @@ from collections.abc import Callable
 from typing import TypeVar
 
 from pinch.common.errors import PinchError, UnavailableError
+from pinch.common.system.os_errors import is_from_signal_handler
+from pinch.common.system.procfs import iterate_ancestor_pids, read_process_file, read_process_link
 from pinch.worker.ipc.messages import (
+    AGENT_ADDRESS_VARIABLE,
     MAX_MESSAGE_BYTES,
     Failure,
     Finish,
@@ -51,9 +54,16 @@ class Channel:
         try:
             self._socket.connect("\0" + address)
             packet, self.descriptors, _, _ = socket.recv_fds(self._socket, MAX_MESSAGE_BYTES, 2)
-        except ConnectionError:
+        except ConnectionError as cause:
+            if is_from_signal_handler(cause):
+                raise
             packet = b""
         try:
+            if not packet and is_in_other_namespace(address):
+                raise UnavailableError(
+                    f"process {os.getpid()} cannot reach its agent, which is in another network namespace: "
+                    f"read under $PINCH_DATA, or unset {AGENT_ADDRESS_VARIABLE} to start a separate run"
+                )
             self.greeting = check_reply(decode_packet(packet)[1], Greeting)
         except PinchError as error:
             on_error(error)
@@ -74,7 +84,9 @@ class Channel:
     def send(self, message: Request, request_id: int = 0) -> None:
         try:
             self._socket.send(encode_packet((request_id, message)), socket.MSG_NOSIGNAL)
-        except ConnectionError:
+        except ConnectionError as cause:
+            if is_from_signal_handler(cause):
+                raise
             error = AgentLostError()
             self._on_error(error)
             raise error from None
@@ -103,12 +115,25 @@ class Channel:
             return
         try:
             request_id, reply = decode_packet(self._socket.recv(MAX_MESSAGE_BYTES, socket.MSG_DONTWAIT))
-        except BlockingIOError:
-            return
-        except ConnectionError:
+        except (BlockingIOError, ConnectionError) as cause:
+            if is_from_signal_handler(cause):
+                raise
+            if isinstance(cause, BlockingIOError):
+                return
             raise AgentLostError from None
         if request_id in self._replies:
             self._replies[request_id] = reply
+
+
+def is_in_other_namespace(address: str) -> bool:
+    """Whether an ancestor sees the abstract socket `address`, and this process does not."""
+    pid, entry = os.getpid(), f" @{address}\n".encode()
+    namespace = read_process_link(pid, "ns/net")
+    return entry not in read_process_file(pid, "net/unix") and any(
+        read_process_link(ancestor, "ns/net") != namespace
+        and entry in read_process_file(ancestor, "net/unix")
+        for ancestor in iterate_ancestor_pids(pid)
+    )
 
 
 def decode_packet(packet: bytes) -> tuple[int, Reply]:

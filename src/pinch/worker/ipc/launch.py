@@ -1,8 +1,8 @@
 """How an agent is started and stopped: the connection between it and the process that owns its run.
 
 The owner sends one Launch with two descriptors: the run's listener and the owner's standard error. The agent
-lives until the owner sends None or dies. Given a pidfd as a third descriptor, that process's exit counts
-instead of the owner's.
+lives until the owner sends None or dies. Given a third descriptor from `open_process`, that process's exit
+counts instead of the owner's.
 """
 
 import contextlib

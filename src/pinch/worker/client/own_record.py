@@ -1,0 +1,41 @@
+"""Creates this process's record when `pinch` is imported. script_record.py reads and writes records.
+
+The record is a memory file, whose name tells other processes what this one's exit status is worth.
+Every process of Pinch imports this module, so it imports little.
+"""
+
+import sys
+
+from pinch.common.system.linux import create_memory_file
+
+SCRIPT_RECORD_NAME = "pinch-record"
+# A service executes code for another program, whose exit status it cannot set.
+SERVICE_RECORD_NAME = "pinch-record-of-service"
+WORKER_RECORD_NAME = "pinch-record-of-worker"
+DASK_WORKER_MODULES = {"distributed.cli.dask_worker", "distributed.cli.dask_spec"}
+
+
+def is_multiprocessing_worker() -> bool:
+    if (module := sys.modules.get("multiprocessing.process")) is None:
+        return False
+    # A worker has no parent yet while it imports the main module.
+    is_starting = getattr(module.current_process(), "_inheriting", False)
+    return module.parent_process() is not None or is_starting
+
+
+def choose_record_name() -> str:
+    """An unrecognized service is safe too: it exits at its first failure (failures.py)."""
+    main_module = sys.modules.get("__main__")
+    may_be_fork_server = "multiprocessing.forkserver" in sys.modules and not hasattr(main_module, "__file__")
+    main_module_name = getattr(getattr(main_module, "__spec__", None), "name", None)
+    if is_multiprocessing_worker():
+        return WORKER_RECORD_NAME
+    if is_kernel or any(name in sys.modules or name == main_module_name for name in DASK_WORKER_MODULES):
+        return SERVICE_RECORD_NAME
+    return WORKER_RECORD_NAME if may_be_fork_server else SCRIPT_RECORD_NAME
+
+
+is_kernel = "ipykernel" in sys.modules and hasattr(sys, "ps1")
+name = choose_record_name()
+descriptor = create_memory_file(name)
+exiting_thread_id: int | None = None  # Set once nothing will read the record any more.
