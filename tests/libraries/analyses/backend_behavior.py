@@ -97,6 +97,25 @@ def test_seek_of_another_thread_moves_no_pending_read(filesystem, name, monkeypa
     assert file.tell() == 20_000_000
 
 
+@pytest.mark.parametrize("method", ["read", "readinto"])
+def test_seek_and_read_of_a_native_caller_are_atomic(filesystem, name, method):
+    """DuckDB calls both while it holds the GIL. Another thread seeks as soon as the read enters Python."""
+    file, buffer = filesystem.open(f"{name}/large.bin"), bytearray(100)
+
+    def seek_at_entry(frame, event, argument):
+        if event == "call" and frame.f_code.co_name == method:
+            with ThreadPoolExecutor(1) as executor:
+                executor.submit(file.seek, 20_000_000).result()
+
+    file.seek(1000)
+    sys.setprofile(seek_at_entry)
+    try:
+        data = file.read(100) if method == "read" else buffer[: file.readinto(buffer)]
+    finally:
+        sys.setprofile(None)
+    assert (data, file.tell()) == (FILES["large.bin"][1000:1100], 20_000_000)
+
+
 def raise_timeout(*_):
     raise TimeoutError
 

@@ -4,6 +4,7 @@ import errno
 import io
 import operator
 import os
+from types import FunctionType, MethodType
 from typing import TYPE_CHECKING, Any
 
 from pinch.model.digest import BLOCK_BYTES
@@ -16,7 +17,7 @@ if TYPE_CHECKING:
 
 BUFFER_BYTES = 8192
 MAX_BUFFERED_READ_BYTES = 512
-EMPTY_BUFFER = 0, b""  # A buffer is its offset in the file and its bytes.
+EMPTY_BUFFER = 0, 0, b""  # A buffer is its start and end in the file, and its bytes.
 NEWLINE = ord("\n")
 
 
@@ -29,6 +30,10 @@ class LazyFile(io.BufferedIOBase):
     No call separates a load of the cursor from the store, so the GIL makes them atomic. A lock would
     serialize the waits, and a fork could copy it while it is held.
 
+    Native callers such as DuckDB rely on the GIL to make a seek and the next read atomic, but the interpreter
+    can switch threads when it enters a Python function. After the first seek, `read` and `readinto` are
+    therefore copies whose default argument is the current cursor: defaults are bound before that switch.
+
     Lines and small consecutive reads come from a buffer, which ends within its block and so causes no
     further fetch.
     """
@@ -40,6 +45,7 @@ class LazyFile(io.BufferedIOBase):
         "_file",
         "_last_read_end",
         "_links",
+        "_read_functions",
         "_reader",
         "size",
     )
@@ -50,6 +56,7 @@ class LazyFile(io.BufferedIOBase):
         self._reader = reader
         self._file = file
         self._cursor = [position]
+        self._read_functions: tuple[FunctionType, FunctionType] | None = None
         self._buffer = EMPTY_BUFFER
         self._last_read_end = -1
         self._failure_flag = reader.client.arena.failure_flag
@@ -86,6 +93,7 @@ class LazyFile(io.BufferedIOBase):
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
         self._check_open()
         position = operator.index(offset)
+        read, readinto = self._read_functions or self._bind_read_functions()
         cursor = [0]
         if whence == os.SEEK_CUR:
             cursor = self._cursor
@@ -99,13 +107,13 @@ class LazyFile(io.BufferedIOBase):
             raise OSError(errno.EINVAL, f"negative position {position} in {self._links.url}")
         cursor[0] = position
         self._cursor = cursor
+        read.__defaults__, readinto.__defaults__ = (-1, cursor), (cursor,)
         return position
 
-    def read(self, size: int | None = -1) -> bytes:
-        cursor = self._cursor
+    def read(self, size: int | None = -1, cursor: list[int] | None = None) -> bytes:
+        cursor = cursor or self._cursor
         size = self.size if size is None or size < 0 else operator.index(size)
-        buffer_offset, buffer = self._buffer
-        buffer_end = buffer_offset + len(buffer)
+        buffer_offset, buffer_end, buffer = self._buffer
         position = cursor[0]
         end = position + size
         if buffer_offset <= position < end <= buffer_end and not self._failure_flag[0]:
@@ -132,7 +140,7 @@ class LazyFile(io.BufferedIOBase):
         # The line's length is not known in advance, so it starts again if another read has taken its bytes.
         while True:
             position = cursor[0]
-            buffer_offset, buffer = self._buffer
+            buffer_offset, _, buffer = self._buffer
             start = position - buffer_offset
             if (
                 size == -1
@@ -151,8 +159,8 @@ class LazyFile(io.BufferedIOBase):
     def read1(self, size: int = -1) -> bytes:
         return self.read(BLOCK_BYTES if size < 0 else size)
 
-    def readinto(self, buffer: "WriteableBuffer") -> int:
-        cursor = self._cursor
+    def readinto(self, buffer: "WriteableBuffer", cursor: list[int] | None = None) -> int:
+        cursor = cursor or self._cursor
         self._check_open()
         view = memoryview(buffer)
         # A view with no elements cannot be cast.
@@ -180,12 +188,24 @@ class LazyFile(io.BufferedIOBase):
         if not self.closed:
             super().close()
             self._buffer = EMPTY_BUFFER
+            if self._read_functions is not None:
+                self._read_functions = None
+                del self.read, self.readinto  # They form reference cycles.
             self._reader.client.check_run_at_close()
+
+    def _bind_read_functions(self) -> tuple[FunctionType, FunctionType]:
+        read = FunctionType(LazyFile.read.__code__, globals(), argdefs=(-1, None))
+        readinto = FunctionType(LazyFile.readinto.__code__, globals(), argdefs=(None,))
+        methods = MethodType(read, self), MethodType(readinto, self)
+        if self._read_functions is None:  # Another thread may have been faster.
+            self._read_functions = read, readinto
+            self.read, self.readinto = methods  # type: ignore[method-assign]
+        return self._read_functions
 
     def _peek_bytes(self, position: int) -> bytes:
         self._check_open()
         self._reader.client.check_run()
-        buffer_offset, buffer = self._buffer
+        buffer_offset, _, buffer = self._buffer
         start = position - buffer_offset
         return buffer[start:] if 0 <= start < len(buffer) else self._fill_buffer(position)
 
@@ -201,7 +221,7 @@ class LazyFile(io.BufferedIOBase):
         data = self._reader.read(
             self._file, position, min(BUFFER_BYTES, BLOCK_BYTES - position % BLOCK_BYTES)
         )
-        self._buffer = position, data
+        self._buffer = position, position + len(data), data
         return data
 
     def _check_open(self) -> None:
