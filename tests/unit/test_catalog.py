@@ -1,7 +1,9 @@
 """The catalog's transactions, with competing operations placed between a read and its commit."""
 
 import asyncio
+import time
 import uuid
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -186,3 +188,23 @@ async def test_only_a_run_without_renewals_expires(store, catalog, registry, mon
     monkeypatch.setattr(run_registry, "REGISTRATION_LIFETIME_SECONDS", 0)
     await registry.expire_runs()
     assert [record.key for record in await store.get_range("runs/")] == [renewed.key]
+
+
+async def test_suspended_run_stays_registered_while_it_can_resume(store, catalog, registry, monkeypatch):
+    await publish_version(catalog, "first")
+    await admit_run(registry)
+    await registry.expire_runs()
+
+    async def expire_runs_after(days):
+        clock = SimpleNamespace(
+            time=lambda: time.time() + days * 86400, monotonic=lambda: time.monotonic() + days * 86400
+        )
+        for module in ("run_registry", "catalog"):
+            monkeypatch.setattr(f"pinch.server.metadata.{module}.time", clock)
+        await registry.expire_runs()
+
+    await expire_runs_after(29)
+    with pytest.raises(ConflictError, match="1 are suspended or were killed"):
+        await catalog.delete_version("study", 1, force=False)
+    await expire_runs_after(31)
+    await catalog.delete_version("study", 1, force=False)

@@ -20,7 +20,7 @@ from pinch.common.transport.status import ConflictError, StaleEpochError
 from pinch.model import messages
 from pinch.model.messages import CommitRequest, CommitResult, TagRequest
 from pinch.model.ownership import Placement
-from pinch.model.protocol import Version
+from pinch.model.protocol import RENEWAL_INTERVAL_SECONDS, Version
 from pinch.server.metadata.restores import check_collection_hold, get_first_version_number
 from pinch.server.metadata.store.interface import ABSENT, MAX_TRANSACTION_KEYS, KeyValueStore, Record
 
@@ -58,8 +58,12 @@ class VersionRecord(msgspec.Struct, frozen=True):
 class RunRecord(msgspec.Struct, frozen=True):
     version_number: int
     subject: str
-    started_at: float  # Unix time, for people only.
+    started_at: float  # Unix time.
     format_version: Literal[1] = 1
+    renewed_at: float = 0  # Unix time.
+
+    def get_silent_seconds(self) -> float:
+        return time.time() - max(self.started_at, self.renewed_at)
 
 
 class DatasetSnapshot(NamedTuple):
@@ -274,7 +278,7 @@ class Catalog:
             if runs and not force:
                 raise ConflictError(
                     f"{name}@{number} has {len(runs)} registered run(s), of "
-                    f"{_list_subjects(runs.values())}: "
+                    f"{_list_subjects(runs.values())}{_describe_silent_runs(runs.values())}: "
                     "wait for them, or pass --force, after which they may fail"
                 )
             expected_revisions = {dataset.key: dataset.revision}
@@ -338,6 +342,16 @@ class Catalog:
     ) -> bool:
         values = {key: msgspec.msgpack.encode(value) for key, value in puts.items()}
         return await self._store.commit(expected_revisions, values, deletes)
+
+
+def _describe_silent_runs(runs: Collection[RunRecord]) -> str:
+    durations = [
+        seconds for run in runs if (seconds := run.get_silent_seconds()) > 2 * RENEWAL_INTERVAL_SECONDS
+    ]
+    if not durations:
+        return ""
+    hours = min(durations) / 3600
+    return f"; {len(durations)} are suspended or were killed (silent for at least {hours:.1f} h)"
 
 
 def _list_subjects(records: Collection[RunRecord] | Collection[PublishRecord]) -> str:

@@ -8,14 +8,16 @@ import msgspec
 from pinch.common.errors import NotFoundError, PinchError
 from pinch.common.transport.status import ForbiddenError
 from pinch.common.transport.tasks import gather_all
+from pinch.common.transport.tokens import CAPABILITY_LIFETIME_SECONDS
 from pinch.model.protocol import AdmissionRequest
 from pinch.server.metadata.batching import Batcher
 from pinch.server.metadata.catalog import Catalog, DatasetSnapshot, RunRecord, VersionRecord, decode_record
 from pinch.server.metadata.store.interface import ABSENT, KeyValueStore
 
 MAX_BATCH_RUN_COUNT = 128
-# A run that is suspended for longer keeps its capability, but no longer prevents its version's deletion.
-REGISTRATION_LIFETIME_SECONDS = 86400
+# A suspended run cannot be told from a killed one, and can resume reading until its capability expires.
+REGISTRATION_LIFETIME_SECONDS = CAPABILITY_LIFETIME_SECONDS
+MIN_OBSERVATION_SECONDS = 86400  # On the monotonic clock, so that a wrong wall clock unregisters no live run.
 
 
 class Registration(NamedTuple):
@@ -63,18 +65,23 @@ class RunRegistry:
         record = await self._store.get(f"runs/{dataset_id}/{run_id}")
         if record is None:
             raise NotFoundError(f"the run {run_id} has ended, or its version was deleted")
-        await self._store.commit({record.key: record.revision}, {record.key: record.value})
+        run = msgspec.structs.replace(decode_record(record, RunRecord), renewed_at=time.time())
+        await self._store.commit({record.key: record.revision}, {record.key: msgspec.msgpack.encode(run)})
 
     async def end_run(self, dataset_id: str, run_id: str) -> None:
         await self._deletions.submit_item(f"runs/{dataset_id}/{run_id}")
 
     async def expire_runs(self) -> None:
-        """Unregister runs not renewed within REGISTRATION_LIFETIME_SECONDS on this monotonic clock."""
+        """Unregister runs not renewed within REGISTRATION_LIFETIME_SECONDS."""
         now = time.monotonic()
-        runs = [(record.key, record.revision) for record in await self._store.get_range("runs/")]
+        runs = {(record.key, record.revision): record for record in await self._store.get_range("runs/")}
         self._first_seen = {run: self._first_seen.get(run, now) for run in runs}
         for (key, revision), seen_at in self._first_seen.items():
-            if now - seen_at > REGISTRATION_LIFETIME_SECONDS:
+            if (
+                now - seen_at > min(MIN_OBSERVATION_SECONDS, REGISTRATION_LIFETIME_SECONDS)
+                and decode_record(runs[key, revision], RunRecord).get_silent_seconds()
+                > REGISTRATION_LIFETIME_SECONDS
+            ):
                 await self._store.commit({key: revision}, deletes=[key])
 
     async def _commit_registrations(self, batch: list[Registration]) -> list[bool | PinchError]:

@@ -220,6 +220,9 @@ class Agent:
                 await self.close(request.exit_status)
             elif isinstance(request, messages.ReportFailure):
                 services.record.fail(request.failure.create_error())
+            elif isinstance(request, messages.KeepRegistration):
+                for session in self._sessions:
+                    session.keeps_registration |= session.registration.run_id == request.run_id
             elif services.record.failure is not None:
                 raise services.record.failure
             elif isinstance(request, messages.OpenVersion):
@@ -227,7 +230,9 @@ class Agent:
                     raise NotFoundError(f"{request.reference} is in another cluster than this run")
                 async with self._open_lock:
                     session = await self._open_version(*parse_reference(request.reference))
-                reply = messages.OpenedVersion(session.file_id_base, session.version)
+                reply = messages.OpenedVersion(
+                    session.file_id_base, session.version, session.registration.run_id
+                )
             elif isinstance(request, messages.SetLimit):
                 for session in self._sessions:
                     session.max_fetch_bytes = resolve_max_fetch(request.max_fetch, session.version.size, 0)

@@ -29,6 +29,7 @@ class RunRecord:
         self.bytes_read = 0
         self.bytes_fetched = 0
         self.bytes_reused = 0
+        self.stall_callbacks: list[Callable[[], None]] = []  # Called with each notice of a stall.
         self._on_failure = on_failure
         self._start_time = time.monotonic()
         self._stall_count = 0
@@ -61,6 +62,8 @@ class RunRecord:
         elif time.monotonic() >= self._next_notice_time:
             self._next_notice_time = time.monotonic() + NOTICE_INTERVAL_SECONDS
             print_notice(f"waiting for {describe_chunk(chunk)}; {describe_nodes(chunk)}")
+            for callback in self.stall_callbacks:
+                callback()
 
     def report_predictor_error(self, error: Exception) -> None:
         if not self._has_predictor_error:

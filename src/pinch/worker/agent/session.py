@@ -10,16 +10,18 @@ from dataclasses import dataclass
 from typing import TYPE_CHECKING, cast
 
 from pinch.common.errors import FormatError, PinchError
+from pinch.common.system.notices import print_notice
 from pinch.common.transport.connection import Connection
 from pinch.model.manifest import File, Manifest, PageMissingError
 from pinch.model.placement import ClusterMap
-from pinch.model.protocol import RENEWAL_INTERVAL_SECONDS, Admission, Renewal
+from pinch.model.protocol import Admission
 from pinch.policy.scheduler.budget import Budget
 from pinch.policy.scheduler.limit import BlockSet, resolve_max_fetch
 from pinch.policy.scheduler.scheduler import Scheduler
 from pinch.worker.agent.metadata_client import MetadataClient
 from pinch.worker.agent.pages import PageStore
 from pinch.worker.agent.record import RunRecord
+from pinch.worker.agent.registration import Registration, describe_deletion
 from pinch.worker.agent.trace_exchange import TraceExchange
 from pinch.worker.agent.warmup import ConnectionWarmer
 from pinch.worker.fetch.fetcher import Fetcher
@@ -33,7 +35,6 @@ DIRECTORY_CACHE_SIZE = 64
 MAP_REFRESH_SECONDS = 2
 MAP_POLL_SECONDS = 60
 MAP_TIMEOUT_SECONDS = 4
-BACKGROUND_TIMEOUT_SECONDS = 10
 
 
 @dataclass
@@ -55,7 +56,10 @@ class Session:
         settings = services.settings
         self.version = admission.version
         self.dataset_id = self.version.dataset_id
-        self.capability = admission.capability
+        self.registration = Registration(
+            services.metadata, settings.config.token, self.version, run_id, admission.capability
+        )
+        self.keeps_registration = False  # Another process ends it.
         self.cluster_map = admission.cluster_map
         self.file_id_base = file_id_base
         self.max_fetch_bytes = resolve_max_fetch(
@@ -66,7 +70,7 @@ class Session:
         self.read_blocks.size = self.fetched_blocks.size = settings.earlier_read_bytes
         self.blocked_bytes = 0  # The distinct bytes that the run would have read but for the limit.
         self._services = services
-        self._run_id = run_id
+        self._renewals: asyncio.Task[None] | None = None
         self._next_refresh_time = 0.0
         self.warmer: ConnectionWarmer | None = None
         self.pages = PageStore(
@@ -102,6 +106,10 @@ class Session:
         return Ensemble(context, PREDICTOR_NAMES if services.settings.is_prefetch_enabled else ())
 
     @property
+    def capability(self) -> str:
+        return self.registration.capability
+
+    @property
     def distinct_bytes(self) -> int:
         return max(self.read_blocks.size, self.blocked_bytes)
 
@@ -111,7 +119,10 @@ class Session:
 
     def start(self, admission: Admission, connections: list[Connection], has_shared_cache: bool) -> None:
         services = self._services
-        services.start_task(self._renew_registration())
+        self._renewals = services.start_task(
+            self.registration.renew_forever(lambda: print_notice(describe_deletion(self.version)))
+        )
+        services.record.stall_callbacks.append(self.registration.request_renewal)
         services.start_task(self._follow_map())
         if not services.settings.is_prefetch_enabled:
             return
@@ -136,9 +147,11 @@ class Session:
             self._services.start_task(self._fetch_map())
 
     async def close(self, is_complete: bool) -> None:
+        if self._renewals is not None:
+            self._renewals.cancel()
         await asyncio.gather(
             self.traces.upload_last_segment(is_complete),
-            self._services.metadata.end_run(self.dataset_id, self._run_id, self.capability),
+            *([] if self.keeps_registration else [self.registration.end()]),
         )
 
     def _get_file(self, ordinal: int) -> File:
@@ -178,17 +191,3 @@ class Session:
         while True:
             await asyncio.sleep(MAP_POLL_SECONDS * random.uniform(0.5, 1.5))
             self.refresh_map()
-
-    async def _renew_registration(self) -> None:
-        while True:
-            await asyncio.sleep(RENEWAL_INTERVAL_SECONDS * random.uniform(0.8, 1))
-            with contextlib.suppress(PinchError):
-                renewal = await self._services.metadata.call(
-                    "POST",
-                    f"/v1/runs/{self.dataset_id}/{self._run_id}/renew",
-                    self.capability,
-                    None,
-                    Renewal,
-                    BACKGROUND_TIMEOUT_SECONDS,
-                )
-                self.capability = renewal.capability

@@ -170,6 +170,7 @@ class VersionReader:
         self.client = client
         opened = client.get_thread_state().channel.call(OpenVersion(reference), OpenedVersion)
         self.version = opened.version
+        self.run_id = opened.run_id
         self._file_id_base = opened.file_id_base
         self.manifest = Manifest(
             self.version.root, functools.lru_cache(DECODED_PAGE_COUNT)(self._fetch_page), self._report_error

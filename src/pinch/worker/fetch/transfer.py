@@ -43,8 +43,10 @@ class Origin(Protocol):
     """Where a dataset's chunks are, and the authority to read them."""
 
     dataset_id: str
-    capability: str
     cluster_map: ClusterMap
+
+    @property
+    def capability(self) -> str: ...
 
     def refresh_map(self) -> None: ...
 

@@ -36,6 +36,13 @@ class OpenVersion(Message):
 class OpenedVersion(Message):
     file_id_base: int
     version: Version
+    run_id: str  # Of its registration.
+
+
+class KeepRegistration(Message):
+    """Leaves the registration in place when the run finishes. The sender ends it."""
+
+    run_id: str
 
 
 class GetPage(Message):
@@ -197,6 +204,7 @@ Request = (
     | Release
     | Hint
     | SetLimit
+    | KeepRegistration
     | Interrupt
     | GetFailure
     | ReportFailure

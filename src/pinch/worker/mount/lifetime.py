@@ -21,6 +21,7 @@ from pinch.worker.mount.server import FuseServer
 
 SAVE_INTERVAL_SECONDS = 1.0
 AGENT_IDLE_SECONDS = 30
+TAKEOVER_DELAY_SECONDS = 0.05
 MAX_UNPRUNED_THREAD_COUNT = 256
 MIN_POLL_SECONDS, READER_POLL_SECONDS = 0.002, 0.1
 
@@ -112,6 +113,12 @@ class MountLifetime:
             )
 
         if self._is_mounted() and (orphan_pids or not is_unused()):
+            # Helpers such as multiprocessing's resource tracker exit a few milliseconds after the analysis.
+            deadline = time.monotonic() + TAKEOVER_DELAY_SECONDS
+            while (is_used := not is_unused()) and time.monotonic() < deadline:
+                time.sleep(MIN_POLL_SECONDS)
+            if is_used:
+                self._server.recovery.registration.take_over()
             self._detach_from_owner()
             self._serve_in_background(is_unused)
         # After a foreign unmount, a new mount may have the directory and even the device number.
@@ -120,6 +127,7 @@ class MountLifetime:
         self._guard.stop()
         if not self._has_owner or self._server.recovery.has_started_agent:
             self._server.recovery.release_agent()
+        self._server.recovery.registration.end()
 
     def _detach_from_owner(self) -> None:
         with contextlib.suppress(ConnectionError):  # The owner finishes meanwhile.

@@ -16,6 +16,7 @@ from pinch.worker.ipc.channel import AgentLostError, finish_agent
 from pinch.worker.ipc.enclosing_run import EnclosingRun
 from pinch.worker.ipc.launch import AgentHandle, Launch
 from pinch.worker.ipc.settings import AgentSettings
+from pinch.worker.mount.registration import MountRegistration
 from pinch.worker.shared_agent.protocol import launch_shared_run
 
 WAIT_INTERVAL_SECONDS = 0.05
@@ -37,6 +38,7 @@ class AgentRecovery:
         """`agent` is the handle of the reader's current agent, if this process may stop that agent."""
         self.is_allowed = threading.Event()  # Set once no other process needs the current agent's report.
         self.has_started_agent = False
+        self.registration = MountRegistration(reader, settings.config)
         self._reader = reader
         self._settings = msgspec.structs.replace(
             settings, trace_query=None, stall_timeout=math.inf, enclosing_run=EnclosingRun()
@@ -81,6 +83,7 @@ class AgentRecovery:
 
     def _replace_agent(self, reason: str) -> None:
         self.is_allowed.wait()
+        self.registration.take_over()
         if self._is_disconnected():
             reason = "a process has used the mount after its command exited"
             self._next_start_time = 0.0

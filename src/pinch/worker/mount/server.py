@@ -4,6 +4,7 @@ import contextlib
 import errno
 import gc
 import itertools
+import math
 import mmap
 import os
 import resource
@@ -17,7 +18,7 @@ from pinch.worker.client.reader import AgentClient, VersionReader
 from pinch.worker.ipc.launch import AgentHandle
 from pinch.worker.ipc.settings import AgentSettings
 from pinch.worker.mount import kernel
-from pinch.worker.mount.interrupts import explain_interrupt
+from pinch.worker.mount.interrupts import explain_interrupt, explain_wait
 from pinch.worker.mount.kernel import Opcode, OperationError
 from pinch.worker.mount.mountpoint import IDLE_BLOCK_BYTES, libc
 from pinch.worker.mount.operations import MAX_WRITE_BYTES, Operations
@@ -32,6 +33,7 @@ from pinch.worker.mount.threads import LeaderPool
 from pinch.worker.mount.writes import WriteOperations
 
 M_ARENA_MAX = -8
+LONG_WAIT_SECONDS = 5
 REQUEST_BUFFER_BYTES = MAX_WRITE_BYTES + mmap.PAGESIZE
 IN_HEADER_BYTES, unpack_in_header = kernel.IN_HEADER.size, kernel.IN_HEADER.unpack_from
 OUT_HEADER_BYTES, pack_out_header = kernel.OUT_HEADER.size, kernel.OUT_HEADER.pack
@@ -203,3 +205,16 @@ class FuseServer:
         ):
             state.interrupted_unique = unique
             explain_interrupt(thread_id)
+        if self.retries_failures:
+            self._explain_long_wait(unique, thread_id)
+
+    def _explain_long_wait(self, unique: int, thread_id: int) -> None:
+        """Tell the reader, once for each request, if it waits because its version was deleted."""
+        state, registration = self._state, self.recovery.registration
+        if state.waiting_unique != unique:
+            state.waiting_unique, state.check_time = unique, time.monotonic() + LONG_WAIT_SECONDS
+        elif time.monotonic() >= state.check_time:
+            registration.request_check()
+            if registration.deletion_notice:
+                state.check_time = math.inf
+                explain_wait(thread_id, registration.deletion_notice)

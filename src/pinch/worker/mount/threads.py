@@ -19,6 +19,8 @@ class ThreadState(threading.local):
     is_leader = False
     request: memoryview | None = None  # The buffer that holds the thread's current request.
     interrupted_unique = 0  # The last request during which SIGINT was logged.
+    waiting_unique = 0  # The last request that has waited.
+    check_time = 0.0  # From then on, the deletion of the version is suspected for that request.
 
 
 class LeaderPool:
