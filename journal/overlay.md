@@ -42,7 +42,8 @@ mapped 255 MiB file of the version (4 s), and creating 100,000 files (23 s).
 | An undo log of byte ranges (not built) | Each overwrite needs a sync first, and renames must be undone in order |
 | **A snapshot of hard links at the first change** | A rollback is a few renames that can be repeated. The live file is the one that is copied, so the snapshot never changes, and rewriting a file copies nothing |
 
-The analysis's own non-zero status rejects nothing: all its reads were served, and Slurm's requeue needs the checkpoint. A first
+The analysis's own non-zero status rejects nothing: all its reads were served, and Slurm's requeue needs the checkpoint. SIGKILL is
+the exception, so that the result does not depend on which process the kernel kills when memory runs out. A first
 version also rolled back a killed `pinch mount`, and an existing test showed that this hid synced writes, although no read of
 that mount can fail. The mount server shares the launcher's lock: otherwise a quick retry could roll back while the killed run's
 server was still saving.

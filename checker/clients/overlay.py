@@ -1,4 +1,4 @@
-"""Consecutive runs write to one output directory. A local copy receives the same writes."""
+"""Consecutive runs write to one output directory. A local copy receives the writes of those that succeed."""
 
 import random
 import shutil
@@ -7,7 +7,7 @@ from dataclasses import replace
 from pathlib import Path
 
 from checker.load import Load
-from checker.promises.queries import has_completed_writes
+from checker.promises.queries import select_operations, was_launcher_killed
 from checker.runs import execute_run
 from checker.trees import write_tree
 from checker.writes import apply_writes
@@ -30,10 +30,16 @@ def run_overlay_sessions(load: Load, generator: random.Random) -> None:
             fault="launcher" if generator.random() < 0.3 else None,
             client="overlay",
         )
-        expected_writes = list(apply_writes(directory / "local", plan.seed))
+        shutil.copytree(directory / "local", directory / "next", symlinks=True)
+        expected_writes = list(apply_writes(directory / "next", plan.seed))
         run = execute_run(
             load.pinch, load.history, load.work_directory, plan, expected_writes=expected_writes
         )
-        if not has_completed_writes(run):
+        if run["status"] == 0 and select_operations(run, "written"):
+            shutil.rmtree(directory / "local")
+            (directory / "next").rename(directory / "local")
+        elif run["status"] == 69 or (was_launcher_killed(run) and not select_operations(run, "end")):
+            shutil.rmtree(directory / "next")
+        else:  # A launcher that was killed after the analysis's end may have accepted its writes.
             break
     shutil.rmtree(directory)

@@ -90,6 +90,7 @@ def test_default_directory_of_a_failed_run_is_not_served(cluster, version, tmp_p
 
 def test_checkpoint_survives_the_analysis_own_failure(cluster, version, tmp_path):
     assert run_shell(cluster, version, tmp_path, "echo 7 > checkpoint; kill -TERM $$").returncode == 143
+    assert run_shell(cluster, version, tmp_path, ": > checkpoint; kill -KILL $$").returncode == 137
     assert run_shell(cluster, version, tmp_path, "cat checkpoint").stdout == "7\n"
 
 

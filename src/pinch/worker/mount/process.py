@@ -4,6 +4,7 @@ import contextlib
 import mmap
 import os
 import select
+import signal
 import socket
 
 from pinch.common.errors import PinchError
@@ -19,6 +20,8 @@ from pinch.worker.mount.output import OutputDirectory
 
 BUFFERED_MOUNT_VARIABLE = "PINCH_BUFFERED_MOUNT"
 MAX_FAILURE_BYTES = 16 << 10
+# An analysis passes the first two on from a `pinch` command of its own. SIGKILL leaves files half written.
+REJECTED_STATUSES = (os.EX_UNAVAILABLE, os.EX_IOERR, 128 + signal.SIGKILL)
 # Helpers such as multiprocessing's resource tracker exit a few milliseconds after the analysis.
 DETACH_GRACE_MILLISECONDS = 100
 MAX_DESCENDANT_COUNT = 10_000  # So that a Detach fits into one packet.
@@ -117,8 +120,7 @@ class Mount:
         if (failure := self._write_failure[:].rstrip(b"\0")) and report.failure is None:
             report.mark_write_failure(failure.decode(errors="replace"))
         path = None
-        # An analysis passes these statuses on from a `pinch` command of its own.
-        if report.failure or report.exit_status in (os.EX_UNAVAILABLE, os.EX_IOERR):
+        if report.failure or report.exit_status in REJECTED_STATUSES:
             path = self._output.reject_writes()
         else:
             try:
