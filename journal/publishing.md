@@ -27,8 +27,9 @@ A retry creates no duplicate because the commit returns an existing version with
 or was created since the publish first registered. The registration's ID is a hash of the host name and source path,
 and is removed only after the acknowledgement, so the rerun of a killed command finds it.
 
-Limits: a confirmation checks a file's size, not its content, so a deduplicated chunk with a flipped bit counts until
-the scrub finds it. A node that loses its disk between its confirmation and the commit is the one fault that the
+Each owner hashes a deduplicated chunk once in each publish ([disk faults](disk-faults.md#deduplicated-replicas)).
+
+Limits: a node that loses its disk between its confirmation and the commit is the one fault that the
 second replica covers. The cluster trusts a publisher to have confirmed its own dataset's chunks.
 
 ## Speed

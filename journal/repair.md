@@ -32,7 +32,7 @@ that commit later confirm their chunks on it directly. It is *reconciled* if one
 Otherwise it keeps the copies, stays uncounted, answers 503 for what it lacks, and tries again. Sources leave the
 placement only when both owners are reconciled, so a dead node that may hold the only copy stays listed.
 
-**Deleting surplus copies.** A node deletes a chunk of a group that it does not hold only after both owners confirm the
+**Deleting surplus copies.** A node deletes a chunk of a group that it does not hold only after both owners hash and confirm the
 chunk in epoch *e*, and only while it is itself in *e*; a lock keeps the epoch from changing during the deletion. A
 node's epoch never decreases, even across restarts, because it begins with a linearizable read. Take the deletion of a
 chunk with the highest epoch. Its two confirmers held the chunk as owners in that epoch and could delete it only in a
@@ -47,6 +47,7 @@ that cannot reach the metadata replicas is declared dead too.
 There is no leader: the service beside etcd's leader can be paused while etcd runs on. Any replica may commit a change
 by compare-and-swap, after asking its peers whether they reach the node. A verdict needs three failed probes as well as
 the timeout, so a replica that was itself paused declares nobody dead. A wrong verdict costs only copying.
+A node that reports [a disk failure](disk-faults.md) is dead without a timeout.
 
 ## Measurements
 

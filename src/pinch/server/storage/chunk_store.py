@@ -147,7 +147,7 @@ class ChunkStore:
         for reference in references:
             path = self.get_path(dataset_id, reference.digest.hex())
             if verifies:
-                chunk = self.read_chunk(dataset_id, reference.digest, is_direct=True)
+                chunk = self._verify_file(dataset_id, reference.digest, is_direct=True)
                 is_present = chunk is not None and chunk.reference == reference
             else:
                 is_present = self._get_file_size(path) == get_file_size(reference.size)
@@ -167,23 +167,9 @@ class ChunkStore:
 
         A direct read bypasses the page cache, whose copy may be intact when the disk's is not.
         """
-        path = self.get_path(dataset_id, digest.hex())
-        try:
-            with contextlib.suppress(OSError):
-                if chunk := self._load_chunk(path, digest, is_direct):
-                    return chunk
-            with self._rename_lock:  # A writer may have replaced the file, so only this second read counts.
-                try:
-                    if chunk := self._load_chunk(path, digest, is_direct):
-                        return chunk
-                except OSError as error:
-                    if not is_disk_fault(error):
-                        raise
-                    self.disk.record_unreadable_file(path, error)
-                self._quarantine_chunk(dataset_id, digest)
-        except FileNotFoundError:
+        if (chunk := self._verify_file(dataset_id, digest, is_direct)) is None:
             self.disk.check_directories()
-        return None
+        return chunk
 
     def delete_chunks(self, dataset_id: str, references: Iterable[ChunkReference]) -> None:
         names = [reference.digest.hex() for reference in references]
@@ -254,6 +240,27 @@ class ChunkStore:
     def _get_file_size(self, path: str) -> int | None:
         with self.disk.guard_operation("read", path), contextlib.suppress(FileNotFoundError):
             return os.stat(path).st_size
+        return None
+
+    def _verify_file(self, dataset_id: str, digest: bytes, is_direct: bool) -> Chunk | None:
+        path = self.get_path(dataset_id, digest.hex())
+        try:
+            if chunk := self._load_chunk(path, digest, is_direct):
+                return chunk
+        except FileNotFoundError:
+            return None
+        except OSError:
+            pass
+        # A writer may have replaced the file since, so only this second read can quarantine it.
+        with self._rename_lock, contextlib.suppress(FileNotFoundError):
+            try:
+                if chunk := self._load_chunk(path, digest, is_direct):
+                    return chunk
+            except OSError as error:
+                if not is_disk_fault(error):
+                    raise
+                self.disk.record_unreadable_file(path, error)
+            self._quarantine_chunk(dataset_id, digest)
         return None
 
     def _load_chunk(self, path: str, digest: bytes, is_direct: bool = False) -> Chunk | None:
