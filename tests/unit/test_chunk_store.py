@@ -216,6 +216,7 @@ def test_failed_open_does_not_quarantine_the_replacement(store, monkeypatch):
         store.write_chunks(DATASET_ID, [chunk])
         raise OSError(errno.EIO, "Input/output error")
 
+    monkeypatch.setattr("builtins.open", replace_file_and_fail)
     monkeypatch.setattr("os.open", replace_file_and_fail)
     assert store.read_chunk(DATASET_ID, chunk.reference.digest) == chunk
     assert not store.list_quarantined_digests()
