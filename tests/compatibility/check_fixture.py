@@ -12,13 +12,33 @@ from pinch.worker.agent.identity import create_trace_query
 from tests.support.cluster import Cluster
 from tests.support.wire import Run, send_request
 
+READ_FILES = """
+import hashlib, json, pinch, sys
+dataset = pinch.open()
+print(json.dumps({path: hashlib.sha256(dataset.open(path).read()).hexdigest() for path in sys.argv[1:]}))
+"""
+
+
+def check_inline_files(cluster, label, tree):
+    """Their location in the manifest depends on its format version. In each, they count as fetched."""
+    digests = {path: description[2] for path, description in tree.items() if path.startswith("index/")}
+    report_file = cluster.directory / "report.json"
+    options = ["--no-mount", "--no-prefetch", "--report", report_file]
+    result = cluster.run_pinch("run", label, *options, "--", sys.executable, "-c", READ_FILES, *digests)
+    assert json.loads(result.stdout) == digests
+    report = json.loads(report_file.read_text())
+    assert report["distinct_bytes_fetched"] >= report["bytes_fetched"] > report["bytes_read"] > 0
+
 
 def describe_tree(directory):
-    """Return each path's mode, modification time and SHA-256."""
+    """Return each path's mode, modification time and SHA-256 or symlink target."""
     tree = {}
     for path in directory.rglob("*"):
-        tree[str(path.relative_to(directory))] = description = [path.stat().st_mode, path.stat().st_mtime_ns]
-        if path.is_file():
+        status = path.lstat()
+        tree[str(path.relative_to(directory))] = description = [status.st_mode, status.st_mtime_ns]
+        if path.is_symlink():
+            description.append(os.readlink(path))
+        elif path.is_file():
             with path.open("rb") as file:
                 description.append(hashlib.file_digest(file, "sha256").hexdigest())
     return tree
@@ -65,6 +85,7 @@ def check_fixture(directory):
             assert describe_tree(directory / "export") == version["tree"], label
             shutil.rmtree(directory / "export")
 
+        check_inline_files(cluster, trace["version"], expected["versions"][trace["version"]]["tree"])
         path = trace["accesses"][0][0]
         results = {
             user: cluster.run_pinch(

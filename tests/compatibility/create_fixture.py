@@ -40,6 +40,8 @@ def populate_cluster(cluster, source):
     }
     write_tree(source, files)
     (source / "sub-01/raw.bin").chmod(0o440)
+    for path, target in {"latest": "sub-01", "sub-01/link.bin": "raw.bin", "loop": "loop"}.items():
+        (source / path).symlink_to(target)
     versions = {}
 
     def publish_source(directory, name):

@@ -95,6 +95,11 @@ class Page(msgspec.Struct, array_like=True, dict=True):
         return len(self.entries) + self.child_offsets[-1]
 
 
+class _PageKeys(msgspec.Struct, array_like=True, gc=False):
+    format_version: int
+    keys: list[bytes]
+
+
 class PageMissingError(Exception):
     """Raised by a page source that does not block. Repeat the query once the page is loaded."""
 
@@ -192,6 +197,14 @@ def decode_page(data: bytes) -> Page:
     if any(previous >= key for previous, key in pairwise(page.keys)):
         raise FormatError("manifest page has unsorted keys")
     return page
+
+
+def is_inline_data_page(data: bytes) -> bool:
+    """Whether an encoded page has only keys of inline data. Its values are not decoded."""
+    try:
+        return msgspec.msgpack.decode(data, type=_PageKeys).keys[:1] >= [INLINE_PREFIX]
+    except (msgspec.DecodeError, RecursionError):
+        return False
 
 
 def build_manifest(

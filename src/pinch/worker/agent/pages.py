@@ -4,15 +4,16 @@ import asyncio
 import contextlib
 import functools
 from bisect import bisect_left
-from collections import OrderedDict, deque
+from collections import deque
 from collections.abc import Callable
 from itertools import chain, pairwise
 
 from pinch.common.errors import FormatError
 from pinch.model.digest import Buffer, ChunkReference, create_chunk_reference
-from pinch.model.manifest import INLINE_PREFIX, Page, PageMissingError, decode_page
+from pinch.model.manifest import INLINE_PREFIX, MAX_PAGE_BYTES, Page, PageMissingError, decode_page
 from pinch.model.protocol import Admission
 from pinch.policy.scheduler.limit import BlockSet
+from pinch.worker.agent.page_cache import PageCache
 from pinch.worker.agent.record import RunRecord
 from pinch.worker.fetch.fetcher import Fetcher
 from pinch.worker.fetch.transfer import Origin, Transfer
@@ -21,7 +22,8 @@ from pinch.worker.ipc.messages import MissingChunk
 DECODED_PAGE_COUNT = 8
 MAX_READAHEAD_PAGE_COUNT = 16
 READAHEAD_SHARE_BYTES = 128 << 10  # Of the capacity, for each page of readahead.
-NONSEQUENTIAL_READAHEAD_DIVISOR = 6
+PLAN_READAHEAD_DIVISOR = 6
+RANDOM_READAHEAD_DIVISOR = 4
 RECENT_REQUEST_COUNT = 8
 PRELOAD_LIMIT_DIVISOR = 8  # A preload is a guess, so it gets this part of --max-fetch.
 MAX_SUCCESSOR_COUNT = 1024
@@ -78,8 +80,7 @@ class PageStore:
         self._fetcher = fetcher
         self._metadata_addresses = metadata_addresses
         self._on_load = on_load
-        self._pages: OrderedDict[ChunkReference, bytes] = OrderedDict()
-        self._size = 0
+        self._pages = PageCache(capacity_bytes)
         self._readahead_count = 0
         self._loads: dict[ChunkReference, PageLoad] = {}
         self._recent_requests: deque[ChunkReference] = deque(maxlen=RECENT_REQUEST_COUNT)
@@ -92,11 +93,15 @@ class PageStore:
         return self._root_page if chunk == self._root else self._decode_page(chunk)
 
     def _decode_loaded_page(self, chunk: ChunkReference) -> Page:
-        page = decode_page(self._get_data(chunk))
+        """For the agent's own queries. Its plans go through the pages in order."""
+        page = decode_page(self._get_data(chunk, self._readahead_count // PLAN_READAHEAD_DIVISOR))
+        self._add_successors(page)
+        return page
+
+    def _add_successors(self, page: Page) -> None:
         if len(self._successors) > MAX_SUCCESSOR_COUNT:
             self._successors = self._find_successors(self._root_page)
         self._successors |= self._find_successors(page)
-        return page
 
     @staticmethod
     def _find_successors(parent: Page) -> dict[ChunkReference, ChunkReference]:
@@ -125,27 +130,26 @@ class PageStore:
         is_below_limit = self._fetched_blocks.size < self._get_max_fetch_bytes()
         return is_below_limit or not self._fetched_blocks.count_new_page_bytes(chunk)
 
-    def _get_data(self, chunk: ChunkReference) -> bytes:
+    def _get_data(self, chunk: ChunkReference, readahead_count: int) -> bytes:
         """Return a page, or start to prefetch it and raise PageMissingError."""
         self._prefetch_page(chunk)
-        self._read_ahead(chunk, self._readahead_count // NONSEQUENTIAL_READAHEAD_DIVISOR)
+        self._read_ahead(chunk, readahead_count)
         if chunk not in self._pages:
             raise PageMissingError(chunk)
-        self._pages.move_to_end(chunk)
-        return self._pages[chunk]
+        return self._pages.get_page(chunk)
 
     def get_requested_data(self, chunk: ChunkReference) -> bytes:
         """Return a page for a reader, or raise PageMissingError."""
         if chunk == self._root:
             return self._root_data
-        try:
-            data = self._get_data(chunk)
-        finally:
-            if chunk in map(self._successors.get, self._recent_requests):
-                self._read_ahead(chunk, self._readahead_count)
+        is_sequential = chunk in map(self._successors.get, self._recent_requests)
+        # Around a miss in random order, only pages that displace none are worth a guess.
+        spare_count = 0 if chunk in self._pages else self._pages.free_bytes // MAX_PAGE_BYTES
+        random_count = min(spare_count, self._readahead_count // RANDOM_READAHEAD_DIVISOR)
+        data = self._get_data(chunk, self._readahead_count if is_sequential else random_count)
         self._recent_requests.append(chunk)
         with contextlib.suppress(FormatError):  # The reader reports it.
-            self.get_page(chunk)  # Records the successors of its children.
+            self._add_successors(decode_page(data))
         return data
 
     def describe_page(self, chunk: ChunkReference, errors: dict[str, str]) -> MissingChunk:
@@ -180,10 +184,7 @@ class PageStore:
     def add_page(self, load: PageLoad, data: bytes) -> None:
         del self._loads[load.chunk]
         self.record.bytes_fetched += len(data)
-        self._pages[load.chunk] = data
-        self._size += len(data)
-        while self._size > self.capacity_bytes and len(self._pages) > 1:
-            self._size -= len(self._pages.popitem(last=False)[1])
+        self._pages.add_page(load.chunk, data)
         for callback in load.callbacks:
             asyncio.get_running_loop().call_soon(callback)
         self._on_load()
@@ -197,7 +198,7 @@ class PageStore:
         """An analysis that reads one inline file, such as a Zarr array's metadata, usually reads more."""
         if self._is_data_preload_due:
             self._is_data_preload_due = False
-            self._start_preload(True, self.capacity_bytes // 4)
+            self._start_preload(True, max(self._preload_bytes[False], self.capacity_bytes // 4))
 
     def _start_preload(self, is_data: bool, size: int) -> None:
         self._preload_bytes[is_data] = min(size, self._get_max_fetch_bytes() // PRELOAD_LIMIT_DIVISOR)
