@@ -15,7 +15,7 @@ load average was 35 to 60 on 32 cores. They are single runs unless stated, so on
 | Workers that started before the first `pinch.open` each had an agent, a budget and a version, and exited without a check | See below |
 | The exit handler could end the run before `multiprocessing` had joined its workers | It defers to a finalizer that runs after the join |
 
-[unreported-failures.md](unreported-failures.md) covers h5py's virtual datasets and other linked files.
+[linked-files.md](linked-files.md) covers h5py's virtual datasets and other linked files.
 
 Two suspected faults were the tests': SpikeInterface's parallel mean templates differ in the last bit between any
 two runs, and a segmentation fault came from using the traces of a freed shared-memory recording.

@@ -29,20 +29,44 @@ a hang with a message, accepted because the alternative is a wrong result. One l
 A kernel waits for data in the same way. Its other errors derive from `BaseException`, which IPython shows and `nbconvert` counts,
 since ending the kernel would lose the user's variables. A refusal stays an `AdmissionError` there, and is printed.
 `dask worker` is treated like a kernel, since its exit status is not its client's. That client hung on the
-`BaseException`, so it is pickled as a `PinchError`. Other task systems are not recognized.
+`BaseException`, so it is pickled as a `PinchError`.
 
 ## The script's record
 
 Workers must know whether a handler exists, and must reach it without the agent. An environment variable would miss workers that
 started before the import, and would leak into unrelated scripts. So `import pinch` creates a memory file, which workers find in
-`/proc/PID/fd` and append to. The main process is the nearest ancestor that is neither a fork (same `/proc/PID/auxv` as its parent)
+`/proc/PID/fd` and append to. The main process is the nearest ancestor that is neither a fork
 nor started by multiprocessing. That also gives nested workers one agent.
 
 A refusal is withdrawn if the same process is then admitted with other options. Admission with the same options withdraws nothing:
 a loop that skips a subject on any exception would otherwise end with status 0.
 
-## Linked files
+## Safe when a guess is wrong
 
-They cannot be made to work: HDF5 opens the target through the same driver, and h5py's driver drops the name. The handle sees a
-second signature read, 8 bytes at offset 0 into a buffer of a type from `h5py.h5fd`, which also exposes the low-level API.
-tifffile calls `fileno` just before it would open another file. MNE raises for a split FIF file by itself.
+The first design recognized workers by their command line and forks by `/proc/PID/auxv`, and took every other process for a script
+whose exit handler would run. Each wrong guess gave status 0: Python 3.14 starts its fork server with another command, equal vectors
+prove nothing without address randomization, and `os._exit`, `exec` and finalizers bypass the handler.
+
+| Question | Evidence now | If it is wrong or absent |
+| --- | --- | --- |
+| Is this process a worker? | It says so in its record's name, from `multiprocessing`'s own state | |
+| Is an ancestor a fork? | The kernel's `PF_FORKNOEXEC` flag | |
+| Is an ancestor without a script's record a spawned worker? | The same executable as its parent, and a shared pipe above descriptor 2 | The search stops at a process without a script's record, and the reader waits |
+| Will the handler run? | Not assumed: a seccomp filter forbids status 0 after a failure | Without seccomp, the process exits at the failure |
+| Does a client see the exit status? | Not assumed if the process has a TCP socket, or a Unix stream to a process other than its child | A script exits with status 69 instead of raising |
+
+These options were weighed, not measured:
+
+| Option | Why not |
+| --- | --- |
+| Always exit at the failure | Certain and simple, but no script could catch the error or run `finally`, and its pools would be orphaned |
+| Exit when the exception object is released | Futures and reference cycles keep it, so it is not certain |
+| Write to the record of every ancestor | A driver that imports `pinch` and retries a failed subprocess would itself fail |
+| Fork at the failure, and let the parent set the status | The child loses every other thread, such as Zarr's |
+| Restrict the filter to the address of this process's `_exit` | Subprocesses would be spared, but so would `exec` |
+
+What remains is a failure that only a worker had, followed by `os._exit` in the main process: Pinch has no thread there to install the filter.
+
+The run ends in the finalizer of an `atexit` handler, since `atexit` releases its handlers after calling all of them. That replaced a
+special case for `multiprocessing`, and lets handlers that were registered before `import pinch` read. Two wrong guesses: Python 3.14
+releases the handlers in a forked worker before it marks the process as one, and the builtin `open` is gone when the last finalizers run.

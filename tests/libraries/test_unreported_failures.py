@@ -168,6 +168,17 @@ def test_nested_worker_is_found_by_any_command_line(cluster, name, tmp_path, out
     assert (result.returncode, result.stdout) == (69, "0\n"), result.stderr
 
 
+def test_fork_that_discards_the_exit_handlers_still_raises(cluster, name, tmp_path):
+    """multiprocessing does so in Python 3.13."""
+    body = """
+        import atexit, pinch
+        os.register_at_fork(after_in_child=atexit._clear)
+        print(call_in_worker("fork", count_bytes, LIMITED))
+    """
+    result = run_script(cluster, create_script(body), tmp_path, name)
+    assert (result.returncode, result.stdout) == (69, "0\n"), result.stderr
+
+
 def test_subprocess_is_no_fork_without_address_randomization(cluster, name, tmp_path):
     body = """
         import pinch, subprocess

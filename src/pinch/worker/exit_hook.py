@@ -12,13 +12,21 @@ from pinch.worker.client import own_record
 
 
 class ExitHook:
-    """`atexit` releases its arguments after it has called every handler, whenever they were registered.
+    """`atexit` releases its handlers after it has called all of them, whenever they were registered.
 
     By then, multiprocessing has joined its workers, and the script's own handlers have read what they need.
     """
 
+    def __init__(self) -> None:
+        # A hook that is registered by another exit handler is released without a call.
+        self.armed_pid = os.getpid()
+
+    def __call__(self) -> None:
+        self.armed_pid = os.getpid()
+
     def __del__(self) -> None:
-        if own_record.is_multiprocessing_worker():  # It discards the handlers when it starts.
+        # In newer Pythons, multiprocessing releases the handlers at the start of a forked worker.
+        if self.armed_pid != os.getpid() or own_record.is_multiprocessing_worker():
             return
         own_record.exiting_thread_id = _thread.get_ident()
         try:
@@ -31,4 +39,4 @@ class ExitHook:
             finish_script()
 
 
-atexit.register(id, ExitHook())
+atexit.register(ExitHook())
