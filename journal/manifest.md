@@ -25,3 +25,5 @@ make the listing of a directory of 1 TB files load 8 MB for each.
 
 **Preloading.** The agent loads a fixed amount (three quarters of the page cache, 1.2 MiB at a 64 MiB memory tier)
 from both ends of the tree while the analysis starts. The cost of opening does not depend on the version's size.
+
+Format 2 added [symlinks](symlinks.md) and moved [the data of inline files](inline-files.md) out of the entries.

@@ -87,6 +87,7 @@ OBSERVER = """
     async def list_keys(key_prefix):
         return sorted([key async for key in store.list_prefix(key_prefix)])
 
+    assert is_local or dataset.open("chain").name.endswith("/chain")
     store = zarr.storage.LocalStore(root) if is_local else dataset.get_store()
     print(json.dumps({
         "paths": {path: observe_path(path) for path in sys.argv[2:]},

@@ -11,7 +11,7 @@ from typing import Any, Self
 from pinch.common.errors import UsageError
 from pinch.model.access import Extent
 from pinch.model.manifest import File
-from pinch.model.names import parse_reference, parse_size
+from pinch.model.names import normalize_path, parse_reference, parse_size
 from pinch.worker.client.attachment import get_reader
 from pinch.worker.client.file import LazyFile
 from pinch.worker.client.reader import HINT_BATCH_SIZE, VersionReader
@@ -61,7 +61,7 @@ class Dataset:
     def open(self, path: PathLike, mode: str = "rb") -> LazyFile:
         if mode != "rb":
             raise ValueError(f"mode must be 'rb', not {mode!r}; wrap the file in io.TextIOWrapper for text")
-        return LazyFile(self.reader, self.get_regular_file(path))
+        return LazyFile(self.reader, self.get_regular_file(path), path=normalize_path(path))
 
     def exists(self, path: PathLike) -> bool:
         return self.find_file(path) is not None

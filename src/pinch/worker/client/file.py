@@ -52,7 +52,8 @@ class LazyFile(io.BufferedIOBase):
 
     mode = "rb"
 
-    def __init__(self, reader: VersionReader, file: File, position: int = 0) -> None:
+    def __init__(self, reader: VersionReader, file: File, position: int = 0, path: bytes = b"") -> None:
+        """`path` gives the name, which for a symlink differs from that of `file`."""
         self._reader = reader
         self._file = file
         self._cursor = [position]
@@ -60,11 +61,11 @@ class LazyFile(io.BufferedIOBase):
         self._buffer = EMPTY_BUFFER
         self._last_read_end = -1
         self._failure_flag = reader.client.arena.failure_flag
-        self._links = LinkDetector(reader, file)
+        self._links = LinkDetector(reader, file, path or file.path)
         self.size = file.entry.size
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return LazyFile, (self._reader, self._file, self._cursor[0])
+        return LazyFile, (self._reader, self._file, self._cursor[0], self._links.path)
 
     def __repr__(self) -> str:
         return self._links.create_repr()

@@ -28,7 +28,8 @@ class LinkDetector:
     _is_split_fif: bool | None = None
     _is_multifile_tiff: bool | None = None
 
-    def __init__(self, reader: VersionReader, file: File) -> None:
+    def __init__(self, reader: VersionReader, file: File, path: bytes) -> None:
+        self.path = path
         self._reader = reader
         self._file = file
 
@@ -80,7 +81,7 @@ class LinkDetector:
             self.refuse_access(problem)
 
     def _get_location(self) -> str:
-        return f"{self._reader.version.label}/{os.fsdecode(self._file.path)}"
+        return f"{self._reader.version.label}/{os.fsdecode(self.path)}"
 
     def refuse_access(self, problem: str) -> NoReturn:
         self.problem = problem
