@@ -4,6 +4,7 @@ Each makes STEP_COUNT steps and prints a digest. DIRECTORY may be pinch://NAME/P
 """
 
 import array
+import contextlib
 import csv
 import dataclasses
 import hashlib
@@ -132,6 +133,19 @@ def read_objects():
 
 
 @register_loop
+def read_dict_values():
+    onsets = {f"trial-{index}": row for index, row in enumerate(draw_rows().tolist())}
+    return read_windows(onsets.values())
+
+
+@register_loop
+def read_subset():
+    """A shuffled split of a shuffled dataset."""
+    split = draw_rows(2 * STEP_COUNT).tolist()
+    return read_windows(split[index] for index in generator.permutation(len(split)).tolist()[:STEP_COUNT])
+
+
+@register_loop
 def read_csv_rows():
     rows = list(csv.DictReader(io.StringIO("sample\n" + "\n".join(map(str, draw_rows())))))
     return read_windows(row["sample"] for row in rows)
@@ -225,6 +239,22 @@ def read_hdf5_tiles():
         tiles = file["tiles"]
         ys, xs = (generator.integers(0, length - 32, STEP_COUNT) for length in tiles.shape)
         return [compute_digest(tiles[y : y + 32, x : x + 32]) for y, x in zip(ys, xs, strict=True)]
+
+
+@register_loop
+def read_sessions():
+    """The samples of several files, numbered consecutively."""
+    import h5py
+
+    with contextlib.ExitStack() as stack:
+        paths = sorted(Path(directory).glob("sessions/*.h5"))
+        arrays = [stack.enter_context(h5py.File(path))["rows"] for path in paths]
+        starts = np.cumsum([0, *map(len, arrays)])
+        digests = []
+        for index in generator.permutation(starts[-1])[:STEP_COUNT]:
+            rank = starts.searchsorted(index, "right") - 1
+            digests.append(compute_digest(arrays[rank][index - starts[rank]]))
+        return digests
 
 
 @register_loop

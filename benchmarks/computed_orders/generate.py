@@ -37,6 +37,10 @@ with h5py.File(directory / "session.h5", "w") as file:
     tiles = file.create_dataset("tiles", (int(160 * scale) * 128, 64 * 128), "i2", chunks=(128, 128))
     for start in range(0, len(tiles), 128):
         tiles[start : start + 128] = create_samples(128, 64 * 128)
+(directory / "sessions").mkdir()
+for index in range(8):
+    with h5py.File(directory / f"sessions/session-{index}.h5", "w") as file:
+        file["rows"] = create_samples(int(generator.integers(1000, 2000) * scale), 16_000)
 shape = (int(32 * scale**0.5) * 16, int(24 * scale**0.5) * 32, 16 * 32)
 volume = zarr.create_array(directory / "volume.zarr", shape=shape, chunks=(16, 32, 32), dtype="i2")
 for start in range(0, shape[0], 16):

@@ -1,6 +1,7 @@
 """The recently read files, each with its decoder."""
 
 import functools
+import math
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
 
@@ -15,6 +16,7 @@ from pinch.policy.inference.targets import MIN_TARGET_BYTES, Location
 
 MAX_DECODER_COUNT = 48
 MAX_LARGE_DECODER_COUNT = 4  # Of each kind that holds content in memory.
+THRASHING_READ_COUNT = 256
 MAX_PENDING_FILE_COUNT = 12
 MAX_TABLE_COUNT = 24
 MAX_TABLE_WIDTH = 32
@@ -26,6 +28,8 @@ class Catalog:
         self._source = source
         self._decoders: OrderedDict[str, Decoder] = OrderedDict()
         self._pending_sizes: dict[str, int] = {}  # Small files, which are decoded only if an index is sought.
+        self._read_count = 0
+        self._eviction_counts: dict[str, int] = {}  # The read count at each large decoder's eviction.
         self._large_kinds: dict[str, type[Decoder]] = {}
         self._find_metadata_name = functools.lru_cache(256)(self._look_up_metadata_name)
         self.get_row_numbers = functools.lru_cache(2 * MAX_TABLE_COUNT)(create_row_numbers)
@@ -36,6 +40,7 @@ class Catalog:
 
     def locate_reads(self, path: str, reads: list[Read]) -> Iterator[tuple[Read, Location]]:
         """See consecutive reads of one file or Zarr array, and yield what they touch in targets."""
+        self._read_count += len(reads)
         size = reads[0].file_size if path == reads[0].path else None
         if size is not None and size < MIN_TARGET_BYTES:
             if path.lower().endswith(INDEX_SUFFIXES):
@@ -100,7 +105,11 @@ class Catalog:
                 return ZarrDecoder(self._source, path, metadata_name) if metadata_name else None
             if name.endswith(".npy"):
                 return NpyDecoder(self._source, path, size)
-            if name.endswith(HDF5_SUFFIXES):
+            # Reads that alternate between more files than have decoders would parse a file each time.
+            is_thrashing = (
+                self._read_count < self._eviction_counts.pop(path, -math.inf) + THRASHING_READ_COUNT
+            )
+            if name.endswith(HDF5_SUFFIXES) and not is_thrashing:
                 from pinch.policy.inference.formats.hdf5 import Hdf5Decoder
 
                 decoder = Hdf5Decoder(self._source, path, size)
@@ -123,5 +132,8 @@ class Catalog:
             older = list(self._decoders)[: MAX_DECODER_COUNT // 2]
             surplus = [min(older, key=lambda path: type(self._decoders[path]) is not Decoder)]
         for path in surplus:
-            self._large_kinds.pop(path, None)
+            if self._large_kinds.pop(path, None):
+                self._eviction_counts = dict(
+                    [*self._eviction_counts.items(), (path, self._read_count)][-MAX_DECODER_COUNT:]
+                )
             self._decoders.pop(path).close()

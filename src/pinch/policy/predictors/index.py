@@ -19,7 +19,7 @@ from pinch.policy.predictors.base import Context, Priority, is_covered, wait_for
 from pinch.policy.predictors.lru import touch_entry
 from pinch.policy.predictors.paths import get_target_key
 from pinch.policy.predictors.transfer import OFFSETS_SUFFIX
-from pinch.policy.scheduler.plan import Plan, Prediction
+from pinch.policy.scheduler.plan import CREDIT_PER_USED_BLOCK, Plan, Prediction
 from pinch.policy.scheduler.scheduler import SourceStatistics
 
 MAX_QUEUED_READ_COUNT = 1024
@@ -146,7 +146,9 @@ class IndexPredictor:
             return
         # Most forecast blocks go unused if the right rows are read in another order.
         if scheduler.is_wasteful(
-            source, 1, MIN_WASTED_BLOCKS + RETRY_BLOCKS_PER_ACCESS * scheduler.access_index
+            source,
+            2 / forecast.used_share - 1,
+            MIN_WASTED_BLOCKS + RETRY_BLOCKS_PER_ACCESS * scheduler.access_index,
         ):
             for plan in self._plans.values():
                 if plan.prediction.source == source:
@@ -168,6 +170,7 @@ class IndexPredictor:
             is_exhaustive=True,
             ignores_source_accuracy=True,  # Being replaced early says nothing against a forecast.
             min_reorder_count=forecast.reorder_count,
+            waste_penalty=CREDIT_PER_USED_BLOCK * forecast.used_share**2,
         )
         replaced = [self._plans.pop(key) for key in forecast.replaced_ids if key in self._plans]
         self._plans = {key: plan for key, plan in self._plans.items() if plan.is_active}

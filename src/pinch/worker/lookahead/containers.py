@@ -1,4 +1,4 @@
-"""Finds the live NumPy arrays, lists and tuples in a segment of memory, from their object headers.
+"""Finds the live NumPy arrays, lists, tuples and dictionaries in a segment of memory, by their headers.
 
 A header states the type, the stride and the length of a sequence, so this takes a fraction of the time of a
 search for raw arrays, and ignores what has been freed.
@@ -9,26 +9,27 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from pinch.policy.inference.columns import Array
 from pinch.worker.lookahead.memory import WORD_BYTES, ProcessMemory, find_pointers
 from pinch.worker.lookahead.objects import OB_ITEM, Kind, get_object_type, get_type, iterate_fields
-from pinch.worker.lookahead.raw_arrays import VALUE_RANGES, mark_plausible_values
+from pinch.worker.lookahead.raw_arrays import MIN_POSITION, VALUE_RANGES, mark_plausible_values
 from pinch.worker.lookahead.sequences import BATCH_COST, POINTER, Content, Encoding, Run, Sequence
 
 MIN_LENGTH = 6
 MIN_TUPLE_LENGTH = 48  # Most shorter tuples are the names and constants of functions.
+SAMPLE_LENGTH = 32
 MAX_COLUMN_COUNT = 16
 MAX_ITEM_BYTES = 2048
 MAX_RECORD_BYTES = 128
 MAX_REFERENCE_COUNT = 1 << 16
+DK_LOG2_SIZE, DK_NENTRIES, DK_INDICES = 8, 24, 32  # Byte offsets in PyDictKeysObject.
 DESCRIPTOR_CODES = 24  # The offset in PyArray_Descr of its kind, type and byte order characters.
-NUMERIC_CODES = "hHiIlLqQfd"
+INTEGER_CODES, FLOAT_CODES = "hHiIlLqQ", "fd"
 
 
 def iterate_containers(memory: ProcessMemory, segment: range) -> Iterator[Sequence]:
     words = memory.read_bytes(segment.start, len(segment)).view(np.int64)
-    # Objects are aligned to two words, and start with a reference count and a type.
-    starts = 2 * np.flatnonzero((words[:-8:2] - 1).view(np.uint64) < MAX_REFERENCE_COUNT)
-    starts = starts[words[starts + 2] >= MIN_LENGTH]
+    starts = find_headers(words, MIN_LENGTH)
     third, fourth, fifth, sixth = (words[starts + offset] for offset in range(2, 6))
     is_array = (sixth - fifth == WORD_BYTES * fourth) & (fourth >= 1) & (fourth <= 2)
     for start in starts[is_array].tolist():
@@ -47,6 +48,36 @@ def iterate_containers(memory: ProcessMemory, segment: range) -> Iterator[Sequen
             yield from iterate_object_columns(sequence)
 
 
+def iterate_dictionaries(memory: ProcessMemory, segment: range) -> Iterator[Sequence]:
+    """Yield the keys and the values of each large dictionary, in the order of insertion."""
+    words = memory.read_bytes(segment.start, len(segment)).view(np.int64)
+    starts = find_headers(words, MIN_TUPLE_LENGTH)
+    for start in starts[(words[starts + 2] >> 32 == 0) & find_pointers(words[starts + 4])].tolist():
+        object_type = get_type(memory, int(words[start + 1]))
+        if object_type is not None and object_type.kind is Kind.DICT:
+            keys = int(words[start + 4])
+            _, index_bits, has_string_keys = memory.load_word(keys + DK_LOG2_SIZE).to_bytes(
+                WORD_BYTES, "little"
+            )[:3]
+            stride = (2 if has_string_keys else 3) * WORD_BYTES  # Other entries start with a hash.
+            entries, length = (
+                keys + DK_INDICES + (1 << index_bits % 32),
+                memory.load_word(keys + DK_NENTRIES) % (1 << 32),
+            )
+            for address in (entries + stride - 2 * WORD_BYTES, entries + stride - WORD_BYTES):
+                owner_address = segment.start + start * WORD_BYTES
+                yield from iterate_object_columns(
+                    Sequence(memory, address, stride, Encoding(POINTER), range(length), owner_address)
+                )
+
+
+def find_headers(words: Array, min_length: int) -> Array:
+    """Objects are aligned to two words, and start with a reference count, a type, and a length or pointer."""
+    starts = 2 * np.flatnonzero((words[:-8:2] - 1).view(np.uint64) < MAX_REFERENCE_COUNT)
+    headers: Array = starts[words[starts + 2] >= min_length]
+    return headers
+
+
 def iterate_array_columns(memory: ProcessMemory, address: int, header: list[int]) -> Iterator[Sequence]:
     _, _, data, rank, dimensions, strides, _, descriptor = header
     axes = [
@@ -63,20 +94,31 @@ def iterate_array_columns(memory: ProcessMemory, address: int, header: list[int]
         (row_count, row_stride), (column_count, column_stride) = sorted(axes, reverse=True)
         column_count = column_count if column_count <= MAX_COLUMN_COUNT else 1
         columns = [(data + index * column_stride, row_count, row_stride) for index in range(column_count)]
-        if axes[0][1] == axes[1][0] * axes[1][1]:  # Its rows may be batches.
+        if axes[0][1] == axes[1][0] * axes[1][1] and code not in FLOAT_CODES:  # Its rows may be batches.
             columns.append((data, axes[0][0] * axes[1][0], axes[1][1]))
     for start, length, stride in columns:
         if length < MIN_LENGTH or not 0 < abs(stride) <= MAX_ITEM_BYTES:
             continue
         sequence = Sequence(memory, start, stride, Encoding(POINTER), range(length), address)
-        if code in NUMERIC_CODES:
-            yield sequence._replace(encoding=Encoding(np.dtype(">" * (byte_order == ">") + code).str))
+        if code in INTEGER_CODES + FLOAT_CODES:
+            sequence = sequence._replace(encoding=Encoding(np.dtype(">" * (byte_order == ">") + code).str))
+            yield from [sequence] if has_positions(sequence) else ()
         elif code == "O":
             yield from iterate_object_columns(sequence)
         elif code in "SU":
             yield sequence._replace(encoding=Encoding(f"V{abs(stride)}", Content.NAME))
         elif code == "V" and abs(stride) <= MAX_RECORD_BYTES:
             yield from iterate_record_columns(sequence)
+
+
+def has_positions(sequence: Sequence) -> bool:
+    """Most arrays hold signals, with tiny or negative values, or axes, with evenly spaced ones."""
+    values = sequence.read_items(sequence.clip_indexes(0, SAMPLE_LENGTH)).tolist()
+    jumps = [second - first for first, second in itertools.pairwise(values)]
+    is_even = len(values) == SAMPLE_LENGTH and 0 < max(jumps) <= 1.001 * min(jumps)
+    return not is_even and 8 * sum(not (value >= MIN_POSITION or value == 0) for value in values) <= len(
+        values
+    )
 
 
 def iterate_record_columns(records: Sequence) -> Iterator[Sequence]:
@@ -95,7 +137,7 @@ def iterate_object_columns(pointers: Sequence) -> Iterator[Sequence]:
     samples = [memory.load_word(pointers.get_address(length * quarter // 4)) for quarter in (1, 2, 3)]
     for field, address in itertools.islice(iterate_fields(memory, samples), MAX_COLUMN_COUNT):
         object_type = get_object_type(memory, address)
-        contents = [Content.NUMBER]
+        contents = [Content.NAME if object_type and object_type.kind is Kind.LIST else Content.NUMBER]
         if object_type is not None and object_type.kind is Kind.STR:
             first_character = memory.load_word(address + object_type.offsets.start).to_bytes(
                 OB_ITEM, "little"

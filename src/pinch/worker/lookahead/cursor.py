@@ -1,6 +1,7 @@
 """Follows readers along a sequence that has explained their steps, and forecasts the next ones."""
 
 import itertools
+import math
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -13,7 +14,7 @@ from pinch.worker.lookahead.mapping import AxisMap, Sample
 from pinch.worker.lookahead.matching import Pairs
 from pinch.worker.lookahead.sequences import UNBOUNDED, Sequence
 from pinch.worker.lookahead.spaces import Box, get_volume
-from pinch.worker.lookahead.steps import Step, StepHistory, join_boxes
+from pinch.worker.lookahead.steps import MAX_MINOR_BYTES, Step, StepHistory, join_boxes
 
 MIN_HORIZON, MAX_HORIZON = 128, 2048  # In steps ahead of the foremost reader.
 MAX_SKIPPED_COUNT = 32  # Values that one reader may pass, because their data is cached or it filters them.
@@ -41,10 +42,12 @@ class Cursor:
         self.columns = [column]  # Their elements of equal index belong to one step.
         self.step_bits = step_bits
         self.pairs = pairs[-SECTION_STEP_COUNT * 4 :]
+        self.other_steps: list[Step] = []  # What other readers had read of the sequence when it was found.
         self.is_repeated = False  # It restarts a loop that ran to the end of its sequence.
         self.forecast_id = -1
         self.step_count = len(pairs)
         self._positions = {step.stream: (index, step.number) for index, step in pairs}
+        self._jumps: dict[int, int] = {}  # By stream: a distant match, which its next step must confirm.
         self._indexes = range(0)
         self._values = self._bounds = np.empty((0, 0))
         self._read_indexes = {index for index, _ in pairs}
@@ -63,21 +66,14 @@ class Cursor:
         return self._is_loaded and self._get_span().stop + 1 >= self._indexes.stop
 
     @property
+    def error(self) -> float:
+        return self.columns[0].axis_map.error
+
+    @property
     def is_useful(self) -> bool:
         """Whether its forecast of a step costs less than the miss that it avoids."""
-        if not self.history.space.is_bytes:
-            volumes = sorted(get_volume(step.box) for _, step in self.pairs)
-            lengths = {
-                column.axis_map.axis: column.axis_map.length + column.axis_map.error
-                for column in self.columns
-            }
-            box = tuple(
-                (0, int(lengths[axis])) if axis in lengths else side
-                for axis, side in enumerate(self._section)
-            )
-            return get_volume(box) <= MAX_WASTE_FACTOR * volumes[len(volumes) * 3 // 4]
-        axis_map = self.columns[0].axis_map
-        return axis_map.error <= max(axis_map.length, MAX_WASTE_BYTES)
+        is_cheap = self.history.space.is_bytes and self.error <= MAX_WASTE_BYTES
+        return is_cheap or self._estimate_used_share() >= 1 / MAX_WASTE_FACTOR
 
     def list_missing_axes(self) -> list[int]:
         """Return the axes on which the steps differ, and that no column explains."""
@@ -106,8 +102,8 @@ class Cursor:
         self._fit_maps(refits=count < MAX_REFIT_INTERVAL)
         own_streams = set(self._positions)
         for step in self.history.list_steps(BACKWARD_COUNT):
-            if step.stream not in own_streams and not step.is_explained:
-                self.follow_step(step)
+            if step.stream not in own_streams and not step.is_explained and self.follow_step(step):
+                self.other_steps.append(step)
         self._is_outdated = True
 
     def follow_step(self, step: Step) -> bool:
@@ -120,6 +116,10 @@ class Cursor:
         expected = position[0] + 1 if position else self._get_span().stop
         is_shared = len(self._positions) > 1 or position is None
         best_index, best_distance = 0, np.inf
+        jump_index = self._jumps.pop(step.stream, None)
+        if jump_index is not None and mask[max(jump_index - self._indexes.start, 0) :][1:3].any():
+            expected = jump_index + 1
+            self._read_indexes.add(jump_index)
         for index in (np.flatnonzero(mask) + self._indexes.start).tolist():
             distance = abs(index - expected) + MAX_SKIPPED_COUNT * 3 // 4 * (index in self._read_indexes)
             is_near = distance <= MAX_SKIPPED_COUNT or (is_shared and index not in self._read_indexes)
@@ -127,6 +127,10 @@ class Cursor:
                 best_index, best_distance = index, distance
         if best_distance == np.inf:
             return False
+        if best_distance > (MAX_SKIPPED_COUNT if position else 0) and expected - 1 != jump_index:
+            # A permutation has a value for every step, also for those of another loop.
+            self._jumps[step.stream] = best_index
+            return not step.is_missed
         if best_index not in self._read_indexes:
             for row in range(len(self.columns)):
                 self._add_sample(row, best_index, step)
@@ -134,22 +138,28 @@ class Cursor:
         self._positions[step.stream] = best_index, step.number
         self.pairs = [*self.pairs[1 - SECTION_STEP_COUNT * 4 :], (best_index, step)]
         self.step_count += 1
-        self._is_outdated |= step.is_missed and self.step_count >= self._next_replacement_count
+        if step.is_missed and self.step_count >= self._next_replacement_count:
+            self._is_outdated, self._next_fit_count = True, 0
         return True
 
-    def remove_stream(self, stream: int) -> bool:
-        """Return whether other streams still follow the sequence."""
-        if len(self._positions) > 1 or stream not in self._positions:
-            self._positions.pop(stream, None)
-            return not self.is_finished
-        return False
+    def yield_streams(self, other: "Cursor") -> bool:
+        """Give up the streams that `other` follows. Return whether any remain."""
+        positions = {
+            stream: item for stream, item in self._positions.items() if stream not in other._positions
+        }
+        self._positions = positions or self._positions
+        return bool(positions)
+
+    def is_abandoned(self) -> bool:
+        idle_count = self.history.step_count - max(number for _, number in self._positions.values())
+        return idle_count > (MAX_SKIPPED_COUNT if self.is_finished else MAX_HORIZON // 4)
 
     def create_forecast(self) -> Forecast | None:
         """Return a forecast that extends or replaces the last one, if one is due."""
         span = self._get_span()
         horizon = min(max(4 * self.step_count, MIN_HORIZON), MAX_HORIZON) + len(span)
-        if self.step_count >= self._next_fit_count or self._is_outdated:
-            self._fit_maps(refits=bool(self._forecast_indexes))
+        if self.step_count >= self._next_fit_count:
+            self._fit_maps(refits=True)
         if not self._is_loaded and self._indexes.stop < span.stop + horizon // 2:
             self._drop_values(span.start - BACKWARD_COUNT)
             self._read_more_values(span.stop + horizon)
@@ -165,9 +175,6 @@ class Cursor:
         replaced_ids = []
         if self._is_outdated:
             replaced_ids, self.forecast_id = [self.forecast_id], next(forecast_ids)
-            self._next_replacement_count = (
-                self.step_count + min(self.step_count // 8, CONFIDENT_STEP_COUNT) + 2
-            )
         self._forecast_indexes, self._is_outdated = range(span.start, stop), False
         confident_count = len(span) + (MAX_HORIZON if self.is_repeated else CONFIDENT_STEP_COUNT)
         extents_per_step = -(-len(extents) // max(len(ends), 1))
@@ -180,7 +187,20 @@ class Cursor:
             reorder_count,
             True,
             "lookahead",
+            self._estimate_used_share(),
         )
+
+    def _estimate_used_share(self) -> float:
+        """Return the share of a step's forecast that the step reads."""
+        maps = [column.axis_map for column in self.columns]
+        if self.history.space.is_bytes:
+            return (maps[0].length + BLOCK_BYTES) / (maps[0].length + BLOCK_BYTES + maps[0].error)
+        lengths = {axis_map.axis: axis_map.length + axis_map.error for axis_map in maps}
+        volume = math.prod(
+            lengths.get(axis, stop - start) for axis, (start, stop) in enumerate(self._section)
+        )
+        volumes = sorted(get_volume(step.box) for _, step in self.pairs)
+        return min(volumes[len(volumes) * 3 // 4] / max(volume, 1), 1)
 
     def _get_span(self) -> range:
         """Return the indexes from the hindmost reader's next value to the foremost reader's."""
@@ -204,6 +224,7 @@ class Cursor:
         self._next_fit_count = self.step_count + min(
             max(len(self.columns[0].axis_map.samples), 4), MAX_REFIT_INTERVAL
         )
+        self._next_replacement_count = self.step_count + min(self.step_count // 8, CONFIDENT_STEP_COUNT) + 2
         for column in self.columns * refits:
             column.axis_map.fit_samples()
         old_bounds, old_section = self._bounds, self._section
@@ -269,9 +290,11 @@ class Cursor:
             for offset in offsets
         ]
         extents: list[Extent] = []
+        small_extents: set[Extent] = set()  # A library keeps the nodes of its chunk index.
         ends = []
         for box_count, box_extents in enumerate(space.map_boxes(boxes) if boxes else (), 1):
-            extents += box_extents
+            extents += [extent for extent in box_extents if extent not in small_extents]
+            small_extents.update(extent for extent in box_extents[:-1] if extent[2] <= MAX_MINOR_BYTES)
             if not box_count % len(offsets):
                 ends.append(len(extents))
                 if len(extents) >= MAX_FORECAST_EXTENTS:

@@ -4,9 +4,11 @@ Paths that are built from the analysis's memory are looked up in this process. T
 for manifest pages, and the paths of files that exist.
 """
 
+import functools
 import itertools
 import os
 import re
+from bisect import bisect_left, bisect_right
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from collections.abc import Sequence as ReadOnlyList
@@ -28,7 +30,7 @@ from pinch.policy.inference.columns import Array
 from pinch.policy.inference.protocol import PATH_ENCODING
 from pinch.policy.inference.source import BLOCK_BYTES, WHOLE_FILE, Extent, Read
 from pinch.worker.lookahead.sequences import Sequence
-from pinch.worker.lookahead.spaces import Box, Space, list_cells
+from pinch.worker.lookahead.spaces import Box, ByteSpace, Space, list_cells
 
 Argument = TypeVar("Argument")
 
@@ -36,6 +38,7 @@ NUMBER = re.compile(r"(\d{1,12})")
 CACHED_PAGE_COUNT = 48
 RECENT_FILE_COUNT = 8
 MAX_RANGE_COUNT = 8
+MAX_SERIES_LENGTH = 4096
 MIN_CORE_LENGTH = 2
 
 
@@ -194,6 +197,49 @@ class NumberSpace(FileSpace):
         return "".join(parts)
 
 
+class SeriesSpace(Space):
+    """Similar large files, concatenated in the order of their ordinals."""
+
+    is_bytes = True
+    tolerance = ByteSpace.tolerance
+
+    def __init__(self, read: Read, ordinals: list[int], finder: FileFinder) -> None:
+        """Concatenate the files at `ordinals`, and those between them whose names are like `read.path`."""
+        first, last, kind = min(ordinals), max(ordinals), NUMBER.sub("", read.path)
+        files = finder.get_files(
+            range(first, last + 1) if last - first < MAX_SERIES_LENGTH else sorted(set(ordinals))
+        )
+        self._files = [
+            file
+            for file in filter(None, files)
+            if file.ordinal in ordinals or NUMBER.sub("", file.path.decode(PATH_ENCODING)) == kind
+        ]
+        self.ordinals = [file.ordinal for file in self._files]
+        self._starts = list(itertools.accumulate((file.entry.size for file in self._files), initial=0))
+        self._file_starts = dict(zip(self.ordinals, self._starts, strict=False))
+        key = "series", *get_family(read.path)
+        super().__init__(key, key, (self._starts[-1],))
+
+    def has_file(self, read: Read) -> bool:
+        return read.ordinal in self._file_starts
+
+    def locate_read(self, read: Read) -> Box:
+        start = self._file_starts[read.ordinal] + read.offset
+        return ((start, start + read.length),)
+
+    def map_boxes(self, boxes: list[Box]) -> Iterator[list[Extent]]:
+        for ((start, stop),) in boxes:
+            ranks = range(
+                bisect_right(self._starts, start) - 1, min(bisect_left(self._starts, stop), len(self._files))
+            )
+            offsets = ((rank, max(start - self._starts[rank], 0)) for rank in ranks)
+            yield [
+                (self._files[rank].path.decode(PATH_ENCODING), offset, stop - self._starts[rank] - offset)
+                for rank, offset in offsets
+            ]
+
+
+@functools.lru_cache(64)
 def get_family(path: str) -> tuple[int, str]:
     name = path.rpartition("/")[2]
     return path.count("/"), NUMBER.sub("", name.rpartition(".")[2] if "." in name else "")

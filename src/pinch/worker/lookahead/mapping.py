@@ -45,6 +45,8 @@ def fit_edge(centers: Array, edges: Array, granule: int) -> Edge:
     """Of the offsets that agree with `edges`, choose one that does not cut ranges short."""
     residuals = edges - centers
     low, high = get_quantile(residuals, OUTLIER_SHARE), get_quantile(residuals, 1 - OUTLIER_SHARE)
+    if np.ptp(residuals) < granule:
+        low, high = float(residuals.min()), float(residuals.max())
     is_exact = high - low < granule / 4
     offset = (high + low + granule) / 2 if is_exact else min(high, low + 0.9 * granule)
     return Edge(offset, granule, int(get_quantile(edges % granule)))
@@ -66,6 +68,7 @@ class AxisMap:
         self.error = 0.0  # The width of the band in which starts lie, beyond rounding.
         self.length = 0.0  # Of a typical step.
         self._scale_error = 0.0
+        self._max_margin = 0.0  # By which an extrapolated range is widened, while the scale is an estimate.
         self._value_range = 0.0, 0.0
         self._knots: tuple[Array, Array] | None = None
         self._start = self._stop = Edge(0, 1, 0)
@@ -98,10 +101,12 @@ class AxisMap:
         granule = math.gcd(get_granule(stops[is_single]), granule)
         self._stop = fit_edge(-centers[is_single], -stops[is_single], granule)
         self.length = get_quantile((stops - starts)[is_single])
+        self._max_margin = self.length / 4 if self.scale == scale else 0
 
     def predict_ranges(self, values: Array) -> tuple[Array, Array]:
         centers = self.scale * values + (np.interp(values, *self._knots) if self._knots else 0)
-        return self._start.predict_edges(centers), -self._stop.predict_edges(-centers)
+        margins = np.minimum((self.predict_slacks(values) - self.error) / 2, self._max_margin)
+        return self._start.predict_edges(centers - margins), -self._stop.predict_edges(-centers - margins)
 
     def predict_slacks(self, values: Array) -> Array:
         """Return how far each value's step may be from its predicted range, because it is extrapolated."""

@@ -41,13 +41,14 @@ class Pattern:
     """The steps at `indexes` of `steps`, which are the recent ones of a thread, a process or all readers."""
 
     def __init__(
-        self, steps: list[Step], indexes: range, axis: int, tolerance: float, step_bits: float
+        self, steps: list[Step], indexes: range, axis: int, tolerance: float, step_bits: float, is_loose: bool
     ) -> None:
         self.steps = steps
         self.indexes = indexes
         self.axis = axis
         self.tolerance = tolerance
         self.step_bits = step_bits
+        self.is_loose = is_loose
         self.starts = get_starts(steps[indexes.start : indexes.stop], axis)
         self._tests = [list_ratio_tests(starts, tolerance) for starts in (self.starts, self.starts[::-1])]
 
@@ -116,12 +117,6 @@ def extend_match(
     return total_bits, sorted(pairs, key=lambda pair: pair[1].number)
 
 
-def compute_ratios(values: Array) -> Array:
-    jumps = values[1:] - values[:-1]
-    ratios: Array = jumps[1:] / jumps[:-1]
-    return ratios
-
-
 def list_ratio_tests(starts: Array, tolerance: float) -> list[tuple[int, float, float]]:
     """Return (offset, low, high) for the ratios of differences that `starts` constrain the most."""
     tests = []
@@ -148,5 +143,14 @@ def create_patterns(space: Space, steps: list[Step], axis: int, count: int) -> l
         length = max(2 + math.ceil(MIN_PATTERN_BITS / step_bits), MIN_PATTERN_LENGTH)
         stops = range(len(steps), length - 1, -max(length // 2, 3)) if length <= MAX_PATTERN_LENGTH else ()
         for stop in stops[:pattern_count]:
-            patterns.append(Pattern(steps, range(stop - length, stop), axis, tolerance, step_bits))
+            patterns.append(
+                Pattern(
+                    steps,
+                    range(stop - length, stop),
+                    axis,
+                    tolerance,
+                    step_bits,
+                    tolerance > tolerances[0][0],
+                )
+            )
     return patterns

@@ -14,10 +14,12 @@ import numpy as np
 from pinch.policy.inference.columns import Array
 from pinch.worker.lookahead.memory import WORD_BYTES, ProcessMemory, is_pointer
 
-# Byte offsets in PyObject, PyVarObject, PyListObject and PyTypeObject.
+# Byte offsets in PyObject, PyVarObject, PyListObject, PyDictObject and PyTypeObject.
 OB_TYPE, OB_SIZE, OB_ITEM = 8, 16, 24
+MA_KEYS = 32
 TP_BASICSIZE, TP_ITEMSIZE, TP_FLAGS = 32, 40, 168
 HAS_GC, IS_INT, IS_LIST, IS_TUPLE, IS_STR, IS_TYPE = 1 << 14, 1 << 24, 1 << 25, 1 << 26, 1 << 28, 1 << 31
+IS_DICT = 1 << 29
 DIGIT_BITS = 30
 STR_STATE, COMPACT_ASCII = 32, 0b11 << 5
 STR_TRAILER_BYTES = {80: 32, 64: 24}  # By the size of str: its fields that a compact ASCII string omits.
@@ -27,6 +29,7 @@ MAX_BLOCK_BYTES = 320  # Of the part of a dictionary's or a list's storage that 
 MAX_TEXT_BYTES = 512
 MAX_INTEGER = 1 << 45
 MAX_FIELD_DEPTH = 2
+MAX_PART_COUNT = 4
 
 Field = tuple[int, ...]  # The byte offsets of the pointers that lead from an object to one of its parts.
 
@@ -37,6 +40,7 @@ class Kind(Enum):
     STR = auto()
     LIST = auto()
     TUPLE = auto()
+    DICT = auto()
     CONTAINER = auto()
     OTHER = auto()
 
@@ -65,6 +69,8 @@ def get_type(memory: ProcessMemory, address: int) -> Type | None:
         return Type(Kind.LIST, range(OB_ITEM, OB_ITEM + 1))
     if flags & IS_TUPLE:
         return Type(Kind.TUPLE, range(size, MAX_OBJECT_BYTES, WORD_BYTES))
+    if flags & IS_DICT:
+        return Type(Kind.DICT, range(MA_KEYS, MA_KEYS + 2 * WORD_BYTES, WORD_BYTES))
     if size == OB_ITEM and not item_bytes and not flags & HAS_GC:
         return Type(Kind.SCALAR)
     if flags & HAS_GC and size <= MAX_OBJECT_BYTES and not item_bytes:
@@ -106,12 +112,14 @@ def load_numbers(memory: ProcessMemory, pointers: Array) -> Array:
 
 
 def load_texts(memory: ProcessMemory, pointers: Array) -> list[str]:
-    """Return the text of each object, or "" if it is not a short ASCII string."""
+    """Return the text of each object, or "" if it is neither a short ASCII string nor a list of them."""
     type_addresses, lengths, states = memory.load_words(
         pointers + np.array([[OB_TYPE], [OB_SIZE], [STR_STATE]])
     )
     type_address = int(type_addresses[(lengths > 0).argmax()])
     object_type = get_type(memory, type_address)
+    if object_type is not None and object_type.kind is Kind.LIST:
+        return load_joined_texts(memory, pointers, lengths * (type_addresses == type_address))
     if object_type is None or object_type.kind is not Kind.STR:
         return [""] * len(pointers)
     is_valid = (type_addresses == type_address) & (states & COMPACT_ASCII == COMPACT_ASCII)
@@ -124,10 +132,36 @@ def load_texts(memory: ProcessMemory, pointers: Array) -> list[str]:
     ]
 
 
+def load_joined_texts(memory: ProcessMemory, lists: Array, lengths: Array) -> list[str]:
+    """A pathlib path holds a list of its parts. Only the last ones differ between the files of a loop."""
+    indexes = lengths[:, None] + np.arange(-MAX_PART_COUNT, 0)
+    parts = memory.load_words(
+        (memory.load_words(lists + OB_ITEM)[:, None] + indexes * WORD_BYTES) * (indexes >= 0)
+    )
+    texts = (
+        load_texts(memory, parts.ravel())
+        if is_string(memory, int(parts[lengths.argmax(), -1]))
+        else [""] * parts.size
+    )
+    return [
+        "/".join(filter(None, texts[start : start + MAX_PART_COUNT]))
+        for start in range(0, parts.size, MAX_PART_COUNT)
+    ]
+
+
+def is_string(memory: ProcessMemory, address: int) -> bool:
+    object_type = get_object_type(memory, address)
+    return object_type is not None and object_type.kind is Kind.STR
+
+
 def iterate_fields(memory: ProcessMemory, samples: list[int], depth: int = 0) -> Iterator[tuple[Field, int]]:
-    """Yield each number or string that the objects at `samples` all have, with its address in the first."""
+    """Yield each number, string or path that all objects at `samples` have, and its address in the first."""
     object_type = get_object_type(memory, samples[0])
     if any(get_object_type(memory, sample) != object_type for sample in samples[1:]):
+        return
+    is_inner_list = depth > 0 and object_type is not None and object_type.kind is Kind.LIST
+    if is_inner_list and is_string(memory, memory.load_word(memory.load_word(samples[0] + OB_ITEM))):
+        yield (), samples[0]
         return
     if object_type is None:  # A container's storage, which is no object.
         offsets = range(0, MAX_BLOCK_BYTES * (depth > 0), WORD_BYTES)

@@ -57,7 +57,8 @@ def serve_agent(owner_pid: int) -> None:
                 lookahead.add_reads(reads, locations, miss_seconds)
             os.write(READS_DESCRIPTOR, b"\0")
         start_time = time.monotonic()
-        for forecast in lookahead.advance():
+        lookahead.advance_search()
+        for forecast in lookahead.iterate_forecasts():
             source.send("forecast", *forecast)
         middle_time = time.monotonic()
         if imbalance_seconds <= 0 or not lookahead.has_work:

@@ -9,8 +9,14 @@ from pinch.worker.lookahead.memory import ProcessMemory
 from pinch.worker.lookahead.objects import MAX_INTEGER
 from pinch.worker.lookahead.sequences import Encoding, Run, Sequence
 
+MIN_POSITION = 1e-3
 # Text and floating-point numbers exceed the limit of "i4" when they are read as such.
-VALUE_RANGES = {"i8": (1, MAX_INTEGER), "f8": (1e-3, MAX_INTEGER), "i4": (1, 1 << 29), "f4": (1e-3, 1e9)}
+VALUE_RANGES = {
+    "i8": (1, MAX_INTEGER),
+    "f8": (MIN_POSITION, MAX_INTEGER),
+    "i4": (1, 1 << 29),
+    "f4": (MIN_POSITION, 1e9),
+}
 MIN_RUN_LENGTH = 8  # Twice as many for a column, since the fields of consecutive objects form short ones.
 
 

@@ -9,7 +9,7 @@ from collections.abc import Callable, Generator, Iterable, Iterator
 
 import numpy as np
 
-from pinch.worker.lookahead.containers import iterate_container_runs, iterate_containers
+from pinch.worker.lookahead.containers import iterate_container_runs, iterate_containers, iterate_dictionaries
 from pinch.worker.lookahead.memory import ProcessMemory
 from pinch.worker.lookahead.raw_arrays import iterate_raw_runs
 from pinch.worker.lookahead.segments import SEGMENT_BYTES, list_segments
@@ -19,6 +19,7 @@ HEAD_LENGTH = 4096  # A loop is probably this close to its start when it is firs
 INDIRECT_HEAD_LENGTH = 512
 MAX_TAIL_LENGTH = 1 << 22
 MAX_CONTAINER_COUNT = 2048
+MAX_RETAINED_LENGTH = 1 << 16
 MAX_PAIR_COUNT = 96
 MIN_TABLE_LENGTH = 32
 MAX_RECENT_COUNT = 12
@@ -29,6 +30,8 @@ Pass = Iterator[Batch | None]
 
 class Search:
     def __init__(self, needs_names: Callable[[], bool], on_container: Callable[[Sequence], None]) -> None:
+        # The starts of the containers of the last two passes. A later step may identify one of them.
+        self.retained_batches = [Batch(), Batch()]
         self._needs_names = needs_names
         self._on_container = on_container
         # The last sequence found in each segment. Allocators reuse addresses, so the next is often there too.
@@ -71,21 +74,26 @@ class Search:
     def search_likely_sequences(self, memories: list[ProcessMemory]) -> Pass:
         """The starts of containers, directly and as indexes of each other, and then plain raw arrays."""
         segment_lists = []
+        if self.retained_batches[0]:
+            self.retained_batches = [Batch(), self.retained_batches[0]]
         for memory in memories:
             segments = (yield from list_segments(memory)).likely
             segment_lists.append(segments)
             containers = yield from self._search_containers(memory, segments)
             for sequence in pair_containers(containers):
-                yield from create_batches(self._iterate_heads([sequence], INDIRECT_HEAD_LENGTH))
+                yield from self._retain_heads([sequence], INDIRECT_HEAD_LENGTH)
+        self.retained_batches[1] = Batch()
         for memory, segments in zip(memories, segment_lists, strict=True):
             yield from search_raw_arrays(memory, segments, [1])
 
     def search_other_sequences(self, memories: list[ProcessMemory]) -> Pass:
-        """The rest of long containers, the columns of raw matrices, and the content of large arrays."""
+        """Dictionaries, the rest of long containers, columns of raw matrices, and large raw arrays."""
         segment_lists = []
         for memory in memories:
             segment_lists.append(segments := (yield from list_segments(memory)))
             for segment in segments.likely:
+                dictionaries = filter(self._is_needed, iterate_dictionaries(memory, segment))
+                yield from create_batches(self._iterate_heads(dictionaries, HEAD_LENGTH))
                 for sequence in filter(self._is_needed, iterate_containers(memory, segment)):
                     yield from create_batches(
                         iterate_container_runs(sequence, range(HEAD_LENGTH, MAX_TAIL_LENGTH))
@@ -106,9 +114,15 @@ class Search:
                 self._on_container(sequence)
             containers += [sequence for sequence in found if len(sequence.bounds) >= MIN_TABLE_LENGTH]
             del containers[MAX_CONTAINER_COUNT:]
-            yield from create_batches(self._iterate_heads(found, HEAD_LENGTH))
+            yield from self._retain_heads(found, HEAD_LENGTH)
             yield None
         return containers
+
+    def _retain_heads(self, sequences: list[Sequence], length: int) -> Iterator[Batch]:
+        for batch in create_batches(self._iterate_heads(sequences, length)):
+            if not batch.texts and len(self.retained_batches[0]) + len(batch) <= MAX_RETAINED_LENGTH:
+                self.retained_batches[0].append_batch(batch)
+            yield batch
 
     def _is_needed(self, sequence: Sequence) -> bool:
         return sequence.encoding.content is not Content.NAME or self._needs_names()

@@ -28,7 +28,9 @@ def list_segments(memory: ProcessMemory) -> Generator[None, None, Segments]:
     """Yields between steps of a few milliseconds."""
     objects: list[range] = []
     contents: list[range] = []
-    for region in memory.iterate_regions():
+    # Python's objects are in mapped arenas, the newest at the lowest addresses. The heap precedes them all.
+    regions = list(memory.iterate_regions())
+    for region in sorted(regions, key=lambda other: regions[-1].start - other.start > MIN_HEAP_ADDRESS):
         for address in region[:: SEGMENTS_PER_STEP * SEGMENT_BYTES]:
             page_count = min((region.stop - address) // PAGE_BYTES, SEGMENTS_PER_STEP * SEGMENT_PAGE_COUNT)
             pages = np.flatnonzero(memory.get_residency(address, page_count))

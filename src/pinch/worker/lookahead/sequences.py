@@ -137,23 +137,49 @@ class Run(NamedTuple):
 class Batch:
     """The numbers or the names of several runs, concatenated so that one comparison covers all."""
 
-    def __init__(self, runs: list[Run]) -> None:
-        self._runs = sorted(runs, key=lambda run: hash(run.sequence.value_encoding))
-        self._starts = list(itertools.accumulate((len(run.items) for run in self._runs), initial=0))
+    def __init__(self) -> None:
         self.texts: list[str] = []
-        memory, parts = runs[0].sequence.memory, [np.empty(0)]
-        for encoding, group in itertools.groupby(self._runs, lambda run: run.sequence.value_encoding):
+        self.values = np.empty(0)
+        self._sources: list[tuple[Sequence, Array | None]] = []
+        self._starts: list[int] = []  # Of each source's values or texts.
+        self._ratios: Array | None = None
+
+    def __len__(self) -> int:
+        return len(self.texts) + len(self.values)
+
+    @property
+    def ratios(self) -> Array:
+        """Of each difference between consecutive values to the previous one."""
+        if self._ratios is None:
+            jumps = self.values[1:] - self.values[:-1]
+            self._ratios = jumps[1:] / jumps[:-1]
+        return self._ratios
+
+    @staticmethod
+    def decode_runs(runs: list[Run]) -> "Batch":
+        batch, runs = Batch(), sorted(runs, key=lambda run: hash(run.sequence.value_encoding))
+        batch._sources = [(run.sequence, run.indexes) for run in runs]
+        batch._starts = list(itertools.accumulate((len(run.items) for run in runs[:-1]), initial=0))
+        memory, parts = runs[0].sequence.memory, [batch.values]
+        for encoding, group in itertools.groupby(runs, lambda run: run.sequence.value_encoding):
             items = np.concatenate([run.items for run in group])
             if encoding.content is Content.NAME:
-                self.texts += encoding.decode_texts(memory, items)
+                batch.texts += encoding.decode_texts(memory, items)
             else:
                 parts.append(encoding.decode_numbers(memory, items))
-        self.values = np.concatenate(parts)
+        batch.values = np.concatenate(parts)
+        return batch
+
+    def append_batch(self, other: "Batch") -> None:
+        self._sources += other._sources
+        self._starts += [len(self) + start for start in other._starts]
+        self.texts += other.texts
+        self.values, self._ratios = np.concatenate([self.values, other.values]), None
 
     def get_sequence(self, index: int, is_reversed: bool = False) -> Sequence:
         """Return the sequence whose element 0 is the value or the text at `index`."""
         rank = bisect_right(self._starts, index) - 1
-        sequence, _, indexes = self._runs[rank]
+        sequence, indexes = self._sources[rank]
         index -= self._starts[rank]
         return sequence.rebase(index if indexes is None else int(indexes[index]), is_reversed)
 
@@ -166,7 +192,7 @@ def create_batches(runs: Iterable[Run]) -> Iterator[Batch]:
         group, cost = pending.pop(is_name, ([], 0))
         group.append(run)
         if (cost := cost + len(run.items) * encoding.cost) >= BATCH_COST:
-            yield Batch(group)
+            yield Batch.decode_runs(group)
         else:
             pending[is_name] = group, cost
-    yield from (Batch(group) for group, _ in pending.values())
+    yield from (Batch.decode_runs(group) for group, _ in pending.values())

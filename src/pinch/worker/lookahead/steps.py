@@ -23,6 +23,7 @@ class Visit(NamedTuple):
     pid: int
     path: str
     is_missed: bool
+    read_number: int
 
 
 @dataclass(slots=True, eq=False)
@@ -32,6 +33,7 @@ class Step:
     pid: int
     path: str
     is_missed: bool  # Its first read had to wait for a demand fetch.
+    read_number: int  # Of its first read.
     number: int
     is_reported: bool = False
     is_explained: bool = False  # A cursor whose forecasts are worth fetching has matched it.
@@ -62,7 +64,9 @@ class StepHistory:
         stream = visit.pid if self.space.merges_threads else visit.stream
         step = self._extend_step(visit, stream)
         if step is None:
-            step = Step(visit.box, stream, visit.pid, visit.path, visit.is_missed, self.step_count)
+            step = Step(
+                visit.box, stream, visit.pid, visit.path, visit.is_missed, visit.read_number, self.step_count
+            )
             if len(self._last_steps) >= MAX_STREAM_COUNT:
                 self._last_steps.clear()
             self._last_steps[stream] = step
@@ -152,5 +156,8 @@ def find_period(starts: list[int], tolerance: int) -> tuple[int, ...]:
         )
         indexes = list(itertools.islice(changes, MIN_PERIOD_COUNT))
         if len(indexes) == MIN_PERIOD_COUNT - 1 and indexes[1] - indexes[0] == period:
-            return tuple(itertools.accumulate(jumps[indexes[0] + 1 : indexes[1]]))
+            inner_jumps = jumps[indexes[0] + 1 : indexes[1]]
+            outer_jumps = jumps[indexes[0] - period :: period]
+            if all(abs(outer - inner) > 2 * tolerance for outer in outer_jumps for inner in inner_jumps):
+                return tuple(itertools.accumulate(inner_jumps))
     return ()

@@ -9,7 +9,7 @@ import numpy as np
 
 from pinch.policy.inference.columns import Array, get_quantile
 from pinch.policy.inference.protocol import Forecast
-from pinch.worker.lookahead.cursor import Column, Cursor
+from pinch.worker.lookahead.cursor import MIN_HORIZON, Column, Cursor
 from pinch.worker.lookahead.files import NamedFiles, RankSpace, find_name_rule, list_cores
 from pinch.worker.lookahead.mapping import AxisMap, fit_line
 from pinch.worker.lookahead.matching import (
@@ -17,18 +17,19 @@ from pinch.worker.lookahead.matching import (
     RESIDUAL_MARGIN,
     Pairs,
     Pattern,
-    compute_ratios,
     create_patterns,
     extend_match,
     get_starts,
 )
+from pinch.worker.lookahead.objects import MAX_INTEGER
 from pinch.worker.lookahead.sequences import UNBOUNDED, Batch, Content, Sequence
 from pinch.worker.lookahead.steps import RECENT_STEP_COUNT, Step, StepHistory, Visit
 
 # The evidence that a new cursor needs. Raw memory offers many more chances of a coincidence than containers.
 MIN_CONTAINER_BITS, MIN_RAW_BITS = 18, 26
 # For a known map, the evidence in a sequence that is stored like the last one, and in a match at its start.
-SAME_ENCODING_BITS = LOOP_START_BITS = 8
+SAME_ENCODING_BITS, SAME_LENGTH_BITS, LOOP_START_BITS = 4, 4, 8
+LOOSE_PENALTY_BITS = 8  # Any sequence with similar ups and downs agrees with a loose pattern.
 NEIGHBOR_COUNT = 2 * RECENT_STEP_COUNT
 MAX_CURSOR_COUNT = 64
 TIGHT_PATTERN_COUNT = 2
@@ -44,10 +45,17 @@ class Candidate(NamedTuple):
     step_bits: float
 
     @property
+    def is_restart(self) -> bool:
+        """Whether it has the known map, and its first value is that of a step."""
+        return bool(self.column.axis_map.samples) and self.column.sequence.bounds.start == self.pairs[0][0]
+
+    @property
     def rank(self) -> tuple[int, int]:
-        """Copies and slices of one array explain the same steps, and the longest forecasts the most."""
+        """Slices of one array explain the same steps. A short one is a batch, and a long one the loop."""
         bounds = self.column.sequence.bounds
-        return round(self.bits), 0 if bounds == UNBOUNDED else bounds.stop
+        return round(
+            self.bits
+        ), bounds.stop if bounds.stop < MIN_HORIZON else MAX_INTEGER + MIN_HORIZON - bounds.stop
 
 
 class Track:
@@ -72,11 +80,10 @@ class Track:
     def needs_names(self) -> bool:
         return isinstance(self.history.space, RankSpace) and self.history.step_count >= NAME_COUNT
 
-    def add_visit(self, visit: Visit) -> Step | None:
-        """Return the visit's step if it is new and no useful cursor explains it."""
+    def add_visit(self, visit: Visit) -> None:
         step = self.history.add_visit(visit)
         if step is None:
-            return None
+            return
         self._patterns = None
         for cursor in sorted(self.cursors, key=lambda other: other.last_step.stream != step.stream):
             if cursor.follow_step(step):
@@ -84,9 +91,10 @@ class Track:
                 break
         if step.is_missed and not step.is_explained:
             self.miss = step
-        return None if step.is_explained else step
 
     def iterate_forecasts(self) -> Iterator[Forecast]:
+        for cursor in filter(Cursor.is_abandoned, self.cursors.copy()):
+            self._retire_cursor(cursor)
         for cursor in self.cursors:
             if forecast := cursor.create_forecast():
                 forecast.replaced_ids.extend(self.retired_ids)
@@ -104,21 +112,20 @@ class Track:
         self, candidate: Candidate, list_siblings: Callable[[Sequence], Iterable[Sequence]]
     ) -> Cursor | None:
         """Return None if the candidate is no better than the cursor that its reader has."""
-        stream = candidate.pairs[-1][1].stream
         cursor = Cursor(self.history, candidate.column, candidate.pairs, candidate.step_bits)
         cursor.start_following()
         if len(self.history.space.sizes) > 1:
             for sibling in list_siblings(candidate.column.sequence):
                 self.complete_cursor(cursor, sibling)
-        if not cursor.is_useful and any(other.last_step is candidate.pairs[-1][1] for other in self.cursors):
+        rivals = [other for other in self.cursors if other.last_step is candidate.pairs[-1][1]]
+        if not cursor.is_useful and any(2 * cursor.error >= other.error for other in rivals):
             return None
         cursor.is_repeated = bool(
             self.previous and self.previous.is_finished and candidate.column.sequence.bounds != UNBOUNDED
         )
         for other in self.cursors.copy():
-            if len(self.cursors) >= MAX_CURSOR_COUNT or not other.remove_stream(stream):
-                self.cursors.remove(other)
-                self.retired_ids.append(other.forecast_id)
+            if len(self.cursors) >= MAX_CURSOR_COUNT or not other.yield_streams(cursor):
+                self._retire_cursor(other)
         self.cursors.append(cursor)
         self._accept_cursor(cursor)
         return cursor
@@ -156,6 +163,10 @@ class Track:
                 if cursor in self.cursors:
                     self._accept_cursor(cursor)
 
+    def _retire_cursor(self, cursor: Cursor) -> None:
+        self.cursors.remove(cursor)
+        self.retired_ids.append(cursor.forecast_id)
+
     def _list_known_columns(self, cursor: Cursor) -> list[Column]:
         is_restart = (
             self.previous
@@ -174,7 +185,7 @@ class Track:
     def _accept_cursor(self, cursor: Cursor) -> None:
         if cursor.is_useful:
             self.previous = cursor
-            for _, step in cursor.pairs:
+            for step in [*(step for _, step in cursor.pairs), *cursor.other_steps]:
                 step.is_explained = True
 
     def _list_orders(self) -> list[list[Step]]:
@@ -204,13 +215,12 @@ class Track:
         return self._patterns
 
     def _match_patterns(self, batch: Batch) -> Iterator[Candidate]:
-        ratios = compute_ratios(batch.values)
         for pattern in self._get_patterns():
-            for index, is_reversed in pattern.find_seeds(batch.values, ratios):
+            for index, is_reversed in pattern.find_seeds(batch.values, batch.ratios):
                 sequence = batch.get_sequence(index, is_reversed)
                 indexes = sequence.clip_indexes(-NEIGHBOR_COUNT, 2 * NEIGHBOR_COUNT)
                 bits, pairs = pattern.score_values(sequence.read_values(indexes), indexes.start)
-                if bits >= get_required_bits(sequence):
+                if bits >= get_required_bits(sequence) + LOOSE_PENALTY_BITS * pattern.is_loose:
                     column = Column(sequence, AxisMap(self.history.space, pattern.axis))
                     yield Candidate(bits, column, pairs, pattern.step_bits)
 
@@ -251,13 +261,15 @@ class Track:
         before = lows[: first_index - indexes.start][-1:]
         is_loop_start = not ((before >= 0) & (before < self.history.space.sizes[axis_map.axis])).any()
         bits += previous.step_bits + LOOP_START_BITS * is_loop_start
-        bits += SAME_ENCODING_BITS * (sequence.encoding == previous.columns[0].sequence.encoding)
+        previous_sequence = previous.columns[0].sequence
+        bits += SAME_ENCODING_BITS * (sequence.encoding == previous_sequence.encoding)
+        bits += SAME_LENGTH_BITS * (len(sequence.bounds) == len(previous_sequence.bounds))
         # The array from which the loop's values were selected contains them too, but is denser.
         density_ratio = get_typical_jump(following) / get_typical_jump(
             get_starts([step for _, step in previous.pairs], axis_map.axis)
         )
         bits -= 3 * max(abs(math.log2(density_ratio)) - 1, 0) if density_ratio > 0 else math.inf
-        if bits >= min(get_required_bits(sequence), MIN_CONTAINER_BITS + SAME_ENCODING_BITS // 2):
+        if bits >= min(get_required_bits(sequence), MIN_CONTAINER_BITS + SAME_LENGTH_BITS):
             yield Candidate(bits, column, pairs, previous.step_bits)
 
     def _match_names(self, batch: Batch) -> Iterator[Candidate]:

@@ -1,0 +1,122 @@
+"""Expresses each read in every space in which a loop may have chosen it."""
+
+import functools
+import itertools
+from collections import OrderedDict, deque
+from collections.abc import Callable, Hashable, Iterator
+from dataclasses import dataclass, field
+from typing import TypeVar
+
+from pinch.policy.inference.source import Read
+from pinch.policy.inference.targets import MIN_TARGET_BYTES, ContiguousArray, GridTarget, Location
+from pinch.worker.lookahead.files import (
+    NUMBER,
+    FileFinder,
+    NumberSpace,
+    PageSource,
+    RankSpace,
+    SeriesSpace,
+    get_family,
+)
+from pinch.worker.lookahead.spaces import Box, ByteSpace, CellSpace, Space
+from pinch.worker.lookahead.steps import Visit
+
+SpaceType = TypeVar("SpaceType", bound=Space)
+
+MAX_SPACE_COUNT = 64
+SERIES_READ_COUNT = 64
+MIN_SWITCH_COUNT = 6  # Between the files of the last misses, for the files to count as one series.
+
+
+@dataclass
+class Family:
+    """Large files of one depth and suffix."""
+
+    reads: deque[tuple[Read, int]] = field(default_factory=lambda: deque(maxlen=SERIES_READ_COUNT))
+    series: SeriesSpace | None = None
+
+
+class Locator:
+    def __init__(self, pages: PageSource, get_pid: Callable[[int], int]) -> None:
+        self._get_finder = functools.cache(lambda: FileFinder(pages))
+        self._get_pid = get_pid
+        self._get_family = functools.lru_cache(MAX_SPACE_COUNT)(lambda key: Family())
+        self._spaces: OrderedDict[Hashable, Space] = OrderedDict()
+        self._read_numbers = itertools.count()
+        self._last_paths: dict[int, str] = {}  # By stream.
+
+    def locate_reads(
+        self, reads: list[Read], locations: list[tuple[Read, Location]]
+    ) -> Iterator[tuple[Space, Visit]]:
+        """`locations` are what `reads` touch in the arrays that a file format's decoder knows."""
+        read_locations: dict[int, list[Location]] = {}
+        for read, location in locations:
+            read_locations.setdefault(id(read), []).append(location)
+        for read, number in zip(reads, self._read_numbers, strict=False):
+            known = read_locations.get(id(read), [])
+            if not known and read.file_size >= MIN_TARGET_BYTES:
+                known = ContiguousArray(read.path, "", 0, (read.file_size,), 0).locate(
+                    read.offset, read.length
+                )
+            for space, box in self._locate_in_arrays(known):
+                yield space, self._create_visit(read, number, box)
+            if all(target.path == read.path for target, _ in known):  # It is no chunk of a Zarr array.
+                yield from (
+                    (space, self._create_visit(read, number, box)) for space, box in self._locate_file(read)
+                )
+                yield from self._locate_in_series(read, number)
+
+    def _create_visit(self, read: Read, number: int, box: Box) -> Visit:
+        return Visit(box, read.stream, self._get_pid(read.stream), read.path, read.is_missed, number)
+
+    def _get_space(
+        self, key: Hashable, create_space: Callable[..., SpaceType], *arguments: object
+    ) -> SpaceType:
+        space = self._spaces.pop(key, None) or create_space(*arguments)
+        self._spaces[key] = space
+        if len(self._spaces) > MAX_SPACE_COUNT:
+            self._spaces.popitem(last=False)
+        return space  # type: ignore[return-value]  # A key always has one type of space.
+
+    def _locate_in_arrays(self, locations: list[Location]) -> Iterator[tuple[Space, Box]]:
+        for target, position in locations:
+            key = target.path, target.name
+            if isinstance(position, tuple):
+                yield self._get_space(key, ByteSpace, target), (position,)
+            else:
+                assert isinstance(target, GridTarget)
+                space = self._get_space(key, CellSpace, target)
+                yield from ((space, tuple((index, index + 1) for index in cell)) for cell in position)
+
+    def _locate_file(self, read: Read) -> Iterator[tuple[Space, Box]]:
+        ranks = self._get_space(get_family(read.path), RankSpace, read, self._get_finder)
+        ranks.parts.add_read(read)
+        if self._last_paths.get(read.stream) == read.path:
+            return
+        if len(self._last_paths) > MAX_SPACE_COUNT**2:
+            self._last_paths.clear()
+        self._last_paths[read.stream] = read.path
+        yield ranks, ((read.ordinal, read.ordinal + 1),)
+        if len(parts := NUMBER.split(read.path)) > 1:
+            numbers = self._get_space(tuple(parts[::2]), NumberSpace, read, self._get_finder)
+            numbers.parts = ranks.parts
+            yield numbers, numbers.locate_path(parts)
+
+    def _locate_in_series(self, read: Read, number: int) -> Iterator[tuple[Space, Visit]]:
+        """A data loader may number the samples of several recordings consecutively."""
+        if read.file_size < max(MIN_TARGET_BYTES, 4 * read.length):
+            return
+        family = self._get_family(get_family(read.path))
+        family.reads.append((read, number))
+        reads = [(read, number)]
+        if read.is_missed and not (family.series and family.series.has_file(read)):
+            paths = [other.path for other, _ in family.reads if other.is_missed]
+            switches = [path for path, _ in itertools.groupby(paths)]
+            if len(switches) > max(MIN_SWITCH_COUNT, len(paths) // 4):
+                ordinals = [other.ordinal for other, _ in family.reads] + (
+                    family.series.ordinals if family.series else []
+                )
+                family.series, reads = SeriesSpace(read, ordinals, self._get_finder()), list(family.reads)
+        for other, other_number in reads:
+            if family.series and family.series.has_file(other):
+                yield family.series, self._create_visit(other, other_number, family.series.locate_read(other))
