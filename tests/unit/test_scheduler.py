@@ -116,9 +116,10 @@ def test_every_request_gets_its_blocks_within_the_slots(seed, sizes, reader_coun
     )
     for request_id in range(150):
         offset, length = loop[request_id % len(loop)] if generator.random() < 0.9 else generator.choice(loop)
-        ensemble.observe(Access(request_id % reader_count, file, offset, length, request_id / 1000))
         driver.requests[request_id] = get_block_keys(file.ordinal, offset, length)
+        blocks = scheduler.record_read(request_id % reader_count, driver.requests[request_id])
         scheduler.request_blocks(request_id, driver.requests[request_id])
+        ensemble.observe(Access(request_id % reader_count, file, offset, length, request_id / 1000), blocks)
         if generator.random() < 0.05:
             driver.release(generator.choice(list(driver.requests)))
         driver.step()

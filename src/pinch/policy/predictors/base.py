@@ -1,11 +1,11 @@
 """The interface that predictors share."""
 
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Callable, Generator
 from dataclasses import dataclass, field
 from enum import IntEnum, auto
 from typing import Protocol, TypeVar
 
-from pinch.model.access import Access, Extent
+from pinch.model.access import Access
 from pinch.model.manifest import Manifest, PageMissingError
 from pinch.policy.predictors.runs import RunTracker
 from pinch.policy.predictors.traces import TraceLibrary
@@ -27,10 +27,6 @@ class Priority(IntEnum):
     REGION = auto()
 
 
-def raise_error(error: Exception) -> None:
-    raise error
-
-
 @dataclass
 class Context:
     """One opened version, as its predictors see it."""
@@ -39,12 +35,9 @@ class Context:
     traces: TraceLibrary
     scheduler: Scheduler
     file_id_base: int
-    # Gets an unexpected exception of a predictor. A guess must not fail a run, so the agent only reports it.
-    on_error: Callable[[Exception], None] = raise_error
     runs: RunTracker = field(default_factory=RunTracker)
 
     def start_plan(self, prediction: Prediction) -> Plan:
-        prediction.extents = self._guard_extents(prediction.extents)
         return self.scheduler.start_plan(prediction, self.file_id_base)
 
     def has_confident_plan(self) -> bool:
@@ -56,12 +49,6 @@ class Context:
             and plan.credit
             for plan in self.scheduler.plans
         )
-
-    def _guard_extents(self, extents: Iterator[Extent | None]) -> Iterator[Extent | None]:
-        try:
-            yield from extents
-        except Exception as error:
-            self.on_error(error)
 
 
 class Predictor(Protocol):

@@ -1,8 +1,8 @@
 """Feeds each read to the scheduler, the predictors and the trace."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 
-from pinch.model.access import Access, get_block_keys
+from pinch.model.access import Access
 from pinch.model.protocol import TraceSummary
 from pinch.policy.predictors.base import Context, Predictor, Priority, is_covered
 from pinch.policy.predictors.collection import CollectionPredictor
@@ -20,6 +20,7 @@ from pinch.policy.predictors.stride import StridePredictor
 from pinch.policy.predictors.table import TablePredictor
 from pinch.policy.predictors.transfer import TransferPredictor
 from pinch.policy.scheduler.plan import Plan
+from pinch.policy.scheduler.scheduler import NewBlocks
 
 PREDICTOR_NAMES = (
     "replay",
@@ -68,18 +69,15 @@ class Ensemble:
         if self._replay in self._predictors:
             self._replay.start_trace(summary, is_same_command)
 
-    def observe(self, access: Access, send_demand: Callable[[], None] | None = None) -> None:
-        """For a miss, `send_demand` is called as early as possible, before the predictors run."""
+    def observe(self, access: Access, blocks: NewBlocks | None) -> None:
+        """`blocks` is the result of `Scheduler.record_read`."""
         context = self._context
-        keys = get_block_keys(context.file_id_base + access.file.ordinal, access.offset, access.length)
-        matched_plans = context.scheduler.observe_read(access.stream, keys, access.time)
-        if send_demand is not None:
-            send_demand()
         context.runs.add_visit(access.file, access.offset, access.length, access.stream)
-        if matched_plans is None:
+        if blocks is None:
             self.index.observe_repeat(access)
             context.runs.extend_run(access.file, access.offset, access.length)
             return
+        matched_plans = context.scheduler.match_plans(blocks, access.time)
         context.runs.add_access(access, context.scheduler.stream_count)
         self._retention.expire_chunks()
         for predictor in self._choose_predictors(access, matched_plans):
@@ -87,7 +85,7 @@ class Ensemble:
                 predictor.observe(access, matched_plans)
             except Exception as error:
                 self._predictors = [other for other in self._predictors if other is not predictor]
-                context.on_error(error)
+                context.scheduler.on_error(error)
         context.traces.record_access(access)
 
     def observe_same_blocks(self, offset: int, length: int, stream: int) -> None:

@@ -13,14 +13,15 @@ MIN_IN_FLIGHT_SECONDS = 0.04  # On a short link, a scan must still reach enough 
 SAMPLE_SECONDS = 0.1
 # With less in flight, the delivery rate shows the reader's pace and not the link's.
 SATURATING_BLOCKS = 96
+LATENCY_WINDOW_COUNT = 32
 
 
 class LinkEstimate:
     def __init__(self) -> None:
         self.latency_seconds = 0.02  # Mean time from a request to its last block, including queues.
-        self.round_trip_seconds = 0.02
+        self.round_trip_seconds = 0.02  # The lower quartile of the recent latencies without a queue.
         self.blocks_per_second = INITIAL_BLOCKS_PER_SECOND
-        self._has_transfer = False
+        self._latencies: deque[float] = deque(maxlen=LATENCY_WINDOW_COUNT)
         self._rates = deque([INITIAL_BLOCKS_PER_SECOND], maxlen=8)
         self._sample_start: float | None = None
         self._sample_blocks = 0
@@ -39,9 +40,12 @@ class LinkEstimate:
     def record_transfer(self, block_count: int, start_time: float, now: float, in_flight_count: int) -> None:
         latency = min(now - start_time, 1)
         self.latency_seconds += (latency - self.latency_seconds) / 16
-        self.round_trip_seconds = min(self.round_trip_seconds, latency) if self._has_transfer else latency
-        self._has_transfer = True
-        if in_flight_count < SATURATING_BLOCKS:
+        # Behind a queue of other transfers, a latency is only an upper bound on the round trip.
+        is_queued = in_flight_count >= SATURATING_BLOCKS
+        if not is_queued or latency < self.round_trip_seconds or not self._latencies:
+            self._latencies.append(latency)
+            self.round_trip_seconds = sorted(self._latencies)[len(self._latencies) // 4]
+        if not is_queued:
             self._sample_start = None
         elif self._sample_start is None:
             self._sample_start, self._sample_blocks = now, 0

@@ -10,6 +10,7 @@ leave a reserve of slots, so demand requests always make progress.
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from pinch.model.digest import BLOCKS_PER_CHUNK
 from pinch.policy.scheduler.budget import Budget
@@ -51,11 +52,25 @@ class Request:
     is_started: bool = False
 
 
+class NewBlocks(NamedTuple):
+    """The blocks of a read that were not among the most recently read."""
+
+    keys: list[int]
+    uncached_keys: set[int]  # They need a fetch, or would but for a prefetch.
+    is_absent: bool  # One of them is neither cached nor on its way.
+
+
+def raise_error(error: Exception) -> None:
+    raise error
+
+
 class Scheduler:
     def __init__(self, budget: Budget) -> None:
         self.cache = Cache(budget, self._get_next_use)
         self.plans: list[Plan] = []
         self.statistics: dict[str, SourceStatistics] = {}
+        # Gets an exception of prediction code. A guess must not fail a run, so the agent only reports it.
+        self.on_error: Callable[[Exception], None] = raise_error
         self.is_prefetch_enabled = True
         self.may_prefetch: Callable[[int], bool] = lambda key: True  # Whether --max-fetch allows a block.
         self.is_widening_enabled = True  # Whether plans may fetch more than they expect to be read.
@@ -149,8 +164,8 @@ class Scheduler:
             self.cache.unpin(key)
         self._set_eviction_guide(plan, False)
 
-    def observe_read(self, stream: int, keys: range, time: float) -> list[Plan] | None:
-        """Follow a hit or a miss. Return the plans that predicted it, or None if it repeats a recent one."""
+    def record_read(self, stream: int, keys: range) -> NewBlocks | None:
+        """Record a hit, or a miss before its request. Return None if it repeats a recent read."""
         new_keys = [key for key in keys if key not in self._recent.keys]
         if not new_keys:
             return None
@@ -161,16 +176,12 @@ class Scheduler:
         uncached_keys = set(filter(self.cache.is_uncached, new_keys))
         self.was_read_cached = not uncached_keys
         self.was_read_absent = not uncached_keys <= self.cache.unread
-        displaced_keys = []
         for key in new_keys:
             self._record_read(key)
             self.cache.pin(key)
             if (displaced := self._recent.add(key)) is not None:
-                displaced_keys.append(displaced)
-        matched_plans = self._match_plans(new_keys, uncached_keys, time)
-        for key in displaced_keys:
-            self.cache.unpin(key)
-        return matched_plans
+                self.cache.unpin(displaced)
+        return NewBlocks(new_keys, uncached_keys, self.was_read_absent)
 
     def request_blocks(self, request_id: int, keys: range) -> None:
         """Queue a demand for at most `budget.max_request_blocks` blocks. A Reply follows."""
@@ -238,8 +249,12 @@ class Scheduler:
         self._start_requests()
         self._update_next_uses()
         for plan in list(self.plans):
-            if plan.is_active:
-                self._advance_plan(plan)
+            try:
+                if plan.is_active:
+                    self._advance_plan(plan)
+            except Exception as error:
+                self.cancel_plan(plan)
+                self.on_error(error)
         self._fetch_retained_blocks()
         # Under a trusted plan, a block without a predicted use is not read again soon.
         is_future_known = any(
@@ -261,7 +276,9 @@ class Scheduler:
             self._unread_sources.pop(key).used_blocks += 1
         self.cache.record_read(key, counts_reuse=key // BLOCKS_PER_CHUNK not in self._retained_chunks)
 
-    def _match_plans(self, keys: list[int], uncached_keys: set[int], time: float) -> list[Plan]:
+    def match_plans(self, blocks: NewBlocks, time: float) -> list[Plan]:
+        """Return the plans that predicted a read."""
+        keys, uncached_keys, _ = blocks
         matched_plans = []
         is_explained = is_prefetched = False
         is_uncached = self.cache.is_uncached

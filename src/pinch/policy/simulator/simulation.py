@@ -1,11 +1,8 @@
-"""A discrete-event driver for the production scheduler and predictors.
-
-Reads are replayed one after another in recorded order, so the overlap between parallel readers is lost.
-"""
+"""A discrete-event driver for the production scheduler and predictors."""
 
 import heapq
 import itertools
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 
@@ -24,6 +21,7 @@ from pinch.policy.simulator.link import Link, LinkProfile
 from pinch.policy.simulator.workload import Read, split_reads
 
 DISK_LATENCY_SECONDS = 0.001
+BARRIER_POLL_SECONDS = 0.001
 RUN_ID = "f" * 32
 
 
@@ -59,7 +57,10 @@ class Simulation:
         self._now = 0.0
         self._events: list[tuple[float, int, Callable[[], object]]] = []
         self._event_ids = itertools.count()
-        self._is_waiting = False
+        self._waiting_readers: dict[int, Iterator[float | range]] = {}  # By request ID.
+        self._reader_count = 0
+        self._stall_start_time = 0.0
+        self._distinct_keys: set[int] = set()
         self._result = Result(statistics=self.scheduler.statistics)
         self._traces = {f"{index:032x}": run.trace for index, run in enumerate(earlier_runs)}
         summaries = [
@@ -78,50 +79,74 @@ class Simulation:
             self.ensemble.start_trace(summaries[0], is_same_command)
 
     def run(self, reads: list[Read]) -> Result:
+        """Make `reads` one after another, whatever their streams, so that no two misses overlap."""
+        return self.run_readers([reads])
+
+    def run_readers(self, readers: Sequence[Iterable[Read | None]]) -> Result:
+        """Run `readers` concurrently. A reader yields None while it waits for another."""
         result, cache = self._result, self.scheduler.cache
-        distinct_keys: set[int] = set()
+        self._reader_count = len(readers)
         self._execute_instructions()
-        for read in split_reads(reads, (self._budget.max_request_blocks - 1) * BLOCK_BYTES):
-            result.compute_seconds += read.gap_seconds
-            self._advance_until(self._now + read.gap_seconds)
-            file = self._manifest.find_file(read.path)
-            if file is not None and file.is_inline:
-                self.ensemble.index.observe_inline_file(file)
-            if file is None or file.is_inline or read.offset >= file.entry.size:
-                continue
-            length = min(read.length, file.entry.size - read.offset)
-            keys = get_block_keys(file.ordinal, read.offset, length)
-            distinct_keys.update(keys)
-            is_hit = all(key in cache.slots and key not in cache.in_flight for key in keys)
-            self.ensemble.observe(Access(read.stream, file, read.offset, length, result.compute_seconds))
-            result.read_count += 1
-            if not is_hit:
-                self._wait_for_blocks(keys)
-            self._execute_instructions()
-        result.unused_blocks = self.scheduler.unused_prefetch_bytes // BLOCK_BYTES + len(cache.in_flight)
-        result.distinct_blocks = len(distinct_keys)
-        if len(self._library.open_segment):
-            result.trace.append(self._library.open_segment)
-        return result
-
-    def _wait_for_blocks(self, keys: range) -> None:
-        start_time = self._now
-        self._is_waiting = True
-        self.scheduler.request_blocks(0, keys)
-        self._execute_instructions()
-        while self._is_waiting:
-            self._advance_until(self._events[0][0])
-        self.scheduler.release_request(0)
-        self._result.miss_count += 1
-        self._result.stall_seconds += self._now - start_time
-
-    def _advance_until(self, time: float) -> None:
-        while self._events and self._events[0][0] <= time:
+        for reads in readers:
+            self._resume_reader(self._iterate_waits(reads))
+        while self._reader_count:
             self._now, _, callback = heapq.heappop(self._events)
             callback()
             if not self._events or self._events[0][0] > self._now:
                 self._execute_instructions()
-        self._now = time
+        result.compute_seconds = self._now - result.stall_seconds
+        result.unused_blocks = self.scheduler.unused_prefetch_bytes // BLOCK_BYTES + len(cache.in_flight)
+        result.distinct_blocks = len(self._distinct_keys)
+        if len(self._library.open_segment):
+            result.trace.append(self._library.open_segment)
+        return result
+
+    def _iterate_waits(self, reads: Iterable[Read | None]) -> Iterator[float | range]:
+        """Make the reads, and yield each delay in seconds and the keys of each miss."""
+        cache, max_bytes = self.scheduler.cache, (self._budget.max_request_blocks - 1) * BLOCK_BYTES
+        for whole_read in reads:
+            if whole_read is None:
+                yield BARRIER_POLL_SECONDS
+                continue
+            for read in split_reads([whole_read], max_bytes):
+                yield read.gap_seconds
+                file = self._manifest.find_file(read.path)
+                if file is not None and file.is_inline:
+                    self.ensemble.index.observe_inline_file(file)
+                if file is None or file.is_inline or read.offset >= file.entry.size:
+                    continue
+                length = min(read.length, file.entry.size - read.offset)
+                keys = get_block_keys(file.ordinal, read.offset, length)
+                self._distinct_keys.update(keys)
+                is_hit = all(key in cache.slots and key not in cache.in_flight for key in keys)
+                time = self._stall_start_time if self._waiting_readers else self._now
+                access = Access(read.stream, file, read.offset, length, time - self._result.stall_seconds)
+                self.ensemble.observe(access, self.scheduler.record_read(read.stream, keys))
+                self._result.read_count += 1
+                if not is_hit:
+                    yield keys
+                self._execute_instructions()
+
+    def _resume_reader(self, reader: Iterator[float | range]) -> None:
+        wait = next(reader, None)
+        if wait is None:
+            self._reader_count -= 1
+        elif isinstance(wait, range):
+            if not self._waiting_readers:
+                self._stall_start_time = self._now
+            self._result.miss_count += 1
+            self._waiting_readers[self._result.miss_count] = reader
+            self.scheduler.request_blocks(self._result.miss_count, wait)
+            self._execute_instructions()
+        else:
+            self._schedule(self._now + wait, partial(self._resume_reader, reader))
+
+    def _end_miss(self, request_id: int) -> None:
+        self.scheduler.release_request(request_id)
+        reader = self._waiting_readers.pop(request_id)
+        if not self._waiting_readers:
+            self._result.stall_seconds += self._now - self._stall_start_time
+        self._resume_reader(reader)
 
     def _schedule(self, time: float, callback: Callable[[], object]) -> None:
         heapq.heappush(self._events, (time, next(self._event_ids), callback))
@@ -150,4 +175,4 @@ class Simulation:
                     self._now + DISK_LATENCY_SECONDS, partial(scheduler.complete_spill, instruction.key, True)
                 )
             else:
-                self._is_waiting = False
+                self._schedule(self._now, partial(self._end_miss, instruction.request_id))

@@ -185,7 +185,8 @@ class Agent:
             case messages.GetPage():
                 self._page_requests.add_request(reader, request_id, request)
             case messages.Hint():
-                self._add_hints(request)
+                with self._services.record.prediction_guard:
+                    self._add_hints(request)
             case messages.Interrupt():
                 self._services.fetcher.expire_awaited_transfers(INTERRUPT_GRACE_SECONDS)
                 self._stalls.expire_requests()
@@ -199,7 +200,7 @@ class Agent:
         session = self._sessions[read.file_id >> ORDINAL_BITS]
         session.pages.preload_inline_data()
         if read.offset == 0:
-            with contextlib.suppress(PageMissingError):
+            with self._services.record.prediction_guard, contextlib.suppress(PageMissingError):
                 session.predictors.index.observe_inline_file(session.get_file(read.file_id & ORDINAL_MASK))
 
     def _add_hints(self, hint: messages.Hint) -> None:
@@ -280,8 +281,9 @@ class Agent:
         return session
 
     def _start_session(self, session: Session, admission: Admission, connections: list[Connection]) -> None:
-        from pinch.worker.agent.inference import InferenceHost
+        with self._services.record.prediction_guard:
+            from pinch.worker.agent.inference import InferenceHost
 
-        InferenceHost(session, self._services, self._arena, self._lookahead_pid).attach()
+            InferenceHost(session, self._services, self._arena, self._lookahead_pid).attach()
         session.start(admission, connections, self._shared_cache is not None)
         self._schedule_step()

@@ -109,6 +109,7 @@ class Driver:
         self._loop = asyncio.get_running_loop()
         self._disk_threads = ThreadPoolExecutor(DISK_THREAD_COUNT)
         services.scheduler.may_prefetch = self._may_prefetch
+        services.scheduler.on_error = services.record.prediction_guard.report_error
 
     def step(self, on_reply: Callable[[int], None]) -> None:
         self._update_guard()

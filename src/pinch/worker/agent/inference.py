@@ -132,7 +132,7 @@ class InferenceHost:
     def _start_early(self) -> None:
         """Overlap the process's start with the reads of the index. It ends unless a seek follows soon."""
         if self._task is None:
-            self._task = self._services.start_task(self._run_process())
+            self._task = self._services.start_prediction_task(self._run_process())
             asyncio.get_running_loop().call_later(EARLY_START_SECONDS, self._stop_if_unused)
 
     def _stop_if_unused(self) -> None:
@@ -142,7 +142,7 @@ class InferenceHost:
 
     def _announce_reads(self, is_urgent: bool) -> None:
         if self._task is None or self._is_stopped:
-            self._task = self._services.start_task(self._run_process())
+            self._task = self._services.start_prediction_task(self._run_process())
         self._is_used, self._is_stopped = True, False
         if is_urgent:
             self._has_reads.set()
@@ -161,8 +161,8 @@ class InferenceHost:
         (own_end, other_end), (own_reads_end, other_reads_end) = socket.socketpair(), socket.socketpair()
         with other_end, other_reads_end:
             process_id = spawn_process(other_end, other_reads_end, self._owner_pid)
-        watcher = self._services.start_task(self._watch_memory(process_id))
-        sender = self._services.start_task(self._send_reads(own_reads_end))
+        watcher = self._services.start_prediction_task(self._watch_memory(process_id))
+        sender = self._services.start_prediction_task(self._send_reads(own_reads_end))
         try:
             # Under memory pressure the kernel kills this process before the analysis.
             Path(f"/proc/{process_id}/oom_score_adj").write_text("1000")

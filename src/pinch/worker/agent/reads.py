@@ -4,7 +4,6 @@ import functools
 import itertools
 import time
 from collections import deque
-from collections.abc import Callable
 from dataclasses import dataclass
 
 from pinch.common.errors import ReadaheadDeclinedError
@@ -143,26 +142,26 @@ class ReadTracker:
             pending.popleft()
 
     def _observe_read(
-        self,
-        wall_time: float,
-        file_id: int,
-        offset: int,
-        length: int,
-        stream: int,
-        send_demand: Callable[[], None] | None = None,
+        self, wall_time: float, file_id: int, offset: int, length: int, stream: int, miss: Miss | None = None
     ) -> None:
-        keys = get_block_keys(file_id, offset, length)
+        """Send the demand of `miss`, if there is one, before any prediction code runs."""
+        keys, record = get_block_keys(file_id, offset, length), self._services.record
         session = self._sessions[file_id >> ORDINAL_BITS]
-        if keys == self._last_keys and send_demand is None:
-            session.predictors.observe_same_blocks(offset, length, stream)
+        if keys == self._last_keys and miss is None:
+            with record.prediction_guard:
+                session.predictors.observe_same_blocks(offset, length, stream)
             return
         file = session.get_file(file_id & ORDINAL_MASK)
         self._last_keys = keys
-        self.timeline.add_access(wall_time, file, offset, keys, send_demand is not None)
+        self.timeline.add_access(wall_time, file, offset, keys, miss is not None)
         session.read_blocks.add_blocks(keys, file.entry.size)
-        compute_time = self._services.record.get_compute_seconds(wall_time)
-        session.predictors.observe(Access(stream, file, offset, length, compute_time), send_demand)
-        session.traces.note_file(file.path)
+        blocks = self._services.scheduler.record_read(stream, keys)
+        if miss is not None:
+            self._send_demand(miss, keys)
+        with record.prediction_guard:
+            access = Access(stream, file, offset, length, record.get_compute_seconds(wall_time))
+            session.predictors.observe(access, blocks)
+            session.traces.note_file(file.path)
 
     def _admit_miss(self, miss: Miss) -> None:
         if miss.is_released:
@@ -185,10 +184,7 @@ class ReadTracker:
             session.pages.call_after_load(error.chunk, retry, lambda: not miss.is_released)
             return
         self._stalls.release_request(miss)
-        send_demand = functools.partial(self._send_demand, miss, keys)
-        self._observe_read(
-            demand.time, demand.file_id, demand.offset, demand.length, demand.stream, send_demand
-        )
+        self._observe_read(demand.time, demand.file_id, demand.offset, demand.length, demand.stream, miss)
         self._services.schedule_step()
 
     def _send_demand(self, miss: Miss, keys: range) -> None:

@@ -20,6 +20,27 @@ def describe_nodes(chunk: MissingChunk) -> str:
     return "nodes tried: " + ", ".join(f"{name} ({error})" for name, error in chunk.nodes_tried.items())
 
 
+class PredictionGuard:
+    """A context manager around prediction code, whose exceptions must not fail the run."""
+
+    def __init__(self) -> None:
+        self._has_error = False
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, error_type: object, error: BaseException | None, traceback: object) -> bool:
+        if not isinstance(error, Exception):
+            return False
+        self.report_error(error)
+        return True
+
+    def report_error(self, error: Exception) -> None:
+        if not self._has_error:
+            self._has_error = True
+            print_notice(f"a predictor failed, which affects only speed: {error!r}")
+
+
 class RunRecord:
     def __init__(self, on_failure: Callable[[PinchError], None]) -> None:
         self.failure: PinchError | None = None
@@ -36,7 +57,7 @@ class RunRecord:
         self._stall_start_time = self._start_time
         self._stall_seconds = 0.0
         self._next_notice_time = 0.0
-        self._has_predictor_error = False
+        self.prediction_guard = PredictionGuard()
 
     def start_stall(self, start_time: float) -> None:
         """A busy agent learns of a stall late, so `start_time` is the reader's."""
@@ -64,11 +85,6 @@ class RunRecord:
             print_notice(f"waiting for {describe_chunk(chunk)}; {describe_nodes(chunk)}")
             for callback in self.stall_callbacks:
                 callback()
-
-    def report_predictor_error(self, error: Exception) -> None:
-        if not self._has_predictor_error:
-            self._has_predictor_error = True
-            print_notice(f"a predictor failed, which affects only speed: {error!r}")
 
     def fail_chunk(self, chunk: MissingChunk, reason: str) -> None:
         is_known = any(other.digest == chunk.digest for other in self.missing_chunks)

@@ -50,6 +50,17 @@ class Services:
     schedule_step: Callable[[], None]
     start_task: Callable[[Coroutine[None, None, None]], asyncio.Task[None]]
 
+    def start_prediction_task(self, coroutine: Coroutine[None, None, None]) -> asyncio.Task[None]:
+        """Like `start_task`, but an exception is only reported."""
+
+        async def run_guarded() -> None:
+            with self.record.prediction_guard:
+                await coroutine
+
+        task = self.start_task(run_guarded())
+        task.add_done_callback(lambda _: coroutine.close())  # The task may be cancelled before its start.
+        return task
+
 
 class Session:
     def __init__(self, services: Services, admission: Admission, run_id: str, file_id_base: int) -> None:
@@ -96,13 +107,7 @@ class Session:
         from pinch.policy.predictors.ensemble import PREDICTOR_NAMES, Ensemble
 
         services = self._services
-        context = Context(
-            self.manifest,
-            self.traces.library,
-            services.scheduler,
-            self.file_id_base,
-            services.record.report_predictor_error,
-        )
+        context = Context(self.manifest, self.traces.library, services.scheduler, self.file_id_base)
         return Ensemble(context, PREDICTOR_NAMES if services.settings.is_prefetch_enabled else ())
 
     @property
@@ -126,14 +131,15 @@ class Session:
         services.start_task(self._follow_map())
         if not services.settings.is_prefetch_enabled:
             return
-        self.traces.library.add_summaries(admission.traces)
-        self.traces.start_live_exchange()
         is_same_command = False
         self.pages.start_prefetch()
         query = services.settings.trace_query
-        if query and (best := next(iter(self.traces.library.summaries.values()), None)):
-            is_same_command = best.query.command_key == query.command_key
-            self.predictors.start_trace(best, is_same_command)
+        with services.record.prediction_guard:
+            self.traces.library.add_summaries(admission.traces)
+            self.traces.start_live_exchange()
+            if query and (best := next(iter(self.traces.library.summaries.values()), None)):
+                is_same_command = best.query.command_key == query.command_key
+                self.predictors.start_trace(best, is_same_command)
         if query:  # Other runs read one file.
             self.warmer = ConnectionWarmer(
                 connections, self, services.record, self.version.size, services.start_task
@@ -150,7 +156,7 @@ class Session:
         if self._renewals is not None:
             self._renewals.cancel()
         await asyncio.gather(
-            self.traces.upload_last_segment(is_complete),
+            self._services.start_prediction_task(self.traces.upload_last_segment(is_complete)),
             *([] if self.keeps_registration else [self.registration.end()]),
         )
 

@@ -51,7 +51,7 @@ class TraceExchange:
             self._has_initial_plan = any(
                 item.query.command_key == self._query.command_key for item in summaries
             )
-            self._services.start_task(self._live.run(self._has_initial_plan))
+            self._services.start_prediction_task(self._live.run(self._has_initial_plan))
 
     def note_file(self, path: bytes) -> None:
         """Look for traces by the first files read, unless a known trace is already being followed."""
@@ -66,7 +66,7 @@ class TraceExchange:
             and len(self._paths) in SEARCH_FILE_COUNTS
             and not is_following
         ):
-            self._services.start_task(self._search_traces())
+            self._services.start_prediction_task(self._search_traces())
 
     async def upload_last_segment(self, is_complete: bool) -> None:
         segment = self.library.open_segment
@@ -105,7 +105,7 @@ class TraceExchange:
             self._live.add_closed_segment(len(segment), data)
             self._is_truncated |= self._pending_upload_count >= MAX_PENDING_UPLOAD_COUNT
             if not self._is_truncated:
-                self._services.start_task(self._upload(data, is_complete=False))
+                self._services.start_prediction_task(self._upload(data, is_complete=False))
 
     async def _upload(self, segment: bytes | None, is_complete: bool) -> None:
         self._pending_upload_count += 1
@@ -136,7 +136,7 @@ class TraceExchange:
         self._pending_upload_count -= 1
 
     def _request_segment(self, run_id: str, index: int) -> None:
-        self._services.start_task(self._load_segment(run_id, index))
+        self._services.start_prediction_task(self._load_segment(run_id, index))
 
     async def _load_segment(self, run_id: str, index: int) -> None:
         segment = None
