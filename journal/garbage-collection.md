@@ -41,8 +41,24 @@ Admission is one transaction that compares the dataset's revision, writes the ru
 A deletion reads that key, lists the runs, and compares the key in its own transaction. Whichever commits second sees
 the other. Marking the version as "deleting" first would also work, but a crash would leave the mark.
 
-A run's record does not expire by wall-clock time. A replica removes it after seeing the same revision for a day of
-its own uptime.
+A record first expired after a day without a renewal, so a job that was suspended over a weekend lost its version. A
+suspended run cannot be told from a killed one, so the record now lasts as long as the run's capability, 30 days. A replica
+must also have seen the same revision for a day of its own uptime, so a wrong clock removes no live run. The price is that
+`delete` needs `--force` more often; its message counts the silent runs.
+
+A run's mount serves background processes after the agent has gone, and the registration ended with the agent. Options:
+
+| Option | Result |
+|---|---|
+| Keep the agent | Its cache would stay allocated for a daemon that never reads. |
+| The mount server registers a run of its own | Either the end of the run waits for a replica, or there is a gap in which `delete` succeeds. |
+| **The mount server takes over the agent's registration** | Chosen: one local message, and no gap. |
+
+The takeover waits 50 ms for the processes to exit. Otherwise multiprocessing's resource tracker would cause one in every
+run, and a batch system that kills the job right after `pinch run` would leave the record behind.
+
+After a forced deletion, a read without a timeout can never complete. An error could become fill values with status 0, so it
+keeps waiting. After 5 s its mount or agent asks whether the version exists, and writes the answer to the reader's standard error.
 
 ## Costs
 

@@ -8,9 +8,11 @@ from msgspec.structs import replace
 from pinch.common.errors import UsageError
 from pinch.model.balancing import update_placement
 from pinch.model.membership import add_nodes, remove_node, set_draining
+from pinch.model.messages import ReplicaStatus
 from pinch.model.ownership import Member, Placement
 from pinch.model.topology import find_silent_machine, update_machine_ids
 from pinch.server.metadata.failure_detector import FailureDetector
+from pinch.server.metadata.health import create_cluster_status
 
 
 def create_members(machine_ids, domains=None):
@@ -83,3 +85,10 @@ def test_silent_machine_is_one_failure(machine_ids, is_dead):
             names, dict.fromkeys(names, 0), now, now, find_silent_machine(members, names)
         )
     assert dead_names == (names if is_dead else set())
+
+
+@pytest.mark.parametrize(("machine_ids", "warning_count"), [("abc", 0), ("aab", 1)])
+def test_status_warns_of_metadata_replicas_on_one_machine(machine_ids, warning_count):
+    replicas = [ReplicaStatus("name", "host:1", "serving", machine_id=item) for item in machine_ids]
+    placement = add_nodes(Placement(), create_members("ab"))
+    assert len(create_cluster_status(placement, {}, {}, replicas, None).warnings) == warning_count

@@ -74,6 +74,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     is_leader: bool = False
     detail: str = ""
     is_failing: bool = False  # As in StoreState.
+    machine_id: str = ""
 
 
 class NodeStatus(msgspec.Struct, frozen=True):

@@ -119,6 +119,7 @@ class ClusterEndpoints:
                 state.is_leader,
                 state.detail,
                 state.is_failing,
+                self._settings.resolve_machine_id(),
             )
         )
 

@@ -47,17 +47,20 @@ def create_cluster_status(
         migrating_count,
         replicas,
         nodes,
-        _list_layout_warnings(placement),
+        _list_layout_warnings(placement, replicas),
         audit,
     )
 
 
-def _list_layout_warnings(placement: Placement) -> list[str]:
+def _list_layout_warnings(placement: Placement, replicas: list[ReplicaStatus]) -> list[str]:
     members = [member for member in placement.members if member.machine_id and not member.is_draining]
     if count_machines(members) == 1:
         return ["the storage nodes are on one machine, which holds both replicas of every chunk"]
     first_members: dict[str, Member] = {}
     warnings = {}
+    replica_machine_ids = [replica.machine_id for replica in replicas if replica.machine_id]
+    if len(set(replica_machine_ids)) < len(replica_machine_ids):
+        warnings[""] = "metadata replicas share a machine, whose loss would end the quorum"
     for member in members:
         first = first_members.setdefault(member.machine_id, member)
         if first.failure_domain != member.failure_domain:

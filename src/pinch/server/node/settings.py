@@ -7,6 +7,7 @@ import msgspec
 
 from pinch.common.config import ClientConfig, read_configuration_file
 from pinch.common.errors import UsageError
+from pinch.common.system.machine import read_machine_id
 from pinch.model.ownership import Address, Name
 
 SETTINGS_FILE_NAME = "node.toml"
@@ -66,6 +67,9 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     @property
     def key_file(self) -> Path:
         return Path(self.directory, "key.pem")
+
+    def resolve_machine_id(self) -> str:
+        return self.machine_id or read_machine_id()
 
     def create_client_config(self) -> ClientConfig:
         addresses = [replica.address for replica in self.replicas]

@@ -10,7 +10,6 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from pinch.common.errors import UnavailableError
-from pinch.common.system.machine import read_machine_id
 from pinch.common.transport.client import MetadataClient, connect_cluster
 from pinch.common.transport.metrics import MetricSource
 from pinch.common.transport.revocations import RevocationFollower
@@ -50,7 +49,7 @@ async def serve_storage(settings: NodeSettings, disk: DiskMonitor) -> None:
     data_directory = disk.data_directory
     store = ChunkStore(data_directory, disk)
     verifier = TokenVerifier(settings.public_key)
-    machine_id, device_number = settings.machine_id or read_machine_id(), data_directory.stat().st_dev
+    machine_id, device_number = settings.resolve_machine_id(), data_directory.stat().st_dev
 
     def draw_backoff_seconds() -> float:
         node_count = len(checkpoints.get_checkpoint().placement.members)
