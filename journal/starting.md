@@ -24,7 +24,8 @@ resolver for Unix sockets rejects it: "invalid (non-empty) authority". etcd then
 
 TLS has a cost. On 3.4.23, in three alternating pairs on four cores of a busy machine, a small read took 1.4, 1.9 and 2.3 ms over
 the socket, and 3.1, 2.4 and 3.3 ms over TLS. With 50 readers, 2,870, 2,380 and 2,143 reads a second became 906, 1,566 and 1,438.
-Admissions share transactions, and no data read reaches etcd. A burst of admissions was not measured again.
+Admissions share transactions, so a burst does not show it. For 1,500 runs in 5 s on loopback (`benchmarks.cluster.admission
+--start-seconds 5 --run-seconds 1`), the 99th percentile was 327, 128 and 223 ms before, and 285, 124 and 137 ms after.
 
 A supervisor retries forever, which is right for a node and hid the reason from `cluster up`. One exit of etcd proves nothing,
 since the quarantine of a corrupt copy takes two. After six local failures the replica reports `is_failing`, and `up` ends.

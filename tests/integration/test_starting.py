@@ -36,10 +36,12 @@ PUBLISH_AND_RUN = """
     on_worker pinch doctor study
     on_worker pinch run study --stall-timeout 30 -- cmp {data}/data.bin source/data.bin
 """
-# The worker prefers the name's IPv6 address, whose neighbor does not exist.
+# Both machines prefer the name's IPv6 address, whose neighbor does not exist.
 DROP_IPV6 = """
     ip -n worker address add 2001:db8::2/64 dev worker0 nodad
     ip -n worker neighbor add 2001:db8::1 lladdr 02:00:00:00:00:01 dev worker0 nud permanent
+    ip address add 2001:db8::3/64 dev server0 nodad
+    ip neighbor add 2001:db8::1 lladdr 02:00:00:00:00:01 dev server0 nud permanent
     on_worker getent ahosts server | head -n 1 | grep -q 2001:db8::1
 """
 DUAL_STACK_HOSTS = "2001:db8::1 server\n192.0.2.1 server\n"
@@ -51,8 +53,9 @@ DUAL_STACK_HOSTS = "2001:db8::1 server\n192.0.2.1 server\n"
         ("127.0.1.1 server\n", "192.0.2.1 server\n", "", ""),
         (DUAL_STACK_HOSTS, "192.0.2.1 server\n", "", "--embedded-metadata"),
         ("192.0.2.1 server\n", DUAL_STACK_HOSTS, DROP_IPV6, "--embedded-metadata"),
+        (DUAL_STACK_HOSTS, DUAL_STACK_HOSTS, DROP_IPV6, ""),
     ],
-    ids=["own name is loopback", "own IPv6 address is absent", "IPv6 is dropped"],
+    ids=["own name is loopback", "own IPv6 address is absent", "IPv6 is dropped", "also between nodes"],
 )
 def test_cluster_is_reached_by_its_host_name(tmp_path, server_hosts, worker_hosts, setup, options):
     (tmp_path / "server-hosts").write_text(server_hosts)
