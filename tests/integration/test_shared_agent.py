@@ -193,6 +193,9 @@ def test_own_budget_or_another_job_gets_a_private_agent(agent, version):
 
 def test_detached_agent_of_a_batch_job_exits_with_the_job(cluster, tmp_path):
     environment = cluster.environment | {"PINCH_CACHE_DIR": str(tmp_path), "SLURM_JOB_ID": "8"}
+    # As before Linux 5.3.
+    (tmp_path / "sitecustomize.py").write_text("import os\nos.pidfd_open = lambda pid: os.close(-1)\n")
+    environment["PYTHONPATH"] = str(tmp_path)
     script = '"$@" agent serve --detach --cache-budget 200MiB && "$@" agent status --json && read line'
     with subprocess.Popen(
         ["sh", "-c", script, "job", *PINCH_COMMAND],

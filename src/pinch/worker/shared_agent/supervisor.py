@@ -16,7 +16,7 @@ import msgspec
 
 from pinch.common.errors import AdmissionError, PinchError, UsageError
 from pinch.common.system.child import Child
-from pinch.common.system.linux import open_pidfd
+from pinch.common.system.procfs import read_process_status
 from pinch.common.system.signals import ignore_job_signals
 from pinch.model.digest import BLOCK_BYTES
 from pinch.worker.agent.lifetime import run_agent
@@ -44,6 +44,7 @@ from pinch.worker.shared_agent.protocol import (
 )
 from pinch.worker.shared_agent.store import BlockStore, Lane
 
+JOB_POLL_SECONDS = 0.5
 VERSION_ERROR = "the shared agent is another release of Pinch: stop it, and start it from this installation"
 
 
@@ -72,8 +73,10 @@ class Supervisor:
         self._selector.register(self._listener, selectors.EVENT_READ, self._accept_client)
         self._stop_requester: socket.socket | None = None
         self._is_terminating = False
-        if any(map(os.environ.get, JOB_VARIABLES)):
-            self._watch_session_leader()
+        self._leader_pid = os.getsid(0)
+        self._leader = read_process_status(self._leader_pid)
+        # The leader may have exited already, or be in another PID namespace.
+        self._is_in_job = self._leader.is_running and any(map(os.environ.get, JOB_VARIABLES))
         for name in ("worker.agent.agent", "worker.agent.inference", "policy.predictors.ensemble"):
             importlib.import_module(f"pinch.{name}")  # Once for all runs.
 
@@ -81,8 +84,9 @@ class Supervisor:
         """Return after a Stop, or once there is no run after SIGTERM, SIGHUP or the end of a batch job."""
         self._handle_signals()
         while self._stop_requester is None and (self._runs or not self._is_terminating):
-            for key, _ in self._selector.select():
+            for key, _ in self._selector.select(JOB_POLL_SECONDS if self._is_in_job else None):
                 key.data()
+            self._check_session_leader()
         for run in self._runs.values():
             run.agent.connection.shutdown(socket.SHUT_WR)
         for lane_index in list(self._runs):
@@ -104,17 +108,11 @@ class Supervisor:
             [run.status for run in self._runs.values()],
         )
 
-    def _watch_session_leader(self) -> None:
+    def _check_session_leader(self) -> None:
         """Without cgroups, a batch system does not end a detached process, whose scratch space would leak."""
-
-        def end_job(pidfd: int) -> None:
-            self._selector.unregister(pidfd)
-            self._is_terminating = True
-
-        if os.getsid(0) != os.getpid():
-            with contextlib.suppress(OSError):  # The leader has exited, or is in another PID namespace.
-                pidfd = open_pidfd(os.getsid(0))
-                self._selector.register(pidfd, selectors.EVENT_READ, functools.partial(end_job, pidfd))
+        if self._is_in_job:
+            status = read_process_status(self._leader_pid)
+            self._is_terminating |= not status.is_running or status.start_ticks != self._leader.start_ticks
 
     def _handle_signals(self) -> None:
         ignore_job_signals()
