@@ -11,7 +11,7 @@ from tests.libraries.launching import create_variables
 
 def pytest_itemcollected(item):
     if "study_directory" in item.fixturenames:
-        item.add_marker("study")
+        item.add_marker("pinned")
 
 
 @pytest.fixture(scope="session")

@@ -137,8 +137,9 @@ def save_recording(path, value, split_size):
     [
         ("rest_raw.fif", "2MB", (2, "")),
         ("rest_raw.fif.gz", "2MB", (2, "")),
-        ("rest_raw.fif", "2GB", (0, "1.0\n")),
-        ("rest_raw.fif.gz", "2GB", (0, "1.0\n")),
+        # MNE 1.12, the last for numpy 1.26, rejects any file object whose name is no local path.
+        pytest.param("rest_raw.fif", "2GB", (0, "1.0\n"), marks=pytest.mark.pinned),
+        pytest.param("rest_raw.fif.gz", "2GB", (0, "1.0\n"), marks=pytest.mark.pinned),
     ],
 )
 def test_mne_reads_no_part_from_outside_the_version(cluster, tmp_path, path, split_size, expected_outcome):
