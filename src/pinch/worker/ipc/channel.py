@@ -129,9 +129,10 @@ def is_in_other_namespace(address: str) -> bool:
     """Whether an ancestor sees the abstract socket `address`, and this process does not."""
     pid, entry = os.getpid(), f" @{address}\n".encode()
     namespace = read_process_link(pid, "ns/net")
-    return entry not in read_process_file(pid, "net/unix") and any(
+    return any(
         read_process_link(ancestor, "ns/net") != namespace
         and entry in read_process_file(ancestor, "net/unix")
+        and entry not in read_process_file(pid, "net/unix")
         for ancestor in iterate_ancestor_pids(pid)
     )
 
