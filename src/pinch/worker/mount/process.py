@@ -24,6 +24,7 @@ MAX_FAILURE_BYTES = 16 << 10
 REJECTED_STATUSES = (os.EX_UNAVAILABLE, os.EX_IOERR, 128 + signal.SIGKILL)
 # Helpers such as multiprocessing's resource tracker exit a few milliseconds after the analysis.
 DETACH_GRACE_MILLISECONDS = 100
+FAILED_RUN_GRACE_MILLISECONDS = 2000
 MAX_DESCENDANT_COUNT = 10_000  # So that a Detach fits into one packet.
 
 
@@ -98,17 +99,18 @@ class Mount:
         if self._exit_status and not (self._agent_connection and self._is_serving):
             self.point.remove()
 
-    def release_server(self, expects_exit: bool = False) -> None:
+    def release_server(self, expects_exit: bool = False, has_failed: bool = False) -> None:
         """After the agent has stopped, allow a server that `close` left running to start its own.
 
-        With `expects_exit`, wait briefly for it to unmount.
+        With `expects_exit`, wait briefly for it to unmount. If the run `has_failed`, its orphans have been
+        killed, so the wait is longer: only a reader from outside the run can keep the mount.
         """
         if self._is_detached:
             self.server.connection.shutdown(socket.SHUT_WR)
         if self._is_detached and expects_exit:
             poller = select.poll()
             poller.register(self.server.connection, select.POLLIN)
-            poller.poll(DETACH_GRACE_MILLISECONDS)
+            poller.poll(FAILED_RUN_GRACE_MILLISECONDS if has_failed else DETACH_GRACE_MILLISECONDS)
 
     def finish(self, report: Report) -> None:
         """Fail the run if the server died or a write failed. Then accept or reject what it wrote."""
