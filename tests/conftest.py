@@ -2,8 +2,12 @@
 
 import contextlib
 import itertools
+import os
 import shutil
 import signal
+import subprocess
+import tempfile
+from pathlib import Path
 
 import hypothesis
 import pytest
@@ -11,6 +15,7 @@ import pytest
 pytest.register_assert_rewrite("tests.support")
 
 from tests.support.cluster import Cluster  # noqa: E402
+from tests.support.users import NOBODY_ID  # noqa: E402
 
 # Seeded examples, and no limit on the wall time of an example or of its generation.
 hypothesis.settings.load_profile("ci")
@@ -53,3 +58,25 @@ def create_cluster(tmp_path):
             return stack.enter_context(Cluster(directory, *arguments, **options))
 
         yield start_private_cluster
+
+
+@pytest.fixture
+def job_directory():
+    directory = Path(tempfile.mkdtemp(dir="/var/tmp"))
+    os.chown(directory, NOBODY_ID, NOBODY_ID)
+    yield directory
+    shutil.rmtree(directory)
+
+
+@pytest.fixture
+def on_node(tmp_path):
+    """A command prefix for a mount namespace whose /dev/fuse has the mode that udev gives it, 0666."""
+    script = """set -e
+        mount -t tmpfs none "$0"
+        mknod -m 666 "$0/fuse" c 10 229
+        mount --bind "$0/fuse" /dev/fuse
+        echo ready; exec cat"""
+    command = ["unshare", "--mount", "sh", "-c", script, tmp_path]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        assert holder.stdout.readline()
+        yield ["nsenter", f"--target={holder.pid}", "--mount", "--wd"]

@@ -1,9 +1,7 @@
 import mmap
 import os
-import shutil
 import signal
 import subprocess
-import tempfile
 from pathlib import Path
 
 import pytest
@@ -16,43 +14,16 @@ from pinch.worker.agent import scratch
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.runs import Analysis
 from tests.support.trees import create_random_bytes
+from tests.support.users import AS_NOBODY
 from tests.support.waiting import wait_until
 
 MIB = 1 << 20
 CONTENT = create_random_bytes(MIB, 1)
-NOBODY_ID = 65534
-# The one capability lets the user read a checkout and an interpreter that are in root's home directory.
-AS_NOBODY = [
-    *("setpriv", f"--reuid={NOBODY_ID}", f"--regid={NOBODY_ID}", "--clear-groups"),
-    *("--inh-caps=+dac_read_search", "--ambient-caps=+dac_read_search"),
-]
 
 
 @pytest.fixture(scope="module")
 def version(cluster):
     return cluster.publish_files({"data.bin": CONTENT})
-
-
-@pytest.fixture
-def job_directory():
-    directory = Path(tempfile.mkdtemp(dir="/var/tmp"))
-    os.chown(directory, NOBODY_ID, NOBODY_ID)
-    yield directory
-    shutil.rmtree(directory)
-
-
-@pytest.fixture
-def on_node(tmp_path):
-    """A command prefix for a mount namespace whose /dev/fuse has the mode that udev gives it, 0666."""
-    script = """set -e
-        mount -t tmpfs none "$0"
-        mknod -m 666 "$0/fuse" c 10 229
-        mount --bind "$0/fuse" /dev/fuse
-        echo ready; exec cat"""
-    command = ["unshare", "--mount", "sh", "-c", script, tmp_path]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
-        assert holder.stdout.readline()
-        yield ["nsenter", f"--target={holder.pid}", "--mount", "--wd"]
 
 
 def test_preempted_job_without_root_leaves_nothing_after_its_requeue(

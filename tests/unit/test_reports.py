@@ -48,12 +48,20 @@ def create_file():
     return create_manifest({b"file": 1 << 30}).find_file(b"file")
 
 
-def create_run(late_count=0, miss_count=0, is_prefetch_enabled=True, path=b"file", seconds=10, **fields):
+def create_run(
+    late_count=0,
+    miss_count=0,
+    is_prefetch_enabled=True,
+    path=b"file",
+    seconds=10,
+    lookahead_state="unused",
+    **fields,
+):
     counters = Counters(seconds, 1000, late_count + miss_count, late_count, 100 * MIB, 5, MIB, MIB)
     samples = {
         outcome: AccessSample(1, [SampledAccess(0, path, 0, 1)]) for outcome in ("hit", "late", "miss")
     }
-    timeline = Timeline([counters], samples, 0.02, 1e8, 5000 * MIB, is_prefetch_enabled)
+    timeline = Timeline([counters], samples, 0.02, 1e8, 5000 * MIB, is_prefetch_enabled, lookahead_state)
     sizes = dict.fromkeys(
         ("bytes_read", "bytes_fetched", "distinct_bytes_read", "distinct_bytes_fetched"), 100 * MIB
     )
@@ -144,6 +152,9 @@ def test_a_file_that_is_no_report_is_refused(tmp_path, content):
         ({}, "Nothing"),
         ({"miss_count": 900, "is_prefetch_enabled": False}, "Remove --no-prefetch"),
         ({"miss_count": 900}, "dataset.prefetch"),
+        ({"miss_count": 900, "lookahead_state": "off"}, "Unset PINCH_LOOKAHEAD"),
+        ({"miss_count": 900, "lookahead_state": "refused"}, "pinch doctor"),
+        ({"miss_count": 900, "lookahead_state": "searched"}, "before the loop"),
         ({"late_count": 900}, "core free"),
         ({"late_count": 900, "bytes_fetched": 900 * MIB}, "faster link"),
         ({"late_count": 900, "cache_budget_bytes": 8 * MIB}, "--cache-budget 80MiB"),
@@ -160,6 +171,7 @@ def test_advice_follows_the_figures(fields, expected_action):
     run = create_run(**fields)
     actions = [advice.action for advice in create_advice(run, decode_timeline(run.timeline))]
     assert len(actions) <= 2
+    assert not any("seed" in action for action in actions)
     assert any(expected_action in action for action in actions)
 
 

@@ -22,11 +22,21 @@ def command(reference: str | None, cache_budget: str | None, no_mount: bool, as_
     token must grant that dataset. The exit status is 1 if a run would fail.
     """
     from pinch.tools.doctor.cluster import check_cluster
-    from pinch.tools.doctor.machine import check_cache, check_history, check_kernel, check_mount
+    from pinch.tools.doctor.machine import (
+        check_cache,
+        check_history,
+        check_kernel,
+        check_lookahead,
+        check_mount,
+    )
 
     dataset_name = None if reference is None else parse_reference(reference)[0]
     findings = [check_kernel()] if no_mount else [check_kernel(), check_mount()]
-    findings += [check_cache(None if cache_budget is None else parse_size(cache_budget)), check_history()]
+    findings += [
+        check_lookahead(),
+        check_cache(None if cache_budget is None else parse_size(cache_budget)),
+        check_history(),
+    ]
     findings += check_cluster(dataset_name)
     if as_json:
         print_json(findings)

@@ -16,6 +16,7 @@ from pinch.policy.scheduler.limit import resolve_max_fetch
 from pinch.worker.agent.identity import create_trace_query
 from pinch.worker.ipc.channel import Channel, finish_agent
 from pinch.worker.ipc.enclosing_run import find_enclosing_run
+from pinch.worker.ipc.memory_access import create_memory_scope, mark_as_infrastructure
 from pinch.worker.ipc.messages import OpenedVersion, OpenVersion, Report
 from pinch.worker.ipc.settings import AgentSettings
 from pinch.worker.mount.process import Mount
@@ -57,8 +58,15 @@ def command(
     # Sessions with one command line read different data, so none replays another from its start.
     query = create_trace_query([*words, os.urandom(8).hex()])
     settings = AgentSettings(
-        load_client_config(), query, budget_bytes, max_fetch, math.inf, enclosing_run=find_enclosing_run()
+        load_client_config(),
+        query,
+        budget_bytes,
+        max_fetch,
+        math.inf,
+        enclosing_run=find_enclosing_run(),
+        memory_scope=create_memory_scope("mount", os.getpid()),
     )
+    mark_as_infrastructure()
     with contextlib.ExitStack() as stack:
         agent, address = start_agent(settings, reference)
         stack.callback(agent.stop)

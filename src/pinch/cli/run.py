@@ -16,6 +16,7 @@ from pinch.policy.scheduler.limit import resolve_max_fetch
 from pinch.worker.agent.earlier_runs import describe_inputs
 from pinch.worker.agent.identity import create_trace_query
 from pinch.worker.ipc.enclosing_run import find_enclosing_run
+from pinch.worker.ipc.memory_access import create_memory_scope
 from pinch.worker.ipc.messages import Failure, Report
 from pinch.worker.ipc.settings import DEFAULT_STALL_TIMEOUT_SECONDS, AgentSettings
 from pinch.worker.reports.history import record_run
@@ -106,6 +107,7 @@ def command(
             not no_prefetch,
             inputs=describe_inputs(list(analysis), config),
             enclosing_run=find_enclosing_run(),
+            memory_scope=create_memory_scope("launcher", os.getpid()),
         )
         report = launch_run(settings, reference, words, not no_mount, mount_path, output_directory)
     except PinchError as error:

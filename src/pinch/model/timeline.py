@@ -10,6 +10,8 @@ from pinch.common.errors import FormatError
 MAX_DECODED_BYTES = 4 << 20
 
 Outcome = Literal["hit", "late", "miss"]
+# "unused" if no miss has started a search, and "refused" if no search could open a process's memory.
+LookaheadState = Literal["off", "unused", "refused", "searched"]
 
 
 class Counters(msgspec.Struct, array_like=True, gc=False):
@@ -55,6 +57,7 @@ class Timeline(msgspec.Struct):
     bytes_per_second: float  # The scheduler's estimate, which follows bursts.
     max_fetch_bytes: int
     is_prefetch_enabled: bool
+    lookahead_state: LookaheadState = "unused"
     format_version: Literal[1] = 1
 
     def estimate_bandwidth(self) -> float:

@@ -54,3 +54,14 @@ def read_process_status(pid: int) -> ProcessStatus:
 def iterate_ancestor_pids(pid: int) -> Iterator[int]:
     while pid := read_process_status(pid).parent_pid:
         yield pid
+
+
+def read_status_numbers(thread_id: int, name: bytes) -> list[int]:
+    """Return one line of /proc/TID/status, or no numbers if the thread has exited."""
+    line = read_process_file(thread_id, "status").partition(b"\n%b:" % name)[2].partition(b"\n")[0]
+    return list(map(int, line.split()))
+
+
+def has_same_image(pid: int, parent_pid: int) -> bool:
+    """A fork has its parent's auxiliary vector. A Python program that has adopted an orphan has another."""
+    return read_process_file(pid, "auxv") == read_process_file(parent_pid, "auxv")

@@ -10,9 +10,11 @@ The process sends, and the agent answers:
     ["sibling", path]                    a path or null
     ["prefetch", extents]                no answer
     ["forecast", *fields of Forecast]    no answer
+    ["settings"]                         the arguments of RunProcesses or null, and the process's memory limit
+    ["access", is_readable]              no answer; whether the analysis's memory could be opened
 
 On a second socket, the process sends one byte when it is ready for reads, and the agent answers once there
-are any: [the seconds that a miss costs, a list of Read].
+are any: [the seconds that a miss costs, a list of Read, the arguments of RunProcesses.add_misses].
 
 This module is imported by the agent, so it must not import NumPy.
 """
@@ -22,7 +24,7 @@ from typing import NamedTuple
 
 from pinch.policy.inference.source import BLOCK_BYTES, Extent
 
-REQUEST_DESCRIPTOR, READS_DESCRIPTOR = 0, 3
+REQUEST_DESCRIPTOR, READS_DESCRIPTOR, OWNER_DESCRIPTOR = 0, 3, 4
 PATH_ENCODING = "latin-1"
 FRAME_HEADER = struct.Struct("<II")
 MAX_MESSAGE_BYTES = 1 << 20

@@ -1,14 +1,17 @@
-"""Checks of this machine: the kernel, FUSE, the cache and the history."""
+"""Checks of this machine: the kernel, FUSE, lookahead, the cache and the history."""
 
 import os
+import subprocess
+import sys
 import tempfile
 
-from pinch.common.errors import AdmissionError, PinchError
+from pinch.common.errors import AdmissionError, PinchError, UsageError
 from pinch.common.system.resources import get_kernel_version, get_memory_limit
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.names import format_size
 from pinch.tools.doctor.finding import Finding
 from pinch.worker.agent.scratch import ScratchFile, get_cache_directory, resolve_budget
+from pinch.worker.ipc.memory_access import LOOKAHEAD_VARIABLE, is_lookahead_enabled, read_ptrace_scope
 from pinch.worker.mount.mountpoint import create_mount, remove_mount
 from pinch.worker.reports.history import create_history_directory, get_history_directory
 from pinch.worker.shared_agent.address import connect_to_shared_agent
@@ -34,6 +37,42 @@ def check_mount() -> Finding:
     os.close(descriptor)
     remove_mount(directory)
     return Finding("FUSE", "ok", f"mounted and unmounted in {os.path.dirname(directory)}")
+
+
+def check_lookahead() -> Finding:
+    off_switch = f"{LOOKAHEAD_VARIABLE}=off"
+    try:
+        if not is_lookahead_enabled():
+            return Finding("Lookahead", "ok", f"{off_switch} is set, so no analysis's memory is read")
+    except UsageError as error:
+        return Finding("Lookahead", "failed", str(error))
+    ptrace_scope = read_ptrace_scope()
+    try:
+        probe_child_memory()
+    except OSError as error:
+        cause = f"kernel.yama.ptrace_scope is {ptrace_scope}" if ptrace_scope > 1 else str(error)
+        remedy = "set it to 1" if ptrace_scope > 1 else "allow a process to read its children's /proc/PID/mem"
+        return Finding(
+            "Lookahead",
+            "warning",
+            f"the analysis's memory cannot be read ({cause}), so a computed order is not prefetched",
+            f"Ask an administrator to {remedy}, or set {off_switch}",
+        )
+    detail = f"reads the analysis's memory to predict its reads; {off_switch} turns it off"
+    if ptrace_scope and os.geteuid():
+        detail += f". With kernel.yama.ptrace_scope {ptrace_scope}, it does not work under `pinch mount`"
+    return Finding("Lookahead", "ok", detail)
+
+
+def probe_child_memory() -> None:
+    """Make the system calls of a launcher and of lookahead on a child. Raises OSError if one is refused."""
+    command = [sys.executable, "-I", "-S", "-c", "import sys; print(id(sys), flush=True); sys.stdin.read()"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as child:
+        assert child.stdout is not None
+        address = int(child.stdout.readline() or 0)
+        for name, offset in (("mem", address), ("pagemap", 0)):
+            with open(f"/proc/{child.pid}/{name}", "rb", buffering=0) as file:
+                os.pread(file.fileno(), 8, offset)
 
 
 def check_cache(budget_bytes: int | None) -> Finding:

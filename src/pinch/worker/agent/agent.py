@@ -22,6 +22,7 @@ from pinch.worker.agent.driver import Driver
 from pinch.worker.agent.earlier_runs import check_earlier_runs
 from pinch.worker.agent.guarded_arena import GuardedArena
 from pinch.worker.agent.limit_stalls import LimitStalls
+from pinch.worker.agent.lookahead_access import LookaheadAccess
 from pinch.worker.agent.page_requests import PageRequests
 from pinch.worker.agent.reads import MIN_POLL_SECONDS, ReadTracker
 from pinch.worker.agent.record import RunRecord
@@ -31,10 +32,9 @@ from pinch.worker.agent.server import Reader, ReaderServer
 from pinch.worker.agent.session import Services, Session
 from pinch.worker.fetch.fetcher import Fetcher
 from pinch.worker.ipc import messages
-from pinch.worker.ipc.credentials import get_peer_credentials
 from pinch.worker.ipc.enclosing_run import create_version_error
 from pinch.worker.ipc.messages import Done, Failure, Request
-from pinch.worker.ipc.settings import AgentSettings, is_lookahead_enabled
+from pinch.worker.ipc.settings import AgentSettings
 
 if TYPE_CHECKING:
     from pinch.worker.shared_agent.cache import Lease
@@ -51,6 +51,7 @@ class Agent:
         listener: socket.socket,
         admissions: AdmissionClient,
         lease: "Lease | None",
+        memory_descriptor: int | None,
     ) -> None:
         self._loop = asyncio.get_running_loop()
         self._tasks: set[asyncio.Task[None]] = set()
@@ -82,8 +83,7 @@ class Agent:
             self._schedule_step,
             self._start_task,
         )
-        # A listening socket has the credentials of the process that created it, which owns the run.
-        self._lookahead_pid = get_peer_credentials(listener)[0] if is_lookahead_enabled() else 0
+        self._lookahead = LookaheadAccess(settings.memory_scope, listener, memory_descriptor)
         address = listener.getsockname()[1:].decode()
         self._shared_cache = None if lease is None else lease.create_cache(self._arena, self._services)
         self._driver = Driver(self._services, self._sessions, self._arena, disk, self._shared_cache)
@@ -174,6 +174,7 @@ class Agent:
         match request:
             case messages.Demand():
                 self._reads.add_miss(reader, request_id, request)
+                self._lookahead.add_miss(request.stream, reader.pid, request.time)
             case messages.Release():
                 self._reads.release_miss(reader, request_id)
             case messages.Read():
@@ -216,7 +217,9 @@ class Agent:
         reply: messages.Reply = Done()
         try:
             if isinstance(request, messages.Finish):
-                report = create_report(services, self._sessions, self._reads.timeline, request.exit_status)
+                report = create_report(
+                    services, self._sessions, self._reads.timeline, self._lookahead.state, request.exit_status
+                )
                 reply = messages.Finished(report)
                 await self.close(request.exit_status)
             elif isinstance(request, messages.ReportFailure):
@@ -284,6 +287,6 @@ class Agent:
         with self._services.record.prediction_guard:
             from pinch.worker.agent.inference import InferenceHost
 
-            InferenceHost(session, self._services, self._arena, self._lookahead_pid).attach()
+            InferenceHost(session, self._services, self._arena, self._lookahead).attach()
         session.start(admission, connections, self._shared_cache is not None)
         self._schedule_step()

@@ -1,12 +1,13 @@
 """Starts the inference process when it becomes useful, and serves it from the cache.
 
-The process is expendable: whatever goes wrong with it ends it, and costs only speed. What it reads is
-copied from the cache or prefetched, never demanded, so it is not recorded as the analysis's, cannot delay or
-fail a read, and obeys the budget and --max-fetch.
+The process is expendable: whatever goes wrong with it ends it, costs only speed, and another is started after
+a backoff. What it reads is copied from the cache or prefetched, never demanded, so it is not recorded as the
+analysis's, cannot delay or fail a read, and obeys the budget and --max-fetch.
 """
 
 import asyncio
 import contextlib
+import fcntl
 import itertools
 import os
 import signal
@@ -20,28 +21,38 @@ from typing import Any, TypeVar
 import msgspec
 
 from pinch.common.errors import PinchError
-from pinch.common.system.resources import get_memory_headroom
+from pinch.common.system.resources import get_memory_headroom, get_memory_limit
 from pinch.model.access import Extent, get_block_keys
 from pinch.model.digest import BLOCK_BYTES, ChunkReference, count_blocks
 from pinch.model.manifest import File, PageMissingError
 from pinch.policy.inference import source
 from pinch.policy.inference.protocol import (
     FRAME_HEADER,
+    INDEX_SUFFIXES,
     MAX_MESSAGE_BYTES,
     MAX_READ_BYTES,
+    OWNER_DESCRIPTOR,
     PATH_ENCODING,
     READS_DESCRIPTOR,
     REQUEST_DESCRIPTOR,
     Forecast,
 )
 from pinch.policy.predictors.base import Priority
+from pinch.policy.predictors.index import MAX_INDEX_FILE_COUNT
 from pinch.policy.scheduler.plan import Plan, Prediction
+from pinch.worker.agent.lookahead_access import LookaheadAccess
 from pinch.worker.agent.session import Services, Session
 from pinch.worker.ipc.arena import ArenaWriter
 
 START_HEADROOM_BYTES = 32 << 20
 STOP_HEADROOM_BYTES = 16 << 20
 MEMORY_CHECK_SECONDS = 0.05
+DATA_SHARE = 1 / 8  # Of the worker's memory, which a process may allocate beyond its imports.
+MIN_DATA_BYTES, MAX_DATA_BYTES = 32 << 20, 1 << 30
+MAX_PROCESS_COUNT = 4  # Each dataset has its own.
+IDLE_SECONDS = 0.25  # After this long without reads, a process yields its memory to another dataset's.
+MIN_BACKOFF_SECONDS, MAX_BACKOFF_SECONDS = 0.25, 30
+FORECAST_ID_BITS = 40
 NICENESS = 10
 EARLY_START_SECONDS = 2
 BATCH_SECONDS = 0.025  # How long predicted reads are collected before they are sent.
@@ -51,8 +62,8 @@ MAX_PREFETCH_BLOCKS = 64
 MAX_PLAN_COUNT = 4
 # Isolated from the working directory, the environment and .pth files, but with the agent's import path.
 BOOTSTRAP = (
-    "import sys; sys.path = sys.argv[2:]; "
-    "from pinch.worker.lookahead.process import serve_agent; serve_agent(int(sys.argv[1]))"
+    "import sys; sys.path = sys.argv[1:]; "
+    "from pinch.worker.lookahead.process import serve_agent; serve_agent()"
 )
 ENVIRONMENT = {
     "OPENBLAS_NUM_THREADS": "1",
@@ -65,33 +76,37 @@ ENVIRONMENT = {
 
 Result = TypeVar("Result")
 
-# One process at a time, however many datasets a run opens.
-_process_lock = asyncio.Lock()
+_running_hosts: set["InferenceHost"] = set()
 
 
-def spawn_process(requests: socket.socket, reads: socket.socket, owner_pid: int) -> int:
+def spawn_process(descriptors: dict[int, int]) -> int:
+    """`descriptors` maps the new process's numbers to this one's."""
     import_path = [entry for entry in sys.path if entry not in ("", os.getcwd())]
     inherited = {name: os.environ[name] for name in ("LD_LIBRARY_PATH",) if name in os.environ}
-    return os.posix_spawn(
-        sys.executable,
-        [
+    with contextlib.ExitStack() as stack:
+        actions: list[tuple[Any, ...]] = []
+        for number, descriptor in descriptors.items():  # No action may overwrite a later one's source.
+            copy = fcntl.fcntl(descriptor, fcntl.F_DUPFD_CLOEXEC, max(descriptors) + 1)
+            stack.callback(os.close, copy)
+            actions.append((os.POSIX_SPAWN_DUP2, copy, number))
+        return os.posix_spawn(
             sys.executable,
-            "-I",
-            "-S",
-            "-c",
-            BOOTSTRAP,
-            str(owner_pid),
-            *import_path,
-            str(Path(source.__file__).parents[3]),
-        ],
-        ENVIRONMENT | inherited,
-        file_actions=[
-            (os.POSIX_SPAWN_DUP2, requests.fileno(), REQUEST_DESCRIPTOR),
-            (os.POSIX_SPAWN_DUP2, reads.fileno(), READS_DESCRIPTOR),
-            (os.POSIX_SPAWN_OPEN, 1, os.devnull, os.O_WRONLY, 0),
-            (os.POSIX_SPAWN_DUP2, 1, 2),
-        ],
-    )
+            [
+                sys.executable,
+                "-I",
+                "-S",
+                "-c",
+                BOOTSTRAP,
+                *import_path,
+                str(Path(source.__file__).parents[3]),
+            ],
+            ENVIRONMENT | inherited,
+            file_actions=[
+                *actions,
+                (os.POSIX_SPAWN_OPEN, 1, os.devnull, os.O_WRONLY, 0),
+                (os.POSIX_SPAWN_DUP2, 1, 2),
+            ],
+        )
 
 
 async def send_frame(writer: asyncio.StreamWriter, answer: Any, payload: bytes | None) -> None:
@@ -101,9 +116,10 @@ async def send_frame(writer: asyncio.StreamWriter, answer: Any, payload: bytes |
 
 
 class InferenceHost:
-    def __init__(self, session: Session, services: Services, arena: ArenaWriter, owner_pid: int) -> None:
-        """`owner_pid` is the process that started the run, or 0 if its memory must not be read."""
-        self._owner_pid = owner_pid
+    def __init__(
+        self, session: Session, services: Services, arena: ArenaWriter, access: LookaheadAccess
+    ) -> None:
+        self._access = access
         self._session = session
         self._services = services
         self._arena = arena
@@ -112,7 +128,11 @@ class InferenceHost:
         self._timer: asyncio.TimerHandle | None = None
         self._task: asyncio.Task[None] | None = None
         self._is_used = False
-        self._is_stopped = False  # It was started early, and not needed in time.
+        self._last_read_time = 0.0
+        self._process_id: int | None = None
+        self._process_count = 0
+        self._is_starting = False
+        self._index_reads: dict[str, source.Read] = {}  # What a later process must learn again.
         self._plans: list[Plan] = []
 
     def attach(self) -> None:
@@ -132,36 +152,71 @@ class InferenceHost:
     def _start_early(self) -> None:
         """Overlap the process's start with the reads of the index. It ends unless a seek follows soon."""
         if self._task is None:
-            self._task = self._services.start_prediction_task(self._run_process())
+            self._last_read_time = time.monotonic()
+            self._task = self._services.start_prediction_task(self._run_processes())
             asyncio.get_running_loop().call_later(EARLY_START_SECONDS, self._stop_if_unused)
 
     def _stop_if_unused(self) -> None:
-        if not self._is_used and self._task is not None:
-            self._task.cancel()
-            self._is_stopped = True
+        if not self._is_used:
+            self._kill_process()
 
     def _announce_reads(self, is_urgent: bool) -> None:
-        if self._task is None or self._is_stopped:
-            self._task = self._services.start_prediction_task(self._run_process())
-        self._is_used, self._is_stopped = True, False
+        if self._task is None:
+            self._task = self._services.start_prediction_task(self._run_processes())
+        self._is_used, self._last_read_time = True, time.monotonic()
         if is_urgent:
             self._has_reads.set()
         elif self._timer is None:
             self._timer = asyncio.get_running_loop().call_later(BATCH_SECONDS, self._has_reads.set)
 
-    async def _run_process(self) -> None:
+    def _kill_process(self) -> None:
+        if self._process_id is not None:
+            os.kill(self._process_id, signal.SIGKILL)
+
+    async def _run_processes(self) -> None:
         await asyncio.sleep(POLL_SECONDS)  # The miss that led here is sent first.
-        async with _process_lock:
-            with contextlib.suppress(Exception):
-                unfilled_bytes = len(self._services.scheduler.cache.free_slots) * BLOCK_BYTES
-                if get_memory_headroom() - unfilled_bytes >= START_HEADROOM_BYTES:
+        backoff_seconds = MIN_BACKOFF_SECONDS
+        while True:
+            start_time = time.monotonic()
+            if await self._reserve_memory():
+                with contextlib.suppress(Exception):
                     await self._supervise_process()
+                if time.monotonic() - start_time > MAX_BACKOFF_SECONDS:
+                    backoff_seconds = MIN_BACKOFF_SECONDS
+                if self._is_used:
+                    await asyncio.sleep(backoff_seconds)
+                    backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)
+            else:
+                await asyncio.sleep(IDLE_SECONDS)
+                if time.monotonic() - self._last_read_time > IDLE_SECONDS:
+                    self._clear_announcement()
+            await self._has_reads.wait()
+
+    async def _reserve_memory(self) -> bool:
+        """Return whether a process can start, after ending those of idle datasets if that is necessary."""
+        while True:
+            reserved_bytes = len(self._services.scheduler.cache.free_slots) * BLOCK_BYTES
+            reserved_bytes += START_HEADROOM_BYTES * (1 + sum(host._is_starting for host in _running_hosts))
+            if len(_running_hosts) < MAX_PROCESS_COUNT and get_memory_headroom() >= reserved_bytes:
+                return True
+            other = min(_running_hosts, key=lambda host: host._last_read_time, default=None)
+            if other is None or self._last_read_time - other._last_read_time < IDLE_SECONDS:
+                return False
+            other._clear_announcement()
+            other._kill_process()
+            await asyncio.sleep(MEMORY_CHECK_SECONDS)
 
     async def _supervise_process(self) -> None:
         (own_end, other_end), (own_reads_end, other_reads_end) = socket.socketpair(), socket.socketpair()
+        descriptors = {REQUEST_DESCRIPTOR: other_end.fileno(), READS_DESCRIPTOR: other_reads_end.fileno()}
+        if self._access.resolve_scope() and self._access.descriptor is not None:
+            descriptors[OWNER_DESCRIPTOR] = self._access.descriptor
         with other_end, other_reads_end:
-            process_id = spawn_process(other_end, other_reads_end, self._owner_pid)
-        watcher = self._services.start_prediction_task(self._watch_memory(process_id))
+            process_id = self._process_id = spawn_process(descriptors)
+        self._process_count += 1
+        self._is_starting = True
+        _running_hosts.add(self)
+        watcher = self._services.start_prediction_task(self._watch_memory())
         sender = self._services.start_prediction_task(self._send_reads(own_reads_end))
         try:
             # Under memory pressure the kernel kills this process before the analysis.
@@ -174,26 +229,41 @@ class InferenceHost:
             watcher.cancel()
             sender.cancel()
             self._cancel_plans()
-            os.kill(process_id, signal.SIGKILL)
-            await asyncio.to_thread(os.waitpid, process_id, 0)
+            self._kill_process()
+            self._process_id = None
+            try:
+                await asyncio.to_thread(os.waitpid, process_id, 0)
+            finally:
+                _running_hosts.remove(self)
 
-    async def _watch_memory(self, process_id: int) -> None:
+    async def _watch_memory(self) -> None:
         with contextlib.suppress(OSError):
             while get_memory_headroom() >= STOP_HEADROOM_BYTES:
                 await asyncio.sleep(MEMORY_CHECK_SECONDS)
-            os.kill(process_id, signal.SIGKILL)
+            self._kill_process()
+
+    def _clear_announcement(self) -> None:
+        self._has_reads.clear()
+        if self._timer is not None:
+            self._timer.cancel()
+            self._timer = None
 
     async def _send_reads(self, connection: socket.socket) -> None:
         reader, writer = await asyncio.open_unix_connection(sock=connection)
+        earlier_reads = [read._replace(is_missed=False) for read in self._index_reads.values()]
         with contextlib.closing(writer), contextlib.suppress(ConnectionError):
             while await reader.read(1):
                 await self._has_reads.wait()
-                self._has_reads.clear()
-                if self._timer is not None:
-                    self._timer.cancel()
-                    self._timer = None
+                self._clear_announcement()
+                reads, earlier_reads = earlier_reads + self._predictor.take_reads(), []
+                for read in reads:
+                    if not read.offset and read.path.lower().endswith(INDEX_SUFFIXES):
+                        self._index_reads[read.path] = read
+                while len(self._index_reads) > MAX_INDEX_FILE_COUNT:
+                    del self._index_reads[next(iter(self._index_reads))]
+                misses = self._access.list_misses({read.stream for read in reads if read.is_missed})
                 miss_seconds = self._services.scheduler.link.round_trip_seconds
-                await send_frame(writer, [miss_seconds, self._predictor.take_reads()], None)
+                await send_frame(writer, [miss_seconds, reads, misses], None)
 
     async def _serve_process(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         while True:
@@ -202,8 +272,9 @@ class InferenceHost:
                 return
             kind, *arguments = msgspec.json.decode(await reader.readexactly(length))
             if kind == "forecast":
-                self._predictor.apply_forecast(msgspec.convert(arguments, Forecast))
-                self._services.schedule_step()
+                self._apply_forecast(msgspec.convert(arguments, Forecast))
+            elif kind == "access":
+                self._access.record_access(arguments[0])
             elif kind == "prefetch":
                 extents = msgspec.convert(arguments[0], list[source.Extent])[:MAX_PREFETCH_BLOCKS]
                 files = [await self._find_file(path) for path, _, _ in extents]
@@ -217,7 +288,21 @@ class InferenceHost:
             else:
                 await send_frame(writer, *await self._answer_request(kind, arguments))
 
+    def _apply_forecast(self, forecast: Forecast) -> None:
+        base = self._process_count << FORECAST_ID_BITS  # Each process counts from the same ID.
+        replaced_ids = [base + forecast_id for forecast_id in forecast.replaced_ids]
+        self._predictor.apply_forecast(
+            forecast._replace(forecast_id=base + forecast.forecast_id, replaced_ids=replaced_ids)
+        )
+        self._services.schedule_step()
+
     async def _answer_request(self, kind: str, arguments: list[Any]) -> tuple[Any, bytes | None]:
+        if kind == "settings":
+            self._is_starting = False
+            scope = self._access.resolve_scope()
+            descriptor = OWNER_DESCRIPTOR if scope and self._access.descriptor is not None else None
+            data_bytes = min(max(int(DATA_SHARE * get_memory_limit()), MIN_DATA_BYTES), MAX_DATA_BYTES)
+            return [[scope, descriptor, self._access.owner_pid], data_bytes], None
         if kind == "root":
             return self._session.version.root, None
         if kind == "page":

@@ -19,6 +19,7 @@ from pinch.common.system.process_exit import wait_for_exit
 from pinch.worker.agent.admission import AdmissionClient
 from pinch.worker.agent.early_connection import EarlyConnection
 from pinch.worker.ipc.launch import Launch
+from pinch.worker.ipc.memory_access import mark_as_infrastructure
 from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES, Failure, encode_packet
 
 if TYPE_CHECKING:
@@ -46,7 +47,11 @@ def run_agent(
     early_connection: EarlyConnection | None = None,
 ) -> NoReturn:
     """Serve one run. `lease` is its part of a shared agent."""
+    mark_as_infrastructure()
     listener_descriptor, error_descriptor, *pidfds = descriptors
+    if launch.memory_descriptor is not None:
+        launch.memory_descriptor = pidfds.pop()
+        os.set_inheritable(launch.memory_descriptor, False)
     os.dup2(error_descriptor, 2)
     os.close(error_descriptor)
     for descriptor in (listener_descriptor, owner.fileno(), *pidfds):
@@ -108,7 +113,7 @@ async def serve(
             gc.freeze()
             gc.set_threshold(20_000)
             gc.enable()
-            agent = Agent(launch.settings, listener, admissions, lease)
+            agent = Agent(launch.settings, listener, admissions, lease, launch.memory_descriptor)
             stack.push_async_callback(agent.close, exit_status=1)
         except PinchError as error:
             loop = asyncio.get_running_loop()

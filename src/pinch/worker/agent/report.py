@@ -2,13 +2,18 @@
 
 import time
 
+from pinch.model.timeline import LookaheadState
 from pinch.worker.agent.session import Services, Session
 from pinch.worker.agent.timeline import TimelineRecorder
 from pinch.worker.ipc.messages import Failure, PredictorReport, Report
 
 
 def create_report(
-    services: Services, sessions: list[Session], timeline: TimelineRecorder, exit_status: int
+    services: Services,
+    sessions: list[Session],
+    timeline: TimelineRecorder,
+    lookahead_state: LookaheadState,
+    exit_status: int,
 ) -> Report:
     record, scheduler = services.record, services.scheduler
     version = sessions[0].version if sessions else None
@@ -37,7 +42,9 @@ def create_report(
             for source, statistics in scheduler.statistics.items()
         },
         timeline=timeline.encode_timeline(
-            sum(session.max_fetch_bytes for session in sessions), services.settings.is_prefetch_enabled
+            sum(session.max_fetch_bytes for session in sessions),
+            services.settings.is_prefetch_enabled,
+            lookahead_state,
         ),
     )
     if record.failure is not None:

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from pinch.common.system.linux import create_memory_file
 from pinch.policy.scheduler.budget import Budget
 from pinch.worker.ipc.access_log import LOG_BYTES, AccessLog, Record
-from pinch.worker.ipc.credentials import is_same_user
+from pinch.worker.ipc.credentials import get_peer_credentials, is_same_user
 from pinch.worker.ipc.messages import (
     MAX_MESSAGE_BYTES,
     Greeting,
@@ -27,6 +27,7 @@ MAX_MESSAGES_PER_EVENT = 64
 class Reader:
     def __init__(self, connection: socket.socket, log_index: int | None) -> None:
         self.connection = connection
+        self.pid = get_peer_credentials(connection)[0]
         self.log_index = log_index
         self.is_closed = False
         self._unsent: deque[bytes] = deque()

@@ -4,7 +4,7 @@ import time
 
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.manifest import File
-from pinch.model.timeline import AccessSample, Counters, Outcome, SampledAccess, Timeline
+from pinch.model.timeline import AccessSample, Counters, LookaheadState, Outcome, SampledAccess, Timeline
 from pinch.policy.scheduler.budget import Budget
 from pinch.policy.scheduler.scheduler import Scheduler
 from pinch.worker.agent.record import RunRecord
@@ -53,7 +53,9 @@ class TimelineRecorder:
                 self._interval_seconds = (now - self._start_time) / len(self._counters)
             self._next_time = now + self._interval_seconds
 
-    def encode_timeline(self, max_fetch_bytes: int, is_prefetch_enabled: bool) -> bytes:
+    def encode_timeline(
+        self, max_fetch_bytes: int, is_prefetch_enabled: bool, lookahead_state: LookaheadState = "unused"
+    ) -> bytes:
         """Return at most MAX_ENCODED_BYTES, so that the report fits in one message."""
         self._add_counters(time.monotonic())
         link = self._scheduler.link
@@ -64,6 +66,7 @@ class TimelineRecorder:
             link.blocks_per_second * BLOCK_BYTES,
             max_fetch_bytes,
             is_prefetch_enabled,
+            lookahead_state,
         )
         while len(data := timeline.encode()) > MAX_ENCODED_BYTES:
             for sample in self._samples.values():

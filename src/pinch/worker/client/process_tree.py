@@ -13,6 +13,7 @@ from blake3 import blake3
 
 from pinch.common.system.os_errors import suppress_system_errors
 from pinch.common.system.procfs import (
+    has_same_image,
     read_descriptor_links,
     read_process_file,
     read_process_link,
@@ -55,11 +56,6 @@ def find_creator_pid(pid: int) -> int | None:
         return None
     # A spawned worker and a fork server keep a pipe to their parent. A subprocess has the standard streams.
     return status.parent_pid if list_private_pipes(pid) & list_private_pipes(status.parent_pid) else None
-
-
-def has_same_image(pid: int, parent_pid: int) -> bool:
-    """A fork has its parent's auxiliary vector. A Python program that has adopted an orphan has another."""
-    return read_process_file(pid, "auxv") == read_process_file(parent_pid, "auxv")
 
 
 def list_private_pipes(pid: int) -> set[str]:

@@ -23,6 +23,7 @@ from pinch.worker.client.script_record import AgentStarted, Failed, find_record
 from pinch.worker.ipc.channel import finish_agent
 from pinch.worker.ipc.credentials import is_same_user
 from pinch.worker.ipc.launch import AgentHandle, Launch
+from pinch.worker.ipc.memory_access import create_memory_scope, offer_own_memory
 from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE
 from pinch.worker.ipc.settings import AgentSettings
 from pinch.worker.reports.history import record_run
@@ -58,17 +59,24 @@ def start_agent(main_pid: int, reference: str, options: dict[str, Any]) -> Agent
     if record is None or not record.sets_exit_status:
         options = options | {"stall_timeout": math.inf}
     settings = msgspec.structs.replace(
-        AgentSettings(config, create_trace_query(command), inputs=describe_inputs(command, config)),
+        AgentSettings(
+            config,
+            create_trace_query(command),
+            inputs=describe_inputs(command, config),
+            memory_scope=create_memory_scope("script", main_pid),
+        ),
         **{name: value for name, value in options.items() if value is not None},
     )
-    launch, start = Launch(settings, reference), AgentStarted(get_tree_address(main_pid), time.time())
+    start = AgentStarted(get_tree_address(main_pid), time.time())
     pidfds = [] if is_main else [open_process(main_pid)]
     try:
-        if shared := launch_shared_run(launch, start.address, pidfds):
-            agent = shared[0]
-        else:
-            agent = spawn_private_agent()
-            agent.launch(launch, start.address, pidfds)
+        with offer_own_memory(settings.memory_scope) as memory_descriptor:
+            launch = Launch(settings, reference, memory_descriptor=memory_descriptor)
+            if shared := launch_shared_run(launch, start.address, pidfds):
+                agent = shared[0]
+            else:
+                agent = spawn_private_agent()
+                agent.launch(launch, start.address, pidfds)
         client = join_run(main_pid, start.address)
     except BaseException as error:
         if agent is not None:

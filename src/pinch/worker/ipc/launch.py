@@ -2,7 +2,7 @@
 
 The owner sends one Launch with two descriptors: the run's listener and the owner's standard error. The agent
 lives until the owner sends None or dies. Given a third descriptor from `open_process`, that process's exit
-counts instead of the owner's.
+counts instead of the owner's. The last descriptor may be one of memory_access.py.
 """
 
 import contextlib
@@ -16,8 +16,8 @@ from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES, encode_packet
 from pinch.worker.ipc.settings import AgentSettings
 
 # Of these messages, the readers' messages and the shared memory. A shared agent may be another installation.
-PROTOCOL_VERSION = 3
-MAX_DESCRIPTOR_COUNT = 3
+PROTOCOL_VERSION = 4
+MAX_DESCRIPTOR_COUNT = 4
 
 
 class Launch(msgspec.Struct, tag=True):
@@ -25,6 +25,7 @@ class Launch(msgspec.Struct, tag=True):
     reference: str | None  # The version to ask admission for at once.
     variables: dict[bytes, bytes] = {}  # For a shared agent: the owner's PINCH_* environment.
     protocol_version: int = PROTOCOL_VERSION
+    memory_descriptor: int | None = None  # Each process replaces the number with its own.
 
 
 class AgentHandle:
@@ -35,9 +36,10 @@ class AgentHandle:
     def launch(self, message: Launch, address: str | None = None, pidfds: Sequence[int] = ()) -> str:
         """Return the address at which the run's readers reach the agent."""
         address = address or f"pinch-{os.urandom(8).hex()}"
+        descriptors = [*pidfds] if message.memory_descriptor is None else [*pidfds, message.memory_descriptor]
         # If the agent has died, the first reader finds the address closed.
         with create_listener(address) as listener, contextlib.suppress(ConnectionError):
-            socket.send_fds(self.connection, [encode_packet(message)], [listener.fileno(), 2, *pidfds])
+            socket.send_fds(self.connection, [encode_packet(message)], [listener.fileno(), 2, *descriptors])
         return address
 
     def stop(self) -> None:

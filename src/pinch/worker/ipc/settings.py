@@ -1,13 +1,11 @@
 """What an agent is started with."""
 
-import os
-
 import msgspec
 
 from pinch.common.config import ClientConfig
-from pinch.common.errors import UsageError
 from pinch.model.protocol import TraceQuery
 from pinch.worker.ipc.enclosing_run import EnclosingRun
+from pinch.worker.ipc.memory_access import MemoryScope
 
 DEFAULT_STALL_TIMEOUT_SECONDS = 300.0
 
@@ -33,11 +31,4 @@ class AgentSettings(msgspec.Struct, frozen=True):
     earlier_read_bytes: int = 0  # What the agents that this one replaces have used of `max_fetch`.
     inputs: RunInputs | None = None  # None for a run that is identical to no other.
     enclosing_run: EnclosingRun = EnclosingRun()
-
-
-def is_lookahead_enabled() -> bool:
-    """Whether the analysis's memory may be read to predict its reads."""
-    value = os.environ.get("PINCH_LOOKAHEAD") or "on"
-    if value not in ("on", "off"):
-        raise UsageError(f"PINCH_LOOKAHEAD is {value!r}: expected on or off")
-    return value == "on"
+    memory_scope: MemoryScope | None = None  # None if lookahead is off.

@@ -1,9 +1,11 @@
 """The content and the manifest of the version, read through the agent."""
 
+import contextlib
 import functools
 import json
 import os
 from collections import OrderedDict
+from collections.abc import Iterator
 from typing import Any, BinaryIO
 
 import msgspec
@@ -18,6 +20,16 @@ SMALL_READ_CACHE_SIZE = 16
 SCAN_READAHEAD = 4
 
 
+@contextlib.contextmanager
+def exit_on_error() -> Iterator[None]:
+    """After a partial exchange, answers no longer match their requests. The agent starts another process."""
+    try:
+        yield
+    except Exception:
+        os._exit(os.EX_SOFTWARE)
+
+
+@exit_on_error()
 def receive_frame(incoming: BinaryIO) -> tuple[Any, bytes]:
     """Exits once the agent has."""
     header = incoming.read(FRAME_HEADER.size)
@@ -37,8 +49,10 @@ class AgentSource:
 
     def send(self, *message: Any) -> None:
         text = json.dumps(message).encode()
-        self._output.write(FRAME_HEADER.pack(len(text), 0) + text)
-        self._output.flush()
+        frame = FRAME_HEADER.pack(len(text), 0) + text
+        with exit_on_error():
+            self._output.write(frame)
+            self._output.flush()
 
     def call(self, *message: Any) -> tuple[Any, bytes]:
         self.send(*message)
@@ -66,9 +80,10 @@ class AgentSource:
 
     def read_many(self, extents: list[Extent]) -> list[bytes]:
         self.prefetch(extents)
-        for extent in extents:
-            self.send("read", *extent)
-        return [receive_frame(self._input)[1] for _ in extents]
+        with exit_on_error():
+            for extent in extents:
+                self.send("read", *extent)
+            return [receive_frame(self._input)[1] for _ in extents]
 
     def prefetch(self, extents: list[Extent]) -> None:
         self.send("prefetch", extents)

@@ -1,5 +1,6 @@
 """Follows the steps in each space, decides when memory is searched, and collects the cursors' forecasts."""
 
+import contextlib
 import itertools
 import time
 from collections import OrderedDict, deque
@@ -67,6 +68,9 @@ class SpaceTracks:
 
 
 class Lookahead:
+    # Such an error costs the track, the read or the slice of a search that raised it.
+    ignored_errors: tuple[type[Exception], ...] = ()
+
     def __init__(self, processes: RunProcesses, pages: PageSource) -> None:
         self._processes = processes
         self._locator = Locator(pages, processes.get_pid)
@@ -101,7 +105,8 @@ class Lookahead:
         get_cached_page.cache_clear()
         for space, visit in self._locator.locate_reads(reads, locations):
             space_tracks = self._get_space_tracks(space)
-            space_tracks.add_visit(visit)
+            with self._guard_space(space):
+                space_tracks.add_visit(visit)
             for track in space_tracks.tracks.values():
                 if track.cursors:
                     self._changed_tracks[track] = None
@@ -129,21 +134,35 @@ class Lookahead:
                 and track.needs_cursor
                 and self._credit_seconds > -MAX_CREDIT_SECONDS
             ):
-                memories = self._list_memories(track) if track.previous else []
-                recent_batches = self._search.iterate_recent_batches(memories) if memories else ()
-                self._match_batches([track], itertools.chain(recent_batches, self._search.retained_batches))
+                with contextlib.suppress(*self.ignored_errors):
+                    memories = self._list_memories(track) if track.previous else []
+                    recent = self._search.iterate_recent_batches(memories) if memories else ()
+                    self._match_batches([track], itertools.chain(recent, self._search.retained_batches))
         self._unchecked_tracks.clear()
         if self._credit_seconds > 0 and (tracks := self._list_searched_tracks()):
-            self._run_slice(tracks)
+            with contextlib.suppress(*self.ignored_errors):
+                self._run_slice(tracks)
         self._credit_seconds -= time.thread_time() - start_time
         self._failed_seconds += time.thread_time() - start_time
 
     def iterate_forecasts(self) -> Iterator[Forecast]:
         changed_tracks, self._changed_tracks = self._changed_tracks, {}
         for track in changed_tracks:
-            for forecast in track.iterate_forecasts():
-                self._changed_tracks[track] = None  # The forecast may not have reached its horizon.
-                yield forecast
+            with self._guard_space(track.history.space):
+                for forecast in track.iterate_forecasts():
+                    self._changed_tracks[track] = None  # The forecast may not have reached its horizon.
+                    yield forecast
+
+    @contextlib.contextmanager
+    def _guard_space(self, space: Space) -> Iterator[None]:
+        """After an error the state of the space's tracks is unknown, so its next read starts new ones."""
+        try:
+            yield
+        except self.ignored_errors:
+            space_tracks = self._spaces.pop(space.key, None)
+            for track in space_tracks.tracks.values() if space_tracks else ():
+                track.cursors.clear()
+                track.miss = None
 
     def _get_space_tracks(self, space: Space) -> SpaceTracks:
         space_tracks = self._spaces.pop(space.key, None)
@@ -206,9 +225,9 @@ class Lookahead:
         """Start a cursor on the best candidate. Return whether it is useful."""
         candidates: list[tuple[Track, Candidate]] = []
         for batch in batches:
-            candidates += [
-                (track, candidate) for track in tracks for candidate in track.iterate_candidates(batch)
-            ]
+            for track in tracks:
+                with contextlib.suppress(*self.ignored_errors):
+                    candidates += [(track, candidate) for candidate in track.iterate_candidates(batch)]
             if any(candidate.is_restart for _, candidate in candidates):
                 break
         candidates.sort(key=lambda item: item[1].rank, reverse=True)

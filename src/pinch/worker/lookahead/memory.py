@@ -7,9 +7,11 @@ would swap it in, or read a file on the process's behalf.
 import functools
 import mmap
 import os
+import re
 import struct
 import weakref
-from collections.abc import Iterator
+from bisect import bisect_right
+from collections.abc import Callable, Iterator
 
 import numpy as np
 
@@ -24,16 +26,20 @@ MIN_ADDRESS, MAX_ADDRESS = 1 << 16, 1 << 48
 # Bits 63 to 61 of an entry in /proc/PID/pagemap are: present, swapped, and file-backed or shared.
 PAGE_STATE_SHIFT, RESIDENT_ANONYMOUS = 61, 0b100
 CACHED_PAGE_COUNT = 256
+# The entry of a device's page looks like an anonymous one's, and reading a register can have side effects.
+DEVICE_PATH = re.compile(rb"/dev/(?!shm/)|/sys/|anon_inode:|/dmabuf:")
 
 
 class ProcessMemory:
-    def __init__(self, pid: int, memory_descriptor: int) -> None:
-        """Takes ownership of `memory_descriptor`, an open /proc/PID/mem."""
+    def __init__(self, pid: int, directory: int, open_memory: Callable[[], int]) -> None:
+        """`directory` is a descriptor of /proc/PID, and `open_memory` returns a new one of its `mem`."""
         self.pid = pid
-        self._memory_descriptor = memory_descriptor
-        weakref.finalize(self, os.close, memory_descriptor)
-        self._pagemap_descriptor = os.open(f"/proc/{pid}/pagemap", os.O_RDONLY)
+        # In this order, `is_alive` proves that both descriptors refer to one address space.
+        self._pagemap_descriptor = os.open("pagemap", os.O_RDONLY, dir_fd=directory)
         weakref.finalize(self, os.close, self._pagemap_descriptor)
+        self._memory_descriptor = open_memory()
+        weakref.finalize(self, os.close, self._memory_descriptor)
+        self._device_bounds: list[int] = []  # The start and the stop of each mapping of a device.
 
     @property
     def is_alive(self) -> bool:
@@ -42,16 +48,29 @@ class ProcessMemory:
 
     def iterate_regions(self) -> Iterator[range]:
         """Yield the addresses of the private, writable mappings that have no file."""
-        for line in read_process_file(self.pid, "maps").splitlines():
-            addresses, permissions, _, _, inode, *_ = line.split(maxsplit=5)
+        lines = read_process_file(self.pid, "maps").splitlines()
+        if not self.is_alive:  # Another process may have its ID.
+            return
+        regions = []
+        device_bounds: list[int] = []
+        for line in lines:
+            addresses, permissions, _, _, inode, *path = line.split(maxsplit=5)
+            bounds = (int(address, 16) for address in addresses.split(b"-"))
             if inode == b"0" and permissions == b"rw-p":
-                yield range(*(int(address, 16) for address in addresses.split(b"-")))
+                regions.append(range(*bounds))
+            elif path and DEVICE_PATH.match(path[0]):
+                device_bounds += bounds
+        self._device_bounds = device_bounds
+        yield from regions
 
     def get_residency(self, address: int, page_count: int) -> Array:
         """Return whether each page from the one at `address` on is resident and anonymous."""
         entries = np.zeros(page_count, np.uint64)
         os.preadv(self._pagemap_descriptor, [entries.data], address // PAGE_BYTES * WORD_BYTES)
         is_resident: Array = entries >> np.uint64(PAGE_STATE_SHIFT) == RESIDENT_ANONYMOUS
+        if self._device_bounds:
+            addresses = address + PAGE_BYTES * np.arange(page_count)
+            is_resident &= np.searchsorted(self._device_bounds, addresses, "right") % 2 == 0
         return is_resident
 
     def read_bytes(self, address: int, length: int) -> Array:
@@ -66,6 +85,8 @@ class ProcessMemory:
         return content[address - start :][:length]
 
     def read_page(self, page_index: int) -> bytes:
+        if bisect_right(self._device_bounds, page_index * PAGE_BYTES) % 2:
+            return ZERO_PAGE
         try:
             entry = os.pread(self._pagemap_descriptor, WORD_BYTES, page_index * WORD_BYTES)
             if entry and WORD.unpack(entry)[0] >> PAGE_STATE_SHIFT == RESIDENT_ANONYMOUS:

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from pinch.model.names import format_size
-from pinch.model.timeline import Timeline
+from pinch.model.timeline import LookaheadState, Timeline
 from pinch.worker.reports.formatting import format_duration, format_share
 from pinch.worker.reports.history import RecordedRun
 
@@ -17,6 +17,22 @@ NEAR_LIMIT_SHARE = 0.8
 MIN_READ_AMPLIFICATION = 4
 MIN_WINDOW_BYTES = 64 << 20  # With less, the prefetch window cannot cover a slow link's latency.
 BUDGET_SLACK = 1.25
+LOOKAHEAD_ADVICE: dict[LookaheadState, tuple[str, str]] = {
+    "off": (
+        "Unset PINCH_LOOKAHEAD",
+        "Lookahead, which finds a loop's order in the analysis's memory, was off.",
+    ),
+    "refused": (
+        "Run pinch doctor to see why lookahead cannot work",
+        "Lookahead finds a loop's order in the analysis's memory, but access to that memory was refused.",
+    ),
+    "searched": (
+        "Compute the order of the reads before the loop, as an array or a list",
+        "Lookahead searched the analysis's memory and found no sequence for these reads, as happens when "
+        "each position is drawn or computed just before its read.",
+    ),
+    "unused": ("Run it again", "Lookahead did not search the analysis's memory."),
+}
 
 
 class Advice(NamedTuple):
@@ -77,11 +93,12 @@ def iterate_stall_advice(run: RecordedRun, timeline: Timeline) -> Iterator[Advic
         miss_count * timeline.round_trip_seconds > MIN_MISS_SHARE * run.stall_seconds
         or miss_count > late_count
     ):
+        action, explanation = LOOKAHEAD_ADVICE[timeline.lookahead_state]
         yield Advice(
-            "Run it again with any random seed fixed, or announce the reads with dataset.prefetch",
+            f"{action}, or announce the reads with dataset.prefetch",
             f"Nothing had requested {miss_count:,} reads ({format_share(miss_count, run.read_count)}), and "
             f"each waited for a round trip of {timeline.round_trip_seconds * 1000:.1f} ms or more. "
-            "A run that makes the same reads will prefetch them from this run's trace.",
+            f"{explanation} A run that makes the same reads will prefetch them from this run's trace.",
         )
     elif transfer_seconds > run.stall_seconds:
         yield Advice(

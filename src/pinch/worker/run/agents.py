@@ -6,9 +6,11 @@ from pinch.worker.run.spare_agent import fork_agent, spare_agents
 from pinch.worker.shared_agent.protocol import launch_shared_run
 
 
-def start_agent(settings: AgentSettings, reference: str | None = None) -> tuple[AgentHandle, str]:
+def start_agent(
+    settings: AgentSettings, reference: str | None = None, memory_descriptor: int | None = None
+) -> tuple[AgentHandle, str]:
     """Return the agent and its address. With a `reference`, its admission overlaps the agent's start."""
-    launch = Launch(settings, reference)
+    launch = Launch(settings, reference, memory_descriptor=memory_descriptor)
     if not spare_agents and (shared := launch_shared_run(launch)):
         return shared
     child = spare_agents.pop() if spare_agents else fork_agent(settings.config)

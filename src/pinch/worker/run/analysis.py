@@ -19,7 +19,11 @@ class CommandError(PinchError):
 
 
 def run_analysis(
-    command: list[str], environment: dict[str, str], earlier_pids: set[int], on_interrupt: Callable[[], None]
+    command: list[str],
+    environment: dict[str, str],
+    earlier_pids: set[int],
+    on_start: Callable[[], None],
+    on_interrupt: Callable[[], None],
 ) -> tuple[int, list[int]]:
     """Return the exit status, or 128 + N after signal N, and the analysis's orphans that are running.
 
@@ -43,6 +47,7 @@ def run_analysis(
         process = subprocess.Popen(command, env=environment, close_fds=False, preexec_fn=prepare_process)
     except OSError as error:
         raise CommandError(f"cannot run {command[0]!r}: {error.strerror}") from None
+    on_start()
     while (status := process.poll()) is None:
         received = signal.sigwaitinfo(awaited_signals)
         if received.si_signo == signal.SIGCHLD:
