@@ -37,7 +37,9 @@ import numpy as np
 import pinch
 mode, label = sys.argv[1:3]
 dataset = pinch.open(label)
-offsets = np.random.default_rng(1).permutation(380) * 4 * 65536 + 8 * 4096
+offsets = np.random.default_rng(1).permutation(380)
+offsets *= 4 * 65536  # In place, so that no freed copy explains the reads.
+offsets += 8 * 4096
 def open_signal(dataset):
     if mode == "handles":
         return dataset.open("signal.bin")
@@ -236,8 +238,8 @@ def test_secrets_stay_in_the_process_and_the_analysis_is_left_alone(cluster, job
     code = f"""
         number, text = {SECRET_NUMBER - 1} + len(sys.argv[:1]), {SECRET_TEXT[::-1]!r}[::-1]
         values = np.concatenate([[number], offsets, [number] * 8])
-        del offsets
-        digest = follow(values[1:-8])
+        offsets[:] = 0
+        digest = follow(values[index] for index in range(1, 381))
         names = [hashlib.md5(bytes([index])).hexdigest()[:8] + ".png" for index in range(200)]
         names[190:190] = [text, text + ".png"]
         waits = True
