@@ -1,115 +1,175 @@
-"""One worker with a real-size cache, in a 16 GB cgroup: python -m benchmarks.large_worker.
+"""One worker of real size, in a 16 GB cgroup with the default budget: python -m benchmarks.large_worker.
 
-The analysis reads a version twice in a shuffled order of chunks, and checks every chunk. The version's files
-have equal content, so the cluster stores little, while a private agent caches each file separately.
+Several processes scan a version, or read it at random. Its files repeat eight contents, so the cluster stores
+little, while a private agent fetches and caches each file separately. Each run is a new command, with no trace.
 """
 
 import argparse
+import contextlib
+import itertools
 import json
 import os
-import random
 import subprocess
 import sys
 import tempfile
 import time
+import uuid
 import zlib
+from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
 
 import psutil
 
-from benchmarks.cache_sampler import sample_cache_bytes
 from benchmarks.cgroup import create_memory_cgroup
-from benchmarks.mix import MIB, build_environment
+from benchmarks.emulated_link import CLUSTER_ADDRESS, PROFILES, create_link
+from benchmarks.large_worker_readers import CONTENT_COUNT, FILE_BYTES, MIB, ZARR_CHUNK_BYTES
+from benchmarks.mix import build_environment
 
-CHUNK_BYTES = 4 * MIB
-FILE_CHUNK_COUNT = 64
-MEMORY_LIMIT_BYTES = 16 * 10**9
-
-
-def read_version(source_file: Path) -> None:
-    import pinch
-
-    with source_file.open("rb") as file:
-        checksums = [zlib.crc32(file.read(CHUNK_BYTES)) for _ in range(FILE_CHUNK_COUNT)]
-    dataset = pinch.open()
-    files = [dataset.open(name) for name in dataset.listdir()]
-    reads = [(file, index) for file in files for index in range(FILE_CHUNK_COUNT)]
-    random.Random(1).shuffle(reads)
-    buffer = bytearray(CHUNK_BYTES)
-    for pass_number in (1, 2):
-        start_time, max_seconds = time.monotonic(), 0.0
-        for file, index in reads:
-            read_start_time = time.monotonic()
-            file.seek(index * CHUNK_BYTES)
-            file.readinto(buffer)
-            max_seconds = max(max_seconds, time.monotonic() - read_start_time)
-            assert zlib.crc32(buffer) == checksums[index]
-        rate = len(reads) * CHUNK_BYTES / (time.monotonic() - start_time) / 1e6
-        print(f"pass {pass_number}: {rate:.0f} MB/s, slowest read {max_seconds:.2f} s", flush=True)
+READERS = Path(__file__).with_name("large_worker_readers.py")
+INTERFACES = ("mount", "handle", "fsspec", "zarr")
+PINCH = [sys.executable, "-m", "pinch"]
+SAMPLE_SECONDS = 0.2
+ZARR_METADATA = {
+    "zarr_format": 3,
+    "node_type": "array",
+    "shape": [FILE_BYTES],
+    "data_type": "uint8",
+    "chunk_grid": {"name": "regular", "configuration": {"chunk_shape": [ZARR_CHUNK_BYTES]}},
+    "chunk_key_encoding": {"name": "default"},
+    "fill_value": 0,
+    "codecs": [{"name": "bytes"}],
+}
 
 
-def measure_worker(options: argparse.Namespace, directory: Path) -> None:
-    source_file = directory / "source" / "0"
-    source_file.parent.mkdir()
-    source_file.write_bytes(os.urandom(FILE_CHUNK_COUNT * CHUNK_BYTES))
-    for index in range(1, options.gibibytes * 1024 * MIB // (FILE_CHUNK_COUNT * CHUNK_BYTES)):
-        os.link(source_file, source_file.with_name(str(index)))
-    environment = build_environment() | {
-        "PINCH_CONFIG": str(directory / "cluster" / "client.toml"),
-        "PINCH_CACHE_DIR": str(directory),
-    }
-    pinch = [sys.executable, "-m", "pinch"]
-    subprocess.run([*pinch, "cluster", "up", directory / "cluster"], check=True, capture_output=True)
-    try:
-        subprocess.run([*pinch, "publish", source_file.parent, "data"], env=environment, check=True)
-        with create_memory_cgroup(MEMORY_LIMIT_BYTES) as cgroup:
-            command = [*cgroup.build_prefix(), *pinch, "run", "data", "--max-fetch", "100%"]
-            command += ["--cache-budget", options.cache_budget, "--report", directory / "report.json", "--"]
-            start_time = time.monotonic()
-            subprocess.run([*command, "true"], env=environment, check=True)
-            print(f"empty run: {time.monotonic() - start_time:.2f} s")
-            analysis = [sys.executable, "-m", "benchmarks.large_worker", "--read", source_file]
-            for _ in range(options.runs):
-                sample_run(subprocess.Popen([*command, *analysis], env=environment))
-                report = json.loads((directory / "report.json").read_text())
-                print(f"fetched {report['bytes_fetched'] / MIB:.0f} MiB, status {report['status']}")
-    finally:
-        subprocess.run([*pinch, "cluster", "down", directory / "cluster"], capture_output=True)
+def create_source(directory: Path, file_count: int) -> None:
+    (directory / "files").mkdir(parents=True)
+    checksums = []
+    for index in range(file_count):
+        file, array = directory / "files" / str(index), directory / "arrays" / str(index)
+        (array / "c").mkdir(parents=True)
+        (array / "zarr.json").write_text(json.dumps(ZARR_METADATA))
+        if index < CONTENT_COUNT:
+            file.write_bytes(data := os.urandom(FILE_BYTES))
+            checksums.append(zlib.crc32(data))
+            for number, start in enumerate(range(0, FILE_BYTES, ZARR_CHUNK_BYTES)):
+                (array / "c" / str(number)).write_bytes(data[start : start + ZARR_CHUNK_BYTES])
+        else:
+            os.link(file.with_name(str(index % CONTENT_COUNT)), file)
+            for chunk in (array.with_name(str(index % CONTENT_COUNT)) / "c").iterdir():
+                os.link(chunk, array / "c" / chunk.name)
+    (directory / "checksums.json").write_text(json.dumps(checksums))
 
 
-def sample_run(launcher: subprocess.Popen[bytes]) -> None:
-    time.sleep(1)
-    children = Path(f"/proc/{launcher.pid}/task/{launcher.pid}/children").read_text().split()
-    agent = psutil.Process(int(children[0]))
-    cache_bytes = private_bytes = cpu_seconds = 0
-    while launcher.poll() is None:
+@contextlib.contextmanager
+def start_cluster(directory: Path, link_name: str, gibibytes: int) -> Iterator[dict[str, list[str]]]:
+    """Yield the worker's command prefix for each path. On loopback, TLS is still on."""
+    create_source(directory / "source", (gibibytes << 30) // FILE_BYTES)
+    environment = build_environment() | {"PINCH_CONFIG": str(directory / "cluster" / "client.toml")}
+    with create_link(link_name) as link:
+
+        def call_pinch(*arguments: object) -> None:
+            command = [*link.cluster_prefix, *PINCH, *map(str, arguments)]
+            subprocess.run(command, env=environment, check=True, stdout=subprocess.DEVNULL)
+
         try:
-            memory, cpu_seconds = agent.memory_info(), sum(agent.cpu_times()[:2])
-        except psutil.NoSuchProcess:
-            break
-        private_bytes = max(private_bytes, memory.rss - memory.shared)
-        cache_bytes = max(cache_bytes, sample_cache_bytes([agent.pid]))
-        time.sleep(0.2)
-    launcher.wait()
-    print(
-        f"peaks: cache files {cache_bytes / MIB:.0f} MiB, the agent's private memory with its tables "
-        f"{private_bytes / MIB:.0f} MiB; the agent's CPU {cpu_seconds:.0f} s"
+            call_pinch("cluster", "up", directory / "cluster", "--storage-nodes", 16, "--host", CLUSTER_ADDRESS)
+            call_pinch("publish", directory / "source", "data")
+            yield {link_name: link.worker_prefix, "loopback": link.cluster_prefix}
+        finally:
+            call_pinch("cluster", "down", directory / "cluster")
+
+
+def get_role(process: psutil.Process) -> str:
+    command = " ".join(process.cmdline())
+    if "pinch.worker.fetch" in command:
+        return "fetch"
+    if "pinch run" not in command:
+        return "analysis" if READERS.name in command else "other"
+    targets = {os.readlink(entry) for entry in Path(f"/proc/{process.pid}/fd").iterdir()}
+    if "/dev/fuse" in targets and any("pinch-cache" in target for target in targets):
+        return "mount"
+    return "agent" if any("pinch-cache" in target for target in targets) else "other"
+
+
+def sample_run(launcher: subprocess.Popen[bytes], list_pids) -> tuple[Counter[str], int, int]:
+    """Return CPU seconds by role, the number of fetch processes, and Pinch's peak private memory."""
+    roles, cpu_seconds, peak_bytes = {}, {}, 0
+    while launcher.poll() is None:
+        private_bytes = 0
+        for pid in list_pids():
+            with contextlib.suppress(psutil.Error, OSError):
+                process = psutil.Process(pid)
+                if roles.get(pid, "other") == "other":
+                    roles[pid] = get_role(process)
+                if roles[pid] != "analysis":
+                    cpu_seconds[pid], memory = sum(process.cpu_times()[:2]), process.memory_info()
+                    private_bytes += memory.rss - memory.shared
+        peak_bytes = max(peak_bytes, private_bytes)
+        time.sleep(SAMPLE_SECONDS)
+    totals = Counter()
+    for pid, seconds in cpu_seconds.items():
+        totals[roles[pid]] += seconds
+    return totals, list(roles.values()).count("fetch"), peak_bytes
+
+
+def measure_run(
+    options: argparse.Namespace, directory: Path, prefix: list[str], pattern: str, interface: str
+) -> str:
+    environment = build_environment() | {"PINCH_CONFIG": str(directory / "cluster" / "client.toml")}
+    environment |= {name: value for name, value in os.environ.items() if name.startswith("PINCH_")}
+    with create_memory_cgroup(options.memory_limit) as cgroup, tempfile.TemporaryDirectory() as run_directory:
+        report_path, program = Path(run_directory, "report.json"), Path(run_directory, uuid.uuid4().hex)
+        program.symlink_to(READERS)
+        command = [*cgroup.build_prefix(), *prefix, *PINCH, "run", "data", "--max-fetch", "100%"]
+        command += [*options.run_options, "--report", report_path, "--", sys.executable, program, pattern]
+        command += [interface, directory / "source", str(options.processes), str(options.passes), READERS.name]
+        with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, cwd=run_directory) as launcher:
+            cpu_seconds, fetch_count, private_bytes = sample_run(launcher, cgroup.get_process_ids)
+            if launcher.returncode:
+                raise SystemExit(f"the run exited with status {launcher.returncode}")
+            rates = json.load(launcher.stdout)
+        report = json.loads(report_path.read_text())
+    if pattern == "scan":
+        rate_text = " ".join(f"{rate / 1e6:.0f}" for rate in rates) + " MB/s"
+        unit, amount = "s/GB read", report["bytes_read"] / 1e9
+    else:
+        miss_share = report["miss_count"] / report["read_count"]
+        rate_text = " ".join(f"{rate * miss_share:.0f}" for rate in rates) + " misses/s"
+        unit, amount = "ms a miss", report["miss_count"] / 1e3
+    role_text = ", ".join(f"{role} {seconds / amount:.2f}" for role, seconds in sorted(cpu_seconds.items()))
+    return (
+        f"{rate_text}; CPU {cpu_seconds.total() / amount:.2f} {unit} ({role_text}); {fetch_count} fetch "
+        f"processes; read {report['bytes_read'] / 1e9:.1f} GB, fetched {report['bytes_fetched'] / 1e9:.1f}; "
+        f"private memory {private_bytes / MIB:.0f} MiB; peak cache {report['peak_cache_bytes'] / MIB:.0f} of "
+        f"{report['cache_budget_bytes'] / MIB:.0f} MiB"
     )
 
 
-def main() -> None:
+def create_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser("python -m benchmarks.large_worker", description=__doc__)
-    parser.add_argument("--cache-budget", default="20GiB")
-    parser.add_argument("--gibibytes", type=int, default=24, help="size of the version")
-    parser.add_argument("--runs", type=int, default=2, help="later runs replay the first one's trace")
-    parser.add_argument("--directory", default="/var/tmp", help="where to put the cluster and the cache")
-    parser.add_argument("--read", type=Path, help=argparse.SUPPRESS)
-    options = parser.parse_args()
-    if options.read:
-        read_version(options.read)
-        return
-    with tempfile.TemporaryDirectory(dir=options.directory) as directory:
-        measure_worker(options, Path(directory))
+    parser.add_argument("--link", choices=PROFILES, default="lan", help="measured besides loopback")
+    parser.add_argument("--patterns", nargs="+", choices=("scan", "random"), default=["scan"])
+    parser.add_argument("--interfaces", nargs="+", choices=INTERFACES, default=INTERFACES)
+    parser.add_argument("--processes", type=int, default=8)
+    parser.add_argument("--gibibytes", type=int, default=48, help="size of the files of one pass")
+    parser.add_argument("--passes", type=int, default=2)
+    parser.add_argument("--memory-limit", type=int, default=16 * 10**9, help="in bytes")
+    parser.add_argument("--directory", default="/dev/shm", help="where to put 4 GiB of source and cluster")
+    parser.add_argument("run_options", nargs="*", help="after --: options of `pinch run`")
+    return parser
+
+
+def main() -> None:
+    options = create_parser().parse_args()
+    with (
+        tempfile.TemporaryDirectory(dir=options.directory) as directory,
+        start_cluster(Path(directory), options.link, options.gibibytes) as prefixes,
+    ):
+        for path, pattern, interface in itertools.product(prefixes, options.patterns, options.interfaces):
+            if (pattern, interface) != ("random", "zarr"):
+                figures = measure_run(options, Path(directory), prefixes[path], pattern, interface)
+                print(f"{path}, {pattern}, {interface}: {figures}", flush=True)
 
 
 if __name__ == "__main__":
