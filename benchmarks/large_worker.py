@@ -1,7 +1,7 @@
 """One worker of real size, in a 16 GB cgroup with the default budget: python -m benchmarks.large_worker.
 
 Several processes scan a version, or read it at random. Its files repeat eight contents, so the cluster stores
-little, while a private agent fetches and caches each file separately. Each run is a new command, with no trace.
+little, while a private agent fetches and caches each file separately. Each run is a new command.
 """
 
 import argparse
@@ -73,7 +73,9 @@ def start_cluster(directory: Path, link_name: str, gibibytes: int) -> Iterator[d
             subprocess.run(command, env=environment, check=True, stdout=subprocess.DEVNULL)
 
         try:
-            call_pinch("cluster", "up", directory / "cluster", "--storage-nodes", 16, "--host", CLUSTER_ADDRESS)
+            call_pinch(
+                "cluster", "up", directory / "cluster", "--storage-nodes", 16, "--host", CLUSTER_ADDRESS
+            )
             call_pinch("publish", directory / "source", "data")
             yield {link_name: link.worker_prefix, "loopback": link.cluster_prefix}
         finally:
@@ -123,8 +125,16 @@ def measure_run(
         program.symlink_to(READERS)
         command = [*cgroup.build_prefix(), *prefix, *PINCH, "run", "data", "--max-fetch", "100%"]
         command += [*options.run_options, "--report", report_path, "--", sys.executable, program, pattern]
-        command += [interface, directory / "source", str(options.processes), str(options.passes), READERS.name]
-        with subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, cwd=run_directory) as launcher:
+        command += [
+            interface,
+            directory / "source",
+            str(options.processes),
+            str(options.passes),
+            READERS.name,
+        ]
+        with subprocess.Popen(
+            command, env=environment, stdout=subprocess.PIPE, cwd=run_directory
+        ) as launcher:
             cpu_seconds, fetch_count, private_bytes = sample_run(launcher, cgroup.get_process_ids)
             if launcher.returncode:
                 raise SystemExit(f"the run exited with status {launcher.returncode}")

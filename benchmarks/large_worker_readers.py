@@ -1,4 +1,4 @@
-"""The analysis of benchmarks.large_worker. It checks every byte that it reads, and prints its figures as JSON.
+"""The analysis of benchmarks.large_worker. It checks every byte, and prints its figures as JSON.
 
 File `index` has content `index % CONTENT_COUNT`, and so has the Zarr array of the same index.
 """
@@ -61,7 +61,9 @@ def scan_files(interface: str, indexes: range, checksums: list[int]) -> int:
 
 def read_at_random(interface: str, indexes: range, source_directory: Path) -> int:
     files = {index: open_file(interface, index) for index in indexes}
-    sources = [os.open(source_directory / "files" / str(index), os.O_RDONLY) for index in range(CONTENT_COUNT)]
+    sources = [
+        os.open(source_directory / "files" / str(index), os.O_RDONLY) for index in range(CONTENT_COUNT)
+    ]
     deadline, read_count, generator = time.monotonic() + MISS_SECONDS, 0, random.Random()
     while time.monotonic() < deadline:
         index, offset = generator.choice(indexes), generator.randrange(0, FILE_BYTES, MISS_BYTES)
@@ -74,8 +76,12 @@ def read_at_random(interface: str, indexes: range, source_directory: Path) -> in
 def run_readers(pattern: str, interface: str, source_directory: Path, process_count: int, pass_count: int):
     file_count = len(os.listdir(source_directory / "files"))
     checksums = json.loads((source_directory / "checksums.json").read_text())
-    function, last_argument = (scan_files, checksums) if pattern == "scan" else (read_at_random, source_directory)
-    jobs = [(interface, range(start, file_count, process_count), last_argument) for start in range(process_count)]
+    function, last_argument = (
+        (scan_files, checksums) if pattern == "scan" else (read_at_random, source_directory)
+    )
+    jobs = [
+        (interface, range(start, file_count, process_count), last_argument) for start in range(process_count)
+    ]
     rates = []
     with multiprocessing.get_context("fork").Pool(process_count) as pool:
         for _ in range(pass_count):

@@ -17,12 +17,15 @@ class Source:
     address: str
     fingerprint: bytes  # A peer's. Empty for a node of the cluster.
     connection: Connection | None = None
+    process_id: int = 0  # Of the fetch process that has a connection to it, if any.
     queued_blocks: int = 0
     failure_count: int = 0
     avoid_until: float = 0
 
     @property
     def is_warm(self) -> bool:
+        if self.process_id:
+            return not self.failure_count
         return self.connection is not None and not self.connection.is_closed
 
     def is_avoided(self, now: float) -> bool:
@@ -52,7 +55,7 @@ class SourcePool:
                 self._sources = {
                     other: source
                     for other, source in self._sources.items()
-                    if source.is_warm or source.queued_blocks
+                    if source in self._connections or source.queued_blocks
                 }
             self._sources[key] = Source(address, fingerprint)
         return self._sources[key]

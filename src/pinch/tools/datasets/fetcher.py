@@ -12,7 +12,7 @@ from typing import NamedTuple
 from pinch.common.errors import ChunkUnavailableError, PinchError, UnavailableError
 from pinch.common.transport.client import HttpClient, MetadataClient, decode_message
 from pinch.common.transport.tasks import capture_error
-from pinch.model.digest import BLOCK_BYTES, Buffer, ChunkReference, count_blocks
+from pinch.model.digest import BLOCK_BYTES, ChunkReference, count_blocks
 from pinch.model.names import parse_reference
 from pinch.model.placement import ClusterMap
 from pinch.model.protocol import RENEWAL_INTERVAL_SECONDS, Admission, AdmissionRequest, Renewal, TraceQuery
@@ -43,9 +43,11 @@ class _ChunkReceiver:
         self.is_complete: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
         self._origin = origin
 
-    def receive_block(self, block_index: int, block: Buffer, digest: bytes) -> None:
+    def write_block(self, block_index: int, block: memoryview) -> None:
         self._origin.progress_time = time.monotonic()
         self.data[block_index * BLOCK_BYTES : (block_index + 1) * BLOCK_BYTES] = block
+
+    def complete_blocks(self, block_indexes: list[int], block_table: bytes) -> None:
         if not (self.transfer.missing_indexes or self.is_complete.done()):
             self.is_complete.set_result(True)
 

@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING
 from pinch.common.errors import NotFoundError, PinchError, UnavailableError, UsageError
 from pinch.common.transport.connection import Connection
 from pinch.model.access import MAX_OPEN_VERSION_COUNT, ORDINAL_BITS, ORDINAL_MASK
+from pinch.model.digest import BLOCK_BYTES
 from pinch.model.manifest import PageMissingError
 from pinch.model.names import parse_reference
 from pinch.model.protocol import Admission
@@ -27,10 +28,11 @@ from pinch.worker.agent.page_requests import PageRequests
 from pinch.worker.agent.reads import MIN_POLL_SECONDS, ReadTracker
 from pinch.worker.agent.record import RunRecord
 from pinch.worker.agent.report import create_report
-from pinch.worker.agent.scratch import resolve_budget
+from pinch.worker.agent.scratch import ScratchFile, get_cache_directory, resolve_budget
 from pinch.worker.agent.server import Reader, ReaderServer
 from pinch.worker.agent.session import Services, Session
 from pinch.worker.fetch.fetcher import Fetcher
+from pinch.worker.fetch.pool import ProcessPool
 from pinch.worker.ipc import messages
 from pinch.worker.ipc.enclosing_run import create_version_error
 from pinch.worker.ipc.messages import Done, Failure, Request
@@ -64,9 +66,15 @@ class Agent:
         self._admissions = admissions
         budget = resolve_budget(settings.budget_bytes) if lease is None else lease.budget
         self._arena = GuardedArena(budget.memory_slot_count)
-        is_reserved = settings.budget_bytes is not None
-        disk = DiskTier(budget.disk_slot_count, is_reserved, self._arena) if budget.disk_slot_count else None
-        self._disk = disk
+        self._scratch_file = disk = None
+        if budget.disk_slot_count:
+            size, is_reserved = budget.disk_slot_count * BLOCK_BYTES, settings.budget_bytes is not None
+            self._scratch_file = ScratchFile(get_cache_directory(), size, is_reserved)
+        self._fetch_processes = ProcessPool(
+            settings.config.ca_certificate, self._arena, self._scratch_file, settings.stall_timeout
+        )
+        if self._scratch_file is not None:
+            disk = DiskTier(self._scratch_file, self._arena, self._fetch_processes)
         scheduler = Scheduler(budget)
         self._services = Services(
             settings,
@@ -77,6 +85,7 @@ class Agent:
                 settings.stall_timeout,
                 budget.memory_slot_count,
                 scheduler.record_transfer,
+                self._fetch_processes,
             ),
             admissions.metadata,
             RunRecord(self._announce_failure),
@@ -106,7 +115,8 @@ class Agent:
             await asyncio.gather(
                 *(session.close(is_complete) for session in self._sessions),
                 self._free_memory_tier(),
-                *([asyncio.to_thread(self._disk.discard_blocks)] if self._disk else []),
+                self._fetch_processes.close(),
+                *([asyncio.to_thread(self._scratch_file.discard_content)] if self._scratch_file else []),
             )
 
     async def _free_memory_tier(self) -> None:

@@ -1,37 +1,42 @@
 """The disk tier of a private agent: block slots in a scratch file."""
 
-from pinch.model.digest import BLOCK_BYTES, hash_block
+import asyncio
+
+from pinch.model.digest import BLOCK_BYTES
 from pinch.policy.scheduler.instructions import Load, Spill
-from pinch.worker.agent.scratch import ScratchFile, get_cache_directory
-from pinch.worker.ipc.arena import ArenaWriter, create_seal
+from pinch.worker.agent.scratch import ScratchFile
+from pinch.worker.fetch.disk_copier import DiskCopier, DiskResult, LoadJob, SpillJob
+from pinch.worker.fetch.pool import ProcessPool
+from pinch.worker.ipc.arena import ArenaWriter
 
 
 class DiskTier:
-    def __init__(self, slot_count: int, is_reserved: bool, arena: ArenaWriter) -> None:
+    def __init__(self, file: ScratchFile, arena: ArenaWriter, processes: ProcessPool) -> None:
         self._arena = arena
+        self._processes = processes
         self._seals: dict[int, tuple[bytes, int]] = {}
-        self._file = ScratchFile(get_cache_directory(), slot_count * BLOCK_BYTES, is_reserved)
+        self._copier = DiskCopier(file, arena)
 
-    def discard_blocks(self) -> None:
-        """Free the scratch space at the end of a run. Runs in a thread."""
-        self._file.discard_content()
-
-    def write_blocks(self, spills: list[Spill]) -> bool:
-        """Write blocks to adjacent disk slots, and return whether that succeeded. Runs in a thread."""
-        views = [self._arena.get_slot_view(spill.slot) for spill in spills]
+    async def write_blocks(self, spills: list[Spill]) -> list[bool]:
+        """Write blocks to adjacent disk slots, and return whether each was written."""
         for spill in spills:
             self._seals[spill.disk_slot] = self._arena.get_slot_seal(spill.slot)
-        return self._file.write_views(views, spills[0].disk_slot * BLOCK_BYTES)
+        return await self._run_job(SpillJob(spills[0].disk_slot, [spill.slot for spill in spills]))
 
-    def read_blocks(self, loads: list[Load]) -> None:
-        """Read adjacent disk slots into invalidated memory slots. Runs in a thread."""
-        views = [self._arena.get_slot_view(load.slot) for load in loads]
-        self._file.read_views(views, loads[0].disk_slot * BLOCK_BYTES)
+    async def load_blocks(self, loads: list[Load]) -> list[bool]:
+        """Read adjacent disk slots, publish the blocks that match their digests, and return which do."""
+        blocks = [(load.key, *self._seals.pop(load.disk_slot)) for load in loads]
+        successes = await self._run_job(LoadJob(loads[0].disk_slot, [load.slot for load in loads], blocks))
+        for load, block, is_verified in zip(loads, blocks, successes, strict=True):
+            if is_verified:
+                self._arena.publish_slot(load.slot, *block)
+        self._processes.record_bytes(len(loads) * BLOCK_BYTES)
+        return successes
 
-    def publish_block(self, load: Load) -> bool:
-        """Show a loaded block to readers if it still matches its digest."""
-        seal, length = self._seals.pop(load.disk_slot)
-        if create_seal(load.key, hash_block(self._arena.get_slot_view(load.slot)[:length])) != seal:
-            return False
-        self._arena.publish_slot(load.slot, load.key, seal, length)
-        return True
+    async def _run_job(self, job: SpillJob | LoadJob) -> list[bool]:
+        while (process := self._processes.choose_idle_process()) is not None:
+            future: asyncio.Future[DiskResult | None] = asyncio.get_running_loop().create_future()
+            process.submit_job(job, future.set_result)
+            if (result := await future) is not None:
+                return result.successes
+        return (await self._copier.run_job(job)).successes

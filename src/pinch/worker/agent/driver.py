@@ -1,21 +1,21 @@
 """Executes the scheduler's instructions on the network and the two tiers, and reports the results."""
 
-import asyncio
 import functools
 import os
 from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from typing import TYPE_CHECKING, TypeVar
 
 from pinch.model.access import BLOCK_INDEX_BITS, BLOCK_INDEX_MASK, ORDINAL_BITS, ORDINAL_MASK
 from pinch.model.chunk_request import MAX_PEER_REQUEST_BLOCKS
-from pinch.model.digest import BLOCKS_PER_CHUNK, Buffer, ChunkReference
+from pinch.model.digest import BLOCK_BYTES, BLOCKS_PER_CHUNK, Buffer, ChunkReference
 from pinch.model.manifest import File, PageMissingError
 from pinch.policy.scheduler.instructions import Fetch, Instruction, Load, Reply, Spill
 from pinch.worker.agent.disk import DiskTier
 from pinch.worker.agent.guarded_arena import GuardedArena
 from pinch.worker.agent.session import Services, Session
+from pinch.worker.fetch.response import get_block_digest
 from pinch.worker.fetch.transfer import Transfer
+from pinch.worker.ipc.arena import create_seal
 from pinch.worker.ipc.messages import MissingChunk
 
 if TYPE_CHECKING:
@@ -26,7 +26,6 @@ DEMAND_TRANSFER_BLOCKS = 8
 MIN_SPLIT_BLOCKS = 3  # A smaller demand gains less from a second node than the request costs.
 PREFETCH_TRANSFER_BLOCKS = MAX_PEER_REQUEST_BLOCKS
 MAX_DISK_BATCH_BLOCKS = 32
-DISK_THREAD_COUNT = 4
 
 DiskInstruction = TypeVar("DiskInstruction", Load, Spill)
 
@@ -57,26 +56,39 @@ class BlockReceiver:
         self.location = locate_block(session, fetch.first_key)
         self._driver = driver
         self._session = session
-        self._slots = fetch.slots
-        self._first_index = fetch.first_key % BLOCKS_PER_CHUNK
-        self._chunk_key = fetch.first_key - self._first_index
+        first_index = fetch.first_key % BLOCKS_PER_CHUNK
+        self.slots = dict(enumerate(fetch.slots, first_index))
+        self._chunk_key = fetch.first_key - first_index
 
-    def receive_block(self, block_index: int, block: Buffer, digest: bytes) -> None:
-        self._driver.services.record.bytes_fetched += len(block)
-        self.store_block(block_index, block, digest, len(block))
-        if (shared_cache := self._driver.shared_cache) is not None:
-            name = self._session.dataset_id, self.location[2].digest, block_index
-            slot = self._slots[block_index - self._first_index]
-            shared_cache.add_block(name, digest, self._chunk_key + block_index, slot)
+    def write_block(self, block_index: int, block: memoryview) -> None:
+        self._driver.arena.fill_slot(self.slots[block_index], block)
 
-    def store_block(self, block_index: int, block: Buffer, digest: bytes, fetched_bytes: int = 0) -> None:
+    def complete_blocks(self, block_indexes: list[int], block_table: bytes) -> None:
+        driver, chunk, is_step_due = self._driver, self.location[2], False
+        services = driver.services
+        for index in block_indexes:
+            key, slot = self._chunk_key + index, self.slots[index]
+            digest = get_block_digest(block_table, index)
+            length = min(BLOCK_BYTES, chunk.size - index * BLOCK_BYTES)
+            driver.arena.publish_slot(slot, key, create_seal(key, digest), length)
+            services.record.bytes_fetched += length
+            is_step_due |= services.scheduler.complete_block(key, length)
+            if driver.shared_cache is not None:
+                driver.shared_cache.add_block(
+                    (self._session.dataset_id, chunk.digest, index), digest, key, slot
+                )
+        if is_step_due:
+            services.schedule_step()
+
+    def store_block(self, block_index: int, block: Buffer, digest: bytes) -> None:
+        """Take a block from the shared agent's cache."""
         key, services = self._chunk_key + block_index, self._driver.services
-        self._driver.arena.write_block(self._slots[block_index - self._first_index], key, block, digest)
-        if services.scheduler.complete_block(key, fetched_bytes):
+        self._driver.arena.write_block(self.slots[block_index], key, block, digest)
+        if services.scheduler.complete_block(key, 0):
             services.schedule_step()
 
     def get_block_view(self, block_index: int) -> memoryview:
-        return self._driver.arena.get_slot_view(self._slots[block_index - self._first_index])
+        return self._driver.arena.get_slot_view(self.slots[block_index])
 
     def is_awaited(self, block_index: int) -> bool:
         return self._driver.services.scheduler.is_awaited(self._chunk_key + block_index)
@@ -106,8 +118,6 @@ class Driver:
         self._sessions = sessions
         self._disk = disk
         self._guarded_sessions: list[Session] = []
-        self._loop = asyncio.get_running_loop()
-        self._disk_threads = ThreadPoolExecutor(DISK_THREAD_COUNT)
         services.scheduler.may_prefetch = self._may_prefetch
         services.scheduler.on_error = services.record.prediction_guard.report_error
 
@@ -195,7 +205,14 @@ class Driver:
         for start in range(0, len(keys), size):
             indexes = {key % BLOCKS_PER_CHUNK for key in keys[start : start + size]}
             transfer = Transfer(
-                session, chunk, indexes, receiver, fetch.is_demand, get_block_view=receiver.get_block_view
+                session,
+                chunk,
+                indexes,
+                receiver,
+                fetch.is_demand,
+                [],
+                receiver.get_block_view,
+                receiver.slots,
             )
             if self.shared_cache is None:
                 self.services.fetcher.start_transfer(transfer)
@@ -203,14 +220,12 @@ class Driver:
                 self.shared_cache.start_transfer(transfer, receiver.store_block)
 
     async def _load_blocks(self, disk: DiskTier, loads: list[Load]) -> None:
-        await self._loop.run_in_executor(self._disk_threads, disk.read_blocks, loads)
-        for load in loads:
-            self.services.scheduler.complete_load(load.key, disk.publish_block(load))
+        for load, is_verified in zip(loads, await disk.load_blocks(loads), strict=True):
+            self.services.scheduler.complete_load(load.key, is_verified)
         self.services.schedule_step()
 
     async def _spill_blocks(self, disk: DiskTier, spills: list[Spill]) -> None:
-        is_written = await self._loop.run_in_executor(self._disk_threads, disk.write_blocks, spills)
-        for spill in spills:
+        for spill, is_written in zip(spills, await disk.write_blocks(spills), strict=True):
             self.services.scheduler.complete_spill(spill.key, is_written)
         self.services.schedule_step()
 

@@ -13,14 +13,13 @@ class GuardedArena(ArenaWriter):
 
     def __init__(self, slot_count: int) -> None:
         super().__init__(slot_count)
-        self._slot_count = slot_count
         self._is_withheld: Callable[[int], bool] | None = None
         self._withheld_slots: dict[int, tuple[int, bytes, int]] = {}  # Key, seal and length.
 
     def set_guard(self, is_withheld: Callable[[int], bool] | None) -> None:
         """Withhold the present and future blocks whose keys satisfy `is_withheld`, and no others."""
         self._is_withheld = is_withheld
-        for slot in range(self._slot_count):
+        for slot in range(self.slot_count):
             key = self._keys[slot + 1]
             if key == NO_KEY:
                 self.review_slot(slot)

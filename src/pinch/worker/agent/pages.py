@@ -9,7 +9,7 @@ from collections.abc import Callable
 from itertools import chain, pairwise
 
 from pinch.common.errors import FormatError
-from pinch.model.digest import Buffer, ChunkReference, create_chunk_reference
+from pinch.model.digest import ChunkReference, create_chunk_reference
 from pinch.model.manifest import INLINE_PREFIX, MAX_PAGE_BYTES, Page, PageMissingError, decode_page
 from pinch.model.protocol import Admission
 from pinch.policy.scheduler.limit import BlockSet
@@ -38,9 +38,13 @@ class PageLoad:
         self.chunk = chunk
         self.callbacks: list[Callable[[], None]] = []
         self.conditions: list[Callable[[], bool]] = []
+        self._data = b""
 
-    def receive_block(self, block_index: int, block: Buffer, digest: bytes) -> None:
-        self.store.add_page(self, bytes(block))
+    def write_block(self, block_index: int, block: memoryview) -> None:
+        self._data = bytes(block)
+
+    def complete_blocks(self, block_indexes: list[int], block_table: bytes) -> None:
+        self.store.add_page(self, self._data)
 
     def is_awaited(self, block_index: int) -> bool:
         return any(condition() for condition in self.conditions)

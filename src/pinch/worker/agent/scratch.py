@@ -12,6 +12,7 @@ from pinch.common.system.linux import F_GET_SEALS
 from pinch.common.system.resources import get_file_size_limit, get_memory_limit
 from pinch.model.names import format_size
 from pinch.policy.scheduler.budget import MIN_BUDGET_BYTES, Budget, divide_budget
+from pinch.worker.fetch.block_file import BlockFile, get_free_bytes
 
 MAX_DEFAULT_MEMORY_BYTES = 2 << 30
 # The tables of a disk tier this many times the memory take an eighth of that memory.
@@ -68,11 +69,6 @@ def get_free_disk_bytes(directory: Path) -> int:
         return 0
 
 
-def get_free_bytes(descriptor: int) -> int:
-    status = os.fstatvfs(descriptor)
-    return status.f_bavail * status.f_frsize
-
-
 def is_in_memory(descriptor: int) -> bool:
     try:
         fcntl.fcntl(descriptor, F_GET_SEALS)  # Only tmpfs and hugetlbfs have seals.
@@ -81,7 +77,7 @@ def is_in_memory(descriptor: int) -> bool:
     return True
 
 
-class ScratchFile:
+class ScratchFile(BlockFile):
     """A file that bypasses the page cache. It has no name, so no way of ending a process leaves it behind.
 
     A budget that the user gave is reserved at once. A default one takes space as it fills, and stops
@@ -89,12 +85,10 @@ class ScratchFile:
     """
 
     def __init__(self, directory: Path, size: int, is_reserved: bool) -> None:
-        self._min_free_bytes = 0 if is_reserved else size // 2
-        self._written_bytes = size if is_reserved else 0
         try:
             directory.mkdir(parents=True, exist_ok=True)
             self._file: io.FileIO = tempfile.TemporaryFile(dir=directory, buffering=0)  # noqa: SIM115
-            self.descriptor = self._file.fileno()
+            super().__init__(self._file.fileno(), 0 if is_reserved else size // 2)
             if (free_bytes := get_free_bytes(self.descriptor)) < size and is_reserved:
                 raise OSError(0, f"only {format_size(free_bytes)} are free")
             if (max_file_bytes := get_file_size_limit()) < size and is_reserved:
@@ -118,21 +112,3 @@ class ScratchFile:
         """Free the space. Unlike `close`, this is safe while other threads use the descriptor."""
         with contextlib.suppress(OSError):
             os.ftruncate(self.descriptor, 0)
-
-    def write_views(self, views: list[memoryview], offset: int) -> bool:
-        """Return whether everything was written."""
-        end = offset + sum(map(len, views))
-        try:
-            if end > self._written_bytes:
-                is_growing = end > os.fstat(self.descriptor).st_size
-                if is_growing and get_free_bytes(self.descriptor) < self._min_free_bytes:
-                    return False
-                self._written_bytes = end
-            return offset + os.pwritev(self.descriptor, views, offset) == end
-        except OSError:
-            return False
-
-    def read_views(self, views: list[memoryview], offset: int) -> None:
-        """The caller verifies what was read, which also detects an error."""
-        with contextlib.suppress(OSError):
-            os.preadv(self.descriptor, views, offset)

@@ -6,7 +6,8 @@ import ssl
 import msgspec
 
 from pinch.common.transport.connection import BufferedResponse, Connection
-from pinch.worker.fetch.transfer import MAX_ERROR_BYTES, Transfer
+from pinch.worker.fetch.response import MAX_ERROR_BYTES
+from pinch.worker.fetch.transfer import Transfer
 
 MAX_REPORT_COUNT = 4
 REPORT_TIMEOUT_SECONDS = 30

@@ -1,11 +1,13 @@
 """Chooses a source for each transfer, and handles redirects, failover, hedging and backoff."""
 
 import asyncio
+import functools
 import math
 import random
 import ssl
 import time
 from collections.abc import Callable
+from typing import TYPE_CHECKING
 
 from pinch.common.transport.connection import Connection
 from pinch.common.transport.retries import (
@@ -19,14 +21,18 @@ from pinch.model.chunk_request import (
     BAD_GATEWAY_STATUS,
     IS_REDIRECTED,
     TOO_EARLY_STATUS,
-    Redirect,
 )
 from pinch.model.placement import ClusterMap
 from pinch.model.token_bucket import TokenBucket
 from pinch.worker.fetch.corruption import CorruptionReporter
+from pinch.worker.fetch.pool import ProcessPool
 from pinch.worker.fetch.proxies import MAX_EAGER_CONNECTION_COUNT, ProxyGroup
+from pinch.worker.fetch.response import Destination, Outcome
 from pinch.worker.fetch.sharing import Sharing
 from pinch.worker.fetch.transfer import Attempt, Route, Transfer
+
+if TYPE_CHECKING:
+    from pinch.worker.fetch.remote import RemoteDestination
 
 CHECK_INTERVAL_SECONDS = 0.025
 MIN_SILENCE_SECONDS = 0.1  # Below the 0.2 s that TCP takes to retransmit a lost last packet.
@@ -61,7 +67,9 @@ class Fetcher:
         stall_timeout: float,
         memory_slot_count: int,
         on_transfer: Callable[[int, float, float], None],
+        processes: ProcessPool | None = None,
     ) -> None:
+        self._processes = processes
         self.sharing = Sharing(memory_slot_count)
         self.on_stall: Callable[[], None] = lambda: None  # It may stop awaiting transfers.
         self._sources = SourcePool(tls_context)
@@ -152,21 +160,53 @@ class Fetcher:
             request = self.sharing.add_offer(transfer, request, now)
             headers = self.sharing.offer_header if request.sharing & ACCEPTS_PEERS else ""
         route.source.queued_blocks += request.block_count
-        connection = self._sources.get_connection(route.source)
-        attempt = Attempt(transfer, route, request, self._end_attempt)
-        connection.send("GET", request.format_target(), route.token, None, attempt, headers)
-        if transfer.is_demand:
-            connection.flush()
+        attempt = Attempt(transfer, route, request.block_count, transfer.last_send_time)
+        on_outcome = functools.partial(self._end_attempt, attempt)
+        if transfer.destination is None:
+            transfer.destination = self._create_destination(transfer, route.source)
+        transfer.request_count += 1
+        if isinstance(transfer.destination, Destination):
+            connection = self._sources.get_connection(route.source)
+            transfer.destination.send_request(connection, request, route.token, headers, on_outcome)
+        else:
+            transfer.destination.send_request(route.source, request, route.token, headers, on_outcome)
 
-    def _end_attempt(self, attempt: Attempt) -> None:
+    def _create_destination(self, transfer: Transfer, source: Source) -> "Destination | RemoteDestination":
+        if transfer.slots and self._processes and (process := self._processes.choose_process(source)):
+            slots = {index: transfer.slots[index] for index in transfer.missing_indexes}
+            return process.create_destination(transfer.chunk, slots)
+        return Destination(transfer.chunk, set(transfer.missing_indexes), transfer.receiver.write_block)
+
+    def _end_attempt(self, attempt: Attempt, outcome: Outcome | None) -> None:
+        """`outcome` is None if the fetch process has exited, which says nothing about the source."""
+        transfer, source = attempt.transfer, attempt.route.source
+        source.queued_blocks -= attempt.block_count
+        transfer.request_count -= 1
+        if not transfer.request_count and transfer.destination is not None:
+            transfer.destination.close()
+            transfer.destination = None
+        if outcome is None:
+            transfer.active_sources.discard(source)
+            transfer.tried_sources.discard(source)
+            if not transfer.request_count:
+                self._continue_transfer(transfer)
+            return
+        if outcome.written_indexes and transfer.missing_indexes:  # An ended transfer has given up its slots.
+            transfer.missing_indexes.difference_update(outcome.written_indexes)
+            transfer.block_table = outcome.block_table
+            transfer.receiver.complete_blocks(outcome.written_indexes, outcome.block_table)
+        if self._processes is not None:
+            self._processes.record_bytes(outcome.delivered_bytes)
+        self._record_outcome(attempt, outcome)
+
+    def _record_outcome(self, attempt: Attempt, outcome: Outcome) -> None:
         transfer, route, now = attempt.transfer, attempt.route, time.monotonic()
-        route.source.queued_blocks -= attempt.request.block_count
         if route.forwarded is not None:
-            self._record_proxy_outcome(attempt, route.forwarded[0], now)
+            self._record_proxy_outcome(attempt, outcome, route.forwarded[0], now)
         elif route.replica_name is None:
-            self._record_holder_outcome(attempt, now)
+            self._record_holder_outcome(route.source, outcome, now)
             waited_seconds = now - transfer.last_send_time
-            if attempt.status == TOO_EARLY_STATUS and waited_seconds < HOLDER_TIMEOUT_SECONDS:
+            if outcome.status == TOO_EARLY_STATUS and waited_seconds < HOLDER_TIMEOUT_SECONDS:
                 # A peer has waited before it answered, and a storage node has not.
                 delay = (
                     0
@@ -175,15 +215,18 @@ class Fetcher:
                 )
                 self._loop.call_later(delay, self._poll_holder, transfer, route)
                 return
-        elif attempt.error is None:
+        elif outcome.error is None:
             route.source.failure_count = 0
         else:
-            self._record_replica_failure(attempt, route.replica_name, attempt.error, now)
+            self._record_replica_failure(attempt, outcome, route.replica_name, now)
         transfer.active_sources.discard(route.source)
-        if attempt.redirect is not None:
-            self._accept_redirect(transfer, route.source, attempt.redirect, now)
-        elif attempt.error is None:
-            self._record_success(attempt, now)
+        if outcome.redirect is not None:
+            self.sharing.accept_redirect(outcome.redirect, outcome.local_host, now)
+            transfer.tried_sources.discard(route.source)
+            transfer.holders = outcome.redirect.holders
+            transfer.redirect_count += 1
+        elif outcome.error is None:
+            self._record_success(attempt, outcome, now)
         self._continue_transfer(transfer)
 
     def _continue_transfer(self, transfer: Transfer) -> None:
@@ -198,15 +241,8 @@ class Fetcher:
         if transfer.missing_indexes:
             self._send_request(transfer, route, time.monotonic())
 
-    def _accept_redirect(self, transfer: Transfer, source: Source, redirect: Redirect, now: float) -> None:
-        assert source.connection is not None
-        self.sharing.accept_redirect(redirect, source.connection.local_host, now)
-        transfer.tried_sources.discard(source)
-        transfer.holders = redirect.holders
-        transfer.redirect_count += 1
-
-    def _record_success(self, attempt: Attempt, now: float) -> None:
-        transfer, block_count = attempt.transfer, attempt.request.block_count
+    def _record_success(self, attempt: Attempt, outcome: Outcome, now: float) -> None:
+        transfer, block_count = attempt.transfer, attempt.block_count
         self._retry_budget.add_tokens(RETRY_BLOCKS_PER_FETCHED_BLOCK * block_count)
         # Hedged attempts count too: without them, the estimate would stay low under overload.
         self._latency_seconds += (
@@ -214,45 +250,44 @@ class Fetcher:
         ) / 16
         if not transfer.round_count and len(transfer.tried_sources) == 1:
             self._on_transfer(block_count, transfer.start_time, now)
-        if attempt.delivered_bytes:
+        if outcome.delivered_bytes:
             for source in transfer.active_sources:
                 if source.fingerprint:  # The peer has lost to a hedge.
                     source.extend_avoidance(now + HOLDER_AVOIDANCE_SECONDS)
 
-    def _record_replica_failure(self, attempt: Attempt, name: str, error: str, now: float) -> None:
+    def _record_replica_failure(self, attempt: Attempt, outcome: Outcome, name: str, now: float) -> None:
         transfer, source = attempt.transfer, attempt.route.source
-        transfer.errors[name] = error
-        transfer.has_transient_error |= attempt.is_transient
+        transfer.errors[name] = str(outcome.error)
+        transfer.has_transient_error |= outcome.is_transient
         transfer.origin.refresh_map()
-        if attempt.is_transient:
+        if outcome.is_transient:
             source.record_failure(now)
-        elif attempt.status == 200:
+        elif outcome.status == 200:
             self._corruption_reporter.report_chunk(source.address, transfer)
 
-    def _record_proxy_outcome(self, attempt: Attempt, replica: Source, now: float) -> None:
-        if attempt.error is None:
+    def _record_proxy_outcome(self, attempt: Attempt, outcome: Outcome, replica: Source, now: float) -> None:
+        if outcome.error is None:
             self.proxies.record_response(attempt.route.source, now - attempt.start_time, now)
         else:
-            (replica if attempt.status == BAD_GATEWAY_STATUS else attempt.route.source).record_failure(now)
+            (replica if outcome.status == BAD_GATEWAY_STATUS else attempt.route.source).record_failure(now)
             attempt.transfer.origin.refresh_map()
 
-    def _record_holder_outcome(self, attempt: Attempt, now: float) -> None:
-        source = attempt.route.source
-        has_failed = attempt.error is not None and attempt.status not in (404, 503, TOO_EARLY_STATUS)
+    def _record_holder_outcome(self, source: Source, outcome: Outcome, now: float) -> None:
+        has_failed = outcome.error is not None and outcome.status not in (404, 503, TOO_EARLY_STATUS)
         if not source.fingerprint:
-            self.sharing.bytes_from_caches += attempt.delivered_bytes
-            if attempt.error is None:
+            self.sharing.bytes_from_caches += outcome.delivered_bytes
+            if outcome.error is None:
                 source.failure_count = 0
-            elif has_failed and attempt.is_transient:  # A cache's corrupt bytes are its replica's fault.
+            elif has_failed and outcome.is_transient:  # A cache's corrupt bytes are its replica's fault.
                 source.record_failure(now)
             return
-        self.sharing.bytes_from_peers += attempt.delivered_bytes
-        if attempt.status:
+        self.sharing.bytes_from_peers += outcome.delivered_bytes
+        if outcome.status:
             self.sharing.record_peer_answer()
         elif source.avoid_until <= now:
             self.sharing.record_unreachable_peer(now)
         if has_failed:
-            is_corrupt = attempt.status == 200 and not attempt.is_transient
+            is_corrupt = outcome.status == 200 and not outcome.is_transient
             source.extend_avoidance(math.inf if is_corrupt else now + HOLDER_AVOIDANCE_SECONDS)
 
     def _end_round(self, transfer: Transfer) -> None:
@@ -279,8 +314,17 @@ class Fetcher:
         """Abandon the missing blocks. No request for them is sent afterwards."""
         self._transfers.pop(transfer, None)
         self._retry_times.pop(transfer, None)
-        while transfer.missing_indexes:
-            transfer.receiver.abandon_block(transfer.missing_indexes.pop())
+        if indexes := list(transfer.missing_indexes):
+            transfer.missing_indexes.clear()
+
+            def abandon_blocks() -> None:
+                for index in indexes:
+                    transfer.receiver.abandon_block(index)
+
+            if transfer.destination is None:
+                abandon_blocks()
+            else:  # The slots stay reserved while a response could write to them.
+                transfer.destination.cancel(abandon_blocks)
         self.sharing.record_transfer_end()
 
     def _schedule_check(self, now: float) -> None:
@@ -299,12 +343,12 @@ class Fetcher:
                 silence_limit, MIN_HOLDER_SILENCE_SECONDS + lag_seconds
             )  # Caches wait for fills.
         silent_sources = set()
-        for source, connection, silence in self._sources.list_silences():
+        for source, silence, close_connection in self._list_silences():
             if source.fingerprint:
                 if silence > max(silence_limit, MIN_HOLDER_SILENCE_SECONDS + lag_seconds):
-                    connection.close("timed out")
+                    close_connection("timed out")
             elif silence > CONNECTION_TIMEOUT_SECONDS + 4 * silence_limit:
-                connection.close("timed out")
+                close_connection("timed out")
             elif silence > silence_limit:
                 silent_sources.add(source)
                 source.record_failure(now)
@@ -313,6 +357,17 @@ class Fetcher:
         self._check_time = None
         if self._transfers:
             self._schedule_check(now)  # A suspension during this check counts as the next one's lag.
+
+    def _list_silences(self) -> list[tuple[Source, float, Callable[[str], None]]]:
+        silences: list[tuple[Source, float, Callable[[str], None]]] = [
+            (source, seconds, connection.close)
+            for source, connection, seconds in self._sources.list_silences()
+        ]
+        for address, fingerprint, seconds, close in (
+            self._processes.take_silences() if self._processes else ()
+        ):
+            silences.append((self._sources.get_source(address, fingerprint), seconds, close))
+        return silences
 
     def _extend_stall_timeouts(self, suspended_seconds: float) -> None:
         """A job that was suspended could not ask any node meanwhile."""

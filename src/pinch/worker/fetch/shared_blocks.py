@@ -5,7 +5,8 @@ from collections import deque
 
 from pinch.common.errors import NotFoundError
 from pinch.model.chunk_request import RangeRequest
-from pinch.model.digest import BLOCK_BYTES, DIGEST_BYTES, hash_block
+from pinch.model.digest import BLOCK_BYTES, hash_block
+from pinch.worker.fetch.response import get_block_digest
 from pinch.worker.fetch.transfer import Transfer
 
 MAX_TRANSFER_COUNT = 1024
@@ -54,7 +55,7 @@ def copy_blocks(transfers: dict[int, Transfer]) -> list[bytes]:
         assert transfer.get_block_view is not None
         block = bytes(transfer.get_block_view(index)[: transfer.chunk.size - index * BLOCK_BYTES])
         # The slot may hold another block by now, even one of another dataset.
-        if hash_block(block) != transfer.block_table[index * DIGEST_BYTES : (index + 1) * DIGEST_BYTES]:
+        if hash_block(block) != get_block_digest(transfer.block_table, index):
             raise NotFoundError(f"this worker has evicted block {index}")
         parts.append(block)
     return [transfer.block_table, *parts]

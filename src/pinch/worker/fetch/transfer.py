@@ -1,42 +1,20 @@
-"""A transfer of adjacent blocks of one chunk, and the verification of each response to it.
+"""A transfer of adjacent blocks of one chunk, and the requests that attempt it."""
 
-This is the only path from the network to a reader: a block is delivered once the block table matches the
-manifest's chunk digest and the block matches the table.
-"""
-
-import contextlib
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import NamedTuple, Protocol
+from typing import TYPE_CHECKING, NamedTuple, Protocol
 
-import msgspec
-
-from pinch.common.transport.connection import Head, ResponseError
 from pinch.common.transport.sources import Source
-from pinch.model.chunk_request import (
-    ACCEPTS_CACHES,
-    ACCEPTS_PEERS,
-    REDIRECT_STATUS,
-    Holder,
-    RangeRequest,
-    Redirect,
-)
-from pinch.model.digest import (
-    BLOCK_BYTES,
-    DIGEST_BYTES,
-    Buffer,
-    ChunkReference,
-    count_blocks,
-    hash_block,
-    hash_block_table,
-)
+from pinch.model.chunk_request import Holder, RangeRequest
+from pinch.model.digest import ChunkReference
 from pinch.model.placement import ClusterMap
+from pinch.worker.fetch.response import Destination
 
-MAX_ERROR_BYTES = 4096
+if TYPE_CHECKING:
+    from pinch.worker.fetch.remote import RemoteDestination
+
 MAX_REDIRECT_COUNT = 2  # An invitation to serve, then the holders.
-# Retrying the same node does not change these answers.
-FINAL_STATUSES = (400, 401, 403, 404)
 
 
 class Origin(Protocol):
@@ -52,7 +30,11 @@ class Origin(Protocol):
 
 
 class Receiver(Protocol):
-    def receive_block(self, block_index: int, block: Buffer, digest: bytes) -> None: ...
+    def write_block(self, block_index: int, block: memoryview) -> None:
+        """Keep a verified block. A fetch process writes it to its slot instead of calling this."""
+
+    def complete_blocks(self, block_indexes: list[int], block_table: bytes) -> None:
+        """The blocks have been written, and are not written again."""
 
     def is_awaited(self, block_index: int) -> bool: ...
 
@@ -72,6 +54,10 @@ class Transfer:
     is_demand: bool
     extra_addresses: list[str] = field(default_factory=list)  # Tried after the storage nodes.
     get_block_view: Callable[[int], memoryview] | None = None  # A block's slot, if peers may read it.
+    slots: dict[int, int] | None = None  # By block index, if a fetch process may write the blocks.
+    # One process writes the blocks, so overlapping requests share one destination.
+    destination: "Destination | RemoteDestination | None" = None
+    request_count: int = 0  # Without an outcome yet.
     start_time: float = field(default_factory=time.monotonic)
     last_send_time: float = 0
     awaited_since: float | None = None
@@ -114,76 +100,10 @@ class Route(NamedTuple):
     forwarded: tuple[Source, int] | None = None
 
 
-class Attempt:
-    """One request for a transfer's missing blocks. `on_end` gets it, with any `error` or `redirect`."""
+class Attempt(NamedTuple):
+    """One request for a transfer's missing blocks."""
 
-    def __init__(
-        self, transfer: Transfer, route: Route, request: RangeRequest, on_end: Callable[["Attempt"], None]
-    ) -> None:
-        self.transfer = transfer
-        self.route = route
-        self.request = request
-        self.start_time = transfer.last_send_time
-        self.status = 0
-        self.error: str | None = None
-        self.redirect: Redirect | None = None
-        self.is_transient = False
-        self.delivered_bytes = 0
-        self._on_end = on_end
-        self._index = request.first_block
-        self._table = b""
-
-    def start(self, head: Head) -> int:
-        size, request, length = self.transfer.chunk.size, self.request, head.length
-        table_bytes = count_blocks(size) * DIGEST_BYTES
-        data_bytes = min(request.block_count * BLOCK_BYTES, size - request.first_block * BLOCK_BYTES)
-        self.status = status = head.status
-        if status == 200 and length == table_bytes + data_bytes:
-            return table_bytes
-        if length > table_bytes + data_bytes + MAX_ERROR_BYTES:
-            raise ResponseError(f"response has {length} bytes, more than the requested range")
-        self.error = (
-            f"response has {length} bytes, not {table_bytes + data_bytes}"
-            if status == 200
-            else f"status {status}"
-        )
-        self.is_transient = status != 200 and status not in FINAL_STATUSES
-        return BLOCK_BYTES
-
-    def receive(self, part: memoryview) -> int:
-        transfer, index = self.transfer, self._index
-        if self.error is not None:
-            if self.status != 200 and len(part) < BLOCK_BYTES:
-                self._receive_message(part)
-        elif not self._table:
-            self._table = bytes(part)
-            if hash_block_table(transfer.chunk.size, part) == transfer.chunk.digest:
-                transfer.block_table = self._table
-            else:
-                self.error = "block table does not match the chunk digest"
-        else:
-            self._index += 1
-            if index in transfer.missing_indexes:
-                digest = hash_block(part)
-                if digest == self._table[index * DIGEST_BYTES : (index + 1) * DIGEST_BYTES]:
-                    transfer.missing_indexes.remove(index)
-                    transfer.receiver.receive_block(index, part, digest)
-                    self.delivered_bytes += len(part)
-                else:
-                    self.error = f"block {index} does not match its digest"
-        return BLOCK_BYTES
-
-    def _receive_message(self, body: memoryview) -> None:
-        if self.status == REDIRECT_STATUS and self.request.sharing & (ACCEPTS_PEERS | ACCEPTS_CACHES):
-            with contextlib.suppress(msgspec.DecodeError, UnicodeDecodeError):
-                self.redirect, self.error = msgspec.msgpack.decode(body, type=Redirect), None
-        else:
-            self.error = f"{self.error}: {bytes(body[:200]).decode(errors='replace')}"
-
-    def finish(self) -> None:
-        self._on_end(self)
-
-    def fail(self, reason: str) -> None:
-        if self.error is None:
-            self.error, self.is_transient = reason, True
-        self._on_end(self)
+    transfer: Transfer
+    route: Route
+    block_count: int
+    start_time: float

@@ -1,11 +1,12 @@
-"""The memory tier: block slots and their hash table in shared memory, with one writer and no locks.
+"""The memory tier: block slots and their hash table in shared memory, with no locks.
 
-The agent clears a slot's key and increments its generation, writes verified bytes, then sets the key. A
-reader notes the generation, checks the key, copies, and checks the generation again. That relies on the
-order of loads and stores on x86. Elsewhere the reader also checks its copy against the slot's seal, which
-proves the copy's key and content in any order of loads and stores.
+The agent clears a slot's key and increments its generation, and sets the key once it or a fetch process has
+written verified bytes. A reader notes the generation, checks the key, copies, and checks the generation
+again. That relies on the order of loads and stores on x86. Elsewhere the reader also checks its copy against
+the slot's seal, which proves the copy's key and content in any order of loads and stores.
 """
 
+import contextlib
 import mmap
 import os
 from collections.abc import Callable
@@ -53,11 +54,37 @@ class Arena:
         self._seals = memory[: row_count * DIGEST_BYTES]
 
 
-class ArenaWriter(Arena):
+class SlotWriter(Arena):
+    """Access to the slots' bytes. A fetch process has no more than this."""
+
+    def __init__(self, descriptor: int, slot_count: int) -> None:
+        super().__init__(descriptor, slot_count, mmap.ACCESS_WRITE)
+        self.descriptor = descriptor
+        self.slot_count = slot_count
+        self._data_offset = get_data_offset(slot_count)
+        self._was_filled = bytearray(slot_count)
+
+    def get_slot_view(self, slot: int) -> memoryview:
+        return self._data[slot << BLOCK_SHIFT : (slot + 1) << BLOCK_SHIFT]
+
+    def fill_slot(self, slot: int, block: Buffer) -> None:
+        """Copy a verified block to an invalidated slot, with few page faults (journal/fetch-processes.md)."""
+        data, start = self._data, slot << BLOCK_SHIFT
+        end = start + len(block)
+        if not self._was_filled[slot]:
+            self._was_filled[slot] = True
+            with contextlib.suppress(OSError):
+                if os.pwrite(self.descriptor, block, self._data_offset + start) == len(block):
+                    return
+        _ = data[start], data[end - 1]  # A read fault maps 16 pages, and a write fault only one.
+        data[start:end] = block
+
+
+class ArenaWriter(SlotWriter):
     def __init__(self, slot_count: int) -> None:
-        self.descriptor = create_memory_file("pinch-cache")
-        os.ftruncate(self.descriptor, get_data_offset(slot_count) + slot_count * BLOCK_BYTES)
-        super().__init__(self.descriptor, slot_count, mmap.ACCESS_WRITE)
+        descriptor = create_memory_file("pinch-cache")
+        os.ftruncate(descriptor, get_data_offset(slot_count) + slot_count * BLOCK_BYTES)
+        super().__init__(descriptor, slot_count)
         self._keys.cast("B")[:] = b"\xff" * self._keys.nbytes
         self._is_closed = False
 
@@ -66,11 +93,8 @@ class ArenaWriter(Arena):
         self._is_closed = True
         for slot in slots:
             self.invalidate_slot(slot)
-        start = len(self._mapping) - len(self._data) + (slots.start << BLOCK_SHIFT)
+        start = self._data_offset + (slots.start << BLOCK_SHIFT)
         self._mapping.madvise(mmap.MADV_REMOVE, start, len(slots) << BLOCK_SHIFT)
-
-    def get_slot_view(self, slot: int) -> memoryview:
-        return self._data[slot << BLOCK_SHIFT : (slot + 1) << BLOCK_SHIFT]
 
     def get_slot_seal(self, slot: int) -> tuple[bytes, int]:
         """Return the seal and the length of a published block."""
@@ -91,8 +115,7 @@ class ArenaWriter(Arena):
 
     def write_block(self, slot: int, key: int, block: Buffer, digest: bytes) -> None:
         """Fill an invalidated slot with a verified block."""
-        start = slot << BLOCK_SHIFT
-        self._data[start : start + len(block)] = block
+        self.fill_slot(slot, block)
         self.publish_slot(slot, key, create_seal(key, digest), len(block))
 
     def publish_slot(self, slot: int, key: int, seal: bytes, length: int) -> None:

@@ -1,0 +1,44 @@
+"""How many fetch processes a run may have, and how many its load needs."""
+
+import os
+
+from pinch.common.errors import UsageError
+from pinch.common.system.resources import count_usable_cpus, get_memory_headroom, get_memory_limit
+
+COUNT_VARIABLE = "PINCH_FETCH_PROCESSES"
+MAX_PROCESS_COUNT = 32
+MIN_CPU_COUNT = 3  # With fewer, the analysis and the agent use them all.
+MEMORY_LIMIT_BYTES_PER_PROCESS = 1 << 30
+HEADROOM_BYTES_PER_PROCESS = 128 << 20
+SAMPLE_SECONDS = 0.5
+BUSY_CPU_SHARE = 0.6
+MIN_BYTES_PER_SECOND = 50e6  # Below it, copying data is not what keeps a process busy.
+IDLE_SECONDS = 30
+
+
+def read_fixed_count() -> int | None:
+    """Return None if the count follows the load."""
+    if not (text := os.environ.get(COUNT_VARIABLE)):
+        return None
+    if not (text.isdecimal() and len(text) < 3 and int(text) <= MAX_PROCESS_COUNT):
+        raise UsageError(f"{COUNT_VARIABLE} is {text!r}: expected 0 to {MAX_PROCESS_COUNT}")
+    return int(text)
+
+
+def get_max_count(process_count: int) -> int:
+    """Return how many fetch processes the CPUs and the memory allow, while `process_count` are running."""
+    cpu_count = count_usable_cpus()
+    return min(
+        int(cpu_count // 2) if cpu_count >= MIN_CPU_COUNT else 0,
+        get_memory_limit() // MEMORY_LIMIT_BYTES_PER_PROCESS,
+        process_count + max(get_memory_headroom(), 0) // HEADROOM_BYTES_PER_PROCESS,
+        MAX_PROCESS_COUNT,
+    )
+
+
+def choose_count(process_count: int, cpu_share: float, bytes_per_second: float) -> int:
+    """`cpu_share` is the mean of the fetch processes or, without any, the agent's."""
+    if cpu_share < BUSY_CPU_SHARE or bytes_per_second < MIN_BYTES_PER_SECOND:
+        return process_count
+    # Each change moves connections, which then start slowly, so there are few and large changes.
+    return max(process_count, min(max(2 * process_count, 2), get_max_count(process_count)))
