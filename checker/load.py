@@ -96,6 +96,7 @@ class Load:
             budget_bytes=generator.choice(self.options.budgets),
             is_buffered=generator.random() < 0.15,
             fault_delay=generator.uniform(0, 0.7),
+            fetch_process_count=generator.choice([None, None, None, 2]),
         )
 
     def limit_fetch(self, plan: RunPlan, generator: random.Random) -> RunPlan:
@@ -115,6 +116,7 @@ class Load:
             (replace(plan, stall_timeout=1.5), 3),
             (replace(plan, fault="launcher"), 1),
             (replace(plan, fault="child"), 1),
+            (replace(plan, fault="fetch_process", fetch_process_count=2), 2),
             (self.limit_fetch(plan, generator), 1),
             (
                 replace(
@@ -126,6 +128,7 @@ class Load:
         if cgroup := self.options.memory_cgroup:
             plan = replace(plan, memory_cgroup=cgroup, budget_bytes=DISK_TIER_BUDGET_BYTES)
             variants += [(plan, 1), (replace(plan, pattern="passes", fault="disk_cache"), 2)]
+            variants += [(replace(plan, pattern="passes", fault="fetch_process", fetch_process_count=2), 1)]
         return generator.choices(*zip(*variants, strict=True))[0]
 
     def run_reader(self, index: int) -> None:

@@ -4,14 +4,17 @@ import contextlib
 import json
 import math
 import os
+import random
 import signal
 import time
 from dataclasses import dataclass
+from pathlib import Path
 
 from checker.allocation import RunObserver, list_children
 from checker.commands import Pinch, signal_group
 
 PAUSE_SECONDS = 2
+FETCH_FAULT_SHARE = 0.3
 
 
 @dataclass
@@ -39,6 +42,7 @@ class RunFault:
 
     launcher, shared_agent, run_agent (the shared agent's process for this run): SIGKILL.
     child: SIGKILL to the private agent or the mount server.
+    fetch_process: SIGKILL, SIGSTOP or SIGCONT to a fetch process, at some calls.
     pause: SIGSTOP to all of the run's processes, for `PAUSE_SECONDS`.
     disk_cache: overwrites bytes of the disk tier at each call.
     memory_cache: overwrites the bytes that the agent serves to peers for `PAUSE_SECONDS`, then kills the run.
@@ -51,9 +55,10 @@ class RunFault:
     observer: RunObserver
     shared_agent: SharedAgent | None
     was_injected: bool = False
+    call_count: int = 0
 
     def inject(self, analysis_pid: int) -> None:
-        if not self.was_injected or self.kind == "disk_cache":
+        if not self.was_injected or self.kind in ("disk_cache", "fetch_process"):
             with contextlib.suppress(OSError):
                 self.was_injected |= self.apply(analysis_pid)
 
@@ -68,6 +73,19 @@ class RunFault:
             return [self.shared_agent.pid]
         return [self.launcher_pid]
 
+    def signal_fetch_process(self) -> bool:
+        generator = random.Random(f"{self.delay} {self.call_count}")
+        self.call_count += 1
+        pids = [
+            process.pid
+            for process in self.observer.list_live_processes()
+            if b"pinch.worker.fetch" in Path(f"/proc/{process.pid}/cmdline").read_bytes()
+        ]
+        if not pids or (self.was_injected and generator.random() > FETCH_FAULT_SHARE):
+            return False
+        os.kill(generator.choice(pids), generator.choice([signal.SIGKILL, signal.SIGSTOP, signal.SIGCONT]))
+        return True
+
     def apply(self, analysis_pid: int) -> bool:
         """Return whether the fault found its target."""
         observer = self.observer
@@ -79,6 +97,8 @@ class RunFault:
                     damage_cache_file(path, self.seed)
                     return True
             return False
+        if self.kind == "fetch_process":
+            return self.signal_fetch_process()
         if self.kind == "pause":
             observer.signal_processes(signal.SIGSTOP)
             time.sleep(PAUSE_SECONDS)

@@ -39,6 +39,7 @@ class RunPlan:
     phase: str = "load"
     client: str = "reader"
     sharing: str = "all"
+    fetch_process_count: int | None = None  # None leaves it to the load.
     output_directory: str | None = None
 
 
@@ -75,6 +76,8 @@ def execute_run(
     environment |= {"PINCH_SHARING": plan.sharing, "XDG_STATE_HOME": str(directory)}
     if shared_agent:
         environment |= shared_agent.pinch.environment
+    if plan.fetch_process_count is not None:
+        environment["PINCH_FETCH_PROCESSES"] = str(plan.fetch_process_count)
     if plan.is_buffered:
         environment["PINCH_BUFFERED_MOUNT"] = "1"
     start_time = time.time()
