@@ -30,6 +30,7 @@ def run_herd(load: Load, generator: random.Random) -> None:
             budget_bytes=generator.choice([16, 48]) << 20,
             fault=fault,
             fault_delay=0 if fault == "memory_cache" else generator.uniform(0.1, 0.7),
+            fetch_process_count=generator.choice([None, None, None, 1]),
         )
         for fault in faults
     ]
