@@ -18,6 +18,7 @@ def test_every_replica_is_asked_before_the_stall_timeout_despite_a_high_latency_
         receiver = SimpleNamespace(
             is_awaited=lambda index: True,
             abandon_block=lambda index: None,
+            write_block=None,
             report_stall=lambda errors, is_final: final_errors.set_result(errors),
         )
         fetcher = Fetcher(ssl.create_default_context(), 1, 16, None)
