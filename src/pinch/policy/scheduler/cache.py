@@ -55,6 +55,12 @@ class Cache:
         """Whether a read of the block needs a fetch, or would but for a prefetch."""
         return key in self.unread or not (key in self.slots or key in self.disk_slots)
 
+    def must_wait_for_spill(self, key: int, is_ahead: bool) -> bool:
+        """Whether a prefetch waits for a free slot. Only an urgent fetch overtakes a disk that is writing."""
+        if self.free_slots or not self.free_target:
+            return False
+        return is_ahead or key in self.disk_slots or not self.spilling
+
     def has_read_blocks(self, keys: range) -> bool:
         """Whether all of `keys` are in memory and have been read since they came."""
         return all(map(self.slots.__contains__, keys)) and self.unread.isdisjoint(keys)

@@ -6,7 +6,9 @@ from pinch.model.digest import BLOCK_BYTES
 
 INITIAL_BLOCKS_PER_SECOND = 500e6 / BLOCK_BYTES
 MIN_IN_FLIGHT_BLOCKS = 128
-MAX_IN_FLIGHT_BLOCKS = 480
+# More in flight than both of these overflows the link's queue (journal/transport.md).
+QUEUEABLE_BLOCKS = 480
+QUEUEABLE_ROUND_TRIPS = 2
 # Consecutive chunks often share a node, so filling the link takes several round trips' worth of requests.
 IN_FLIGHT_ROUND_TRIPS = 3.5
 MIN_IN_FLIGHT_SECONDS = 0.04  # On a short link, a scan must still reach enough nodes at once.
@@ -25,6 +27,7 @@ class LinkEstimate:
         self._rates = deque([INITIAL_BLOCKS_PER_SECOND], maxlen=8)
         self._sample_start: float | None = None
         self._sample_blocks = 0
+        self._measured_rate = 0.0
 
     @property
     def round_trip_blocks(self) -> float:
@@ -35,7 +38,10 @@ class LinkEstimate:
     def max_in_flight_blocks(self) -> int:
         """Enough to fill the link, and little enough that a demand does not queue for long."""
         seconds = max(IN_FLIGHT_ROUND_TRIPS * self.round_trip_seconds, MIN_IN_FLIGHT_SECONDS)
-        return int(min(max(seconds * self.blocks_per_second, MIN_IN_FLIGHT_BLOCKS), MAX_IN_FLIGHT_BLOCKS))
+        max_seconds = max(QUEUEABLE_ROUND_TRIPS * self.round_trip_seconds, MIN_IN_FLIGHT_SECONDS)
+        # Until a rate has been measured, the initial one is only a guess.
+        max_blocks = max(max_seconds * self._measured_rate, QUEUEABLE_BLOCKS)
+        return int(min(max(seconds * self.blocks_per_second, MIN_IN_FLIGHT_BLOCKS), max_blocks))
 
     def record_transfer(self, block_count: int, start_time: float, now: float, in_flight_count: int) -> None:
         latency = min(now - start_time, 1)
@@ -54,4 +60,5 @@ class LinkEstimate:
             if now - self._sample_start >= SAMPLE_SECONDS:
                 self._rates.append(self._sample_blocks / (now - self._sample_start))
                 self.blocks_per_second = max(self._rates)
+                self._measured_rate += (self._rates[-1] - self._measured_rate) / 4
                 self._sample_start, self._sample_blocks = now, 0

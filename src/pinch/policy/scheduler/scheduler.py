@@ -419,7 +419,7 @@ class Scheduler:
                     return
                 # Without a free slot, a victim would be dropped instead of written to disk.
                 is_ahead = lead_count > required_count / 2 or len(cache.in_flight) >= sufficient_count
-                if cache.spilling and not cache.free_slots and is_ahead:
+                if cache.must_wait_for_spill(key, is_ahead):
                     return
                 self._prefetch_block(key, statistics)
             cache.pin(key)

@@ -13,6 +13,7 @@ from pinch.model.placement import OWNER_PAIR, ClusterMap
 from pinch.tools.cluster.administration import call_cluster, fetch_datasets
 from pinch.tools.doctor.finding import Finding
 from pinch.worker.fetch.proxies import read_proxy_count
+from pinch.worker.fetch.scaling import read_fixed_count
 from pinch.worker.fetch.sharing import read_mode, read_ports
 from pinch.worker.reports.formatting import format_time
 
@@ -37,6 +38,7 @@ def check_cluster(dataset_name: str | None) -> list[Finding]:
         read_mode()
         read_ports()
         read_proxy_count()
+        read_fixed_count()
     except PinchError as error:
         return [Finding("Configuration", "failed", str(error))]
     try:

@@ -9,7 +9,7 @@ from pinch.model.manifest import Manifest
 from pinch.model.protocol import TraceQuery
 from pinch.model.trace import Segment
 from pinch.policy.scheduler.budget import Budget
-from pinch.policy.scheduler.link import MAX_IN_FLIGHT_BLOCKS
+from pinch.policy.scheduler.link import QUEUEABLE_BLOCKS
 from pinch.policy.simulator.baselines import count_belady_misses, get_read_keys
 from pinch.policy.simulator.link import LinkProfile
 from pinch.policy.simulator.simulation import Result, Simulation
@@ -103,7 +103,7 @@ def simulate_sample(
         # Windows even out bursts. A cache full of blocks that will be read again allows a short lead only.
         lead_blocks = budget.memory_slot_count
         if ratio > MAX_UNPRESSURED_RATIO:
-            lead_blocks = min(lead_blocks, MAX_IN_FLIGHT_BLOCKS)
+            lead_blocks = min(lead_blocks, QUEUEABLE_BLOCKS)
         block_bytes = max(distinct_bytes * ratio / max(fetches.block_count, 1), 1)
         link_stall = fetches.get_link_stall(link.bytes_per_second / block_bytes, lead_blocks)
 
