@@ -103,9 +103,10 @@ def test_fetch_processes_survive_the_loss_of_a_storage_node(create_cluster, tmp_
     analysis.finish()
 
 
-def test_fetch_processes_end_with_their_agent(cluster, tmp_path):
+def test_paused_fetch_process_ends_with_its_agent(cluster, tmp_path):
     analysis = start_analysis(cluster, tmp_path)
     writer = wait_for_writer(analysis)
+    writer.suspend()
     analysis.get_children()[0].kill()
     wait_until(lambda: has_exited(writer))
     analysis.finish(69)

@@ -2,9 +2,10 @@ import os
 
 import pytest
 
-from pinch.model.digest import BLOCK_BYTES, DIGEST_BYTES, hash_block
+from pinch.model.digest import BLOCK_BYTES, DIGEST_BYTES
 from pinch.worker.ipc import arena
 from pinch.worker.ipc.arena import ArenaReader, ArenaWriter
+from tests.support.arenas import publish_block
 
 SLOT_COUNT = 4
 BUCKET_COUNT = 2 * SLOT_COUNT + 1
@@ -13,7 +14,7 @@ BUCKET_COUNT = 2 * SLOT_COUNT + 1
 def store_block(writer, slot, key):
     block = os.urandom(BLOCK_BYTES)
     writer.invalidate_slot(slot)
-    writer.write_block(slot, key, block, hash_block(block))
+    publish_block(writer, slot, key, block)
     return block
 
 

@@ -2,8 +2,9 @@
 
 import os
 
-from pinch.model.digest import BLOCK_BYTES, hash_block
+from pinch.model.digest import BLOCK_BYTES
 from pinch.worker.ipc.arena import ArenaReader, ArenaWriter
+from tests.support.arenas import publish_block
 
 
 def test_discarded_slots_are_freed_and_never_read():
@@ -11,7 +12,7 @@ def test_discarded_slots_are_freed_and_never_read():
     reader = ArenaReader(writer.descriptor, 4)
     block = os.urandom(BLOCK_BYTES)
     for slot in range(3):
-        writer.write_block(slot, slot, block, hash_block(block))
+        publish_block(writer, slot, slot, block)
     allocated_bytes = os.fstat(writer.descriptor).st_blocks * 512
 
     def copy_during_discard(pieces):
@@ -20,6 +21,6 @@ def test_discarded_slots_are_freed_and_never_read():
         return b"".join(pieces)
 
     assert reader.copy_range(0, BLOCK_BYTES, 1, copy_during_discard) is None
-    writer.write_block(3, 3, block, hash_block(block))  # A transfer that was in flight.
+    publish_block(writer, 3, 3, block)  # A transfer that was in flight.
     blocks = [reader.copy_range(0, key * BLOCK_BYTES, BLOCK_BYTES, b"".join) for key in range(4)]
     assert blocks == [block, None, None, None]

@@ -29,7 +29,8 @@ def create_block(number):
 def load_block(store, slot, name):
     view = memoryview(mmap.mmap(-1, BLOCK_BYTES))
     store.file.read_views([view], slot * BLOCK_BYTES)
-    return store.verify_block(slot, name, view)
+    digest = hash_block(view)
+    return digest if store.verify_block(slot, name, digest) else None
 
 
 def count_hits(lane, numbers):

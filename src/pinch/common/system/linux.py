@@ -1,6 +1,6 @@
 """Linux calls and constants that conda's builds of Python lack, since they are compiled for glibc 2.17.
 
-Every process imports this module, so it imports ctypes only on those builds.
+Every process imports this module, so it imports ctypes only where it is used.
 """
 
 import os
@@ -10,6 +10,7 @@ RWF_NOWAIT = 8
 TCP_NOTSENT_LOWAT = 25
 
 _MFD_CLOEXEC = 1
+_PR_SET_PDEATHSIG = 1
 _SYS_PIDFD_OPEN = 434  # The same on every architecture that Python supports, except MIPS.
 
 
@@ -23,6 +24,10 @@ def open_pidfd(pid: int) -> int:
     if hasattr(os, "pidfd_open"):
         return os.pidfd_open(pid)
     return _call_libc("syscall", _SYS_PIDFD_OPEN, pid, 0)
+
+
+def set_parent_death_signal(signal_number: int) -> None:
+    _call_libc("prctl", _PR_SET_PDEATHSIG, signal_number)
 
 
 def _call_libc(name: str, *arguments: int | bytes) -> int:

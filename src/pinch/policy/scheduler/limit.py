@@ -1,7 +1,7 @@
 """The --max-fetch limit on the distinct bytes that a run reads and fetches."""
 
 import re
-from collections.abc import Iterable
+from collections.abc import Iterator
 
 from pinch.common.errors import UsageError
 from pinch.model.access import BLOCK_INDEX_MASK
@@ -32,19 +32,25 @@ class BlockSet:
         return bool(self._masks.get(key >> MASK_SHIFT, 0) >> (key & BIT_INDEX_MASK) & 1)
 
     def count_new_bytes(self, keys: range, file_size: int) -> int:
-        return sum(
-            min(BLOCK_BYTES, file_size - (key & BLOCK_INDEX_MASK) * BLOCK_BYTES)
-            for key in keys
-            if key not in self
-        )
+        return sum(size for _, _, size in self._find_new_blocks(keys, file_size))
 
-    def add_blocks(self, keys: Iterable[int], file_size: int) -> None:
-        for key in keys:
-            mask = self._masks.get(key >> MASK_SHIFT, 0)
-            bit = 1 << (key & BIT_INDEX_MASK)
-            if not mask & bit:
-                self._masks[key >> MASK_SHIFT] = mask | bit
-                self.size += min(BLOCK_BYTES, file_size - (key & BLOCK_INDEX_MASK) * BLOCK_BYTES)
+    def add_blocks(self, keys: range, file_size: int) -> None:
+        for index, mask, size in self._find_new_blocks(keys, file_size):
+            self._masks[index] = mask
+            self.size += size
+
+    def _find_new_blocks(self, keys: range, file_size: int) -> Iterator[tuple[int, int, int]]:
+        """Yield each mask that `keys` would change: its index, its new value and the bytes that it gains."""
+        start = keys.start
+        while start < keys.stop:
+            index, stop = start >> MASK_SHIFT, min((start | BIT_INDEX_MASK) + 1, keys.stop)
+            mask = self._masks.get(index, 0)
+            if new_bits := (1 << stop - start) - 1 << (start & BIT_INDEX_MASK) & ~mask:
+                # Only the last block of a file is short.
+                last_key = (index << MASK_SHIFT) + new_bits.bit_length() - 1
+                last_bytes = min(BLOCK_BYTES, file_size - (last_key & BLOCK_INDEX_MASK) * BLOCK_BYTES)
+                yield index, mask | new_bits, (new_bits.bit_count() - 1) * BLOCK_BYTES + last_bytes
+            start = stop
 
     def count_new_page_bytes(self, page: ChunkReference) -> int:
         """Return how much `add_page` would increase `size`."""

@@ -66,15 +66,15 @@ class Agent:
         self._admissions = admissions
         budget = resolve_budget(settings.budget_bytes) if lease is None else lease.budget
         self._arena = GuardedArena(budget.memory_slot_count)
-        self._scratch_file = disk = None
+        self._scratch_file = None
         if budget.disk_slot_count:
             size, is_reserved = budget.disk_slot_count * BLOCK_BYTES, settings.budget_bytes is not None
             self._scratch_file = ScratchFile(get_cache_directory(), size, is_reserved)
+        disk_file = self._scratch_file if lease is None else lease.lane.store.file
         self._fetch_processes = ProcessPool(
-            settings.config.ca_certificate, self._arena, self._scratch_file, settings.stall_timeout
+            settings.config.ca_certificate, self._arena, disk_file, settings.stall_timeout
         )
-        if self._scratch_file is not None:
-            disk = DiskTier(self._scratch_file, self._arena, self._fetch_processes)
+        disk = DiskTier(self._arena, self._fetch_processes) if self._scratch_file else None
         scheduler = Scheduler(budget)
         self._services = Services(
             settings,
@@ -94,7 +94,9 @@ class Agent:
         )
         self._lookahead = LookaheadAccess(settings.memory_scope, listener, memory_descriptor)
         address = listener.getsockname()[1:].decode()
-        self._shared_cache = None if lease is None else lease.create_cache(self._arena, self._services)
+        self._shared_cache = (
+            None if lease is None else lease.create_cache(self._arena, self._services, self._fetch_processes)
+        )
         self._driver = Driver(self._services, self._sessions, self._arena, disk, self._shared_cache)
         self._stalls = LimitStalls(self._services, f"pinch limit {address} 100%")
         self._reads = ReadTracker(self._services, self._sessions, self._driver, self._stalls)

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, TypeVar
 
 from pinch.model.access import BLOCK_INDEX_BITS, BLOCK_INDEX_MASK, ORDINAL_BITS, ORDINAL_MASK
 from pinch.model.chunk_request import MAX_PEER_REQUEST_BLOCKS
-from pinch.model.digest import BLOCK_BYTES, BLOCKS_PER_CHUNK, Buffer, ChunkReference
+from pinch.model.digest import BLOCK_BYTES, BLOCKS_PER_CHUNK, ChunkReference
 from pinch.model.manifest import File, PageMissingError
 from pinch.policy.scheduler.instructions import Fetch, Instruction, Load, Reply, Spill
 from pinch.worker.agent.disk import DiskTier
@@ -64,27 +64,20 @@ class BlockReceiver:
         self._driver.arena.fill_slot(self.slots[block_index], block)
 
     def complete_blocks(self, block_indexes: list[int], block_table: bytes) -> None:
-        driver, chunk, is_step_due = self._driver, self.location[2], False
-        services = driver.services
+        chunk, shared_cache = self.location[2], self._driver.shared_cache
         for index in block_indexes:
-            key, slot = self._chunk_key + index, self.slots[index]
             digest = get_block_digest(block_table, index)
             length = min(BLOCK_BYTES, chunk.size - index * BLOCK_BYTES)
-            driver.arena.publish_slot(slot, key, create_seal(key, digest), length)
-            services.record.bytes_fetched += length
-            is_step_due |= services.scheduler.complete_block(key, length)
-            if driver.shared_cache is not None:
-                driver.shared_cache.add_block(
-                    (self._session.dataset_id, chunk.digest, index), digest, key, slot
-                )
-        if is_step_due:
-            services.schedule_step()
+            self._driver.services.record.bytes_fetched += length
+            self.publish_block(index, digest, length, length)
+            if shared_cache is not None:
+                name = self._session.dataset_id, chunk.digest, index
+                shared_cache.add_block(name, digest, self._chunk_key + index, self.slots[index])
 
-    def store_block(self, block_index: int, block: Buffer, digest: bytes) -> None:
-        """Take a block from the shared agent's cache."""
+    def publish_block(self, block_index: int, digest: bytes, length: int, fetched_bytes: int = 0) -> None:
         key, services = self._chunk_key + block_index, self._driver.services
-        self._driver.arena.write_block(self.slots[block_index], key, block, digest)
-        if services.scheduler.complete_block(key, 0):
+        self._driver.arena.publish_slot(self.slots[block_index], key, create_seal(key, digest), length)
+        if services.scheduler.complete_block(key, fetched_bytes):
             services.schedule_step()
 
     def get_block_view(self, block_index: int) -> memoryview:
@@ -217,15 +210,16 @@ class Driver:
             if self.shared_cache is None:
                 self.services.fetcher.start_transfer(transfer)
             else:
-                self.shared_cache.start_transfer(transfer, receiver.store_block)
+                self.shared_cache.start_transfer(transfer, receiver.publish_block)
 
     async def _load_blocks(self, disk: DiskTier, loads: list[Load]) -> None:
-        for load, is_verified in zip(loads, await disk.load_blocks(loads), strict=True):
-            self.services.scheduler.complete_load(load.key, is_verified)
+        for load, digest in zip(loads, await disk.read_blocks(loads), strict=True):
+            self.services.scheduler.complete_load(load.key, disk.publish_block(load, digest))
         self.services.schedule_step()
 
     async def _spill_blocks(self, disk: DiskTier, spills: list[Spill]) -> None:
-        for spill, is_written in zip(spills, await disk.write_blocks(spills), strict=True):
+        is_written = await disk.write_blocks(spills)
+        for spill in spills:
             self.services.scheduler.complete_spill(spill.key, is_written)
         self.services.schedule_step()
 

@@ -7,7 +7,7 @@ import msgspec
 
 from pinch.model.digest import BLOCK_BYTES, hash_block
 from pinch.worker.fetch.block_file import BlockFile
-from pinch.worker.ipc.arena import SlotWriter, create_seal
+from pinch.worker.ipc.arena import SlotWriter
 
 DISK_THREAD_COUNT = 4
 
@@ -20,15 +20,16 @@ class SpillJob(msgspec.Struct, tag=True, array_like=True, gc=False):
 
 
 class LoadJob(msgspec.Struct, tag=True, array_like=True, gc=False):
-    """Read adjacent disk slots into invalidated memory slots, and verify them."""
+    """Read adjacent disk slots into invalidated memory slots, and hash them."""
 
     first_disk_slot: int
     slots: list[int]
-    blocks: list[tuple[int, bytes, int]]  # Key, seal and length.
+    lengths: list[int]
 
 
 class DiskResult(msgspec.Struct, tag=True, array_like=True, gc=False):
-    successes: list[bool]  # For each slot.
+    is_written: bool = False  # Of a spill.
+    digests: list[bytes] = []  # Of a load, for each slot. The agent compares them with its seals.
 
 
 class DiskCopier:
@@ -42,12 +43,9 @@ class DiskCopier:
         views = [self._arena.get_slot_view(slot) for slot in job.slots]
         if isinstance(job, SpillJob):
             is_written = await loop.run_in_executor(self._threads, self._file.write_views, views, offset)
-            return DiskResult([is_written] * len(views))
+            return DiskResult(is_written)
         await loop.run_in_executor(self._threads, self._file.read_views, views, offset)
         # In the thread, hashing would contend for the interpreter lock once per block.
         return DiskResult(
-            [
-                create_seal(key, hash_block(view[:length])) == seal
-                for view, (key, seal, length) in zip(views, job.blocks, strict=True)
-            ]
+            digests=[hash_block(view[:length]) for view, length in zip(views, job.lengths, strict=True)]
         )

@@ -13,6 +13,7 @@ from pinch.common.transport.retries import draw_backoff_seconds
 from pinch.common.transport.sources import Source
 from pinch.worker.fetch import scaling
 from pinch.worker.fetch.block_file import BlockFile
+from pinch.worker.fetch.disk_copier import DiskCopier, DiskResult, LoadJob, SpillJob
 from pinch.worker.ipc.arena import SlotWriter
 
 if TYPE_CHECKING:
@@ -88,6 +89,22 @@ class ProcessPool:
         finish_move = functools.partial(self._finish_move, source, lightest.process_id)
         lightest.submit_job(Connect(source.address, source.fingerprint), finish_move)
         return current
+
+    async def run_disk_job(self, job: SpillJob | LoadJob) -> DiskResult:
+        """A job may be repeated, since only its result ends the reservation of its slots."""
+        if isinstance(job, LoadJob):
+            self.record_bytes(sum(job.lengths))
+        while (process := self.choose_idle_process()) is not None:
+            future: asyncio.Future[DiskResult | None] = self._loop.create_future()
+            process.submit_job(job, future.set_result)
+            if (result := await future) is not None:
+                return result
+        return await self._disk_copier.run_job(job)
+
+    @functools.cached_property
+    def _disk_copier(self) -> DiskCopier:
+        assert self._disk_file is not None
+        return DiskCopier(self._disk_file, self._arena)
 
     def choose_idle_process(self) -> "FetchProcess | None":
         return min(self._list_ready(), key=lambda process: process.job_count, default=None)

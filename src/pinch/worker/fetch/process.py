@@ -4,9 +4,11 @@ It decides nothing and publishes no slot. It ends with its standard input, the c
 """
 
 import asyncio
+import contextlib
 import functools
 import gc
 import os
+import signal
 import socket
 import time
 import traceback
@@ -15,6 +17,7 @@ from typing import Any
 
 import uvloop
 
+from pinch.common.system.linux import set_parent_death_signal
 from pinch.common.system.notices import print_notice
 from pinch.common.transport.sources import SourcePool
 from pinch.common.transport.tls import create_client_context
@@ -102,6 +105,9 @@ def exit_on_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) 
 
 
 def serve_agent() -> None:
+    # A paused process would miss the end of its input, and keep the cache allocated.
+    with contextlib.suppress(OSError):
+        set_parent_death_signal(signal.SIGKILL)
     gc.freeze()
     gc.set_threshold(20_000)
     loop = uvloop.new_event_loop()

@@ -113,11 +113,6 @@ class ArenaWriter(SlotWriter):
             table, index = self._links, table[index]
         table[index] = self._links[row]
 
-    def write_block(self, slot: int, key: int, block: Buffer, digest: bytes) -> None:
-        """Fill an invalidated slot with a verified block."""
-        self.fill_slot(slot, block)
-        self.publish_slot(slot, key, create_seal(key, digest), len(block))
-
     def publish_slot(self, slot: int, key: int, seal: bytes, length: int) -> None:
         if self._is_closed:  # A part of the block may have been discarded.
             return

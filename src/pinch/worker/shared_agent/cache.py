@@ -1,25 +1,24 @@
 """A run's side of the common disk cache: transfers try it before the network, and fetched blocks enter it."""
 
 import asyncio
-import mmap
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
-from pinch.model.digest import BLOCK_BYTES, Buffer
+from pinch.model.digest import BLOCK_BYTES
 from pinch.policy.scheduler.budget import Budget
 from pinch.worker.agent.session import Services
+from pinch.worker.fetch.disk_copier import LoadJob
+from pinch.worker.fetch.pool import ProcessPool
 from pinch.worker.fetch.transfer import Transfer
 from pinch.worker.ipc.arena import ArenaWriter, create_seal
 from pinch.worker.shared_agent.store import Block, Lane, create_block_name, group_adjacent_slots
 
-READ_THREAD_COUNT = 4
-MAX_READ_BLOCKS = 16
 MAX_WRITE_BLOCKS = 64
 WRITE_DELAY_SECONDS = 0.005  # Blocks that arrive within it share a write.
 
-Delivery = Callable[[int, Buffer, bytes], None]  # Gets a block's index, bytes and digest.
+Delivery = Callable[[int, bytes, int], None]  # Gets the index, digest and length of a block in its slot.
 
 
 class Lease(NamedTuple):
@@ -29,8 +28,8 @@ class Lease(NamedTuple):
     lane: Lane
     supervisor_descriptor: int  # Readable once the supervisor has exited or is stopping.
 
-    def create_cache(self, arena: ArenaWriter, services: Services) -> "SharedCache":
-        return SharedCache(self.lane, arena, services)
+    def create_cache(self, arena: ArenaWriter, services: Services, processes: ProcessPool) -> "SharedCache":
+        return SharedCache(self.lane, arena, services, processes)
 
 
 class Hit(NamedTuple):
@@ -41,15 +40,13 @@ class Hit(NamedTuple):
 
 
 class SharedCache:
-    def __init__(self, lane: Lane, arena: ArenaWriter, services: Services) -> None:
+    def __init__(self, lane: Lane, arena: ArenaWriter, services: Services, processes: ProcessPool) -> None:
         self._lane = lane
         self._arena = arena
         self._services = services
         self._loop = asyncio.get_running_loop()
-        self._threads = ThreadPoolExecutor(READ_THREAD_COUNT + 1)
-        self._buffers: asyncio.LifoQueue[memoryview] = asyncio.LifoQueue()
-        for _ in range(READ_THREAD_COUNT):
-            self._buffers.put_nowait(memoryview(mmap.mmap(-1, MAX_READ_BLOCKS * BLOCK_BYTES)))
+        self._processes = processes
+        self._threads = ThreadPoolExecutor(1)
         # Memory slots are not pinned for it, so a slow disk costs later hits and never delays this run.
         self._unwritten: deque[tuple[bytes, bytes, int, int]] = deque(
             maxlen=services.budget.memory_slot_count
@@ -80,25 +77,18 @@ class SharedCache:
             await self._writer
 
     async def _load_blocks(self, transfer: Transfer, hits: list[Hit], deliver: Delivery) -> None:
-        buffer = await self._buffers.get()
-        for start in range(0, len(hits), MAX_READ_BLOCKS):
-            batch = hits[start : start + MAX_READ_BLOCKS]
-            await self._loop.run_in_executor(self._threads, self._read_blocks, batch, buffer)
-            for position, hit in enumerate(batch):
-                data = buffer[position * BLOCK_BYTES :][: hit.length]
-                if digest := self._lane.store.verify_block(hit.slot, hit.name, data):
+        assert transfer.slots is not None
+        for indexes in group_adjacent_slots([hit.slot for hit in hits]):
+            batch = hits[indexes.start : indexes.stop]
+            memory_slots = [transfer.slots[hit.block_index] for hit in batch]
+            job = LoadJob(batch[0].slot, memory_slots, [hit.length for hit in batch])
+            for hit, digest in zip(batch, (await self._processes.run_disk_job(job)).digests, strict=True):
+                if self._lane.store.verify_block(hit.slot, hit.name, digest):
                     transfer.missing_indexes.remove(hit.block_index)
                     self._services.record.bytes_reused += hit.length
-                    deliver(hit.block_index, data, digest)
-        self._buffers.put_nowait(buffer)
+                    deliver(hit.block_index, digest, hit.length)
         if transfer.missing_indexes:
             self._services.fetcher.start_transfer(transfer)
-
-    def _read_blocks(self, hits: list[Hit], buffer: memoryview) -> None:
-        """Runs in a thread. Hashing here too would contend for the interpreter lock once per block."""
-        for indexes in group_adjacent_slots([hit.slot for hit in hits]):
-            view = buffer[indexes.start * BLOCK_BYTES : indexes.stop * BLOCK_BYTES]
-            self._lane.store.file.read_views([view], hits[indexes.start].slot * BLOCK_BYTES)
 
     async def _write_blocks(self) -> None:
         arena, unwritten = self._arena, self._unwritten

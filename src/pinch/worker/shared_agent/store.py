@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 from blake3 import blake3
 
-from pinch.model.digest import BLOCK_BYTES, hash_block
+from pinch.model.digest import BLOCK_BYTES
 from pinch.worker.agent.scratch import ScratchFile
 
 SEAL_BYTES = 24
@@ -76,13 +76,12 @@ class BlockStore:
                 return slot
         return None
 
-    def verify_block(self, slot: int, name: bytes, data: memoryview) -> bytes | None:
-        """Return the digest of `data` if it is the named block. Otherwise forget the slot."""
-        digest = hash_block(data)
+    def verify_block(self, slot: int, name: bytes, digest: bytes) -> bool:
+        """Return whether bytes with this `digest` are the named block. Otherwise forget the slot."""
         if create_seal(name, digest) == self._seals[slot * SEAL_BYTES : (slot + 1) * SEAL_BYTES]:
-            return digest
+            return True
         self._tags[slot] = NO_TAG
-        return None
+        return False
 
     def write_blocks(self, first_slot: int, blocks: list[Block]) -> bool:
         for slot in range(first_slot, first_slot + len(blocks)):
