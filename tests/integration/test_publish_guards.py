@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import tempfile
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -47,6 +48,31 @@ def test_every_placeholder_is_named(cluster, tmp_path):
     assert [name for name in PLACEHOLDERS if f"sub-01/{name}: it is " not in message] == []
 
 
+def test_submodule_without_content_is_refused(cluster, tmp_path):
+    modules = b'[submodule "raw"]\r\n\tpath = inputs/raw data\r\n\turl = ./raw\r\n'
+    write_tree(tmp_path, {".gitmodules": modules, "inputs/notes": b""})
+    for name in ("raw data", "empty"):
+        (tmp_path / "inputs" / name).mkdir()
+    for source in (tmp_path, tmp_path / "inputs"):
+        assert_refused(cluster, source, "inputs/raw data: it is a git submodule")
+    cluster.publish_directory(tmp_path, exclude_patterns=["raw data"])
+    write_tree(tmp_path, {"inputs/raw data/signal": b"1"})
+    cluster.publish_directory(tmp_path)
+
+
+def test_hard_link_to_an_excluded_file_is_refused(cluster, tmp_path):
+    write_tree(tmp_path, {"private/2024/subjects.csv": b"names", ".git/annex/objects/key": b"1"})
+    (tmp_path / "annexed").hardlink_to(tmp_path / ".git/annex/objects/key")
+    (tmp_path / "link").hardlink_to(tmp_path / "private/2024/subjects.csv")
+    for pattern in ("private", "*.csv"):
+        message = "link: it is a hard link to private/2024/subjects.csv"
+        assert_refused(cluster, tmp_path, message, "--exclude", pattern)
+    version = cluster.publish_directory(tmp_path, exclude_patterns=[".git", "private", "link"])
+    assert cluster.read_files(version.label) == {"annexed": b"1"}
+    cluster.run_pinch("publish", tmp_path, version.dataset_name, "--exclude=private", "--allow-hard-links")
+    assert cluster.read_files(version.dataset_name) == {"annexed": b"1", "link": b"names"}
+
+
 def test_text_about_placeholders_is_published(cluster, tmp_path):
     files = {
         "README": b"A pointer looks like this:\n" + LFS_POINTER,
@@ -84,6 +110,7 @@ def test_excluded_files_neither_abort_a_publish_nor_create_a_version(cluster, tm
     def create_and_delete_file(*_):
         (tmp_path / "a/status.tmp").touch()
         (tmp_path / "a/status.tmp").unlink()
+        tempfile.mkdtemp(".tmp", dir=tmp_path / "a")
 
     options = {"exclude_patterns": ["*.tmp"], "report_progress": create_and_delete_file}
     version = cluster.publish_directory(tmp_path, **options)

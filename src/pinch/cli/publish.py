@@ -61,6 +61,9 @@ def print_skipped_paths(source: SourceFilter) -> None:
     is_flag=True,
     help="Publish even if most of the latest version's files or bytes are gone.",
 )
+@click.option(
+    "--allow-hard-links", is_flag=True, help="Also publish files that are hard links to excluded ones."
+)
 @processes_option
 @timeout_option
 @json_option
@@ -70,6 +73,7 @@ def command(
     exclude: tuple[str, ...],
     include_git: bool,
     allow_removal: bool,
+    allow_hard_links: bool,
     processes: int | None,
     timeout: float,
     as_json: bool,
@@ -128,6 +132,7 @@ def command(
             exclude_patterns=exclude,
             includes_git=include_git,
             allows_removal=allow_removal,
+            allows_hard_links=allow_hard_links,
             process_count=processes,
             timeout_seconds=timeout,
             report_progress=progress_bar.enter_context(show_progress()),

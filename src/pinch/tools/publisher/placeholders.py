@@ -1,7 +1,9 @@
-"""Recognizes the small files that other tools leave in place of content that is stored elsewhere."""
+"""Recognizes what other tools leave in place of content that is stored elsewhere."""
 
+import contextlib
 import os
 import re
+from pathlib import Path
 
 MAX_PLACEHOLDER_BYTES = 32 << 10  # git-annex's limit. Git LFS's is 1 KiB.
 # The start of the content, and what the file then is.
@@ -18,6 +20,7 @@ POINTER_PATTERN = re.compile(
     rb"(?:\xef\xbb\xbf)?\s*+(?:%b)" % b"|".join(b"(%b)" % pattern for pattern in POINTER_KINDS)
 )
 DVC_OUTPUT_PATTERN = re.compile(rb"(?m)^[- ] path: ['\"]?(.+?)['\"]?\r?$")
+SUBMODULE_PATH_PATTERN = re.compile(rb'(?mi)^\s*path\s*=\s*"?(.+?)/?"?\s*$')
 
 
 def describe_placeholder(local_path: bytes, data: bytes) -> str | None:
@@ -35,3 +38,15 @@ def describe_placeholder(local_path: bytes, data: bytes) -> str | None:
         if b"\0" not in data and not any(map(os.path.lexists, paths)):
             return "a DVC pointer to data that is absent: run `dvc pull`"
     return None
+
+
+def is_git_submodule(local_path: bytes) -> bool:
+    """Return whether the .gitmodules of a directory above `local_path` lists it."""
+    path = Path(os.fsdecode(os.path.realpath(local_path)))
+    for parent in path.parents:
+        with contextlib.suppress(OSError):
+            if (listing := parent / ".gitmodules").is_file():
+                names = SUBMODULE_PATH_PATTERN.findall(listing.read_bytes())
+                if bytes(path.relative_to(parent)) in names:
+                    return True
+    return False

@@ -79,6 +79,7 @@ def publish_directory(
     exclude_patterns: Collection[str] = (),
     includes_git: bool = False,
     allows_removal: bool = False,
+    allows_hard_links: bool = False,
     process_count: int | None = None,
     timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     report_progress: ProgressCallback = lambda step, done_bytes, total_bytes: None,
@@ -97,6 +98,8 @@ def publish_directory(
         report_progress("scanning", 0, 0)
         files = FileTable(database, source_filter.scan_source())
         report_unused_patterns(source_filter.exclusions.check_unused_patterns(os.fsdecode(root)))
+        if not allows_hard_links:
+            source_filter.excluded_files.refuse_hard_links(files.iterate_in_scan_order())
         wait_for_timestamp_tick(files.latest_ctime_ns)
         try:
             return call_cluster(

@@ -17,7 +17,7 @@ from pinch.common.errors import UsageError
 from pinch.common.system.linux import F_GET_SEALS
 from pinch.model.digest import CHUNK_BYTES
 from pinch.model.manifest import MAX_FILE_BYTES, MAX_PATH_BYTES
-from pinch.tools.publisher.placeholders import MAX_PLACEHOLDER_BYTES, describe_placeholder
+from pinch.tools.publisher.placeholders import MAX_PLACEHOLDER_BYTES, describe_placeholder, is_git_submodule
 from pinch.tools.publisher.symlinks import ExcludedTargetError
 
 MAX_LISTED_PLACEHOLDER_COUNT = 20
@@ -44,6 +44,7 @@ class SourceFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
     mtime_ns: int
     ctime_ns: int
     inode: int
+    link_count: int
     link_target: bytes = b""
 
     @property
@@ -100,6 +101,12 @@ def scan_tree(
             raise create_source_error(
                 root, path, f"the limits are {MAX_PATH_BYTES} bytes of path and {MAX_FILE_BYTES} of data"
             )
+        if names == [] and is_git_submodule(full_path):
+            problem = (
+                "it is a git submodule without its content: "
+                "run `datalad get` or `git submodule update --init --recursive`, or pass --exclude"
+            )
+            raise create_source_error(root, path, problem)
         if names is not None:
             identity = (status.st_dev, status.st_ino)
             if identity in ancestors:
@@ -151,11 +158,13 @@ def wait_for_timestamp_tick(latest_ctime_ns: int) -> None:
 def verify_tree(root: bytes, earlier_scan: Iterable[SourceFile], later_scan: Iterable[SourceFile]) -> None:
     """Raise SourceError unless the scans are equal.
 
-    A directory's times are not compared: excluded files change them, and the scans have its other entries.
+    A directory's times and link count are not compared: excluded entries change them.
     """
     for earlier, later in zip_longest(earlier_scan, later_scan):
         if earlier and later and earlier.is_directory:
-            earlier = msgspec.structs.replace(earlier, mtime_ns=later.mtime_ns, ctime_ns=later.ctime_ns)
+            earlier = msgspec.structs.replace(
+                earlier, mtime_ns=later.mtime_ns, ctime_ns=later.ctime_ns, link_count=later.link_count
+            )
         if earlier != later:
             changed = min(filter(None, (earlier, later)), key=lambda file: file.path.split(b"/"))
             raise create_source_error(root, changed.path, "it changed during the publish")
@@ -205,5 +214,12 @@ def _are_writes_tracked(descriptor: int) -> bool:
 def _describe_file(path: bytes, status: os.stat_result, link_target: bytes = b"") -> SourceFile:
     size = status.st_size if stat.S_ISREG(status.st_mode) else 0
     return SourceFile(
-        path, status.st_mode, size, status.st_mtime_ns, status.st_ctime_ns, status.st_ino, link_target
+        path,
+        status.st_mode,
+        size,
+        status.st_mtime_ns,
+        status.st_ctime_ns,
+        status.st_ino,
+        status.st_nlink,
+        link_target,
     )

@@ -15,6 +15,7 @@ from pinch.tools.publisher.bookkeeping import (
     is_partial_file,
 )
 from pinch.tools.publisher.exclusions import Exclusions, find_relative_path, iterate_ancestors
+from pinch.tools.publisher.hard_links import ExcludedFiles
 from pinch.tools.publisher.source import (
     SourceError,
     SourceFile,
@@ -36,6 +37,7 @@ class SourceFilter:
         self.first_excluded_paths: list[bytes] = []
         self.skipped_repositories: list[bytes] = []
         self.skipped_state: list[bytes] = []
+        self.excluded_files = ExcludedFiles(root)
         self._root = root
         self._real_root = os.fsdecode(os.path.realpath(root))
         self._includes_git = includes_git
@@ -45,6 +47,7 @@ class SourceFilter:
     def scan_source(self) -> Iterator[SourceFile]:
         self.excluded_count = 0
         self.first_excluded_paths, self.skipped_repositories, self.skipped_state = [], [], []
+        self.excluded_files = ExcludedFiles(self._root)
         self._checked_directories.clear()
         self._check_ancestors(b"", self._real_root)
         links = LinkClassifier(self._root, self._is_unpublished)
@@ -80,6 +83,7 @@ class SourceFilter:
             raise create_source_error(self._root, directory, problem)
         if is_matched:
             self.excluded_count += 1
+            self.excluded_files.add_path(path)
             if len(self.first_excluded_paths) < MAX_LISTED_PATH_COUNT:
                 self.first_excluded_paths.append(path)
         elif self._is_state(path):
