@@ -95,12 +95,32 @@ def test_script_without_a_launcher_pins_its_commands(cluster, name, tmp_path):
     assert run_script(cluster, code, tmp_path).stdout == "1\n"
 
 
-def test_swallowed_failure_of_cat_fails_the_run(cluster, tmp_path):
+@pytest.fixture(scope="module")
+def lost_version(cluster):
     version = cluster.publish_files({"data": create_random_bytes(100_000, 1)})
     for paths in cluster.find_chunk_files(version.dataset_id).values():
         for path in paths:
             if path.stat().st_size >= 100_000:
                 path.unlink()
-    script = f"{PINCH} cat {version.label}/data | wc -c"
-    result = run_shell(cluster, version.label, script, tmp_path, "--stall-timeout", "1")
+    return version.label
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    ["cat {}/data", "export {} copy --timeout 1 --processes 1", "run {} --stall-timeout 1 cat {{data}}/data"],
+)
+def test_swallowed_failure_of_a_command_fails_the_run(cluster, lost_version, tmp_path, arguments):
+    (tmp_path / "analysis.sh").write_text(f"{PINCH} {arguments.format(lost_version)} | wc -c")
+    result = run_shell(cluster, lost_version, "sh analysis.sh", tmp_path, "--stall-timeout", "1")
     assert (result.returncode, result.stdout) == (69, "0\n")
+    assert "digest" in result.stderr.rpartition("the run failed")[2]
+
+
+def test_swallowed_failure_of_a_command_fails_the_script(cluster, lost_version, tmp_path):
+    command = [*PINCH_COMMAND, "export", lost_version, str(tmp_path / "copy"), "--timeout=1", "--processes=1"]
+    code = f"""
+        import pinch, subprocess
+        pinch.open("{lost_version}")
+        subprocess.run({command})
+    """
+    assert run_script(cluster, code, tmp_path).returncode == 69

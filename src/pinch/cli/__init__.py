@@ -2,9 +2,13 @@
 
 import gc
 import io
+import os
 import sys
 
-from pinch.common.errors import PinchError
+from pinch.common.errors import AdmissionError, PinchError, UnavailableError
+
+# An analysis may depend on their output. For `verify` and `cluster status`, unavailability is a result.
+READING_COMMANDS = ("cat", "ls", "export", "diff", "mount", "run")
 
 
 def buffer_standard_output() -> None:
@@ -12,6 +16,13 @@ def buffer_standard_output() -> None:
     stream = sys.stdout
     if stream is not None and isinstance(stream.buffer, io.RawIOBase):
         sys.stdout = open(1, "w", 1, stream.encoding, stream.errors, closefd=False)  # noqa: SIM115
+
+
+def fail_enclosing_run(error: PinchError) -> None:
+    if isinstance(error, UnavailableError | AdmissionError) and "PINCH_AGENT" in os.environ:
+        from pinch.worker.client.failures import report_to_enclosing_run
+
+        report_to_enclosing_run(error)
 
 
 def main() -> None:
@@ -27,4 +38,6 @@ def main() -> None:
         group(prog_name="pinch")
     except PinchError as error:
         print(f"pinch: {error}", file=sys.stderr)
+        if sys.argv[1] in READING_COMMANDS:
+            fail_enclosing_run(error)
         sys.exit(error.exit_status)

@@ -8,8 +8,9 @@ from typing import BinaryIO
 import click
 import msgspec
 
+from pinch.cli import fail_enclosing_run
 from pinch.cli._analysis import AnalysisCommand, analysis_argument
-from pinch.common.errors import PinchError, UsageError
+from pinch.common.errors import PinchError, UnavailableError, UsageError
 from pinch.common.system.notices import print_notice
 from pinch.model.names import parse_reference, parse_size
 from pinch.policy.scheduler.limit import resolve_max_fetch
@@ -115,6 +116,8 @@ def command(
         write_report(record_run(report, analysis, started_at), report_file)
         raise
     click.echo(report.format_summary(), err=True)
+    if report.status == "unavailable":
+        fail_enclosing_run(UnavailableError(f"a nested run has failed: {report.failure}"))
     is_written = write_report(record_run(report, analysis, started_at), report_file)
     # Finalizing the interpreter would add to every run's time.
     os._exit(report.exit_status or (0 if is_written else os.EX_IOERR))

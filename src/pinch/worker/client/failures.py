@@ -160,6 +160,17 @@ def report_to_launcher(error: PinchError, failure: Failure) -> bool:
     return False
 
 
+def report_to_enclosing_run(error: PinchError) -> None:
+    """Fail the run or script that has started this `pinch` command, and may ignore its exit status."""
+    failure = Failure.from_error(error)
+    if is_under_launcher():
+        report_to_launcher(error, failure)
+    elif MAIN_PID_VARIABLE in os.environ:
+        record = find_record(int(os.environ[MAIN_PID_VARIABLE]))
+        if record and record.sets_exit_status:
+            record.append_entry(Failed(create_failure_key(""), error.exit_status, failure.text))
+
+
 def fail_run(error: PinchError) -> None:
     """Call this before raising an error that no retry can cure. It returns only if the error is recorded."""
     if record_failure(error):
