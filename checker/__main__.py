@@ -52,6 +52,7 @@ def build_parser() -> argparse.ArgumentParser:
     run.add_argument("--faults", type=int, default=10**6, help="end the load after this many node faults")
     run.add_argument("--longest-fault", type=float, default=15, metavar="SECONDS")
     run.add_argument("--storage-nodes", type=int, default=4)
+    run.add_argument("--machines", type=int, default=0, help="put the storage nodes on 2 or more machines")
     run.add_argument("--isolate", action="store_true", help="add TLS and partitions, in a network namespace")
     run.add_argument(
         "--disk-faults", choices=("no", "also", "only"), default="no", help="fail the disks of running nodes"
@@ -106,6 +107,7 @@ def main() -> int:
             enter_network_namespace()
         cluster_directory = arguments.directory / "cluster"
         cluster = LocalCluster(arguments.pinch, cluster_directory, arguments.storage_nodes, arguments.isolate)
+        cluster.assign_machines(arguments.machines)
         load = create_load(cluster.pinch, arguments)
         run_scenario(
             cluster, load, arguments.faults, arguments.seconds, arguments.longest_fault, arguments.disk_faults

@@ -18,7 +18,7 @@ import stat
 import sys
 import time
 import zlib
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
 IDENTITY_PATH = "identity.txt"
@@ -28,7 +28,8 @@ NPY_HEADER_BYTES = 128
 INTERFACES = ("mount", "mmap", "handles")
 PATTERNS = ("sequential", "strided", "scattered", "indexed", "threaded", "passes", "walk", "records")
 # These need a tree with channels and frames, and one much larger than the budget.
-FORKED_PATTERNS = ("forked", "scans", "remapped")
+FORKED_PATTERNS = ("forked", "scans", "remapped", "pool")
+COMPUTED_PATTERNS = ("array", "paths", "pool")
 MAPPED_PATTERNS = ("hinted", "slices", "remapped")
 LARGE_PATTERNS = ("channels", "frames", "random", "jittered", "backward", "windows", "forked", "pages")
 LARGE_PATTERNS += (*MAPPED_PATTERNS, "scans")
@@ -248,6 +249,24 @@ class Analysis:
         if exit_codes := [process.exitcode for process in processes if process.exitcode]:
             raise ChildProcessError(f"exit codes {exit_codes}")
 
+    def read_computed_order(self, pattern):
+        """Iterate over an array of rows or a shuffled list of paths, or give the rows to a pool."""
+        import numpy as np
+
+        global pool_analysis
+        if pattern == "paths":
+            paths = self.random.sample(FRAME_PATHS, len(FRAME_PATHS))
+            self.read_extents(((path, 0, 1 << 20) for path in paths), 0.01)
+            return
+        path = f"{self.random.choice(SUBJECTS)}/recording.bin"
+        rows = np.random.default_rng(self.seed).integers(0, self.get_size(path) // ROW_BYTES - 8, 400)
+        if pattern == "array":
+            self.read_extents(((path, int(row) * ROW_BYTES, 8 * ROW_BYTES) for row in rows), 0.01)
+            return
+        pool_analysis = self
+        with ProcessPoolExecutor(3, multiprocessing.get_context("fork")) as pool:
+            list(pool.map(read_row, [path] * len(rows), rows.tolist(), chunksize=self.random.choice([1, 50])))
+
     def write_files(self):
         apply_writes = runpy.run_path(Path(__file__).with_name("writes.py"))["apply_writes"]
         for result in apply_writes(Path(self.source.root), self.seed):
@@ -261,6 +280,8 @@ class Analysis:
             self.call_guarded(self.walk_directory, "")
         elif pattern == "writes":
             self.call_guarded(self.write_files)
+        elif pattern in COMPUTED_PATTERNS:
+            self.call_guarded(self.read_computed_order, pattern)
         elif pattern == "forked":
             self.call_guarded(self.read_channels_in_forks)
         elif pattern == "scans":
@@ -278,6 +299,10 @@ class Analysis:
             for subject in SUBJECTS * (3 if pattern == "passes" else 1):
                 self.call_guarded(self.read_recording, subject, pattern)
         self.log("end")
+
+
+def read_row(path, row):
+    pool_analysis.read_ranges(path, [(row * ROW_BYTES, 8 * ROW_BYTES)], 0.03)
 
 
 if __name__ == "__main__":

@@ -34,6 +34,7 @@ class LocalCluster:
     def __init__(self, executable: Path, directory: Path, storage_node_count: int, is_isolated: bool) -> None:
         self.directory, self.is_isolated = directory, is_isolated
         self.pinch = Pinch(executable, directory / "client.toml")
+        self.machines: list[list[Node]] = []
         host = ISOLATED_HOST if is_isolated else "127.0.0.1"
         try:
             self.pinch.call_checked(
@@ -53,6 +54,15 @@ class LocalCluster:
                 json.loads((directory / "cluster.json").read_text())["nodes"], FIRST_NODE_GROUP_ID
             )
         ]
+
+    def assign_machines(self, machine_count: int) -> None:
+        """Model storage nodes that share machines, although each has a failure domain of its own."""
+        nodes = self.select_nodes("storage")
+        self.machines = [nodes[index::machine_count] for index in range(machine_count)]
+        for index, machine in enumerate(self.machines):
+            for node in machine:
+                path = self.directory / "nodes" / node.name / "node.toml"
+                path.write_text(f'machine_id = "machine-{index}"\n{path.read_text()}')
 
     def select_nodes(self, role: str) -> list[Node]:
         return [node for node in self.nodes if node.role == role]

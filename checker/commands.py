@@ -53,9 +53,16 @@ class Pinch:
         )
 
     def call(self, *arguments: object, kill_after: float | None = None) -> dict[str, Any]:
+        return self.call_program(self.executable, *arguments, kill_after=kill_after)
+
+    def call_program(
+        self, program: object, *arguments: object, kill_after: float | None = None, cwd: Path | None = None
+    ) -> dict[str, Any]:
         """Run a command to its end, or SIGKILL it after `kill_after` seconds, and describe the result."""
         start_time = time.time()
-        process = self.start(*arguments, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+        process = self.start_program(
+            program, *arguments, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True, cwd=cwd
+        )
         has_timed_out = False
         try:
             stdout, stderr = process.communicate(timeout=kill_after or HANG_TIMEOUT_SECONDS)

@@ -41,6 +41,7 @@ class FaultInjector:
         kinds = SINGLE_NODE_KINDS + (PARTITION_KINDS if self.cluster.is_isolated else ())
         faults = [(kind, role) for kind in kinds for role in ("storage", "metadata")]
         faults += [(kind, "metadata") for kind in OUTAGE_KINDS] + [("drain", "storage")]
+        faults += [("machine", "storage")] if self.cluster.machines else []
         disk_faults = [(kind, role) for kind in DISK_FAULT_KINDS for role in ("storage", "metadata")]
         faults = {"no": faults, "also": faults + disk_faults, "only": disk_faults}[self.disk_faults]
         while True:
@@ -153,6 +154,9 @@ class FaultInjector:
             cluster.signal_nodes(nodes, signal.SIGSTOP)
             time.sleep(seconds)
             cluster.signal_nodes(nodes, signal.SIGCONT)
+        elif kind == "machine":
+            with self.keep_stopped(next(machine for machine in cluster.machines if node in machine)):
+                time.sleep(seconds)
         elif kind == "drain":
             cluster.pinch.call_checked("node", "drain", node.name)
             time.sleep(seconds)

@@ -45,6 +45,7 @@ class Load:
         ]
         self.herd_dataset = f"herd-{options.recording_bytes}"
         self.large_dataset = f"{LARGE_DATASET_PREFIX}{options.recording_bytes}"
+        self.needs_large_version = bool({"patterns", "computed"} & options.clients.keys())
         self.versions: list[str] = []  # Acknowledged and not deleted, oldest first.
         self.trees: dict[str, TreeKey] = {}
         self.herd_version = self.large_version = ""  # The same on every worker host, and never deleted.
@@ -172,7 +173,7 @@ class Load:
         for dataset in self.datasets:
             self.publish_tree(dataset, "initial", 0)
         self.herd_version = self.publish_tree(self.herd_dataset, "initial", 0)
-        if "patterns" in self.options.clients:
+        if self.needs_large_version:
             self.large_version = self.publish_tree(self.large_dataset, "initial", 0)
         if None in (self.herd_version, self.large_version) or len(self.versions) < len(self.datasets):
             raise RuntimeError(f"the first publish failed; see {self.history.path}")
@@ -192,7 +193,7 @@ class Load:
     def audit_versions(self) -> None:
         """Read every byte, listing and attribute of every listed version."""
         datasets = [*self.datasets, self.herd_dataset]
-        datasets += [self.large_dataset] if "patterns" in self.options.clients else []
+        datasets += [self.large_dataset] if self.needs_large_version else []
         versions = [version for dataset in datasets for version in self.list_versions(dataset)]
         self.execute_plans([RunPlan(version, phase="audit", stall_timeout=30) for version in versions])
 

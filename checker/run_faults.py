@@ -10,6 +10,8 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
+import psutil
+
 from checker.allocation import RunObserver, list_children
 from checker.commands import Pinch, signal_group
 
@@ -43,6 +45,7 @@ class RunFault:
     launcher, shared_agent, run_agent (the shared agent's process for this run): SIGKILL.
     child: SIGKILL to the private agent or the mount server.
     fetch_process: SIGKILL, SIGSTOP or SIGCONT to a fetch process, at some calls.
+    prediction, prediction_pause: SIGKILL, or SIGSTOP without SIGCONT, to the prediction process.
     pause: SIGSTOP to all of the run's processes, for `PAUSE_SECONDS`.
     disk_cache: overwrites bytes of the disk tier at each call.
     memory_cache: overwrites the bytes that the agent serves to peers for `PAUSE_SECONDS`, then kills the run.
@@ -99,6 +102,13 @@ class RunFault:
             return False
         if self.kind == "fetch_process":
             return self.signal_fetch_process()
+        if self.kind in ("prediction", "prediction_pause"):
+            for process in observer.list_live_processes():
+                with contextlib.suppress(psutil.Error):
+                    if "serve_agent" in " ".join(process.cmdline()):
+                        process.send_signal(signal.SIGKILL if self.kind == "prediction" else signal.SIGSTOP)
+                        return True
+            return False
         if self.kind == "pause":
             observer.signal_processes(signal.SIGSTOP)
             time.sleep(PAUSE_SECONDS)

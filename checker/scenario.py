@@ -9,8 +9,10 @@ from checker.cluster import LocalCluster
 from checker.commands import wait_until
 from checker.damage import damage_files
 from checker.faults import RECOVERY_TIMEOUT_SECONDS, FaultInjector, RecoveryError
+from checker.health import check_machine_warning, lose_replicas
 from checker.load import Load
 from checker.runs import RunPlan
+from checker.workflows import run_workflow
 
 
 def audit_without_each_node(injector: FaultInjector) -> None:
@@ -19,6 +21,10 @@ def audit_without_each_node(injector: FaultInjector) -> None:
         if node.role == "storage" and generation % 2:
             load.publish_tree(load.datasets[0], "audit", generation)  # No time for a background repair.
         with injector.keep_stopped([node]):
+            load.audit_versions()
+        injector.wait_for_recovery()
+    for machine in injector.cluster.machines:
+        with injector.keep_stopped(machine):
             load.audit_versions()
         injector.wait_for_recovery()
 
@@ -91,6 +97,9 @@ def run_scenario(
                 injector.inject_fault(kind, node)
                 if time.monotonic() > deadline:
                     break
+            for function in (check_machine_warning, lose_replicas):
+                run_workflow(load, load.create_random(function.__name__), function, cluster)
+            injector.wait_for_recovery()
         audit_without_each_node(injector)
         restore_metadata(injector)
         read_lost_data(cluster, load)

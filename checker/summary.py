@@ -23,9 +23,9 @@ def count_forwarded_bytes(events: list[Event]) -> Counter:
 
 def summarize_events(events: list[Event]) -> dict[str, dict[str, int]]:
     counters: dict[str, Counter] = {
-        name: Counter() for name in ("faults", "commands", "coverage", "prefetch")
+        name: Counter() for name in ("faults", "commands", "coverage", "prefetch", "completed workflows")
     }
-    faults, commands, coverage, prefetch = counters.values()
+    faults, commands, coverage, prefetch, workflows = counters.values()
     for event in events:
         if event["kind"] == "fault":
             faults[f"{event['target']} {event['fault']}"] += 1
@@ -33,6 +33,8 @@ def summarize_events(events: list[Event]) -> dict[str, dict[str, int]]:
             faults[f"client {event['kind']}"] += 1
         elif "status" in event:
             commands[f"{event.get('phase', '')} {event['kind']} status {event['status']}".strip()] += 1
+        if event["kind"] == "workflow":
+            workflows[event["workflow"]] += 1
         if event["kind"] == "session":
             coverage[f"{event['client']} sessions"] += 1
             coverage["operations"] += len(event["operations"])

@@ -1,17 +1,23 @@
 """Clients that run beside the load's publishers and readers. A call performs and records one iteration."""
 
 from checker.clients import (
+    analyses,
     background,
+    computed,
+    deletions,
     exports,
+    handles,
     herd,
     mounts,
     overlay,
     patterns,
     scripts,
     shared_agent,
+    sources,
     tags,
     tokens,
 )
+from checker.workflows import create_client
 
 CLIENTS = {
     "herd": herd.run_herd,
@@ -24,4 +30,16 @@ CLIENTS = {
     "exports": exports.inspect_version,
     "tags": tags.race_tags,
     "tokens": tokens.revoke_token,
+    "computed": computed.run_computed_patterns,
+    "sources": create_client(sources.publish_guarded_source, sources.export_over_another_version),
+    "commands": create_client(
+        analyses.pin_nested_commands, analyses.swallow_nested_failure, analyses.pass_command_line
+    ),
+    "limits": create_client(
+        analyses.retry_failed_run, analyses.read_tiny_files, analyses.repeat_large_command
+    ),
+    "handles": create_client(handles.share_handle, handles.swallow_errors),
+    "deletions": create_client(
+        deletions.delete_beside_background_reader, deletions.delete_beside_suspended_reader
+    ),
 }

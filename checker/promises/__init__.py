@@ -1,7 +1,17 @@
 """Checks a history against each promise. A check yields (event, message) for every violation."""
 
 from checker.history import Event
-from checker.promises import access, availability, budget, content, copies, sessions, tags, versions
+from checker.promises import (
+    access,
+    availability,
+    budget,
+    content,
+    copies,
+    sessions,
+    tags,
+    versions,
+    workflows,
+)
 
 CHECKS = {
     "durability": versions.check_durability,
@@ -18,6 +28,7 @@ CHECKS = {
     "copies": copies.check_copies,
     "tags": tags.check_tags,
     "revocation": access.check_revocation,
+    "workflows": workflows.check_workflows,
 }
 
 

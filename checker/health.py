@@ -1,0 +1,59 @@
+"""`pinch cluster status` tells the truth about lost replicas and shared machines."""
+
+import contextlib
+import json
+from pathlib import Path
+
+from checker.cluster import LocalCluster
+from checker.commands import wait_until
+from checker.damage import list_files
+from checker.workflows import Workflow
+
+FILE_BYTES = 1_234_567
+MAX_HEADER_BYTES = 4096
+DAMAGED_PATH = "sub-01/signal.bin"
+REPAIR_TIMEOUT_SECONDS = 90
+
+
+def find_replicas(cluster: LocalCluster, content: bytes) -> list[Path]:
+    paths = []
+    for node in cluster.select_nodes("storage"):
+        for path in list_files(node.data_directory):
+            with contextlib.suppress(FileNotFoundError):
+                if (
+                    0 <= path.stat().st_size - len(content) < MAX_HEADER_BYTES
+                    and content in path.read_bytes()
+                ):
+                    paths.append(path)
+    return paths
+
+
+def lose_replicas(workflow: Workflow, cluster: LocalCluster) -> None:
+    """Delete one file of a chunk under its running node, and then both."""
+    content = workflow.random.randbytes(FILE_BYTES)
+    workflow.write_files("source", {DAMAGED_PATH: content})
+    version = workflow.publish_source()
+
+    def record_status(step: str) -> None:
+        result = cluster.pinch.call("cluster", "status", "--check")
+        is_named = result["status"] == 1 and version in result["stdout"] and DAMAGED_PATH in result["stdout"]
+        is_repaired = len(find_replicas(cluster, content)) >= 2
+        workflow.record_observation(f"the status names the file after {step}", is_named or is_repaired, True)
+
+    find_replicas(cluster, content)[0].unlink()
+    record_status("the loss of one replica")
+    wait_until(lambda: cluster.get_status()["status"] == 0, REPAIR_TIMEOUT_SECONDS, 0.3)
+    replicas = find_replicas(cluster, content)
+    workflow.record_observation("the replicas of a healthy cluster", len(replicas), 2)
+    for path in replicas:
+        path.unlink()
+    record_status("the loss of both replicas")
+    workflow.run_step("verify before deleting the source", f"pinch verify {version} source", statuses=[69])
+    workflow.publish_source()
+    workflow.run_step("verify after a second publish", f"pinch verify {version} source")
+
+
+def check_machine_warning(workflow: Workflow, cluster: LocalCluster) -> None:
+    warnings = json.loads(cluster.get_status()["stdout"]).get("warnings", [])
+    has_warning = any("storage nodes are on one machine" in warning for warning in warnings)
+    workflow.record_observation("the warning of one machine", has_warning, not cluster.machines)

@@ -1,0 +1,1 @@
+"""The user code of the workflows."""
