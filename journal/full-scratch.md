@@ -22,3 +22,18 @@ The scheduler needs neither a clock nor the error number for this.
 run's first victims, so that run cached little. After a failed write, empty segments now go last for a minute.
 
 **`ulimit -f`** also applies to memory files, so the memory tier's `ftruncate` failed. Both tiers are now sized within it.
+
+## Blocks that were dropped beside a free disk tier
+
+`test_corrupt_disk_cache_is_fetched_again` reads 100 MiB twice, with every other block on disk corrupted in between. About 122 MiB
+must be fetched. It once fetched 168 MiB under load. Measured over loopback, on a busy machine:
+
+| Change | MiB fetched |
+|---|---|
+| None (16 runs) | 123 to 156 |
+| The first guess: a corrupt block retired its slot and stopped the tier's growth. Now only 16 in a row do (8 runs) | 123 to 166 |
+| Also, prefetch waits for spills in progress while blocks return from disk (8 runs on 2 CPUs) | 130 to 161 |
+| **It also waits if no spill has started yet** (8 runs on 2 CPUs) | 126 to 132 |
+
+Counters showed the cause. In the second pass, prefetch used up the free slots within one step, and then took 360 to 1,160 slots
+by dropping blocks instead of writing them to disk. A first pass still drops blocks rather than wait for a slow disk.

@@ -1,3 +1,5 @@
+import pytest
+
 from pinch.policy.scheduler.disk_slots import PROBE_INTERVAL_BLOCKS, DiskSlots
 
 SLOT_COUNT = 1000
@@ -30,3 +32,13 @@ def test_bad_sector_costs_one_slot():
     slots = DiskSlots(SLOT_COUNT)
     spill_blocks(slots, 3 * SLOT_COUNT, lambda slot: slot != 5)
     assert slots.capacity == SLOT_COUNT - 1
+
+
+@pytest.mark.parametrize(
+    "is_verified, expected_capacity", [(lambda slot: slot % 2, SLOT_COUNT), (lambda slot: False, 16)]
+)
+def test_only_a_series_of_failed_loads_shrinks_the_tier(is_verified, expected_capacity):
+    slots = DiskSlots(SLOT_COUNT)
+    for slot in spill_blocks(slots, SLOT_COUNT // 2, lambda slot: True):
+        slots.release_loaded(slot, is_verified(slot))
+    assert slots.capacity == expected_capacity

@@ -200,3 +200,33 @@ def test_scan_does_not_flush_the_hot_set():
     reads = hot_reads * 2 + create_scattered_reads(9, 256 * MIB) + hot_reads
     result = Simulation(MANIFEST, budget, WAN, predictor_names=()).run(reads)
     assert result.fetched_blocks == result.distinct_blocks
+
+
+def test_prefetch_from_a_slow_disk_tier_drops_no_block():
+    budget = divide_budget(64 * MIB, 16 * MIB)
+    scheduler, file = Scheduler(budget), MANIFEST.find_file(b"data")
+    keys = get_block_keys(file.ordinal, 0, 40 * MIB)
+
+    def complete_instructions(completes_spills):
+        for instruction in scheduler.take_instructions():
+            if isinstance(instruction, Fetch):
+                for index in range(len(instruction.slots)):
+                    scheduler.complete_block(instruction.first_key + index, BLOCK_BYTES)
+            elif isinstance(instruction, Load):
+                scheduler.complete_load(instruction.key, True)
+            elif isinstance(instruction, Spill) and completes_spills:
+                scheduler.complete_spill(instruction.key, True)
+
+    for request_id, key in enumerate(keys):
+        scheduler.record_read(0, range(key, key + 1))
+        scheduler.request_blocks(request_id, range(key, key + 1))
+        complete_instructions(True)
+        scheduler.release_request(request_id)
+    library = TraceLibrary("0" * 32, budget.trace_bytes, None, None)
+    Ensemble(Context(MANIFEST, library, scheduler, 0), PREDICTOR_NAMES).hints.add_read(
+        [(file.ordinal, 0, 16 * MIB)]
+    )
+    for _ in range(10):
+        complete_instructions(False)
+    assert keys[0] in scheduler.cache.slots
+    assert {*scheduler.cache.slots, *scheduler.cache.disk_slots} == set(keys)

@@ -31,6 +31,7 @@ class Cache:
         self._get_next_use = get_next_use
         self._pin_counts: dict[int, int] = {}
         self._frequent: set[int] = set()
+        self._fetch_count_since_load = budget.memory_slot_count
         self._disk = DiskSlots(budget.disk_slot_count)
         self._disk_evictable = EvictionQueue(budget.disk_slot_count)
 
@@ -38,6 +39,11 @@ class Cache:
     def capacity(self) -> int:
         """The slots of both tiers. It falls below the budget's while the disk is full or failing."""
         return self._memory_slot_count + self._disk.capacity
+
+    @property
+    def is_disk_reused(self) -> bool:
+        """Whether blocks are returning from disk, so that a dropped one would probably be fetched again."""
+        return self._fetch_count_since_load < self._memory_slot_count
 
     @property
     def available_count(self) -> int:
@@ -59,7 +65,7 @@ class Cache:
         """Whether a prefetch waits for a free slot. Only an urgent fetch overtakes a disk that is writing."""
         if self.free_slots or not self.free_target:
             return False
-        return is_ahead or key in self.disk_slots or not self.spilling
+        return is_ahead or key in self.disk_slots or self.is_disk_reused or not self.spilling
 
     def has_read_blocks(self, keys: range) -> bool:
         """Whether all of `keys` are in memory and have been read since they came."""
@@ -103,10 +109,12 @@ class Cache:
         slot = self.slots[key] = self.free_slots.pop()
         self.in_flight.add(key)
         if key in self.disk_slots:
+            self._fetch_count_since_load = 0
             self._disk_evictable.discard(key)
             self.loading[key] = self.disk_slots.pop(key)
             self.instructions.append(Load(key, slot, self.loading[key]))
             return
+        self._fetch_count_since_load += 1
         if not is_demand:
             self.unread.add(key)
         last = self.instructions[-1] if self.instructions else None
@@ -130,10 +138,7 @@ class Cache:
         self._drop(key)
 
     def release_loaded_slot(self, key: int, is_verified: bool) -> None:
-        if is_verified:
-            self._disk.release(self.loading.pop(key))
-        else:
-            self._disk.retire(self.loading.pop(key))
+        self._disk.release_loaded(self.loading.pop(key), is_verified)
 
     def spill_victims(self, keeps_unpredicted: bool) -> None:
         """Evict ahead of need, moving the victims that may be read again to disk."""

@@ -4,6 +4,7 @@ from collections import deque
 from operator import length_hint
 
 PROBE_INTERVAL_BLOCKS = 256
+MAX_CONSECUTIVE_FAILED_LOADS = 16
 
 
 class DiskSlots:
@@ -21,6 +22,7 @@ class DiskSlots:
         self._unproven: set[int] = set()  # Taken from `_unused` or `_failed`, and being written.
         self._allowance = slot_count  # How many more may be taken from those two.
         self._eviction_count = 0
+        self._failed_load_count = 0
 
     def __len__(self) -> int:
         return len(self._free) + self._allowance
@@ -41,6 +43,14 @@ class DiskSlots:
     def release(self, slot: int) -> None:
         self.used_count -= 1
         self._free.append(slot)
+
+    def release_loaded(self, slot: int, is_verified: bool) -> None:
+        """Scattered corrupt blocks leave the capacity alone. A series of them counts as an I/O error."""
+        self._failed_load_count = 0 if is_verified else self._failed_load_count + 1
+        if self._failed_load_count > MAX_CONSECUTIVE_FAILED_LOADS:
+            self.retire(slot)
+        else:
+            self.release(slot)
 
     def retire(self, slot: int) -> None:
         """Release a slot that could not be written or read back."""
