@@ -93,7 +93,7 @@ def test_a_plain_zarr_array_is_not_its_own_index(directory):
     simulation = IndexSimulation(data_directory)
     result = simulation.run([read for read in reads if read.path.startswith(target + b"/")])
     assert result.miss_count > 20
-    assert "index" not in result.statistics
+    assert not simulation.forecasts
 
 
 def test_a_sharded_zarr_array_is_not_its_own_index(directory):

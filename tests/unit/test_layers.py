@@ -10,12 +10,14 @@ SOURCE_DIRECTORY = Path(pinch.__file__).parent
 LAYERS = [
     "common.errors",
     "model",
-    "policy",
-    "common",
+    *(f"policy.{name}" for name in ("scheduler", "inference", "predictors", "simulator")),
+    *(f"common.{name}" for name in ("config", "system", "transport")),
     *(f"worker.{name}" for name in ("ipc", "reports", "fetch", "lookahead", "agent", "shared_agent")),
     *(f"worker.{name}" for name in ("client", "exit_hook", "mount", "run")),
     *(f"server.{name}" for name in ("node", "storage", "metadata")),
-    "tools",
+    *(f"tools.{name}" for name in ("iteration", "process_pool", "cluster")),
+    "tools",  # `publisher` and `datasets` use each other's modules.
+    *(f"tools.{name}" for name in ("planning", "doctor", "demo")),
     "cli",
 ]
 
@@ -47,7 +49,7 @@ def read_import_graph():
 
 
 def get_layer_index(module):
-    return next(index for index, layer in enumerate(LAYERS) if f"{module}.".startswith(f"{layer}."))
+    return LAYERS.index(max((layer for layer in LAYERS if f"{module}.".startswith(f"{layer}.")), key=len))
 
 
 def list_imports():

@@ -62,8 +62,10 @@ def test_chunk_of_a_large_file_loads_few_pages():
     assert set(manifest.iterate_pages()) == set(pages)
 
 
-def test_insertion_changes_few_pages():
-    entries = [(b"", DIRECTORY)] + [(b"%06d" % index, Entry(stat.S_IFREG, 0, 0)) for index in range(50_000)]
+@pytest.mark.parametrize("content", [b"", b"data"])
+def test_insertion_changes_few_pages(content):
+    entry = Entry(stat.S_IFREG, len(content), 0, content)
+    entries = [(b"", DIRECTORY)] + [(b"%06d" % index, entry) for index in range(50_000)]
     _, before = build_pages(entries)
     _, after = build_pages([*entries, (b"000100x", entries[1][1])])
     assert len(before) > 30
