@@ -11,7 +11,7 @@ def share_handle(workflow: Workflow) -> None:
     content = workflow.get_recording()
     pieces = [content[offset : offset + PIECE_BYTES] for offset in range(0, len(content), PIECE_BYTES)]
     script = f"python $PROGRAMS/shared_handle.py $VERSION {RECORDING_PATH}"
-    workflow.run_step("threads", script, f"{digest_pieces(pieces)}\n0\n")
+    workflow.run_step("threads", script, f"{digest_pieces(pieces)}\nFalse\n")
 
 
 def swallow_errors(workflow: Workflow) -> None:

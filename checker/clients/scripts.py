@@ -20,7 +20,7 @@ FAULTS = (None, "agent", "max_fetch", f"agent{UNREPORTED_SUFFIX}", f"max_fetch{U
 def kill_agent(session: Session) -> bool:
     for process in session.list_helpers():
         with contextlib.suppress(psutil.Error):
-            if "pinch.worker.agent.process" in process.cmdline():
+            if any(word.endswith(".agent.process") for word in process.cmdline()):
                 process.kill()
                 return True
     return False

@@ -17,17 +17,18 @@ def read_pieces(file):
     return list(iter(lambda: file.read(PIECE_BYTES), b""))
 
 
-def count_moved_reads(file):
-    """Seek while a read from offset 0 is in progress. It must return the bytes of either position."""
+def is_read_moved(file):
+    """Seek while a read from offset 0 waits. With this switch interval, the seeker cannot run sooner."""
+    sys.setswitchinterval(1000)
     file.seek(0)
-    content, moved_count = file.read(), 0
-    for delay_seconds in (0.0005, 0.001, 0.002, 0.004, 0.008):
-        file.seek(0)
-        seeker = threading.Timer(delay_seconds, file.seek, [PIECE_BYTES])
-        seeker.start()
-        moved_count += file.read(len(content)) not in (content, content[PIECE_BYTES:])
-        seeker.join()
-    return moved_count
+    content, is_reading = file.read(), threading.Event()
+    seeker = threading.Thread(target=lambda: is_reading.wait() and file.seek(PIECE_BYTES))
+    seeker.start()
+    file.seek(0)
+    is_reading.set()
+    is_moved = file.read() != content
+    seeker.join()
+    return is_moved
 
 
 if __name__ == "__main__":
@@ -37,4 +38,4 @@ if __name__ == "__main__":
     with ThreadPoolExecutor(THREAD_COUNT) as pool:
         results = pool.map(read_pieces, [file] * THREAD_COUNT)
         print(digest_pieces(piece for pieces in results for piece in pieces))
-    print(count_moved_reads(file))
+    print(is_read_moved(file))

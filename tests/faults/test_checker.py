@@ -24,6 +24,7 @@ def test_promises_hold_under_seeded_faults(tmp_path):
     assert summary["commands"]["audit run status 0"] >= 6
     assert summary["commands"]["data_loss run status 69"] == 3
     assert summary["coverage"]["runs with sampled allocation"] > 0
+    assert summary["completed workflows"]["lose_replicas"] == 1
 
 
 def test_further_clients_find_no_violation_on_an_existing_cluster(cluster, tmp_path):
@@ -48,6 +49,8 @@ def test_further_clients_find_no_violation_on_an_existing_cluster(cluster, tmp_p
     assert summary["commands"]["token_use status 77"] == 2
     assert summary["coverage"]["tags runs"] == 2
     assert summary["coverage"]["patterns runs"] == 12
+    assert summary["coverage"]["computed runs"] == 3
+    assert len(summary["completed workflows"]) == 12
     assert [summary["coverage"][f"{name} sessions"] for name in ("mounts", "background", "scripts")] == [
         1
     ] * 3
