@@ -108,3 +108,17 @@ def test_process_is_not_started_needlessly(cluster, study, tmp_path, options):
     analysis, get_children = start_analysis(cluster, reference, tmp_path, "--no-mount", *options)
     assert not get_children()
     assert analysis.finish(text="\n").stdout.strip() == expected
+
+
+def test_process_that_is_suspended_during_its_imports_ends_with_the_run(cluster, study, tmp_path):
+    files, expected = study
+    analysis = Analysis(
+        cluster, cluster.publish_files(files).label, EVOKED_RESPONSE, tmp_path, ["--no-mount"]
+    )
+    wait_until(lambda: analysis.get_children() and analysis.get_children()[0].children())
+    (process,) = analysis.get_children()[0].children()
+    wait_until(lambda: "serve_agent" in " ".join(process.cmdline()))  # Until then, the agent is in vfork.
+    process.suspend()
+    assert analysis.process.stdout.readline() == "ready\n"
+    assert analysis.finish(text="\n").stdout.strip() == expected
+    wait_until(lambda: has_exited(process))

@@ -39,6 +39,7 @@ from pinch.worker.ipc.messages import Done, Failure, Request
 from pinch.worker.ipc.settings import AgentSettings
 
 if TYPE_CHECKING:
+    from pinch.worker.agent.inference import InferenceHost
     from pinch.worker.shared_agent.cache import Lease
 
 MAX_POLL_SECONDS = 0.05
@@ -58,6 +59,7 @@ class Agent:
         self._loop = asyncio.get_running_loop()
         self._tasks: set[asyncio.Task[None]] = set()
         self._sessions: list[Session] = []
+        self._inference_hosts: list[InferenceHost] = []
         self._open_lock = asyncio.Lock()
         self._pinned_references: dict[tuple[str, str], Session] = {}
         self._is_step_scheduled = False
@@ -113,6 +115,8 @@ class Agent:
             self._is_finished = True
             is_complete = exit_status == 0 and self._services.record.failure is None
             self._services.record.fail(UnavailableError("the run has ended, so no more data can be read"))
+            for host in self._inference_hosts:
+                host.stop_process()
             # The process's exit would free the cache too, but only after the cluster has answered.
             await asyncio.gather(
                 *(session.close(is_complete) for session in self._sessions),
@@ -299,6 +303,7 @@ class Agent:
         with self._services.record.prediction_guard:
             from pinch.worker.agent.inference import InferenceHost
 
-            InferenceHost(session, self._services, self._arena, self._lookahead).attach()
+            self._inference_hosts.append(InferenceHost(session, self._services, self._arena, self._lookahead))
+            self._inference_hosts[-1].attach()
         session.start(admission, connections, self._shared_cache is not None)
         self._schedule_step()

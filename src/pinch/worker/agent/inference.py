@@ -140,6 +140,11 @@ class InferenceHost:
         self._predictor.on_reads = self._announce_reads
         self._session.predictors.table.read_cached = self._read_cached
 
+    def stop_process(self) -> None:
+        """The process asks to die with the agent only after its imports, and may be suspended before that."""
+        if self._task is not None:
+            self._task.cancel()
+
     def _read_cached(self, file: File, max_length: int) -> bytes:
         """Return the start of `file`, up to the first block that is not in memory."""
         cache, length = self._services.scheduler.cache, min(file.entry.size, max_length)
