@@ -41,6 +41,12 @@ def test_spellings_of_a_path_match(source, prefix, path):
     assert scan_files(source, prefix.format(source) + path) == (["rate.txt"], [])
 
 
+@pytest.mark.parametrize("pattern", ["*/private", "*/private/*", "*/private/", "*/*.csv"])
+def test_leading_wildcard_may_be_the_source_directory_before_a_name(source, pattern):
+    write_tree(source, {f"sub-01/{PRIVATE_PATH}": b"names", "public.csv": b""})
+    assert scan_files(source, pattern) == (["public.csv", "rate.txt"], [])
+
+
 def test_path_may_be_relative_to_a_working_directory_in_the_source(source, monkeypatch):
     monkeypatch.chdir(source / "private")
     for pattern in ("./subjects.csv", "../private"):

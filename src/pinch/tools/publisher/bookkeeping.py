@@ -48,6 +48,8 @@ def find_cluster_problem(directory: bytes, name: bytes) -> str | None:
 
 def find_output_problem(directory: bytes, requires_all_changes: bool) -> str | None:
     """Return why the files in `directory`, if it is an output directory, are not a run's result."""
+    if not os.path.isdir(os.path.join(directory, OVERLAY_NAME)):
+        return None
     if has_unfinished_writes(directory):
         return "it is an output directory with the writes of a run that has failed or not ended: run it again"
     try:

@@ -44,7 +44,10 @@ class _Pattern:
         self.is_path = "/" in text and not GLOB_PATTERN.search(text[len(existing_part) :])
         self.names: set[str] = set()
         self.paths: set[str] = set()  # In the version, or absolute if they are outside `directory`.
-        for spelling in {text, text.strip(), re.sub(r"\\(\W)", r"\1", text), text.replace("\\", "/")}:
+        spellings = {text, text.strip(), re.sub(r"\\(\W)", r"\1", text), text.replace("\\", "/")}
+        # As for find, tar and zip, the `*` of `*/NAME` may stand for the source directory.
+        spellings.add(re.sub(r"^\*/(?![*?\[]|$)", "./", text))
+        for spelling in spellings:
             if "/" not in spelling.rstrip("/"):
                 self.names.add(spelling.rstrip("/"))
             if "/" in spelling:
