@@ -11,7 +11,6 @@ from checker.workflows import Workflow
 
 FILE_BYTES = 1_234_567
 MAX_HEADER_BYTES = 4096
-DAMAGED_PATH = "sub-01/signal.bin"
 REPAIR_TIMEOUT_SECONDS = 90
 
 
@@ -29,28 +28,22 @@ def find_replicas(cluster: LocalCluster, content: bytes) -> list[Path]:
 
 
 def lose_replicas(workflow: Workflow, cluster: LocalCluster) -> None:
-    """Delete one file of a chunk under its running node, and then both."""
-    content = workflow.random.randbytes(FILE_BYTES)
-    workflow.write_files("source", {DAMAGED_PATH: content})
+    """Under running nodes, delete one replica of a chunk, and then both of another."""
+    contents = {f"sub-01/lost-{count}.bin": workflow.random.randbytes(FILE_BYTES) for count in (1, 2)}
+    workflow.write_files("source", contents)
     version = workflow.publish_source()
-
-    def record_status(step: str) -> None:
+    for kept_count, (path, content) in zip((1, 0), contents.items(), strict=True):
+        for replica in find_replicas(cluster, content)[kept_count:]:
+            replica.unlink()
         result = cluster.pinch.call("cluster", "status", "--check")
-        is_named = result["status"] == 1 and version in result["stdout"] and DAMAGED_PATH in result["stdout"]
+        is_named = result["status"] == 1 and version in result["stdout"] and path in result["stdout"]
         is_repaired = len(find_replicas(cluster, content)) >= 2
-        workflow.record_observation(f"the status names the file after {step}", is_named or is_repaired, True)
-
-    find_replicas(cluster, content)[0].unlink()
-    record_status("the loss of one replica")
-    wait_until(lambda: cluster.get_status()["status"] == 0, REPAIR_TIMEOUT_SECONDS, 0.3)
-    replicas = find_replicas(cluster, content)
-    workflow.record_observation("the replicas of a healthy cluster", len(replicas), 2)
-    for path in replicas:
-        path.unlink()
-    record_status("the loss of both replicas")
+        workflow.record_observation(f"the status names {path}", is_named or is_repaired, True)
     workflow.run_step("verify before deleting the source", f"pinch verify {version} source", statuses=[69])
     workflow.publish_source()
-    workflow.run_step("verify after a second publish", f"pinch verify {version} source")
+    wait_until(lambda: cluster.get_status()["status"] == 0, REPAIR_TIMEOUT_SECONDS, 0.3)
+    counts = [len(find_replicas(cluster, content)) for content in contents.values()]
+    workflow.record_observation("the replicas of a healthy cluster", counts, [2, 2])
 
 
 def check_machine_warning(workflow: Workflow, cluster: LocalCluster) -> None:

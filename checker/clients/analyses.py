@@ -33,10 +33,15 @@ def pin_nested_commands(workflow: Workflow) -> None:
 
 
 def swallow_nested_failure(workflow: Workflow) -> None:
-    inner = f"pinch run $VERSION {FAILING_LIMITS} -- cksum {{data}}/{RECORDING_PATH}; echo $?"
+    inner = f"pinch run $VERSION {FAILING_LIMITS} -- cksum {{data}}/{RECORDING_PATH} >&2; echo $?"
     workflow.write_files("", {"analysis.sh": inner.encode()})
     script = "pinch run $VERSION -- sh analysis.sh"
     workflow.run_step("nested run", script, "69\n", [69])
+    analysis = f"mkdir result; cat {{data}}/{RECORDING_PATH} > result/copy; pinch publish result $DATASET"
+    workflow.run_step(
+        "publish in a failed run", f"pinch run $VERSION {FAILING_LIMITS} -- sh -c '{analysis}'", statuses=[69]
+    )
+    workflow.run_step("version of a failed run", "pinch versions $DATASET", "", [2])
 
 
 def pass_command_line(workflow: Workflow) -> None:

@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from tests.support.cluster import PINCH_COMMAND
+from tests.support.cluster import PINCH_COMMAND, create_dataset_name
 from tests.support.runs import run_script
 from tests.support.trees import create_random_bytes, write_tree
 
@@ -124,3 +124,11 @@ def test_swallowed_failure_of_a_command_fails_the_script(cluster, lost_version, 
         subprocess.run({command})
     """
     assert run_script(cluster, code, tmp_path).returncode == 69
+
+
+def test_failed_run_publishes_nothing(cluster, lost_version, tmp_path):
+    name = create_dataset_name()
+    script = f"mkdir result; cat $PINCH_DATA/data > result/copy; {PINCH} publish result {name}; echo $?"
+    result = run_shell(cluster, lost_version, script, tmp_path, "--stall-timeout", "1")
+    assert (result.returncode, result.stdout) == (69, "69\n")
+    assert cluster.run_pinch("versions", name, check=False).returncode == 2

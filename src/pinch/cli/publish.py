@@ -23,6 +23,7 @@ from pinch.common.system.interruption import interrupt_on_sigterm
 from pinch.model.names import format_size
 from pinch.tools.publisher.publish import PublishResult, publish_directory
 from pinch.tools.publisher.source_filter import SourceFilter
+from pinch.worker.ipc.enclosing_run import find_enclosing_run
 
 
 def describe_changes(result: PublishResult) -> str:
@@ -133,6 +134,7 @@ def command(
             includes_git=include_git,
             allows_removal=allow_removal,
             allows_hard_links=allow_hard_links,
+            check_commit=find_enclosing_run().check_failure,
             process_count=processes,
             timeout_seconds=timeout,
             report_progress=progress_bar.enter_context(show_progress()),

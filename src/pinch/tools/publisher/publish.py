@@ -84,10 +84,12 @@ def publish_directory(
     timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
     report_progress: ProgressCallback = lambda step, done_bytes, total_bytes: None,
     report_unused_patterns: Callable[[list[str]], None] = lambda patterns: None,
+    check_commit: Callable[[], None] = lambda: None,
     acknowledge: Callable[[PublishResult], None] = lambda result: None,
 ) -> PublishResult:
     """Publish the tree and return once the version is saved.
 
+    `check_commit` is called just before the commit, and may raise.
     `acknowledge` is called while the publish is still registered: until then, a retry finds its version.
     A large tree is uploaded by spawned processes, so the main module must be safe to import.
     """
@@ -113,7 +115,7 @@ def publish_directory(
                     allows_removal,
                     timeout_seconds,
                     report_progress,
-                ).run(source_filter, acknowledge),
+                ).run(source_filter, check_commit, acknowledge),
                 config,
             )
         except PlaceholderError as error:
@@ -155,6 +157,7 @@ class _Publish:
     async def run(
         self,
         source_filter: SourceFilter,
+        check_commit: Callable[[], None],
         acknowledge: Callable[[PublishResult], None],
     ) -> PublishResult:
         await self._register_publish()
@@ -176,6 +179,7 @@ class _Publish:
             await self._upload_pages(ChunkReference(digest, len(data)) for digest, data in pages)
             await self._verify_untracked_pieces()
             verify_tree(self._root, self._files.iterate_in_scan_order(), source_filter.scan_source())
+            check_commit()
             result = await self._commit_version(root)
         except BaseException:
             if not self._may_be_committed:

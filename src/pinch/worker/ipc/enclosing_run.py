@@ -6,10 +6,10 @@ from typing import NamedTuple
 import msgspec
 
 from pinch.common.config import ClientConfig
-from pinch.common.errors import AuthorizationError, NotFoundError, UsageError
+from pinch.common.errors import AuthorizationError, NotFoundError, PinchError, UnavailableError, UsageError
 from pinch.model.names import parse_reference
 from pinch.worker.ipc.channel import AgentLostError, Channel
-from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE, OpenedVersion, OpenVersion
+from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE, Done, GetFailure, OpenedVersion, OpenVersion
 
 VERSION_VARIABLE = "PINCH_VERSION"
 
@@ -44,6 +44,20 @@ class EnclosingRun(msgspec.Struct, frozen=True):
         if version not in ("", pinned_number):
             raise create_version_error(self.version_label, reference)
         return PinnedReference(self.version_label)
+
+    def check_failure(self) -> None:
+        """Raise UnavailableError if the run has failed: its analysis may have ignored a failed read."""
+        if not self.agent_address:
+            return
+        try:
+            channel = Channel(self.agent_address)
+        except UnavailableError:  # The run has ended or is on another machine.
+            return
+        channel.close_descriptors()
+        try:
+            channel.call(GetFailure(), Done)
+        except PinchError as error:
+            raise UnavailableError(f"the run that started this command has failed: {error}") from None
 
 
 def find_enclosing_run() -> EnclosingRun:
