@@ -32,8 +32,9 @@ must be fetched. It once fetched 168 MiB under load. Measured over loopback, on 
 |---|---|
 | None (16 runs) | 123 to 156 |
 | The first guess: a corrupt block retired its slot and stopped the tier's growth. Now only 16 in a row do (8 runs) | 123 to 166 |
-| Also, prefetch waits for spills in progress while blocks return from disk (8 runs on 2 CPUs) | 130 to 161 |
-| **It also waits if no spill has started yet** (8 runs on 2 CPUs) | 126 to 132 |
+| Prefetch waits only for spills in progress while blocks return from disk (8 runs on 2 CPUs) | 130 to 161 |
+| Prefetch waits if no spill has started yet, or if its block is on disk (6 runs on 2 CPUs) | 136 to 160 |
+| **It also waits for a fetched block, while blocks return from disk** (6 runs on 2 CPUs) | 125 to 132 |
 
 Counters showed the cause. In the second pass, prefetch used up the free slots within one step, and then took 360 to 1,160 slots
 by dropping blocks instead of writing them to disk. A first pass still drops blocks rather than wait for a slow disk.
