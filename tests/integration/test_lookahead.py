@@ -29,7 +29,8 @@ READ_BYTES = 4096
 # In distinct blocks that are far apart, so that no other predictor fetches one of them.
 OFFSETS = (np.random.default_rng(1).permutation(380) * 4 * BLOCK_BYTES + 8 * READ_BYTES).tolist()
 DIGEST = hashlib.sha256(b"".join(SIGNAL[offset : offset + READ_BYTES] for offset in OFFSETS)).hexdigest()
-SECRET_NUMBER, SECRET_TEXT = 73_519_487, "hunter2-swordfish"
+# The number is aligned like the offsets, so lookahead takes it for one.
+SECRET_NUMBER, SECRET_TEXT = 382 * 4 * BLOCK_BYTES + 8 * READ_BYTES, "hunter2-swordfish"
 # Lookahead searches only after misses, so `follow` reads on, slowly, until five steps in a row are cached.
 PROLOGUE = """
 import ctypes, hashlib, mmap, os, sys, time
@@ -237,9 +238,9 @@ def test_secrets_stay_in_the_process_and_the_analysis_is_left_alone(cluster, job
     job = Job(cluster, cluster.publish_files(files | {"signal.bin": SIGNAL}).label, job_directory)
     code = f"""
         number, text = {SECRET_NUMBER - 1} + len(sys.argv[:1]), {SECRET_TEXT[::-1]!r}[::-1]
-        values = np.concatenate([[number], offsets, [number] * 8])
+        values = np.concatenate([[number], offsets[:200], [number], offsets[200:], [number]])
         offsets[:] = 0
-        digest = follow(values[index] for index in range(1, 381))
+        digest = follow(values[index] for index in range(1, 382) if index != 201)
         names = [hashlib.md5(bytes([index])).hexdigest()[:8] + ".png" for index in range(200)]
         names[190:190] = [text, text + ".png"]
         waits = True
