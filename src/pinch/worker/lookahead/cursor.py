@@ -23,7 +23,6 @@ MAX_REFIT_INTERVAL = 256
 CONFIDENT_STEP_COUNT = 32
 SECTION_STEP_COUNT = 8
 MAX_WASTE_FACTOR = 4
-MAX_WASTE_BYTES = 16 * BLOCK_BYTES
 
 forecast_ids = itertools.count(1 << 32)  # Apart from those of index inference.
 
@@ -72,7 +71,9 @@ class Cursor:
     @property
     def is_useful(self) -> bool:
         """Whether its forecast of a step costs less than the miss that it avoids."""
-        is_cheap = self.history.space.is_bytes and self.error <= MAX_WASTE_BYTES
+        is_cheap = (
+            self.history.space.is_bytes and self.error <= self.history.space.miss_cost / MAX_WASTE_FACTOR
+        )
         return is_cheap or self._estimate_used_share() >= 1 / MAX_WASTE_FACTOR
 
     def list_missing_axes(self) -> list[int]:

@@ -202,6 +202,7 @@ class SeriesSpace(Space):
 
     is_bytes = True
     tolerance = ByteSpace.tolerance
+    miss_cost = ByteSpace.miss_cost
 
     def __init__(self, read: Read, ordinals: list[int], finder: FileFinder) -> None:
         """Concatenate the files at `ordinals`, and those between them whose names are like `read.path`."""

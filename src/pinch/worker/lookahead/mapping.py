@@ -17,6 +17,8 @@ from pinch.worker.lookahead.steps import Step
 MAX_SAMPLE_COUNT = 512
 MIN_INTERPOLATED_COUNT = 12
 OUTLIER_SHARE = 0.05
+ERROR_MULTIPLE = 3  # Interpolation errs the most in the largest gaps between samples.
+TAIL_RANKS = np.array([0, 1, 2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 128])
 
 
 class Sample(NamedTuple):
@@ -41,15 +43,16 @@ def get_granule(positions: Array) -> int:
     return max(int(np.gcd.reduce(positions.astype(np.int64) - int(positions[0]))), 1)
 
 
-def fit_edge(centers: Array, edges: Array, granule: int) -> Edge:
-    """Of the offsets that agree with `edges`, choose one that does not cut ranges short."""
-    residuals = edges - centers
-    low, high = get_quantile(residuals, OUTLIER_SHARE), get_quantile(residuals, 1 - OUTLIER_SHARE)
-    if np.ptp(residuals) < granule:
-        low, high = float(residuals.min()), float(residuals.max())
-    is_exact = high - low < granule / 4
-    offset = (high + low + granule) / 2 if is_exact else min(high, low + 0.9 * granule)
-    return Edge(offset, granule, int(get_quantile(edges % granule)))
+def fit_edge(centers: Array, edges: Array, granule: int, miss_cost: int) -> Edge:
+    """Choose the offset that would have cost the least. A range that is cut short costs `miss_cost`."""
+    residuals, phase = np.sort(edges - centers), int(get_quantile(edges % granule))
+    if residuals[-1] - residuals[0] < granule / 4:  # The values are indexes of whole granules.
+        return Edge(float(residuals[0] + residuals[-1] + granule) / 2, granule, phase)
+    ranks = np.minimum(TAIL_RANKS, len(residuals) - 1)
+    offsets = np.sort(np.concatenate([residuals[ranks] + 0.98 * granule, residuals[-1 - ranks]]))
+    errors = (offsets[:, None] - residuals) // granule
+    costs = np.where(errors > 0, miss_cost, -errors * granule).sum(axis=1)
+    return Edge(float(offsets[costs.argmin()]), granule, phase)
 
 
 def fit_line(values: Array, positions: Array) -> tuple[Array, Array]:
@@ -89,7 +92,7 @@ class AxisMap:
         self._choose_scale(float(scale), is_integer=not (values % 1).any())
         self._knots = None
         centers = self._interpolate_centers(values, starts, max(granule, self.space.tolerance))
-        self._start = fit_edge(centers, starts, granule)
+        self._start = fit_edge(centers, starts, granule, self.space.miss_cost)
         residuals = starts - centers
         self.error = max(
             get_quantile(residuals, 1 - OUTLIER_SHARE) - get_quantile(residuals, OUTLIER_SHARE) - granule, 0
@@ -99,19 +102,19 @@ class AxisMap:
         is_single[:-1] |= not is_single[:-1].any()
         is_single[-1] = False  # It may be incomplete.
         granule = math.gcd(get_granule(stops[is_single]), granule)
-        self._stop = fit_edge(-centers[is_single], -stops[is_single], granule)
+        self._stop = fit_edge(-centers[is_single], -stops[is_single], granule, self.space.miss_cost)
         self.length = get_quantile((stops - starts)[is_single])
         self._max_margin = self.length / 4 if self.scale == scale else 0
 
     def predict_ranges(self, values: Array) -> tuple[Array, Array]:
         centers = self.scale * values + (np.interp(values, *self._knots) if self._knots else 0)
-        margins = np.minimum((self.predict_slacks(values) - self.error) / 2, self._max_margin)
+        margins = np.minimum((self.predict_slacks(values) - ERROR_MULTIPLE * self.error) / 2, self._max_margin)
         return self._start.predict_edges(centers - margins), -self._stop.predict_edges(-centers - margins)
 
     def predict_slacks(self, values: Array) -> Array:
         """Return how far each value's step may be from its predicted range, because it is extrapolated."""
         low, high = self._value_range
-        slacks: Array = self.error + self._scale_error * np.maximum(low - values, values - high).clip(0)
+        slacks: Array = ERROR_MULTIPLE * self.error + self._scale_error * np.maximum(low - values, values - high).clip(0)
         return slacks
 
     def _choose_scale(self, scale: float, is_integer: bool) -> None:

@@ -5,7 +5,7 @@ import math
 import mmap
 from collections.abc import Hashable, Iterator
 
-from pinch.policy.inference.source import Extent
+from pinch.policy.inference.source import BLOCK_BYTES, Extent
 from pinch.policy.inference.targets import GridTarget, LinearTarget
 
 Box = tuple[tuple[int, int], ...]  # (start, stop) on each axis.
@@ -16,6 +16,7 @@ MAX_CELL_COUNT = 1024  # Of one step.
 class Space:
     is_bytes = False
     tolerance = 1  # How far rounding may move the start of a read.
+    miss_cost = 8  # The width of a margin that costs as much as a miss.
     merges_threads = False  # A library may read the parts of one step from several threads.
 
     def __init__(self, key: Hashable, kind: Hashable, sizes: tuple[int, ...]) -> None:
@@ -35,6 +36,7 @@ class Space:
 class ByteSpace(Space):
     is_bytes = True
     tolerance = mmap.PAGESIZE
+    miss_cost = 64 * BLOCK_BYTES
 
     def __init__(self, target: LinearTarget) -> None:
         super().__init__(

@@ -117,7 +117,8 @@ class Track:
         if len(self.history.space.sizes) > 1:
             for sibling in list_siblings(candidate.column.sequence):
                 self.complete_cursor(cursor, sibling)
-        rivals = [other for other in self.cursors if other.last_step is candidate.pairs[-1][1]]
+        steps = {step for _, step in candidate.pairs[-NAME_COUNT:]}
+        rivals = [other for other in self.cursors if other.last_step in steps]
         if not cursor.is_useful and any(2 * cursor.error >= other.error for other in rivals):
             return None
         cursor.is_repeated = bool(

@@ -1,0 +1,132 @@
+"""Runs lookahead against a real process that reports its reads and waits after each, with no cluster."""
+
+import json
+import os
+import stat
+import subprocess
+import sys
+import textwrap
+from typing import NamedTuple
+
+import numpy as np
+
+from pinch.model.digest import BLOCK_BYTES, DIGEST_BYTES, count_chunks
+from pinch.model.manifest import Entry, build_manifest
+from pinch.policy.inference.source import Read
+from pinch.policy.inference.targets import GridTarget
+from pinch.worker.lookahead.engine import Lookahead
+from pinch.worker.lookahead.files import FileFinder
+from pinch.worker.lookahead.processes import RunProcesses
+
+SEARCH_SECONDS_PER_MISS = 10  # So that the machine's speed does not decide how far a search gets.
+MAX_SLICE_COUNT = 100
+GRID_SHAPE, CHUNK_SHAPE = (4096, 2048, 1024), (64, 64, 32)
+GRID = GridTarget(
+    "volume.h5",
+    "/volume",
+    GRID_SHAPE,
+    CHUNK_SHAPE,
+    lambda cells: ([("volume.h5", get_chunk_offset(cell), BLOCK_BYTES)] for cell in cells),
+)
+PROLOGUE = f"""
+import itertools, json, multiprocessing, os, random, threading
+import numpy as np
+generator, lock = np.random.default_rng(0), multiprocessing.Lock()
+random.seed(0)
+def read(offset, length=30_000, path="signal.bin", cell=None):
+    with lock:
+        print(json.dumps([threading.get_native_id(), path, int(offset), length, cell]), flush=True)
+        os.read(0, 1)
+def read_file(path):
+    read(0, 30_000, str(path).removeprefix("/data/"))
+def read_box(*slices):
+    sizes = {CHUNK_SHAPE}
+    sides = [range(part.start // size, (part.stop - 1) // size + 1) for part, size in zip(slices, sizes)]
+    for cell in itertools.product(*sides):
+        read(0, 1, "volume.h5", cell)
+def draw_rows(count=300):
+    return generator.integers(100, 1_000_000, count)
+"""
+
+
+def get_chunk_offset(cell):
+    return int(np.ravel_multi_index(cell, GRID.grid_shape)) * BLOCK_BYTES
+
+
+class Pages:
+    def __init__(self, file_sizes):
+        entries = {b"": Entry(stat.S_IFDIR | 0o755, 0, 0)}
+        for name, size in file_sizes.items():
+            path = name.encode()
+            entries[path] = Entry(stat.S_IFREG | 0o644, size, 0, bytes(count_chunks(size) * DIGEST_BYTES))
+            while path := path.rpartition(b"/")[0]:
+                entries[path] = entries[b""]
+        self._pages = {}
+        self._root = build_manifest(entries.items(), self._pages.__setitem__)
+
+    def get_root(self):
+        return self._root
+
+    def read_pages(self, chunks):
+        return [self._pages[chunk] for chunk in chunks]
+
+
+class Outcome(NamedTuple):
+    read_count: int
+    miss_count: int
+    unused_share: float  # Of the blocks in the forecasts that were not replaced.
+
+
+def list_blocks(path, offset, length, size):
+    return {
+        (path, index) for index in range(offset // BLOCK_BYTES, -(-min(offset + length, size) // BLOCK_BYTES))
+    }
+
+
+def run_loop(source, file_sizes=None):
+    """A read misses unless each of its blocks has been read before, or is in a current forecast."""
+    sizes = {"signal.bin": 1 << 30, "volume.h5": 1 << 32} | (file_sizes or {})
+    pages = Pages(sizes)
+    lookahead, finder = Lookahead(RunProcesses(os.getpid()), pages), FileFinder(pages)
+    read_blocks, forecast_blocks, read_count, miss_count = set(), set(), 0, 0
+    forecasts = {}
+    command = [sys.executable, "-c", PROLOGUE + textwrap.dedent(source)]
+    with (
+        subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process,
+        np.errstate(all="ignore"),
+    ):
+        for line in process.stdout:
+            stream, path, offset, length, cell = json.loads(line)
+            offset = get_chunk_offset(cell) if cell else offset
+            blocks = list_blocks(path, offset, length, sizes[path])
+            is_missed = bool(blocks - read_blocks - forecast_blocks)
+            read_blocks |= blocks
+            read_count, miss_count = read_count + 1, miss_count + is_missed
+            read = Read(
+                path,
+                sizes[path],
+                offset,
+                length,
+                stream,
+                False,
+                is_missed,
+                finder.find_files([path])[0].ordinal,
+            )
+            lookahead.add_reads(
+                [read], [(read, (GRID, [tuple(cell)]))] if cell else [], SEARCH_SECONDS_PER_MISS
+            )
+            for _ in range(MAX_SLICE_COUNT):
+                lookahead.advance_search()
+                for forecast in lookahead.iterate_forecasts():
+                    for forecast_id in forecast.replaced_ids:
+                        forecasts.pop(forecast_id, None)
+                    for extent in forecast.extents:
+                        forecasts.setdefault(forecast.forecast_id, set()).update(
+                            list_blocks(*extent, sizes[extent[0]])
+                        )
+                    forecast_blocks = set().union(*forecasts.values())
+                if not lookahead.has_work:
+                    break
+            os.write(process.stdin.fileno(), b"\n")
+    assert process.returncode == 0
+    return Outcome(read_count, miss_count, len(forecast_blocks - read_blocks) / max(len(forecast_blocks), 1))

@@ -1,0 +1,172 @@
+"""Lookahead finds the sequence of a loop in a real process, and forecasts its reads."""
+
+import hashlib
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from pinch.worker.lookahead.files import find_name_rule, list_cores
+from pinch.worker.lookahead.steps import find_period
+from tests.support.lookahead import run_loop
+
+IMAGES = sorted(
+    f"images/class-{index % 4}/{hashlib.md5(bytes(index)).hexdigest()[:10]}.png" for index in range(3000)
+)
+FILE_SIZES = dict.fromkeys([*IMAGES, *(f"cells/cell_{index}.npy" for index in range(3000))], 30_000)
+FILE_SIZES |= {f"trials/t{index:04}/{name}.dat": 30_000 for index in range(1500) for name in ("a", "b")}
+FILE_SIZES |= {f"sessions/day-{index}.bin": (2000 + 100 * index) * 100_000 + 128 for index in range(6)}
+LIST_IMAGES = (
+    "import hashlib; from pathlib import Path; paths = sorted("
+    "f'/data/images/class-{i % 4}/{hashlib.md5(bytes(i)).hexdigest()[:10]}.png' for i in range(3000))\n"
+    "ranked = sorted(paths, key=lambda path: path[::-1])[:300]\n"
+)
+
+LOOPS = {
+    "array": "for row in draw_rows(): read(128 + 770 * row)",
+    "sorted": "for row in np.sort(draw_rows()): read(770 * row)",
+    "reversed view": "for row in draw_rows()[::-1]: read(770 * row)",
+    "seconds": "for time in draw_rows() / 30_000 + 9: read(770 * int((time - 9) * 30_000))",
+    "page faults": "for row in draw_rows(): read(770 * row // 4096 * 4096, 65536)",
+    "frames": "for time in draw_rows() / 500: read(500_000 * int(time), 500_000)",
+    "matrix column": """
+        for event in np.column_stack([draw_rows(), draw_rows(), draw_rows()]):
+            read(770 * event[1])
+    """,
+    "packed records": """
+        spikes = np.zeros(300, [("channel", "u1"), ("sample", "i8")])
+        spikes["sample"] = draw_rows()
+        for spike in spikes: read(770 * spike["sample"])
+    """,
+    "list": "for row in draw_rows().tolist(): read(770 * row)",
+    "list of large integers": """
+        for offset in (draw_rows() * 1000 + (1 << 33)).tolist():
+            read(offset - (1 << 33))
+    """,
+    "list of scalars": "for row in list(draw_rows()): read(770 * row)",
+    "tuples": """
+        for _, time in sorted((random.random(), row / 7) for row in draw_rows().tolist()):
+            read(time * 7 * 770)
+    """,
+    "dicts": """
+        for trial in [{'kind': 'a', 'row': row} for row in draw_rows().tolist()]:
+            read(770 * trial['row'])
+    """,
+    "instances": """
+        class Trial:
+            def __init__(self, row): self.kind, self.row = "a", row
+        for trial in list(map(Trial, draw_rows().tolist())): read(770 * trial.row)
+    """,
+    "numerals": "for row in [['a', str(row)] for row in draw_rows()]: read(770 * int(row[1]))",
+    "keys of a dict": "for row in dict.fromkeys(draw_rows().tolist()): read(770 * row)",
+    "raw array": "import array\nfor row in array.array('i', draw_rows().tolist()): read(770 * row)",
+    "indirect": """
+        rows = draw_rows(300)
+        for index in generator.permutation(300): read(770 * rows[index])
+    """,
+    "repeated values": "for row in generator.choice(draw_rows(400), 300): read(770 * row)",
+    "channels": """
+        for sample in draw_rows(100):
+            for channel in range(4): read(channel * 200_000_000 + 100 * sample)
+    """,
+    "compressed blocks": """
+        starts = tuple(np.cumsum(generator.integers(28_000, 32_000, 20_000)).astype(complex))
+        for index in generator.integers(0, 19_999, 300): read(starts[index].real)
+    """,
+    "boxes": """
+        for z, y, x in generator.integers(0, (4000, 2000, 1000), (300, 3)):
+            read_box(slice(z, z + 8), slice(y, y + 8), slice(x, x + 8))
+    """,
+    "boxes from columns": """
+        for z, y in zip(generator.integers(0, 4000, 300), generator.integers(0, 2000, 300)):
+            read_box(slice(z, z + 1), slice(y, y + 1), slice(0, 64))
+    """,
+    "files by rank": LIST_IMAGES
+    + "for index in generator.permutation(3000)[:300].copy(): read_file(paths[index])",
+    "files by number": """
+        for number in generator.permutation(3000)[:300]:
+            read_file(f'cells/cell_{number}.npy')
+    """,
+    "files by name": LIST_IMAGES + "for path in [*random.sample(paths, 300)]: read_file(path)",
+    "array of names": LIST_IMAGES + "for path in np.array(globals().pop('ranked')): read_file(path)",
+    "paths": LIST_IMAGES + "for path in list(map(Path, globals().pop('ranked'))): read_file(path)",
+    "directories": """
+        for name in [f"t{index:04}" for index in random.sample(range(1500), 150)]:
+            for part in "ab": read_file(f"trials/{name}/{part}.dat")
+    """,
+    "samples of several files": """
+        starts = np.cumsum([0, *range(2000, 2600, 100)])
+        for index in generator.permutation(starts[-1])[:300]:
+            day = starts.searchsorted(index, "right") - 1
+            read(128 + 100_000 * (index - starts[day]), 100_000, f"sessions/day-{day}.bin")
+    """,
+    "thread pool": """
+        from concurrent.futures import ThreadPoolExecutor
+        rows = draw_rows().tolist()
+        with ThreadPoolExecutor(4) as pool: list(pool.map(lambda row: read(770 * row), rows))
+    """,
+    "batches of a parent": """
+        def read_batch(rows):
+            for row in rows: read(770 * row)
+        with multiprocessing.get_context("fork").Pool(3) as pool:
+            rows = draw_rows(480).tolist()
+            list(pool.imap(read_batch, (rows[start : start + 16] for start in range(0, 480, 16))))
+    """,
+}
+
+
+@pytest.mark.parametrize("name", LOOPS)
+def test_loop_is_forecast(name):
+    outcome = run_loop(LOOPS[name], FILE_SIZES)
+    is_approximate = name == "compressed blocks"
+    assert outcome.read_count >= 300
+    assert outcome.miss_count <= outcome.read_count * (0.2 if is_approximate else 0.1)
+    assert is_approximate or outcome.unused_share < 0.4
+
+
+def test_restarted_loop_costs_one_miss():
+    outcome = run_loop("""
+        rows = np.sort(draw_rows(50_000))
+        for _ in range(12):
+            for row in np.sort(generator.choice(rows, 40)): read(770 * row)
+    """)
+    assert outcome.miss_count <= 8 + 12
+    assert outcome.unused_share < 0.1
+
+
+def test_positions_drawn_before_each_read_cause_no_forecast():
+    outcome = run_loop("for _ in range(40): read(770 * random.randrange(1_000_000))")
+    assert outcome == (40, 40, 0)
+
+
+@settings(max_examples=8, derandomize=True, deadline=None)
+@given(
+    dtype=st.sampled_from(["i2", "u2", "i4", "u4", "i8", ">i8", "f4", "f8"]),
+    step=st.sampled_from([1, -1, 2, 5, -3]),
+    scale=st.integers(5_000, 30_000),
+    origin=st.integers(0, 1 << 20),
+)
+def test_any_numeric_view_is_forecast(dtype, step, scale, origin):
+    outcome = run_loop(f"""
+        for row in generator.integers(1, 30_000, 100 * {abs(step)}).astype("{dtype}")[::{step}]:
+            read({origin} + {scale} * int(row))
+    """)
+    assert outcome.miss_count <= 12
+
+
+@given(
+    period=st.integers(2, 40),
+    stride=st.integers(1 << 20, 1 << 24),
+    starts=st.lists(st.integers(0, 1000), min_size=5, max_size=5, unique=True),
+)
+@settings(derandomize=True)
+def test_period_is_never_misjudged(period, stride, starts):
+    offsets = find_period([100 * start + stride * row for start in starts for row in range(period)], 0)
+    assert offsets in ((), tuple(stride * row for row in range(1, period)))
+
+
+def test_name_rule_extends_to_names_that_differ_in_more_characters():
+    paths = [f"sub-{number}/eeg/sub-{number}_raw.fif" for number in ("0012", "0047", "0031")]
+    (core, *_) = next(cores for cores in list_cores(paths) if cores[0] == "12")
+    rule = find_name_rule(["sub-0012", "sub-0047", "sub-0031"], paths, core)
+    assert rule.create_path("sub-9876") == "sub-9876/eeg/sub-9876_raw.fif"
