@@ -73,6 +73,23 @@ LOOPS = {
         starts = tuple(np.cumsum(generator.integers(28_000, 32_000, 20_000)).astype(complex))
         for index in generator.integers(0, 19_999, 300): read(starts[index].real)
     """,
+    "ragged rows": """
+        offsets = np.cumsum(generator.lognormal(11, 1, 5000).astype(int))
+        for index in generator.permutation(4999)[:300].copy():
+            read(offsets[index], int(offsets[index + 1] - offsets[index]))
+    """,
+    "starts and stops": """
+        starts = 770 * draw_rows()
+        for start, stop in zip(starts, starts + generator.lognormal(11, 1, 300).astype(int)):
+            read(start, int(stop - start))
+    """,
+    "selection in another order": """
+        cells = np.sort(generator.choice(3000, 300, replace=False))
+        is_read = np.zeros(300, bool)
+        while not is_read.all():
+            is_read[index := int(np.argmax(generator.random(300) * ~is_read))] = True
+            read_file(f"cells/cell_{cells[index]}.npy")
+    """,
     "boxes": """
         for z, y, x in generator.integers(0, (4000, 2000, 1000), (300, 3)):
             read_box(slice(z, z + 8), slice(y, y + 8), slice(x, x + 8))

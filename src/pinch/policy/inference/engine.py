@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
 from pinch.policy.inference.catalog import Catalog
-from pinch.policy.inference.columns import PageCache
+from pinch.policy.inference.columns import Column, PageCache
 from pinch.policy.inference.model import Model
 from pinch.policy.inference.projection import Projection, project_model, project_shift
 from pinch.policy.inference.protocol import MAX_FORECAST_EXTENTS, Forecast
@@ -98,6 +98,9 @@ class Engine:
     @property
     def has_work(self) -> bool:
         return bool(self._new_paths or self._touched_tracks)
+
+    def list_columns(self) -> list[Column]:
+        return list(itertools.chain.from_iterable(self._catalog.get_tables(lambda column: False)))
 
     def add_reads(self, reads: list[Read]) -> list[tuple[Read, Location]]:
         """Return what the reads touch in arrays."""

@@ -46,3 +46,4 @@ class Forecast(NamedTuple):
     is_continuation: bool  # It selects the same rows as the forecast that it replaces.
     source: str = "index"  # Or "grid" if it comes from the order of earlier chunks, or "lookahead".
     used_share: float = 1  # Of the extents' blocks. The rest is a margin around uncertain positions.
+    is_ordered: bool = True  # Otherwise any of the extents may be read next.

@@ -176,6 +176,8 @@ class IndexPredictor:
         self._plans = {key: plan for key, plan in self._plans.items() if plan.is_active}
         if len(self._plans) >= MAX_PLAN_COUNT + scheduler.stream_count:
             replaced.append(self._plans.pop(next(iter(self._plans))))
+        if not forecast.is_ordered:
+            prediction.min_window_blocks = prediction.initial_blocks = min(blocks, scheduler.max_plan_blocks)
         plan = self._plans[forecast.forecast_id] = self._context.start_plan(prediction)
         self._pending_extents[plan] = pending
         for other in replaced:

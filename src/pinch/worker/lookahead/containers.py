@@ -152,5 +152,5 @@ def iterate_container_runs(sequence: Sequence, indexes: range) -> Iterator[Run]:
     indexes = sequence.clip_indexes(indexes.start, indexes.stop)
     for start in indexes[::length]:
         yield Run(
-            sequence.rebase(start), sequence.resolve_items(range(start, min(start + length, indexes.stop)))[1]
+            sequence.rebase(start), sequence.resolve_items(range(start, min(start + length, indexes.stop)))
         )

@@ -10,7 +10,7 @@ import numpy as np
 from pinch.policy.inference.columns import Array
 from pinch.policy.inference.protocol import MAX_FORECAST_EXTENTS, Forecast
 from pinch.policy.inference.source import BLOCK_BYTES, Extent
-from pinch.worker.lookahead.mapping import AxisMap, Sample
+from pinch.worker.lookahead.mapping import START, AxisMap, Sample
 from pinch.worker.lookahead.matching import Pairs
 from pinch.worker.lookahead.sequences import UNBOUNDED, Sequence
 from pinch.worker.lookahead.spaces import Box, get_volume
@@ -36,7 +36,11 @@ class Column(NamedTuple):
 
 
 class Cursor:
-    def __init__(self, history: StepHistory, column: Column, pairs: Pairs, step_bits: float) -> None:
+    def __init__(
+        self, history: StepHistory, column: Column, pairs: Pairs, step_bits: float, is_ordered: bool
+    ) -> None:
+        self.is_ordered = is_ordered  # Otherwise the readers take the values in any order.
+        self.model_columns: list[Column] = []  # The further columns of the loop that it restarts.
         self.history = history
         self.columns = [column]  # Their elements of equal index belong to one step.
         self.step_bits = step_bits
@@ -62,7 +66,7 @@ class Cursor:
 
     @property
     def is_finished(self) -> bool:
-        return self._is_loaded and self._get_span().stop + 1 >= self._indexes.stop
+        return self.is_ordered and self._is_loaded and self._get_span().stop + 1 >= self._indexes.stop
 
     @property
     def error(self) -> float:
@@ -76,20 +80,29 @@ class Cursor:
         )
         return is_cheap or self._estimate_used_share() >= 1 / MAX_WASTE_FACTOR
 
-    def list_missing_axes(self) -> list[int]:
-        """Return the axes on which the steps differ, and that no column explains."""
-        axes = set(range(len(self.last_step.box))) - {column.axis_map.axis for column in self.columns}
-        steps = [step for _, step in self.pairs[-SECTION_STEP_COUNT - 1 : -1]]
-        return [axis for axis in axes if len({step.box[axis][0] for step in steps}) > 1]
-
     def add_column(self, column: Column) -> None:
         self.columns.append(column)
         self.start_following()
 
+    def replace_columns(self, column: Column) -> None:
+        self.columns, self.model_columns = [column], []
+        self.start_following()
+
+    def read_keys(self) -> Array:
+        """Return the numbers that the first sequence itself holds for the steps of `pairs`."""
+        indexes = np.array([index for index, _ in self.pairs])
+        keys: Array = self.columns[0].sequence.read_keys(range(indexes.min(), indexes.max() + 1))[
+            indexes - indexes.min()
+        ]
+        return keys
+
     def start_following(self) -> None:
         """Read the values around the matched steps, and find the positions of the other readers."""
         span, count = self._get_span(), max(len(column.axis_map.samples) for column in self.columns)
-        start = min(span.start - BACKWARD_COUNT * (len(self.history.list_streams()) > 1), self.pairs[0][0])
+        start = min(
+            span.start - BACKWARD_COUNT * (len(self.history.list_streams()) > 1),
+            *(index for index, _ in self.pairs),
+        )
         self._indexes = range(first := max(start, self.columns[0].sequence.bounds.start), first)
         self._values, self._is_loaded = np.empty((len(self.columns), 0)), False
         self._read_more_values(
@@ -112,7 +125,10 @@ class Cursor:
         mask = np.ones(len(self._indexes), bool)
         for column, (_, _, lows, highs) in zip(self.columns, self._bounds, strict=True):
             start, stop = step.box[column.axis_map.axis]
-            mask &= (lows < stop) & (highs > start)
+            if column.axis_map.side == START:
+                mask &= (lows < stop) & (highs > start)
+        if not self.is_ordered:
+            return bool(mask.any()) and self._add_pair(self._indexes[int(mask.argmax())], step)
         position = self._positions.get(step.stream)
         expected = position[0] + 1 if position else self._get_span().stop
         is_shared = len(self._positions) > 1 or position is None
@@ -132,12 +148,15 @@ class Cursor:
             # A permutation has a value for every step, also for those of another loop.
             self._jumps[step.stream] = best_index
             return not step.is_missed
-        if best_index not in self._read_indexes:
+        return self._add_pair(best_index, step)
+
+    def _add_pair(self, index: int, step: Step) -> bool:
+        if index not in self._read_indexes:
             for row in range(len(self.columns)):
-                self._add_sample(row, best_index, step)
-        self._read_indexes.add(best_index)
-        self._positions[step.stream] = best_index, step.number
-        self.pairs = [*self.pairs[1 - SECTION_STEP_COUNT * 4 :], (best_index, step)]
+                self._add_sample(row, index, step)
+        self._read_indexes.add(index)
+        self._positions[step.stream] = index, step.number
+        self.pairs = [*self.pairs[1 - SECTION_STEP_COUNT * 4 :], (index, step)]
         self.step_count += 1
         if step.is_missed and self.step_count >= self._next_replacement_count:
             self._is_outdated, self._next_fit_count = True, 0
@@ -189,11 +208,12 @@ class Cursor:
             True,
             "lookahead",
             self._estimate_used_share(),
+            self.is_ordered,
         )
 
     def _estimate_used_share(self) -> float:
         """Return the share of a step's forecast that the step reads."""
-        maps = [column.axis_map for column in self.columns]
+        maps = [column.axis_map for column in self.columns if column.axis_map.side == START]
         if self.history.space.is_bytes:
             return (maps[0].length + BLOCK_BYTES) / (maps[0].length + BLOCK_BYTES + maps[0].error)
         lengths = {axis_map.axis: axis_map.length + axis_map.error for axis_map in maps}
@@ -205,6 +225,8 @@ class Cursor:
 
     def _get_span(self) -> range:
         """Return the indexes from the hindmost reader's next value to the foremost reader's."""
+        if not self.is_ordered:
+            return self.columns[0].sequence.bounds
         newest_number = max(number for _, number in self._positions.values())
         idle_streams = [
             stream
@@ -269,7 +291,8 @@ class Cursor:
         part = slice(indexes.start - self._indexes.start, indexes.stop - self._indexes.start)
         sides = np.array([[side] * len(indexes) for side in self._section], np.float64)
         for column, bounds in zip(self.columns, self._bounds, strict=True):
-            sides[column.axis_map.axis] = bounds[:2, part].T.clip(0, space.sizes[column.axis_map.axis])
+            axis, side = column.axis_map.axis, column.axis_map.side
+            sides[axis, :, side:] = bounds[side:2, part].T.clip(0, space.sizes[axis])
         is_valid: Array = (sides[..., 0] < sides[..., 1]).min(axis=0)
         if self.columns[0].sequence.bounds == UNBOUNDED and not is_valid.all():
             # What follows a raw array is rarely in range.

@@ -6,25 +6,39 @@ import time
 from collections import OrderedDict, deque
 from collections.abc import Callable, Hashable, Iterable, Iterator
 
+import numpy as np
+
+from pinch.policy.inference.columns import Column
 from pinch.policy.inference.protocol import Forecast
 from pinch.policy.inference.source import Read
 from pinch.policy.inference.targets import Location, Target
+from pinch.worker.lookahead.candidates import Candidate
 from pinch.worker.lookahead.cursor import Cursor
 from pinch.worker.lookahead.files import PageSource
 from pinch.worker.lookahead.locator import MAX_SPACE_COUNT, Locator
 from pinch.worker.lookahead.memory import ProcessMemory, get_cached_page
 from pinch.worker.lookahead.processes import RunProcesses
-from pinch.worker.lookahead.search import Pass, Search, align_sequence, list_siblings
+from pinch.worker.lookahead.refinement import (
+    MIN_TABLE_TEST_COUNT,
+    FileTable,
+    add_container,
+    add_siblings,
+    add_table,
+    needs_refinement,
+    needs_table,
+)
+from pinch.worker.lookahead.search import Pass, Search, iterate_all_containers
 from pinch.worker.lookahead.sequences import Batch, Sequence
 from pinch.worker.lookahead.spaces import Space
 from pinch.worker.lookahead.steps import MAX_STEP_COUNT, MIN_PERIOD_COUNT, Grouping, StepHistory, Visit
-from pinch.worker.lookahead.tracks import Candidate, Track
+from pinch.worker.lookahead.tracks import Track
 
 MAX_SEARCHED_TRACK_COUNT = 6
 SLICE_SECONDS = 0.003
 # A miss earns as much search time as it has cost. That share halves after FAILURE_SECONDS without a result.
 MAX_CREDIT_SECONDS = 0.6
 FAILURE_SECONDS = 3
+MAX_FILE_TABLE_LENGTH = 1 << 18
 MIN_CONFIRMED_COUNT = 8
 
 CreatePass = Callable[[list[ProcessMemory]], Pass]
@@ -71,11 +85,19 @@ class Lookahead:
     # Such an error costs the track, the read or the slice of a search that raised it.
     ignored_errors: tuple[type[Exception], ...] = ()
 
-    def __init__(self, processes: RunProcesses, pages: PageSource) -> None:
+    def __init__(
+        self,
+        processes: RunProcesses,
+        pages: PageSource,
+        list_file_columns: Callable[[], Iterable[Column]] = tuple,
+    ) -> None:
+        """`list_file_columns` returns the columns of the files that the analysis has read."""
+        self._list_file_columns = list_file_columns
+        self._refinement: Iterator[None] | None = None
         self._processes = processes
         self._locator = Locator(pages, processes.get_pid)
         self._spaces: OrderedDict[Hashable, SpaceTracks] = OrderedDict()
-        self._search = Search(self._needs_names, self._complete_cursors)
+        self._search = Search(self._needs_names)
         self._changed_tracks: dict[Track, None] = {}  # Their cursors may have a forecast.
         self._missed_tracks: dict[Track, None] = {}  # Most recent last.
         self._unchecked_tracks: dict[Track, None] = {}  # They have missed since the last `advance_search`.
@@ -87,7 +109,8 @@ class Lookahead:
 
     @property
     def has_work(self) -> bool:
-        return bool(self._changed_tracks) or (self._credit_seconds > 0 and bool(self._list_searched_tracks()))
+        can_search = self._credit_seconds > 0 and (self._refinement or self._list_searched_tracks())
+        return bool(self._changed_tracks or can_search)
 
     def is_following(self, target: Target) -> bool:
         space = self._spaces.get((target.path, target.name))
@@ -139,8 +162,12 @@ class Lookahead:
                     recent = self._search.iterate_recent_batches(memories) if memories else ()
                     self._match_batches([track], itertools.chain(recent, self._search.retained_batches))
         self._unchecked_tracks.clear()
-        if self._credit_seconds > 0 and (tracks := self._list_searched_tracks()):
-            with contextlib.suppress(*self.ignored_errors):
+        with contextlib.suppress(*self.ignored_errors):
+            if self._credit_seconds > 0 and self._refinement:
+                deadline = time.thread_time() + SLICE_SECONDS
+                if not any(time.thread_time() > deadline for _ in self._refinement):
+                    self._refinement = None
+            elif self._credit_seconds > 0 and (tracks := self._list_searched_tracks()):
                 self._run_slice(tracks)
         self._credit_seconds -= time.thread_time() - start_time
         self._failed_seconds += time.thread_time() - start_time
@@ -149,6 +176,8 @@ class Lookahead:
         changed_tracks, self._changed_tracks = self._changed_tracks, {}
         for track in changed_tracks:
             with self._guard_space(track.history.space):
+                if track.cursors:
+                    self._start_refinement(track)
                 for forecast in track.iterate_forecasts():
                     self._changed_tracks[track] = None  # The forecast may not have reached its horizon.
                     yield forecast
@@ -232,10 +261,11 @@ class Lookahead:
                 break
         candidates.sort(key=lambda item: item[1].rank, reverse=True)
         for track, candidate in candidates[:MAX_SEARCHED_TRACK_COUNT]:
-            cursor = track.add_cursor(candidate, list_siblings)
+            cursor = track.add_cursor(candidate)
+            if cursor is not None:
+                self._changed_tracks[track] = None
             if cursor is not None and cursor.is_useful:
                 self._search.add_result(candidate.column.sequence)
-                self._changed_tracks[track] = None
                 self._settle_misses()
                 # A match of one step may be a coincidence. If it is, the next miss resumes the pass.
                 if candidate.is_restart or len(candidate.pairs) > 1:
@@ -244,11 +274,33 @@ class Lookahead:
                 return True
         return False
 
-    def _complete_cursors(self, container: Sequence) -> None:
-        for track in self._missed_tracks:
-            for cursor in track.cursors:
-                if len(cursor.last_step.box) > len(cursor.columns) and (
-                    aligned := align_sequence(container, cursor.columns[0].sequence)
-                ):
-                    track.complete_cursor(cursor, aligned)
-                    self._changed_tracks[track] = None
+    def _start_refinement(self, track: Track) -> None:
+        """More steps tell sequences apart better, so attempts are repeated, at growing intervals."""
+        cursor, step_count = track.cursors[-1], track.history.step_count
+        is_due = cursor.step_count >= MIN_TABLE_TEST_COUNT and step_count >= track.next_refinement_count
+        if is_due and self._refinement is None:
+            track.next_refinement_count = step_count + track.refinement_interval
+            track.refinement_interval *= 3
+            if needs_refinement(cursor):
+                self._refinement = self._refine_cursors(track, cursor)
+
+    def _refine_cursors(self, track: Track, cursor: Cursor) -> Iterator[None]:
+        """The track's newest cursor may change meanwhile, since the loop may restart."""
+        memory = cursor.columns[0].sequence.memory
+        add_siblings(cursor)
+        for source in itertools.chain(self._list_file_tables(cursor), iterate_all_containers(memory)):
+            if not (track.cursors and (source is None or needs_refinement(track.cursors[-1]))):
+                return
+            if isinstance(source, Sequence):
+                add_container(track.cursors[-1], source)
+            elif source is not None:
+                add_table(track.cursors[-1], source)
+            self._changed_tracks[track] = None
+            yield None
+
+    def _list_file_tables(self, cursor: Cursor) -> Iterator[FileTable]:
+        if needs_table(cursor):
+            max_key = cursor.read_keys().max()
+            for column in self._list_file_columns():
+                if column.is_numeric and max_key < column.row_count <= MAX_FILE_TABLE_LENGTH:
+                    yield FileTable(column.read_values(0, column.row_count).astype(np.float64))

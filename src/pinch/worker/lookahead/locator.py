@@ -19,7 +19,7 @@ from pinch.worker.lookahead.files import (
     get_family,
 )
 from pinch.worker.lookahead.spaces import Box, ByteSpace, CellSpace, Space
-from pinch.worker.lookahead.steps import Visit
+from pinch.worker.lookahead.steps import MAX_MINOR_BYTES, Visit
 
 SpaceType = TypeVar("SpaceType", bound=Space)
 
@@ -54,7 +54,7 @@ class Locator:
             read_locations.setdefault(id(read), []).append(location)
         for read, number in zip(reads, self._read_numbers, strict=False):
             known = read_locations.get(id(read), [])
-            if not known and read.file_size >= MIN_TARGET_BYTES:
+            if not known and read.file_size >= MIN_TARGET_BYTES and read.length > MAX_MINOR_BYTES:
                 known = ContiguousArray(read.path, "", 0, (read.file_size,), 0).locate(
                     read.offset, read.length
                 )

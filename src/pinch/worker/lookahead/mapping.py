@@ -14,6 +14,7 @@ from pinch.policy.inference.columns import Array, get_quantile
 from pinch.worker.lookahead.spaces import Space
 from pinch.worker.lookahead.steps import Step
 
+START, STOP = range(2)
 MAX_SAMPLE_COUNT = 512
 MIN_INTERPOLATED_COUNT = 12
 OUTLIER_SHARE = 0.05
@@ -63,7 +64,10 @@ def fit_line(values: Array, positions: Array) -> tuple[Array, Array]:
 
 
 class AxisMap:
-    def __init__(self, space: Space, axis: int) -> None:
+    def __init__(self, space: Space, axis: int, side: int = START) -> None:
+        """With `side` STOP, the values say where the steps end."""
+        self.side = side
+        self.granule = 1
         self.space = space
         self.axis = axis
         self.samples: deque[Sample] = deque(maxlen=MAX_SAMPLE_COUNT)
@@ -76,10 +80,20 @@ class AxisMap:
         self._knots: tuple[Array, Array] | None = None
         self._start = self._stop = Edge(0, 1, 0)
 
+    def get_range(self, step: Step) -> tuple[int, int]:
+        start, stop = step.box[self.axis]
+        return (start, stop) if self.side == START else (stop - 1, stop)
+
+    def match_starts(self, values: Array, starts: Array) -> Array:
+        lows, highs = self.predict_ranges(values)
+        is_match: Array = (lows - self.error <= starts) & (starts < highs + self.error)
+        return is_match
+
     def fit_samples(self) -> None:
-        rows = [(value, next_value, *step.box[self.axis]) for value, next_value, step in self.samples]
+        rows = [(value, next_value, *self.get_range(step)) for value, next_value, step in self.samples]
+        rows = rows[:-1] if self.side == STOP else rows  # The last step may be incomplete.
         values, next_values, starts, stops = np.array(rows, np.float64).T
-        granule = get_granule(starts) if self.space.is_bytes else 1
+        granule = self.granule = get_granule(starts) if self.space.is_bytes else 1
         scale, residuals = fit_line(values, starts)
         # Pages that the kernel has cached hide the start of a step, and earlier steps may join it.
         is_inlier = np.abs(residuals) <= max(4 * get_quantile(np.abs(residuals)), granule)
@@ -108,13 +122,17 @@ class AxisMap:
 
     def predict_ranges(self, values: Array) -> tuple[Array, Array]:
         centers = self.scale * values + (np.interp(values, *self._knots) if self._knots else 0)
-        margins = np.minimum((self.predict_slacks(values) - ERROR_MULTIPLE * self.error) / 2, self._max_margin)
+        margins = np.minimum(
+            (self.predict_slacks(values) - ERROR_MULTIPLE * self.error) / 2, self._max_margin
+        )
         return self._start.predict_edges(centers - margins), -self._stop.predict_edges(-centers - margins)
 
     def predict_slacks(self, values: Array) -> Array:
         """Return how far each value's step may be from its predicted range, because it is extrapolated."""
         low, high = self._value_range
-        slacks: Array = ERROR_MULTIPLE * self.error + self._scale_error * np.maximum(low - values, values - high).clip(0)
+        slacks: Array = ERROR_MULTIPLE * self.error + self._scale_error * np.maximum(
+            low - values, values - high
+        ).clip(0)
         return slacks
 
     def _choose_scale(self, scale: float, is_integer: bool) -> None:

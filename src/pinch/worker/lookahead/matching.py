@@ -33,6 +33,20 @@ def estimate_spread(starts: Array) -> float:
     return 3 * get_quantile(np.abs(jumps - get_quantile(jumps)))
 
 
+def estimate_jump_bits(starts: Array, spread: float, tolerance: float) -> Array:
+    """A distance between steps that recurs, such as that to the adjacent chunk, is little evidence."""
+    jumps = np.diff(starts)
+    shares = ((np.abs(jumps[:, None] - jumps) < tolerance / 2).sum(axis=1) - 1) / len(jumps)
+    bits: Array = -np.log2(np.maximum(shares, 1 / (1 + spread / tolerance)))
+    return bits
+
+
+def sum_pattern_bits(jump_bits: Array, indexes: range) -> float:
+    """One distance only determines the map's scale."""
+    bits = jump_bits[indexes.start : indexes.stop - 1].tolist()
+    return float(sum(bits) - max(bits))
+
+
 def get_starts(steps: list[Step], axis: int) -> Array:
     return np.array([step.box[axis][0] for step in steps], np.float64)
 
@@ -41,15 +55,17 @@ class Pattern:
     """The steps at `indexes` of `steps`, which are the recent ones of a thread, a process or all readers."""
 
     def __init__(
-        self, steps: list[Step], indexes: range, axis: int, tolerance: float, step_bits: float, is_loose: bool
+        self, steps: list[Step], indexes: range, axis: int, tolerance: float, jump_bits: Array
     ) -> None:
+        """`jump_bits` is the information in the distance from each step to the next."""
         self.steps = steps
         self.indexes = indexes
         self.axis = axis
         self.tolerance = tolerance
-        self.step_bits = step_bits
-        self.is_loose = is_loose
+        self.is_loose = False
+        self.step_bits = float(jump_bits.mean())
         self.starts = get_starts(steps[indexes.start : indexes.stop], axis)
+        self._jump_bits = jump_bits
         self._tests = [list_ratio_tests(starts, tolerance) for starts in (self.starts, self.starts[::-1])]
 
     def find_seeds(self, values: Array, ratios: Array) -> Iterator[tuple[int, bool]]:
@@ -81,9 +97,11 @@ class Pattern:
         predictions = self.starts.mean() + scale * (values - seed.mean())
         slacks = self.tolerance * (0.75 + np.abs(values - seed.mean()) / np.ptp(seed))
         hits = np.abs(predictions - get_starts(self.steps, self.axis)[:, None]) <= slacks
-        gains = self.step_bits - np.log2(2 * slacks / self.tolerance)
+        # A step before the pattern is reached from its successor, and a later one from its predecessor.
+        step_bits = np.insert(self._jump_bits, self.indexes.start, 0)
+        gains = step_bits[:, None] - np.log2(2 * slacks / self.tolerance)
         bits, pairs = extend_match(self.steps, self.indexes, hits, gains, first_index)
-        return bits + (len(seed) - 2) * self.step_bits, pairs
+        return bits + sum_pattern_bits(self._jump_bits, self.indexes), pairs
 
 
 def extend_match(
@@ -91,8 +109,8 @@ def extend_match(
 ) -> tuple[float, Pairs]:
     """Align the steps around those at `rows`, whose values have the indexes from 0 on.
 
-    `hits` has a row for each step and a column for each value. Values may be skipped or slightly reordered,
-    since caches hide reads and threads overtake each other. Earlier steps may belong to another loop.
+    `hits` and `gains` have a row for each step and a column for each value. Values may be skipped or slightly
+    reordered, since caches hide reads and threads overtake each other. Earlier steps may be of another loop.
     """
     pairs = list(enumerate(steps[rows.start : rows.stop]))
     total_bits = 0.0
@@ -105,13 +123,13 @@ def extend_match(
         for row in others:
             columns = np.flatnonzero(hits[row])
             distances = np.abs(columns - column - direction)
-            scores = gains[columns] - 2 * np.log2(1 + distances) - (distances > 0)
-            if len(columns) and scores.max() > 0:
-                bits, column = bits + float(scores.max()), int(columns[scores.argmax()])
+            scores = gains[row, columns] - 2 * np.log2(1 + distances) - (distances > 0)
+            if len(columns) and (scores.max() > 0 or not distances.min()):
+                bits, column = bits + max(float(scores.max()), 0), int(columns[scores.argmax()])
                 pending.append((column + first_index, steps[row]))
             else:
                 bits -= UNMATCHED_STEP_BITS
-            if bits > best_bits:
+            if bits >= best_bits:
                 pairs, pending, best_bits = pairs + pending, [], bits
         total_bits += bits if direction > 0 else best_bits
     return total_bits, sorted(pairs, key=lambda pair: pair[1].number)
@@ -139,18 +157,19 @@ def create_patterns(space: Space, steps: list[Step], axis: int, count: int) -> l
         tolerances.append((spread / 2**LOOSE_BITS, 1))
     patterns = []
     for tolerance, pattern_count in tolerances:
-        step_bits = math.log2(1 + spread / tolerance)
-        length = max(2 + math.ceil(MIN_PATTERN_BITS / step_bits), MIN_PATTERN_LENGTH)
-        stops = range(len(steps), length - 1, -max(length // 2, 3)) if length <= MAX_PATTERN_LENGTH else ()
-        for stop in stops[:pattern_count]:
-            patterns.append(
-                Pattern(
-                    steps,
-                    range(stop - length, stop),
-                    axis,
-                    tolerance,
-                    step_bits,
-                    tolerance > tolerances[0][0],
-                )
+        jump_bits, stop = estimate_jump_bits(starts, spread, tolerance), len(steps)
+        for _ in range(pattern_count):
+            windows = (
+                range(stop - length, stop)
+                for length in range(MIN_PATTERN_LENGTH, min(stop, MAX_PATTERN_LENGTH) + 1)
             )
+            indexes = next(
+                (window for window in windows if sum_pattern_bits(jump_bits, window) >= MIN_PATTERN_BITS),
+                None,
+            )
+            if indexes is None:
+                break
+            patterns.append(Pattern(steps, indexes, axis, tolerance, jump_bits))
+            patterns[-1].is_loose = tolerance > tolerances[0][0]
+            stop -= max(len(indexes) // 2, 3)
     return patterns

@@ -59,7 +59,8 @@ def serve_agent() -> None:
     limit_memory(extra_bytes)
     scope = msgspec.convert(scope_fields, MemoryScope) if scope_fields and is_private else None
     processes = RunProcesses(scope or os.getpid(), *owner)
-    inference, lookahead = Engine(source), Lookahead(processes, source)
+    inference = Engine(source)
+    lookahead = Lookahead(processes, source, inference.list_columns)
     lookahead.ignored_errors = (Exception,)
     was_readable = None
     imbalance_seconds = next_trim_time = 0.0  # How much longer inference has run than lookahead.
@@ -89,4 +90,4 @@ def serve_agent() -> None:
             for forecast in inference.update_tracks(lookahead.is_following):
                 source.send("forecast", *forecast)
         imbalance_seconds += time.monotonic() - 2 * middle_time + start_time
-        imbalance_seconds = min(max(imbalance_seconds, -MAX_IMBALANCE_SECONDS), MAX_IMBALANCE_SECONDS)
+        imbalance_seconds = max(imbalance_seconds, -MAX_IMBALANCE_SECONDS) * lookahead.has_work

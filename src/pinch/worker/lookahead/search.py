@@ -3,7 +3,6 @@
 Each yields None between steps of about a millisecond, so that its caller can follow new reads.
 """
 
-import itertools
 from collections import OrderedDict
 from collections.abc import Callable, Generator, Iterable, Iterator
 
@@ -12,7 +11,7 @@ import numpy as np
 from pinch.worker.lookahead.containers import iterate_container_runs, iterate_containers, iterate_dictionaries
 from pinch.worker.lookahead.memory import ProcessMemory
 from pinch.worker.lookahead.raw_arrays import iterate_raw_runs
-from pinch.worker.lookahead.segments import SEGMENT_BYTES, list_segments
+from pinch.worker.lookahead.segments import SEGMENT_BYTES, get_segment, list_segments
 from pinch.worker.lookahead.sequences import UNBOUNDED, Batch, Content, Run, Sequence, create_batches
 
 HEAD_LENGTH = 4096  # A loop is probably this close to its start when it is first sought.
@@ -29,11 +28,10 @@ Pass = Iterator[Batch | None]
 
 
 class Search:
-    def __init__(self, needs_names: Callable[[], bool], on_container: Callable[[Sequence], None]) -> None:
+    def __init__(self, needs_names: Callable[[], bool]) -> None:
         # The starts of the containers of the last two passes. A later step may identify one of them.
         self.retained_batches = [Batch(), Batch()]
         self._needs_names = needs_names
-        self._on_container = on_container
         # The last sequence found in each segment. Allocators reuse addresses, so the next is often there too.
         self._recent: OrderedDict[tuple[int, int], Sequence] = OrderedDict()
 
@@ -50,7 +48,7 @@ class Search:
         for sequence in reversed(self._recent.values()):
             memory, segment = (
                 sequence.memory if sequence.memory in memories else memories[-1],
-                get_segment(sequence),
+                get_segment(sequence.owner_address or sequence.address),
             )
             if (memory, segment) in searched:
                 continue
@@ -66,9 +64,7 @@ class Search:
                     for other in iterate_containers(memory, segment)
                     if other.encoding == sequence.encoding
                 )
-                runs = self._iterate_heads(
-                    (other._replace(table=sequence.table) for other in containers), INDIRECT_HEAD_LENGTH
-                )
+                runs = self._iterate_heads(containers, INDIRECT_HEAD_LENGTH)
             yield from create_batches(runs)
 
     def search_likely_sequences(self, memories: list[ProcessMemory]) -> Pass:
@@ -110,8 +106,6 @@ class Search:
         containers: list[Sequence] = []
         for segment in segments:
             found = list(filter(self._is_needed, iterate_containers(memory, segment)))
-            for sequence in found:
-                self._on_container(sequence)
             containers += [sequence for sequence in found if len(sequence.bounds) >= MIN_TABLE_LENGTH]
             del containers[MAX_CONTAINER_COUNT:]
             yield from self._retain_heads(found, HEAD_LENGTH)
@@ -131,11 +125,6 @@ class Search:
     def _iterate_heads(sequences: Iterable[Sequence], length: int) -> Iterator[Run]:
         for sequence in sequences:
             yield from iterate_container_runs(sequence, range(length))
-
-
-def get_segment(sequence: Sequence) -> range:
-    start = (sequence.owner_address or sequence.address) // SEGMENT_BYTES * SEGMENT_BYTES
-    return range(start, start + SEGMENT_BYTES)
 
 
 def search_raw_arrays(memory: ProcessMemory, segments: list[range], steps: Iterable[int]) -> Pass:
@@ -171,19 +160,7 @@ def pair_containers(containers: list[Sequence]) -> list[Sequence]:
     return [sequence._replace(table=table) for _, sequence, table in scored[:MAX_PAIR_COUNT]]
 
 
-def list_siblings(sequence: Sequence) -> Iterator[Sequence]:
-    """Yield the other columns of the matrix, the records or the table that `sequence` may be a column of."""
-    if sequence.table is not None:
-        yield from (sequence._replace(table=table) for table in list_siblings(sequence.table))
-    elif sequence.bounds == UNBOUNDED:
-        item_bytes = np.dtype(sequence.encoding.dtype).itemsize
-        offsets = range(item_bytes - abs(sequence.stride), abs(sequence.stride), item_bytes)
-        yield from (sequence._replace(address=sequence.address + offset) for offset in offsets if offset)
-    else:
-        others = iterate_containers(sequence.memory, get_segment(sequence))
-        yield from filter(None, map(align_sequence, others, itertools.repeat(sequence)))
-
-
-def align_sequence(container: Sequence, sequence: Sequence) -> Sequence | None:
-    """Return `container` with the indexes of `sequence`, if both have the same length."""
-    return container.rebase(-sequence.bounds.start) if len(container.bounds) == len(sequence.bounds) else None
+def iterate_all_containers(memory: ProcessMemory) -> Iterator[Sequence | None]:
+    for segment in (yield from list_segments(memory)).likely:
+        yield from iterate_containers(memory, segment)
+        yield None

@@ -24,6 +24,11 @@ class Segments(NamedTuple):
     unlikely: list[range]
 
 
+def get_segment(address: int) -> range:
+    start = address - address % SEGMENT_BYTES
+    return range(start, start + SEGMENT_BYTES)
+
+
 def list_segments(memory: ProcessMemory) -> Generator[None, None, Segments]:
     """Yields between steps of a few milliseconds."""
     objects: list[range] = []

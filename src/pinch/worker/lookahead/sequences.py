@@ -5,7 +5,7 @@ import itertools
 from bisect import bisect_right
 from collections.abc import Iterable, Iterator
 from enum import Enum, auto
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 import numpy as np
 
@@ -57,6 +57,20 @@ def parse_number(text: str) -> float:
     return np.nan
 
 
+class Table(Protocol):
+    """Items that another sequence selects by their indexes."""
+
+    @property
+    def bounds(self) -> range: ...
+
+    @property
+    def encoding(self) -> Encoding: ...
+
+    def rebase(self, index: int) -> "Table": ...
+
+    def gather_items(self, indexes: Array) -> Array: ...
+
+
 class Sequence(NamedTuple):
     memory: ProcessMemory
     address: int  # Of element 0.
@@ -64,7 +78,7 @@ class Sequence(NamedTuple):
     encoding: Encoding
     bounds: range = UNBOUNDED  # The indexes of its elements, if an array or list object states them.
     owner_address: int = 0  # Of that object.
-    table: "Sequence | None" = None  # If set, the elements are indexes of its values.
+    table: Table | None = None  # If set, the elements are indexes of its values.
 
     @property
     def value_encoding(self) -> Encoding:
@@ -83,6 +97,14 @@ class Sequence(NamedTuple):
             bounds=UNBOUNDED if self.bounds == UNBOUNDED else bounds,
         )
 
+    def remove_indirection(self, count: int) -> "Sequence":
+        """If `count` elements select consecutive items of the table, they are evidence only of the table."""
+        if isinstance(self.table, Sequence):
+            keys = self.read_keys(range(count))
+            if (np.diff(keys) == 1).all():
+                return self.table.rebase(int(keys[0]))
+        return self
+
     def clip_indexes(self, start: int, stop: int) -> range:
         return range(max(start, self.bounds.start), min(stop, self.bounds.stop))
 
@@ -94,25 +116,28 @@ class Sequence(NamedTuple):
         content = self.memory.read_bytes(first_address, (len(indexes) - 1) * step + dtype.itemsize)
         return np.ndarray(len(indexes), dtype, content.data, 0, step)[:: 1 if self.stride > 0 else -1].copy()
 
+    def read_keys(self, indexes: range) -> Array:
+        """Return the numbers that the elements themselves are."""
+        return self.encoding.decode_numbers(self.memory, self.read_items(indexes))
+
     def read_values(self, indexes: range) -> Array:
-        encoding, items, is_valid = self.resolve_items(indexes)
-        return np.where(is_valid, encoding.decode_numbers(self.memory, items), np.nan)
+        return self.look_up_values(self.read_keys(indexes))
+
+    def look_up_values(self, keys: Array) -> Array:
+        if self.table is None:
+            return keys
+        items, is_valid = look_up_items(self.table, keys)
+        return np.where(is_valid, self.table.encoding.decode_numbers(self.memory, items), np.nan)
 
     def read_texts(self, indexes: range) -> list[str]:
-        encoding, items, _ = self.resolve_items(indexes)
-        return encoding.decode_texts(self.memory, items)
+        return self.value_encoding.decode_texts(self.memory, self.resolve_items(indexes))
 
-    def resolve_items(self, indexes: range) -> tuple[Encoding, Array, Array | bool]:
-        """Return the items that the elements are, or that they select from the table, and which exist."""
-        items = self.read_items(indexes)
-        if self.table is None:
-            return self.encoding, items, True
-        values = self.encoding.decode_numbers(self.memory, items)
-        is_valid = (values >= 0) & (values < self.table.bounds.stop)
+    def resolve_items(self, indexes: range) -> Array:
+        """Return the items that the elements are, or that they select from the table."""
         return (
-            self.table.encoding,
-            self.table.gather_items(np.where(is_valid, values, 0).astype(np.int64)),
-            is_valid,
+            self.read_items(indexes)
+            if self.table is None
+            else look_up_items(self.table, self.read_keys(indexes))[0]
         )
 
     def gather_items(self, indexes: Array) -> Array:
@@ -124,6 +149,12 @@ class Sequence(NamedTuple):
         return np.take_along_axis(words.view(np.uint8), offsets + np.arange(dtype.itemsize), 1).view(dtype)[
             :, 0
         ]
+
+
+def look_up_items(table: Table, keys: Array) -> tuple[Array, Array]:
+    """Return an item for each key, and whether the key is an index of `table`."""
+    is_valid = (keys >= table.bounds.start) & (keys < table.bounds.stop) & (keys == np.floor(keys))
+    return table.gather_items(np.where(is_valid, keys, table.bounds.start).astype(np.int64)), is_valid
 
 
 class Run(NamedTuple):
@@ -182,6 +213,13 @@ class Batch:
         sequence, indexes = self._sources[rank]
         index -= self._starts[rank]
         return sequence.rebase(index if indexes is None else int(indexes[index]), is_reversed)
+
+    def find_containers(self, masks: list[Array]) -> list[Sequence]:
+        """Return the arrays and lists that have a true element in each of `masks`, which cover `values`."""
+        ranks = np.flatnonzero(np.all([np.logical_or.reduceat(mask, self._starts) for mask in masks], axis=0))
+        return [
+            sequence for rank in ranks.tolist() if (sequence := self._sources[rank][0]).bounds != UNBOUNDED
+        ]
 
 
 def create_batches(runs: Iterable[Run]) -> Iterator[Batch]:

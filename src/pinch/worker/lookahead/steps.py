@@ -13,6 +13,7 @@ MAX_STREAM_COUNT = 1024
 CONCURRENT_STEP_COUNT = 3  # In a space whose steps are read by several threads at once.
 MAX_MINOR_BYTES = 8 << 10
 MIN_PERIOD_COUNT = 3
+MIN_SPLIT_STEP_COUNT = 12  # Before that, steps that span two chunks look the same as two adjacent steps.
 
 
 class Visit(NamedTuple):
@@ -103,8 +104,10 @@ class StepHistory:
         steps = self.list_steps(MAX_STEP_COUNT, stream)[:-1]
         groupings = []
         lengths = sorted(step.length for step in steps[-RECENT_STEP_COUNT:])
-        if len(lengths) > MIN_PERIOD_COUNT and not any(length % lengths[0] for length in lengths):
-            groupings += [Grouping(max_length=lengths[0])] * (lengths[-1] > lengths[0])
+        if len(lengths) >= MIN_SPLIT_STEP_COUNT and not any(length % lengths[0] for length in lengths):
+            groupings += [Grouping(max_length=lengths[0])] * (
+                lengths[len(lengths) // 2] == lengths[0] < lengths[len(lengths) * 4 // 5]
+            )
         if offsets := find_period([step.box[0][0] for step in steps], self.space.tolerance - 1):
             groupings.append(Grouping(offsets=offsets))
         return groupings

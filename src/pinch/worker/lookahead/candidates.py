@@ -1,0 +1,138 @@
+"""The ways in which a batch of values or names can explain the recent steps of a space."""
+
+import itertools
+import math
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import numpy as np
+
+from pinch.policy.inference.columns import Array, get_distinct, get_quantile
+from pinch.worker.lookahead.cursor import MAX_HORIZON, MIN_HORIZON, Column, Cursor
+from pinch.worker.lookahead.files import NamedFiles, RankSpace, find_name_rule, list_cores
+from pinch.worker.lookahead.mapping import AxisMap
+from pinch.worker.lookahead.matching import MAX_SEED_COUNT, Pairs, Pattern, extend_match, get_starts
+from pinch.worker.lookahead.sequences import UNBOUNDED, Batch, Content, Sequence
+from pinch.worker.lookahead.spaces import Space
+from pinch.worker.lookahead.steps import RECENT_STEP_COUNT, Step, StepHistory
+
+# The evidence that a new cursor needs. Raw memory offers many more chances of a coincidence than containers.
+MIN_CONTAINER_BITS, MIN_RAW_BITS = 18, 26
+# For a known map: the evidence in a sequence that is stored like the last one, and in a match at its start.
+SAME_ENCODING_BITS, SAME_LENGTH_BITS, LOOP_START_BITS = 4, 4, 8
+LOOSE_PENALTY_BITS = 8  # Any sequence with similar ups and downs agrees with a loose pattern.
+NEIGHBOR_COUNT = 2 * RECENT_STEP_COUNT
+NAME_COUNT, NAME_BITS = 3, 10
+MIN_MEMBER_COUNT = 14  # By then, a sequence that the steps follow in order has usually been found.
+
+
+class Candidate(NamedTuple):
+    bits: float
+    column: Column
+    pairs: Pairs
+    step_bits: float
+    is_ordered: bool = True
+
+    @property
+    def is_restart(self) -> bool:
+        """Whether it has the known map, and its first value is that of a step."""
+        return bool(self.column.axis_map.samples) and self.column.sequence.bounds.start == self.pairs[0][0]
+
+    @property
+    def rank(self) -> tuple[bool, int, bool, int]:
+        """Slices of one array explain the same steps. A short one is a batch, and a long one the loop."""
+        length = self.column.sequence.bounds.stop
+        is_long = length >= MIN_HORIZON
+        return self.is_ordered, round(self.bits), is_long, -length if is_long else length
+
+
+def get_required_bits(sequence: Sequence) -> float:
+    return MIN_RAW_BITS if sequence.bounds == UNBOUNDED else MIN_CONTAINER_BITS
+
+
+def get_typical_jump(starts: Array) -> float:
+    return 1 + get_quantile(np.abs(np.diff(starts))) if len(starts) > 1 else 1
+
+
+def match_pattern(batch: Batch, space: Space, pattern: Pattern) -> Iterator[Candidate]:
+    for index, is_reversed in pattern.find_seeds(batch.values, batch.ratios):
+        sequence = batch.get_sequence(index, is_reversed).remove_indirection(len(pattern.starts))
+        indexes = sequence.clip_indexes(-NEIGHBOR_COUNT, 2 * NEIGHBOR_COUNT)
+        bits, pairs = pattern.score_values(sequence.read_values(indexes), indexes.start)
+        if bits >= get_required_bits(sequence) + LOOSE_PENALTY_BITS * pattern.is_loose:
+            yield Candidate(bits, Column(sequence, AxisMap(space, pattern.axis)), pairs, pattern.step_bits)
+
+
+def match_known_map(batch: Batch, history: StepHistory, miss: Step, previous: Cursor) -> Iterator[Candidate]:
+    """A loop that restarts with other values has the same map, so one step can identify them."""
+    old_sequence, axis_map, _ = previous.columns[0]
+    if old_sequence.value_encoding.content is Content.NAME or not previous.is_ordered:
+        return
+    newest_steps = reversed(history.list_steps(stream=miss.stream))
+    steps = list(itertools.takewhile(lambda step: not step.is_explained, newest_steps))[::-1]
+    if miss not in steps:
+        return
+    values = old_sequence.look_up_values(batch.values)
+    indexes = np.flatnonzero(axis_map.match_starts(values, get_starts([miss], axis_map.axis)))
+    sequences = [batch.get_sequence(index) for index in indexes[: 16 * MAX_SEED_COUNT].tolist()]
+    for sequence in sorted(sequences, key=lambda other: -other.bounds.start)[: 2 * MAX_SEED_COUNT]:
+        is_reversed = old_sequence.stride < 0 and sequence.bounds == UNBOUNDED
+        sequence = sequence.rebase(0, is_reversed)._replace(table=old_sequence.table or sequence.table)
+        bits, pairs = score_restart(sequence, steps, steps.index(miss), previous)
+        if bits >= min(get_required_bits(sequence), MIN_CONTAINER_BITS + SAME_LENGTH_BITS):
+            yield Candidate(bits, Column(sequence, axis_map), pairs, previous.step_bits)
+
+
+def score_restart(sequence: Sequence, steps: list[Step], row: int, previous: Cursor) -> tuple[float, Pairs]:
+    """Element 0 of `sequence` may be the value of `steps[row]`."""
+    old_sequence, axis_map, _ = previous.columns[0]
+    indexes = sequence.clip_indexes(-NEIGHBOR_COUNT, NEIGHBOR_COUNT)
+    values = sequence.read_values(indexes)
+    hits = axis_map.match_starts(values, get_starts(steps, axis_map.axis)[:, None])
+    if indexes.stop < 2 or not hits[row, -indexes.start]:
+        return 0, []
+    gains = np.full(hits.shape, previous.step_bits)
+    bits, pairs = extend_match(steps, range(row, row + 1), hits, gains, indexes.start)
+    starts = axis_map.predict_ranges(values)[0]
+    before = starts[: min(index for index, _ in pairs) - indexes.start][-1:]
+    is_loop_start = not ((before >= 0) & (before < axis_map.space.sizes[axis_map.axis])).any()
+    bits += previous.step_bits + LOOP_START_BITS * is_loop_start
+    bits += SAME_ENCODING_BITS * (sequence.encoding == old_sequence.encoding)
+    bits += SAME_LENGTH_BITS * (len(sequence.bounds) == len(old_sequence.bounds))
+    # The array from which the loop's values were selected contains them too, but is denser.
+    old_jump = get_typical_jump(get_starts([step for _, step in previous.pairs], axis_map.axis))
+    jump_ratio = get_typical_jump(starts[-indexes.start :][: RECENT_STEP_COUNT // 2]) / old_jump
+    return (bits - 3 * max(abs(math.log2(jump_ratio)) - 1, 0) if jump_ratio > 0 else 0), pairs
+
+
+def match_names(batch: Batch, space: RankSpace, steps: list[Step]) -> Iterator[Candidate]:
+    steps = steps[-NAME_COUNT:]
+    paths = [step.path for step in steps]
+    for core, *_ in list_cores(paths) if len(steps) == NAME_COUNT else ():
+        indexes = (index for index, text in enumerate(batch.texts) if core in text)
+        for index, direction in itertools.product(itertools.islice(indexes, NEIGHBOR_COUNT), (1, -1)):
+            texts = batch.texts[index::direction][:NAME_COUNT]
+            if len(texts) == NAME_COUNT and (rule := find_name_rule(texts, paths, core)):
+                read_ordinals = NamedFiles(rule, space.get_finder()).read_ordinals
+                column = Column(batch.get_sequence(index, direction < 0), AxisMap(space, 0), read_ordinals)
+                yield Candidate(NAME_COUNT * NAME_BITS, column, list(enumerate(steps)), NAME_BITS)
+
+
+def match_members(batch: Batch, space: Space, steps: list[Step]) -> Iterator[Candidate]:
+    """A task scheduler reads a selection of chunks in its own order. Find an array that has all of them."""
+    for axis in range(len(space.sizes)):
+        axis_steps = {step.box[axis][0]: step for step in steps}
+        if len(axis_steps) < MIN_MEMBER_COUNT:
+            continue
+        for scale in space.list_scales(axis):
+            cells = np.floor(batch.values * scale)
+            for sequence in batch.find_containers([cells == cell for cell in list(axis_steps)[-4:]]):
+                indexes = sequence.bounds
+                if len(indexes) > MAX_HORIZON:
+                    continue
+                members = np.floor(sequence.read_values(indexes) * scale)
+                ranks = dict(zip(members.tolist(), indexes, strict=True))
+                pairs = [(ranks[cell], step) for cell, step in axis_steps.items() if cell in ranks]
+                step_bits = math.log2((np.ptp(members) + 1) / len(get_distinct(members)))
+                if len(pairs) == len(axis_steps) and (bits := len(pairs) * step_bits) >= MIN_CONTAINER_BITS:
+                    yield Candidate(bits, Column(sequence, AxisMap(space, axis)), pairs, step_bits, False)

@@ -1,0 +1,147 @@
+"""Improves a cursor with further sequences: one for each other axis, for the stops, or a table of offsets."""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import numpy as np
+
+from pinch.policy.inference.columns import Array, get_quantile
+from pinch.worker.lookahead.containers import iterate_containers
+from pinch.worker.lookahead.cursor import Column, Cursor
+from pinch.worker.lookahead.mapping import START, STOP, AxisMap, Sample, fit_line, get_granule
+from pinch.worker.lookahead.matching import RESIDUAL_MARGIN
+from pinch.worker.lookahead.segments import get_segment
+from pinch.worker.lookahead.sequences import UNBOUNDED, Content, Encoding, Sequence, Table
+from pinch.worker.lookahead.steps import Step
+
+MIN_TEST_COUNT = 4
+MIN_TABLE_TEST_COUNT = 6
+MIN_LENGTH_RATIO = 1.5  # Between long and short steps, for their stops to need a column.
+
+
+class FileTable(NamedTuple):
+    """A column of a file that the analysis looks up without loading it, such as a ragged array's index."""
+
+    values: Array
+    origin: int = 0
+    encoding: Encoding = Encoding("f8")
+
+    @property
+    def bounds(self) -> range:
+        return range(-self.origin, len(self.values) - self.origin)
+
+    def rebase(self, index: int) -> "FileTable":
+        return self._replace(origin=self.origin + index)
+
+    def gather_items(self, indexes: Array) -> Array:
+        items: Array = self.values[indexes + self.origin]
+        return items
+
+
+def explains_edges(values: Array, steps: list[Step], axis_map: AxisMap) -> bool:
+    """Whether an affine map takes `values` to the steps' edges, up to their rounding."""
+    edges = np.array([axis_map.get_range(step)[0] for step in steps], np.float64)
+    if axis_map.samples:
+        return bool(axis_map.match_starts(values, edges).mean() > 0.8)
+    granule = max(get_granule(edges) * axis_map.space.is_bytes, axis_map.space.tolerance)
+    scale, residuals = fit_line(values, edges)
+    error = 2 * get_quantile(np.abs(residuals), 0.85)
+    return bool(
+        len(steps) >= MIN_TEST_COUNT and scale > 0 and error <= RESIDUAL_MARGIN * granule < np.ptp(edges)
+    )
+
+
+def list_missing_maps(cursor: Cursor) -> list[AxisMap]:
+    """Return a map for each edge that varies between the steps, and that no column explains."""
+    space, primary = cursor.history.space, cursor.columns[0].axis_map
+    steps = [step for _, step in cursor.pairs[:-1]]
+    edges = [
+        (axis, START) for axis in range(len(space.sizes)) if len({step.box[axis][0] for step in steps}) > 1
+    ]
+    lengths = sorted(step.box[primary.axis][1] - step.box[primary.axis][0] for step in steps)
+    if lengths and lengths[-1] > MIN_LENGTH_RATIO * lengths[len(lengths) // 4] + 2 * primary.granule:
+        edges.append((primary.axis, STOP))
+    maps = {edge: AxisMap(space, *edge) for edge in edges}
+    maps |= {(column.axis_map.axis, column.axis_map.side): column.axis_map for column in cursor.model_columns}
+    known_edges = {(column.axis_map.axis, column.axis_map.side) for column in cursor.columns}
+    return [axis_map for edge, axis_map in maps.items() if edge not in known_edges]
+
+
+def needs_table(cursor: Cursor) -> bool:
+    sequence, axis_map, _ = cursor.columns[0]
+    return axis_map.error > axis_map.space.tolerance / 2 and sequence.encoding.content is not Content.NAME
+
+
+def needs_refinement(cursor: Cursor) -> bool:
+    return cursor.is_ordered and (needs_table(cursor) or bool(list_missing_maps(cursor)))
+
+
+def add_siblings(cursor: Cursor) -> None:
+    for sibling in iterate_siblings(cursor.columns[0].sequence) if list_missing_maps(cursor) else ():
+        add_column(cursor, sibling)
+
+
+def add_column(cursor: Cursor, sequence: Sequence) -> None:
+    """Add `sequence`, which has the cursor's indexes, for each edge that it explains."""
+    if sequence.value_encoding.content is Content.NAME or not (maps := list_missing_maps(cursor)):
+        return
+    pairs = cursor.pairs[:-1] or cursor.pairs
+    indexes = np.array([index for index, _ in pairs])
+    values = sequence.read_values(range(indexes.min(), indexes.max() + 1))[indexes - indexes.min()]
+    for axis_map in maps:
+        # The stop of the only step so far is not known yet.
+        is_carried = axis_map.side == STOP and bool(axis_map.samples) and sequence.table is not None
+        if is_carried or explains_edges(values, [step for _, step in pairs], axis_map):
+            cursor.add_column(Column(sequence, axis_map))
+
+
+def add_container(cursor: Cursor, container: Sequence) -> None:
+    if aligned := align_sequence(container, cursor.columns[0].sequence):
+        add_column(cursor, aligned)
+    if container.encoding.content is not Content.NAME:
+        add_table(cursor, container)
+
+
+def add_table(cursor: Cursor, table: Table) -> None:
+    """If the cursor's values are indexes of exact positions in `table`, look them up there."""
+    column = cursor.columns[0]
+    if not needs_table(cursor) or len(cursor.pairs) < MIN_TABLE_TEST_COUNT:
+        return
+    keys, steps = cursor.read_keys(), [step for _, step in cursor.pairs]
+    if (keys % 1).any() or not 0 <= keys.min() <= keys.max() <= table.bounds.stop:
+        return
+    for shifted in (table, table.rebase(-1)):  # It may hold each element's end, or the keys may start at 1.
+        sequence, axis_map = (
+            column.sequence._replace(table=shifted),
+            AxisMap(cursor.history.space, column.axis_map.axis),
+        )
+        values = sequence.look_up_values(keys)
+        if explains_edges(values, steps, axis_map):
+            axis_map.samples.extend(
+                Sample(value, np.nan, step) for value, step in zip(values.tolist(), steps, strict=True)
+            )
+            axis_map.fit_samples()
+            if 4 * axis_map.error < column.axis_map.error:
+                cursor.replace_columns(Column(sequence, axis_map))
+                add_siblings(cursor)
+                return
+
+
+def iterate_siblings(sequence: Sequence) -> Iterator[Sequence]:
+    """Yield the other columns of the matrix, the records or the table that `sequence` may be a column of."""
+    if sequence.table is not None:
+        yield sequence._replace(table=sequence.table.rebase(1))
+        if isinstance(sequence.table, Sequence):
+            yield from (sequence._replace(table=table) for table in iterate_siblings(sequence.table))
+    elif sequence.bounds == UNBOUNDED:
+        item_bytes = np.dtype(sequence.encoding.dtype).itemsize
+        offsets = range(item_bytes - abs(sequence.stride), abs(sequence.stride), item_bytes)
+        yield from (sequence._replace(address=sequence.address + offset) for offset in offsets if offset)
+    else:
+        others = iterate_containers(sequence.memory, get_segment(sequence.owner_address))
+        yield from filter(None, (align_sequence(other, sequence) for other in others))
+
+
+def align_sequence(container: Sequence, sequence: Sequence) -> Sequence | None:
+    """Return `container` with the indexes of `sequence`, if both have the same length."""
+    return container.rebase(-sequence.bounds.start) if len(container.bounds) == len(sequence.bounds) else None
