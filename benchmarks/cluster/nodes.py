@@ -17,6 +17,7 @@ import contextlib
 import gc
 import os
 import signal
+import sys
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -44,6 +45,7 @@ from pinch.tools.cluster.provisioning import (
     write_node_directory,
 )
 
+FIRST_CACHE_PORT = 6900
 MEMBERS_FILE_NAME = "members.json"
 DIRECTORY_ARGUMENT = click.argument("directory", type=click.Path(path_type=Path, resolve_path=True))
 
@@ -77,18 +79,26 @@ def load_members(directory: Path) -> list[Member]:
     return msgspec.json.decode((directory / MEMBERS_FILE_NAME).read_bytes(), type=list[Member])
 
 
-def find_node_processes(log_directory: Path, role: NodeRole) -> dict[str, psutil.Process]:
-    paths = sorted(log_directory.glob(f"{role}-*.pid"))
-    return {path.stem: psutil.Process(int(path.read_text())) for path in paths}
+def find_node_processes(log_directory: Path, role: str) -> dict[str, psutil.Process]:
+    processes = {}
+    for path in sorted(log_directory.glob(f"{role}-*.pid")):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            processes[path.stem] = psutil.Process(int(path.read_text()))
+    return processes
+
+
+def redirect_output(log_file: Path) -> None:
+    """Send stdout and stderr to log_file, and write the process ID beside it."""
+    with log_file.open("ab") as log:
+        os.dup2(log.fileno(), 1)
+        os.dup2(log.fileno(), 2)
+    log_file.with_suffix(".pid").write_text(f"{os.getpid()}\n")
 
 
 def serve_node(
     node_directory: Path, role: NodeRole, data_directory: Path, log_file: Path, listen_host: str | None
 ) -> None:
-    with log_file.open("ab") as log:
-        os.dup2(log.fileno(), 1)
-        os.dup2(log.fileno(), 2)
-    log_file.with_suffix(".pid").write_text(f"{os.getpid()}\n")
+    redirect_output(log_file)
     settings = load_node_settings(node_directory, role)
     if listen_host:
         listen_address = format_address(listen_host, parse_address(settings.address)[1])
@@ -169,6 +179,24 @@ def start_nodes(
         signal.signal(signal_number, lambda *_: [os.kill(pid, signal.SIGTERM) for pid in pids])
     while pids:
         pids.remove(os.wait()[0])
+
+
+@main.command("cache")
+@click.argument("index", type=int)
+@click.argument("host")
+@click.option("--data-directory", type=click.Path(path_type=Path), required=True)
+@click.option("--log-directory", type=click.Path(path_type=Path), required=True, help="NAME.log, NAME.pid")
+@click.option("--site", required=True)
+@click.option("--size", default="4GiB", show_default=True)
+def start_cache_node(
+    index: int, host: str, data_directory: Path, log_directory: Path, site: str, size: str
+) -> None:
+    """Run the cache node cache-INDEX of the cluster in $PINCH_CONFIG."""
+    log_directory.mkdir(parents=True, exist_ok=True)
+    redirect_output(log_directory / f"cache-{index}.log")
+    options = [f"--host={host}", f"--port={FIRST_CACHE_PORT + index}", f"--site={site}", f"--size={size}"]
+    command = [sys.executable, "-m", "pinch", "cache", "serve", str(data_directory / f"cache-{index}")]
+    os.execv(sys.executable, [*command, *options])
 
 
 @main.command("register")

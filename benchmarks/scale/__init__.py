@@ -1,1 +1,1 @@
-"""Many workers on many machines: a study start, and steady load."""
+"""Many workers on one machine or many: a study start, and the lab at peak."""

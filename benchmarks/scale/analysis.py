@@ -1,10 +1,12 @@
-"""The analysis of every worker: analysis.py DATA_DIRECTORY FORM SEED COUNT CHUNK_COUNT. It knows only files.
+"""The analysis of every worker: analysis.py DATA_DIRECTORY FORM SEED COUNT CHUNK_COUNT [--shard INDEX].
 
-whole, headers: read COUNT scattered chunks, whole or their first 4 KiB, and print their digest.
+whole, headers: read COUNT scattered chunks, whole or their first 4 KiB, then the consecutive chunks of the
+    shard, and print a digest of each part.
 compute: like whole, with about 30 ms of computation for each chunk.
 zipf: read chunks of Zipf popularity in several threads for COUNT seconds, and compare each with its content.
 """
 
+import argparse
 import itertools
 import json
 import os
@@ -12,6 +14,7 @@ import random
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 from blake3 import blake3
 
@@ -19,6 +22,7 @@ CHUNK_BYTES = 4 << 20
 CHUNKS_PER_FILE = 100
 READ_BYTES = {"whole": CHUNK_BYTES, "headers": 4096, "compute": CHUNK_BYTES}
 COMPUTE_PASS_COUNT = 20
+CHUNKS_PER_SHARD = 3
 ZIPF_EXPONENT = 0.9
 ZIPF_THREAD_COUNT = 2
 
@@ -45,6 +49,14 @@ def hash_study(get_chunk, form, seed, count, chunk_count):
     return digest.hexdigest()
 
 
+def hash_shard(get_chunk, shard_index, chunk_count):
+    digest = blake3()
+    if shard_index is not None:
+        for index in range(shard_index * CHUNKS_PER_SHARD, (shard_index + 1) * CHUNKS_PER_SHARD):
+            digest.update(get_chunk(index % chunk_count, CHUNK_BYTES))
+    return digest.hexdigest()
+
+
 def read_popular_chunks(directory, seed, seconds, chunk_count):
     indexes = random.Random(seed).sample(range(chunk_count), chunk_count)
     weights = list(itertools.accumulate(rank**-ZIPF_EXPONENT for rank in range(1, chunk_count + 1)))
@@ -63,10 +75,23 @@ def read_popular_chunks(directory, seed, seconds, chunk_count):
     return durations
 
 
-if __name__ == "__main__":
-    data_directory, form, *numbers = sys.argv[1:]
-    if form == "zipf":
-        output = read_popular_chunks(data_directory, *map(int, numbers))
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("data_directory")
+    parser.add_argument("form")
+    parser.add_argument("numbers", type=int, nargs=3)
+    parser.add_argument("--shard", type=int)
+    arguments = parser.parse_args()
+    if arguments.form == "zipf":
+        output = read_popular_chunks(arguments.data_directory, *arguments.numbers)
     else:
-        output = hash_study(lambda *chunk: read_chunk(data_directory, *chunk), form, *map(int, numbers))
+        get_chunk = partial(read_chunk, arguments.data_directory)
+        output = [
+            hash_study(get_chunk, arguments.form, *arguments.numbers),
+            hash_shard(get_chunk, arguments.shard, arguments.numbers[-1]),
+        ]
     print(json.dumps(output))
+
+
+if __name__ == "__main__":
+    main()
