@@ -28,6 +28,7 @@ from benchmarks.mix import build_environment
 
 READERS = Path(__file__).with_name("large_worker_readers.py")
 INTERFACES = ("mount", "handle", "fsspec", "zarr")
+PATHS = ("link", "loopback")
 PINCH = [sys.executable, "-m", "pinch"]
 SAMPLE_SECONDS = 0.2
 ZARR_METADATA = {
@@ -77,7 +78,7 @@ def start_cluster(directory: Path, link_name: str, gibibytes: int) -> Iterator[d
                 "cluster", "up", directory / "cluster", "--storage-nodes", 16, "--host", CLUSTER_ADDRESS
             )
             call_pinch("publish", directory / "source", "data")
-            yield {link_name: link.worker_prefix, "loopback": link.cluster_prefix}
+            yield {"link": link.worker_prefix, "loopback": link.cluster_prefix}
         finally:
             call_pinch("cluster", "down", directory / "cluster")
 
@@ -86,6 +87,8 @@ def get_role(process: psutil.Process) -> str:
     command = " ".join(process.cmdline())
     if "pinch.worker.fetch" in command:
         return "fetch"
+    if "serve_agent" in command:
+        return "prediction"
     if "pinch run" not in command:
         return "analysis" if READERS.name in command else "other"
     targets = {os.readlink(entry) for entry in Path(f"/proc/{process.pid}/fd").iterdir()}
@@ -94,9 +97,9 @@ def get_role(process: psutil.Process) -> str:
     return "agent" if any("pinch-cache" in target for target in targets) else "other"
 
 
-def sample_run(launcher: subprocess.Popen[bytes], list_pids) -> tuple[Counter[str], int, int]:
-    """Return CPU seconds by role, the number of fetch processes, and Pinch's peak private memory."""
-    roles, cpu_seconds, peak_bytes = {}, {}, 0
+def sample_run(launcher: subprocess.Popen[bytes], list_pids) -> tuple[Counter[str], int, list[int]]:
+    """Return CPU seconds by role, the number of fetch processes, and samples of Pinch's private memory."""
+    roles, cpu_seconds, memory_samples = {}, {}, []
     while launcher.poll() is None:
         private_bytes = 0
         for pid in list_pids():
@@ -107,12 +110,19 @@ def sample_run(launcher: subprocess.Popen[bytes], list_pids) -> tuple[Counter[st
                 if roles[pid] != "analysis":
                     cpu_seconds[pid], memory = sum(process.cpu_times()[:2]), process.memory_info()
                     private_bytes += memory.rss - memory.shared
-        peak_bytes = max(peak_bytes, private_bytes)
+        memory_samples.append(private_bytes)
         time.sleep(SAMPLE_SECONDS)
     totals = Counter()
     for pid, seconds in cpu_seconds.items():
         totals[roles[pid]] += seconds
-    return totals, list(roles.values()).count("fetch"), peak_bytes
+    return totals, list(roles.values()).count("fetch"), memory_samples
+
+
+def format_quarter_peaks(memory_samples: list[int]) -> str:
+    """Return the peak of each quarter of the run, in MiB."""
+    size = -(-len(memory_samples) // 4)
+    starts = range(0, len(memory_samples), size)
+    return " ".join(f"{max(memory_samples[start : start + size]) / MIB:.0f}" for start in starts)
 
 
 def measure_run(
@@ -135,7 +145,7 @@ def measure_run(
         with subprocess.Popen(
             command, env=environment, stdout=subprocess.PIPE, cwd=run_directory
         ) as launcher:
-            cpu_seconds, fetch_count, private_bytes = sample_run(launcher, cgroup.get_process_ids)
+            cpu_seconds, fetch_count, memory_samples = sample_run(launcher, cgroup.get_process_ids)
             if launcher.returncode:
                 raise SystemExit(f"the run exited with status {launcher.returncode}")
             rates = json.load(launcher.stdout)
@@ -151,14 +161,15 @@ def measure_run(
     return (
         f"{rate_text}; CPU {cpu_seconds.total() / amount:.2f} {unit} ({role_text}); {fetch_count} fetch "
         f"processes; read {report['bytes_read'] / 1e9:.1f} GB, fetched {report['bytes_fetched'] / 1e9:.1f}; "
-        f"private memory {private_bytes / MIB:.0f} MiB; peak cache {report['peak_cache_bytes'] / MIB:.0f} of "
-        f"{report['cache_budget_bytes'] / MIB:.0f} MiB"
+        f"private memory {format_quarter_peaks(memory_samples)} MiB; "
+        f"peak cache {report['peak_cache_bytes'] / MIB:.0f} of {report['cache_budget_bytes'] / MIB:.0f} MiB"
     )
 
 
 def create_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser("python -m benchmarks.large_worker", description=__doc__)
-    parser.add_argument("--link", choices=PROFILES, default="lan", help="measured besides loopback")
+    parser.add_argument("--link", choices=PROFILES, default="lan")
+    parser.add_argument("--paths", nargs="+", choices=PATHS, default=PATHS)
     parser.add_argument("--patterns", nargs="+", choices=("scan", "random"), default=["scan"])
     parser.add_argument("--interfaces", nargs="+", choices=INTERFACES, default=INTERFACES)
     parser.add_argument("--processes", type=int, default=8)
@@ -176,7 +187,8 @@ def main() -> None:
         tempfile.TemporaryDirectory(dir=options.directory) as directory,
         start_cluster(Path(directory), options.link, options.gibibytes) as prefixes,
     ):
-        for path, pattern, interface in itertools.product(prefixes, options.patterns, options.interfaces):
+        cases = itertools.product(options.paths, options.patterns, options.interfaces)
+        for path, pattern, interface in cases:
             if (pattern, interface) != ("random", "zarr"):
                 figures = measure_run(options, Path(directory), prefixes[path], pattern, interface)
                 print(f"{path}, {pattern}, {interface}: {figures}", flush=True)
