@@ -154,7 +154,8 @@ def parse_segment_path(key: bytes) -> bytes:
     return key[len(SEGMENT_PREFIX) :].partition(b"\0")[0]
 
 
-def validate_entry(key: bytes, entry: Entry) -> None:
+def validate_entry(key: bytes, entry: Entry) -> bytes:
+    """Return the entry's path."""
     path = parse_entry_key(key)
     if (
         create_entry_key(path) != key
@@ -166,14 +167,15 @@ def validate_entry(key: bytes, entry: Entry) -> None:
     if entry.is_symlink:
         if entry.size or len(entry.content) > MAX_PATH_BYTES or not is_target_contained(path, entry.content):
             raise FormatError(f"manifest has the invalid symlink target {entry.content!r} for {path!r}")
-        return
-    chunk_count = count_chunks(entry.size)
+        return path
     if entry.size <= MAX_INLINE_BYTES:
         expected_length = entry.size if entry.content else 0
     else:
+        chunk_count = count_chunks(entry.size)
         expected_length = chunk_count * DIGEST_BYTES if chunk_count <= CHUNKS_PER_SEGMENT else 0
     if len(entry.content) != expected_length or stat.S_IFMT(entry.mode) not in (stat.S_IFREG, stat.S_IFDIR):
         raise FormatError(f"manifest has an invalid entry for {path!r}")
+    return path
 
 
 def get_inline_data(path: bytes, entry: Entry, item: Entry | None) -> bytes:
@@ -422,7 +424,6 @@ class Manifest:
 
     def _create_file(self, ordinal: int, key: bytes, entry: Entry) -> File:
         try:
-            validate_entry(key, entry)
+            return File(ordinal, validate_entry(key, entry), entry)
         except FormatError as error:
             raise self._create_error(str(error)) from None
-        return File(ordinal, parse_entry_key(key), entry)

@@ -13,30 +13,33 @@ USER_ID, GROUP_ID = os.getuid(), os.getgid()
 ABSENT_ENTRY = kernel.ENTRY_OUT.pack(0, 0, LIFETIME_SECONDS, 0) + bytes(kernel.ATTRIBUTES.size)
 
 
-def get_node_id(file: File | Node) -> int:
-    return file.node_id if isinstance(file, Node) else file.ordinal + 1
-
-
 def get_mode(file: File | Node) -> int:
     return file.mode if isinstance(file, Node) else file.entry.mode
 
 
 def pack_attributes(file: File | Node) -> bytes:
-    status, link_count = (file, len(file.links) or file.exists) if isinstance(file, Node) else (file.entry, 1)
-    size = file.size if isinstance(file, Node) else file.entry.stat_size
-    seconds, nanoseconds = divmod(status.mtime_ns, 10**9)
-    ctime_ns = file.ctime_ns if isinstance(file, Node) else status.mtime_ns
+    if isinstance(file, Node):
+        node_id, size, mode, link_count = file.node_id, file.size, file.mode, len(file.links) or file.exists
+        mtime_ns, ctime_ns = file.mtime_ns, file.ctime_ns
+    else:
+        ordinal, _, entry = file
+        node_id, size, mode, link_count = ordinal + 1, entry.size or entry.stat_size, entry.mode, 1
+        mtime_ns = ctime_ns = entry.mtime_ns
+    seconds, nanoseconds = divmod(mtime_ns, 10**9)
+    ctime_seconds, ctime_nanoseconds = (
+        (seconds, nanoseconds) if ctime_ns == mtime_ns else divmod(ctime_ns, 10**9)
+    )
     return kernel.ATTRIBUTES.pack(
-        get_node_id(file),
+        node_id,
         size,
         -(-size // 512),
         seconds,
         seconds,
-        ctime_ns // 10**9,
+        ctime_seconds,
         nanoseconds,
         nanoseconds,
-        ctime_ns % 10**9,
-        status.mode,
+        ctime_nanoseconds,
+        mode,
         link_count,
         USER_ID,
         GROUP_ID,
@@ -53,5 +56,15 @@ def pack_attributes_reply(file: File | Node) -> bytes:
 def pack_entry(file: File | Node | None) -> bytes:
     if file is None:
         return ABSENT_ENTRY
-    header = kernel.ENTRY_OUT.pack(get_node_id(file), 0, LIFETIME_SECONDS, LIFETIME_SECONDS)
-    return header + pack_attributes(file)
+    node_id = file.node_id if isinstance(file, Node) else file.ordinal + 1
+    return kernel.ENTRY_OUT.pack(node_id, 0, LIFETIME_SECONDS, LIFETIME_SECONDS) + pack_attributes(file)
+
+
+def pack_directory_entry(file: File | Node, name: bytes, next_offset: int) -> bytes:
+    node_id, mode = (
+        (file.node_id, file.mode) if isinstance(file, Node) else (file.ordinal + 1, file.entry.mode)
+    )
+    length = len(name)
+    return kernel.DIRECTORY_ENTRY.pack(node_id, next_offset, length, mode >> 12) + name.ljust(
+        length + 7 & ~7, b"\0"
+    )

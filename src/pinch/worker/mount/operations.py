@@ -5,15 +5,15 @@ import functools
 import mmap
 import os
 import stat
-from collections.abc import Iterator
 
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.manifest import File, join_path
 from pinch.worker.client.reader import VersionReader
 from pinch.worker.mount import kernel
-from pinch.worker.mount.attributes import get_mode, get_node_id, pack_attributes_reply, pack_entry
+from pinch.worker.mount.attributes import get_mode, pack_attributes_reply, pack_entry
 from pinch.worker.mount.kernel import Opcode, Operation, OperationError
-from pinch.worker.mount.nodes import FIRST_CREATED_NODE_ID, Node
+from pinch.worker.mount.listings import Listings
+from pinch.worker.mount.nodes import FIRST_CREATED_NODE_ID
 from pinch.worker.mount.readahead import Readahead
 from pinch.worker.mount.reads import ReadOperation
 from pinch.worker.mount.replies import MAX_READ_BYTES
@@ -24,7 +24,6 @@ MAX_WRITE_BYTES = 256 << 10
 # The kernel's readahead on a buffered mount. The predictors, not the kernel, hide the network's latency.
 READAHEAD_BYTES = 32 << 10
 FILE_CACHE_SIZE = 1024
-DIRECTORY_CACHE_SIZE = 16
 
 
 class Operations:
@@ -48,9 +47,7 @@ class Operations:
         self._reads = ReadOperation(reader, writes, self._get_file, threads, readahead)
         self.prepare_reply = self._reads.reply_buffer.prepare_reply
         self._files: dict[int, File] = {}
-        self._get_child_ordinals = functools.lru_cache(DIRECTORY_CACHE_SIZE)(
-            reader.manifest.get_child_ordinals
-        )
+        listings = Listings(reader, self._nodes, self._get_file)
         self.table: dict[int, Operation] = {
             **writes.table,
             Opcode.INIT: self._initialize,
@@ -61,8 +58,8 @@ class Operations:
             Opcode.OPEN: self._open_file,
             Opcode.READ: self._reads.read_file,
             Opcode.OPENDIR: self._open_directory,
-            Opcode.READDIR: functools.partial(self._read_directory, False),
-            Opcode.READDIRPLUS: functools.partial(self._read_directory, True),
+            Opcode.READDIR: functools.partial(listings.read_directory, False),
+            Opcode.READDIRPLUS: functools.partial(listings.read_directory, True),
             Opcode.STATFS: self._get_statistics,
             Opcode.RELEASE: self._release,
             Opcode.RELEASEDIR: self._release,
@@ -158,46 +155,6 @@ class Operations:
 
     def _open_directory(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         return kernel.OPEN_OUT.pack(0, kernel.FOPEN_CACHE_DIR | kernel.FOPEN_KEEP_CACHE)
-
-    def _iterate_directory(self, node_id: int, offset: int) -> Iterator[tuple[bytes, File | Node | None]]:
-        """Yield one name for each offset from `offset` on, with None if that entry is deleted."""
-        manifest, node = self._reader.manifest, self._nodes.get(node_id)
-        source = node.source if node else self._get_file(node_id)
-        if offset < 2:
-            directory: File | Node = node or self._get_file(node_id)
-            if isinstance(directory, File):
-                parent: File | Node | None = manifest.find_file(directory.path.rpartition(b"/")[0])
-            else:
-                parent = directory.links[0][0] if directory.links else directory
-            yield from [(b".", directory), (b"..", parent)][offset:]
-        index = max(offset - 2, 0)
-        ordinals = self._get_child_ordinals(source.path) if source else range(0)
-        for file in manifest.iterate_files(ordinals[index:]):
-            name = file.path.rpartition(b"/")[2]
-            yield name, node.children[name] if node and name in node.children else self._remember_file(file)
-        if node:
-            for added_index in range(max(index - len(ordinals), 0), len(node.added_names)):
-                yield node.added_names[added_index], node.children[node.added_names[added_index]]
-
-    def _read_directory(
-        self, has_attributes: bool, node_id: int, arguments: memoryview, thread_id: int
-    ) -> bytes:
-        self._reader.client.check_run()
-        _, offset, size, _ = kernel.READ_IN.unpack_from(arguments)
-        reply = bytearray()
-        for next_offset, (name, file) in enumerate(self._iterate_directory(node_id, offset), offset + 1):
-            if file is None:
-                continue
-            # The kernel ignores the attributes of "." and "..".
-            record = pack_entry(file) if has_attributes else b""
-            record += kernel.DIRECTORY_ENTRY.pack(
-                get_node_id(file), next_offset, len(name), get_mode(file) >> 12
-            )
-            record += name + bytes(-len(name) % 8)
-            if len(reply) + len(record) > size:
-                break
-            reply += record
-        return bytes(reply)
 
     def _get_statistics(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         version = self._reader.version

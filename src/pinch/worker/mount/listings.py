@@ -1,0 +1,61 @@
+"""The READDIR operations."""
+
+import functools
+from collections.abc import Callable, Iterator
+
+from pinch.model.manifest import File
+from pinch.worker.client.reader import VersionReader
+from pinch.worker.mount import kernel
+from pinch.worker.mount.attributes import pack_directory_entry, pack_entry
+from pinch.worker.mount.nodes import Node
+
+DIRECTORY_CACHE_SIZE = 16
+
+
+class Listings:
+    def __init__(
+        self, reader: VersionReader, nodes: dict[int, Node], get_file: Callable[[int], File]
+    ) -> None:
+        self._reader = reader
+        self._nodes = nodes
+        self._get_file = get_file
+        self._get_child_ordinals = functools.lru_cache(DIRECTORY_CACHE_SIZE)(
+            reader.manifest.get_child_ordinals
+        )
+
+    def _iterate_directory(self, node_id: int, offset: int) -> Iterator[tuple[bytes, File | Node | None]]:
+        """Yield one name for each offset from `offset` on, with None if that entry is deleted."""
+        manifest, node = self._reader.manifest, self._nodes.get(node_id)
+        source = node.source if node else self._get_file(node_id)
+        if offset < 2:
+            directory: File | Node = node or self._get_file(node_id)
+            if isinstance(directory, File):
+                parent: File | Node | None = manifest.find_file(directory.path.rpartition(b"/")[0])
+            else:
+                parent = directory.links[0][0] if directory.links else directory
+            yield from [(b".", directory), (b"..", parent)][offset:]
+        index = max(offset - 2, 0)
+        ordinals = self._get_child_ordinals(source.path) if source else range(0)
+        for file in manifest.iterate_files(ordinals[index:]):
+            name = file.path.rpartition(b"/")[2]
+            yield name, node.children[name] if node and name in node.children else file
+        if node:
+            for added_index in range(max(index - len(ordinals), 0), len(node.added_names)):
+                yield node.added_names[added_index], node.children[node.added_names[added_index]]
+
+    def read_directory(
+        self, has_attributes: bool, node_id: int, arguments: memoryview, thread_id: int
+    ) -> bytes:
+        self._reader.client.check_run()
+        _, offset, size, _ = kernel.READ_IN.unpack_from(arguments)
+        reply = bytearray()
+        for next_offset, (name, file) in enumerate(self._iterate_directory(node_id, offset), offset + 1):
+            if file is None:
+                continue
+            record = pack_directory_entry(file, name, next_offset)
+            if has_attributes:  # The kernel ignores those of "." and "..".
+                record = pack_entry(file) + record
+            if len(reply) + len(record) > size:
+                break
+            reply += record
+        return bytes(reply)
