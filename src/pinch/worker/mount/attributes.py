@@ -3,6 +3,7 @@
 import mmap
 import os
 
+from pinch.model.digest import BLOCK_BYTES
 from pinch.model.manifest import File
 from pinch.worker.mount import kernel
 from pinch.worker.mount.nodes import Node
@@ -44,7 +45,7 @@ def pack_attributes(file: File | Node) -> bytes:
         USER_ID,
         GROUP_ID,
         0,
-        mmap.PAGESIZE,  # Buffered readers size their reads by it.
+        BLOCK_BYTES if size <= BLOCK_BYTES else mmap.PAGESIZE,  # Buffered readers size their reads by it.
         0,
     )
 
