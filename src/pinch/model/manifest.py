@@ -9,12 +9,13 @@ load them.
 Format version 1 has no symlinks, and has the data of an inline file in its entry.
 """
 
+import operator
 import stat
 import zlib
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Iterable, Iterator
 from functools import cached_property
-from itertools import accumulate, pairwise
+from itertools import accumulate
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -196,7 +197,7 @@ def decode_page(data: bytes) -> Page:
         raise FormatError(f"manifest format version {page.format_version} is not supported: upgrade Pinch")
     if not page.keys or sorted((len(page.entries), len(page.children))) != [0, len(page.keys)]:
         raise FormatError("manifest page does not have one value for each key")
-    if any(previous >= key for previous, key in pairwise(page.keys)):
+    if any(map(operator.ge, page.keys, page.keys[1:])):
         raise FormatError("manifest page has unsorted keys")
     return page
 

@@ -166,8 +166,10 @@ os.register_at_fork(after_in_child=forget_parent_threads)
 class VersionReader:
     """One pinned version. Reads are complete or raise; they are short only at the end of a file."""
 
-    def __init__(self, client: AgentClient, reference: str) -> None:
+    def __init__(self, client: AgentClient, reference: str, encoded_page_count: int = 0) -> None:
+        """It keeps `encoded_page_count` manifest pages, each of which saves a round trip to the agent."""
         self.client = client
+        self._get_page_data = functools.lru_cache(encoded_page_count)(self._fetch_page_data)
         opened = client.get_thread_state().channel.call(OpenVersion(reference), OpenedVersion)
         self.version = opened.version
         self.run_id = opened.run_id
@@ -269,11 +271,13 @@ class VersionReader:
             may_wait_for_pages.reset(token)
         return True
 
-    def _fetch_page(self, chunk: ChunkReference) -> Page:
+    def _fetch_page_data(self, chunk: ChunkReference) -> bytes:
         if not may_wait_for_pages.get():
             raise PageMissingError(chunk)
-        channel = self.client.get_thread_state().channel
-        data = channel.call(GetPage(self._file_id_base, chunk), PageData).data
+        return self.client.get_thread_state().channel.call(GetPage(self._file_id_base, chunk), PageData).data
+
+    def _fetch_page(self, chunk: ChunkReference) -> Page:
+        data = self._get_page_data(chunk)
         try:
             return decode_page(data)
         except FormatError as error:

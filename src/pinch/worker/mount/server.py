@@ -34,6 +34,8 @@ from pinch.worker.mount.writes import WriteOperations
 
 M_ARENA_MAX = -8
 LONG_WAIT_SECONDS = 5
+# Manifest pages average 24 KiB, so the server keeps about 1/64 of the memory tier's size (journal/mount.md).
+SLOTS_PER_MANIFEST_PAGE, MAX_MANIFEST_PAGE_COUNT = 24, 2048
 REQUEST_BUFFER_BYTES = MAX_WRITE_BYTES + mmap.PAGESIZE
 IN_HEADER_BYTES, unpack_in_header = kernel.IN_HEADER.size, kernel.IN_HEADER.unpack_from
 OUT_HEADER_BYTES, pack_out_header = kernel.OUT_HEADER.size, kernel.OUT_HEADER.pack
@@ -75,7 +77,9 @@ class FuseServer:
         self._state = threads.state
         self._is_closing = False
         self.is_unmounted = False
-        reader = self.reader = VersionReader(AgentClient(agent_address, self._handle_wait), reference)
+        client = AgentClient(agent_address, self._handle_wait)
+        page_count = client.get_thread_state().channel.greeting.slot_count // SLOTS_PER_MANIFEST_PAGE
+        reader = self.reader = VersionReader(client, reference, min(page_count, MAX_MANIFEST_PAGE_COUNT))
         self.recovery = AgentRecovery(reader, settings, standalone_agent)
         self._overlay = Overlay(reader.manifest, reader.version, output, threads.pass_lead)
         self._writes = WriteOperations(self._overlay, threads.pass_lead, on_write_failure)
