@@ -55,3 +55,11 @@ def test_scans_get_large_windows(pages, max_fault_count):
 def test_interleaved_scans_get_large_windows():
     pages = [start + page for page in range(10_000) for start in range(0, 400_000, 100_000)]
     assert touch_pages(FaultWindows(), [pages])[0] < 500
+
+
+def test_reader_that_skips_pages_and_returns_for_them_gets_whole_runs():
+    """A transposed copy of a volume touches every third page in each of three passes."""
+    ranges = [[*pages[::3], *pages[1::3], *pages[2::3]] for pages in create_ranges(700_000)]
+    fault_ratio, page_ratio = touch_pages(FaultWindows(), ranges)
+    assert fault_ratio < 2
+    assert page_ratio < 1.2

@@ -88,9 +88,10 @@ class FaultWindows:
             run.window_end = offset + mmap.PAGESIZE
             run.start = run.window_start = max(run.window_end - min(length, MAX_BACKWARD_BYTES), 0)
             return
-        if offset == run.estimated_end:
+        if run.end <= run.estimated_end <= offset:
             self._increase_estimate()
-        run.window_start = offset
+        # The skipped pages add no block, and a strided reader returns for them in its next pass.
+        run.window_start = run.end
         run.end = run.window_end = run.estimated_end if offset < run.estimated_end else offset + length
 
     def _decrease_estimate(self) -> None:
