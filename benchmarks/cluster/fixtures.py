@@ -21,12 +21,14 @@ def create_cluster(
     storage_node_count: int,
     host: str | None = None,
     command_prefix: Sequence[str] = (),
+    python: str = sys.executable,
 ) -> Iterator[tuple[LocalCluster, ClientConfig, Path]]:
+    """The nodes run the build of Pinch that the interpreter `python` has installed."""
     with tempfile.TemporaryDirectory(dir=parent_directory) as name:
         directory = Path(name)
         options = [f"--storage-nodes={storage_node_count}", *([f"--host={host}"] if host else [])]
         subprocess.run(
-            [*command_prefix, *PINCH_COMMAND, "cluster", "up", name, *options],
+            [*command_prefix, python, "-m", "pinch", "cluster", "up", name, *options],
             check=True,
             capture_output=True,
         )

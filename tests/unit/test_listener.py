@@ -8,21 +8,28 @@ import weakref
 import pytest
 import uvloop
 
-from pinch.common.transport.certificates import create_certificate_authority
+from pinch.common.transport.certificates import create_certificate_authority, issue_node_certificate
 from pinch.common.transport.listener import Listener
 from pinch.common.transport.tls import create_client_context
+from pinch.common.transport.tls_transport import create_node_context
 from pinch.tools.cluster.ports import reserve_port
+from tests.support.certificates import write_credentials
 from tests.support.waiting import TIMEOUT_SECONDS
-from tests.unit.test_tls import create_node_context
 
 HOST = "127.0.0.1"
 
 
+def create_contexts(directory):
+    """Return a server's TLS context, and that of a client that trusts it."""
+    authority = create_certificate_authority()
+    files = directory / "node.pem", directory / "node.key"
+    write_credentials(issue_node_certificate(authority, HOST, "storage"), *files)
+    return create_node_context(*files), create_client_context(authority.certificate_pem)
+
+
 @pytest.mark.parametrize("uses_tls", [False, True])
 def test_connections_end_with_the_listener_and_are_not_retained(tmp_path, uses_tls):
-    authority = create_certificate_authority()
-    server_context = create_node_context(tmp_path, authority, HOST) if uses_tls else None
-    client_context = create_client_context(authority.certificate_pem) if uses_tls else None
+    server_context, client_context = create_contexts(tmp_path) if uses_tls else (None, None)
     protocols = weakref.WeakSet()
 
     class EchoProtocol(asyncio.Protocol):

@@ -2,6 +2,7 @@
 
 import ipaddress
 import re
+from functools import lru_cache
 from http import HTTPStatus
 from typing import Annotated, NamedTuple
 
@@ -78,6 +79,7 @@ def parse_request_line(data: bytes | bytearray) -> tuple[RangeRequest, int] | No
     return request, match.end()
 
 
+@lru_cache(maxsize=256)
 def format_response_head(status: int, length: int) -> bytes:
     return b"HTTP/1.1 %d %b\r\nContent-Length: %d\r\n\r\n" % (
         status,

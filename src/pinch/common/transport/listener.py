@@ -9,12 +9,14 @@ import contextlib
 import ipaddress
 import select
 import socket
-import ssl
 from collections.abc import Callable
 from typing import Any
-from weakref import WeakKeyDictionary
+from weakref import WeakKeyDictionary, WeakSet
+
+from OpenSSL import SSL
 
 from pinch.common.transport.tls import requires_tls
+from pinch.common.transport.tls_transport import TlsTransport
 
 BACKLOG_COUNT = 4096
 MAX_BATCH_COUNT = 16
@@ -47,13 +49,14 @@ class Listener:
         host: str,
         port: int,
         create_protocol: Callable[[], asyncio.Protocol],
-        tls_context: ssl.SSLContext | None,
+        tls_context: SSL.Context | None,
     ) -> None:
         self._loop = asyncio.get_running_loop()
         self._create_protocol = create_protocol
         self._tls_context = tls_context
-        self._handshakes: set[asyncio.Task[None]] = set()
+        self._connection_tasks: set[asyncio.Task[None]] = set()
         self._transports: WeakKeyDictionary[asyncio.Protocol, asyncio.Transport] = WeakKeyDictionary()
+        self._tls_transports: WeakSet[TlsTransport] = WeakSet()
         self._sockets = [
             socket.create_server(address, family=family, backlog=BACKLOG_COUNT)
             for family, address in resolve_listen_addresses(host, port)
@@ -65,9 +68,9 @@ class Listener:
 
     def close(self) -> None:
         """End the connections too: a later request would find the event loop's executor shut down."""
-        for task in self._handshakes:
+        for task in self._connection_tasks:
             task.cancel()
-        for transport in list(self._transports.values()):
+        for transport in [*self._transports.values(), *self._tls_transports]:
             transport.abort()
         while self._sockets:
             with self._sockets.pop() as listening_socket:
@@ -92,16 +95,17 @@ class Listener:
                 connection.close()
                 continue
             accepted_count += 1
-            task = self._loop.create_task(self._start_connection(connection))
-            self._handshakes.add(task)
-            task.add_done_callback(self._handshakes.remove)
+            if self._tls_context is not None:
+                self._tls_transports.add(TlsTransport(connection, self._tls_context, self._create_protocol()))
+                continue
+            task = self._loop.create_task(self._start_plain_connection(connection))
+            self._connection_tasks.add(task)
+            task.add_done_callback(self._connection_tasks.remove)
 
-    async def _start_connection(self, connection: socket.socket) -> None:
+    async def _start_plain_connection(self, connection: socket.socket) -> None:
         protocol = self._create_protocol()
-        with contextlib.suppress(OSError):  # The handshake failed.
-            transport, _ = await self._loop.connect_accepted_socket(
-                lambda: protocol, connection, ssl=self._tls_context
-            )
+        with contextlib.suppress(OSError):  # The client has reset the connection.
+            transport, _ = await self._loop.connect_accepted_socket(lambda: protocol, connection)
             self._transports[protocol] = transport
 
 

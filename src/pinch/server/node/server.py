@@ -11,7 +11,8 @@ from pinch.common.transport.addresses import parse_address
 from pinch.common.transport.listener import Listener
 from pinch.common.transport.metrics import MetricSource, NodeMetrics
 from pinch.common.transport.server import ProtocolFactory, create_application, logger
-from pinch.common.transport.tls import create_server_context, requires_tls
+from pinch.common.transport.tls import requires_tls
+from pinch.common.transport.tls_transport import create_node_context
 from pinch.common.transport.tokens import TokenVerifier
 from pinch.server.node.disk import DiskMonitor
 from pinch.server.node.settings import NodeSettings
@@ -60,9 +61,7 @@ async def serve_routes(
     if requires_tls(host) and not uses_tls:
         raise UsageError(f"listen_address {listen_address} must be a loopback address, as address is")
     try:
-        tls_context = (
-            create_server_context(settings.certificate_file, settings.key_file) if uses_tls else None
-        )
+        tls_context = create_node_context(settings.certificate_file, settings.key_file) if uses_tls else None
         listener = Listener(host, port, lambda: create_protocol(http_server), tls_context)
     except OSError as error:
         raise UsageError(f"cannot listen on {listen_address}: {error}") from None

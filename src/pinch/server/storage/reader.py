@@ -7,6 +7,7 @@ import os
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import lru_cache
 from typing import Any, TypeVar
 
 import msgspec
@@ -62,6 +63,14 @@ def locate_blocks(request: RangeRequest, chunk_size: int) -> range:
     return range(request.first_block * BLOCK_BYTES, min(stop_block * BLOCK_BYTES, chunk_size))
 
 
+@lru_cache(maxsize=256)  # Most chunk files are full.
+def _get_valid_data_size(file_size: int) -> int:
+    size = get_data_size(file_size)
+    if get_file_size(size) != file_size:
+        raise OSError(errno.EIO, "the chunk file has an invalid size")
+    return size
+
+
 class BlockRange:
     """An open chunk file and the part of it that remains to be sent."""
 
@@ -70,10 +79,8 @@ class BlockRange:
     def __init__(self, io: FileIO, path: str, request: RangeRequest) -> None:
         self.descriptor = -1
         self.descriptor = io.open_file(path)
-        file_size = os.fstat(self.descriptor).st_size
-        size = get_data_size(file_size)
-        if get_file_size(size) != file_size:
-            raise OSError(errno.EIO, "the chunk file has an invalid size")
+        file_size = os.lseek(self.descriptor, 0, os.SEEK_END)
+        size = _get_valid_data_size(file_size)
         header = memoryview(bytearray(file_size - size))
         offsets = locate_blocks(request, size)
         io.read_ahead(self.descriptor, len(header) + offsets.start, len(offsets))  # Beside the header's read.
