@@ -29,10 +29,11 @@ LAUNCHER = """
     main()
 """
 METHODS = [
+    "policy.predictors.arbiter.Arbiter.score_plans",
     "policy.predictors.ensemble.Ensemble.__init__",
     "policy.predictors.ensemble.Ensemble.start_trace",
     "policy.predictors.index.IndexPredictor.observe",
-    "policy.predictors.runs.RunTracker.add_access",
+    "policy.predictors.history.History.add_access",
     "policy.predictors.traces.TraceLibrary.add_segment",
     "policy.predictors.traces.TraceLibrary.iterate_accesses",
     "policy.predictors.traces.TraceLibrary.record_access",

@@ -46,7 +46,7 @@ class DirectorySource:
 class IndexSimulation(Simulation):
     """The process's start and each batch take a fixed time, so that results do not depend on the machine."""
 
-    def __init__(self, directory, predictor_names=("index",), ignored_errors=()):
+    def __init__(self, directory, predictor_names=("lookahead",), ignored_errors=()):
         files = [path for path in Path(directory).rglob("*") if path.is_file()]
         sizes = {os.fsencode(path.relative_to(directory)): path.stat().st_size for path in files}
         budget = divide_budget(128 * MIB, 64 * MIB)

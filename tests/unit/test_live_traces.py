@@ -63,7 +63,7 @@ def test_iteration_continues_when_a_longer_segment_arrives():
         library.add_segment(LIVE_RUN_ID, index, segment)
 
     def take_indexes(count):
-        return [item and item[1] for item in islice(accesses, count)]
+        return [item and item[1].access_index for item in islice(accesses, count)]
 
     accesses = library.iterate_accesses(Position(LIVE_RUN_ID, 0, 0))
     assert take_indexes(1) == [None]

@@ -3,6 +3,8 @@ import random
 
 import pytest
 
+from benchmarks.readers import simulate_rerun
+from pinch.policy.inference.protocol import Forecast
 from pinch.policy.predictors.paths import Substitution, find_analogue, find_next_name, is_analogous
 from pinch.policy.scheduler.budget import divide_budget
 from pinch.policy.scheduler.scheduler import Scheduler
@@ -107,35 +109,36 @@ def sample_offsets(stop, count):
 
 
 FIRST_RUNS = {
-    "scan": ("sequential", read_large_file(range(0, 400 * MIB, 128 * KIB), 128 * KIB)),
-    "stride": ("stride", read_large_file(range(17, 8 << 30, 9_000_001), 3000)),
-    "descending stride": ("stride", read_large_file(range(7 << 30, 0, -9_000_001), 200_000)),
+    "scan": ("run-length", read_large_file(range(0, 400 * MIB, 128 * KIB), 128 * KIB)),
+    "stride": ("shift", read_large_file(range(17, 8 << 30, 9_000_001), 3000)),
+    "backward scan": ("shift", read_large_file(range(300 * MIB, 0, -256 * KIB), 256 * KIB)),
+    "descending stride": ("shift", read_large_file(range(7 << 30, 0, -9_000_001), 200_000)),
     "tile rows": (
-        "stride",
+        "shift",
         read_large_file([row * 30 * MIB + part * MIB for row in range(200) for part in (0, 2, 7)], 9000),
     ),
-    "thread pool": ("stride", read_large_file(shuffle_locally(range(0, 8 << 30, 9 * MIB)), 9000, 4)),
+    "thread pool": ("shift", read_large_file(shuffle_locally(range(0, 8 << 30, 9 * MIB)), 9000, 4)),
     "stride with jitter": (
-        "stride",
+        "shift",
         read_large_file(
             [row * 9 * MIB + jitter for row, jitter in enumerate(sample_offsets(200_000, 300))], 9000
         ),
     ),
     "random tiles": (
-        "interleave",
+        "shift",
         read_large_file(
             [start + row * MIB for start in sample_offsets(7 << 30, 30) for row in range(12)], 9000
         ),
     ),
-    "scans of 12 files in turn": ("sequential", read_channels(12, range(0, 8 * MIB, 96 * KIB), 96 * KIB)),
-    "scans of 96 files in turn": ("interleave", read_channels(96, range(0, MIB, 64 * KIB), 64 * KIB)),
-    "random windows of 96 files": ("interleave", read_channels(96, sample_offsets(29 * MIB, 12), 9000)),
+    "scans of 12 files in turn": ("run-length", read_channels(12, range(0, 8 * MIB, 96 * KIB), 96 * KIB)),
+    "scans of 96 files in turn": ("shift", read_channels(96, range(0, MIB, 64 * KIB), 64 * KIB)),
+    "random windows of 96 files": ("shift", read_channels(96, sample_offsets(29 * MIB, 12), 9000)),
     "files in turn": (
-        "interleave",
+        "shift",
         [Read(path, index * 100_000, 100_000, 0.001) for index in range(50) for path in SUBJECTS],
     ),
     "random epochs of chosen rows": (
-        "interleave",
+        "shift",
         read_large_file(
             [
                 row * 20 * MIB + epoch
@@ -146,7 +149,7 @@ FIRST_RUNS = {
         ),
     ),
     "two files in random alternation": (
-        "sequential",
+        "run-length",
         [
             Read(path, offset, 128 * KIB, 0.001)
             for offset in range(0, 48 * MIB, 128 * KIB)
@@ -154,53 +157,53 @@ FIRST_RUNS = {
         ],
     ),
     "pairs of files from two directories": (
-        "transfer",
+        "replay",
         [
             Read(b"%b/%d.png" % (name, index), 0, 100 * KIB, 0.002)
             for index in range(300)
             for name in (b"image", b"mask")
         ],
     ),
-    "headers of each subject": ("transfer", read_headers(SUBJECTS)),
+    "headers of each subject": ("replay", read_headers(SUBJECTS)),
     "columns of a chunk grid": (
-        "transfer",
+        "replay",
         [Read(b"array/c/%d/%d" % (row, column), 0, MIB, 0.003) for row in range(200) for column in (2, 5)],
     ),
     "rows of a grid in one directory": (
-        "transfer",
+        "replay",
         [Read(b"flat/%d.%d" % (row, column), 0, MIB, 0.003) for row in range(60) for column in range(5)],
     ),
     "chunk files in reverse listing order": (
-        "listing",
+        "shift",
         [
             Read(CHUNK_PATHS[-1 - index], 0, MIB, 0.003, index % 3)
             for index in shuffle_locally(range(0, 1600, 2))
         ],
     ),
-    "hashed names in listing order": ("listing", read_files(HASHED_PATHS)),
+    "hashed names in listing order": ("shift", read_files(HASHED_PATHS)),
     "a third of the files in listing order": (
-        "listing",
+        "density",
         read_files(sorted(random.Random(3).sample(HASHED_PATHS, 250))),
     ),
     "a box of a grid in one directory": (
-        "grid",
+        "shift",
         read_files(b"volume/%d.%d.%d" % point for point in itertools.product(range(40), (1, 2, 3), (2, 3))),
     ),
     "descending columns of a grid in one directory": (
-        "grid",
+        "shift",
         read_files(b"volume/%d.%d.3" % (row, column) for column in (4, 0, 2) for row in range(39, -1, -1)),
     ),
     "columns of a grid in nested directories": (
-        "grid",
+        "shift",
         read_files(b"array/c/%d/%d" % (row, column) for column in (5, 0, 3) for row in range(200)),
     ),
-    "time series of random regions": ("grid", read_regions(1)),
-    "one slice after another": ("stride", read_series(range(0, 30 * 18_720, 18_720), 18_720)),
-    "page faults of random voxels": ("stride", fault_series(sample_offsets(VOLUME_BYTES, 10))),
-    "page faults of adjacent slices": ("stride", fault_series(range(0, 20 * 18_720, 18_720))),
-    "shuffled files": ("collection", read_files(random.Random(3).sample(HASHED_PATHS, 750))),
-    "dense and ascending": ("region", read_large_file(sorted(sample_offsets(400 * MIB, 1200)), 9000)),
-    "dense and unordered": ("region", read_large_file(sample_offsets(40 * MIB, 1200), 100)),
+    "time series of random regions": ("shift", read_regions(1)),
+    "one slice after another": ("shift", read_series(range(0, 30 * 18_720, 18_720), 18_720)),
+    "page faults of random voxels": ("shift", fault_series(sample_offsets(VOLUME_BYTES, 10))),
+    "page faults of adjacent slices": ("shift", fault_series(range(0, 20 * 18_720, 18_720))),
+    "shuffled files": ("density", read_files(random.Random(3).sample(HASHED_PATHS, 750))),
+    "dense and ascending": ("density", read_large_file(sorted(sample_offsets(400 * MIB, 1200)), 9000)),
+    "dense and unordered": ("density", read_large_file(sample_offsets(40 * MIB, 1200), 100)),
     "second pass": ("replay", read_large_file(sample_offsets(8 << 30, 150) * 8, 2 * MIB)),
 }
 
@@ -223,7 +226,7 @@ def test_trace_of_another_seed_costs_few_bytes():
 def test_small_random_sample_of_files_prefetches_no_collection():
     simulation = Simulation(MANIFEST, BUDGET, PROFILES["wan"])
     simulation.run(read_files(random.Random(3).sample(HASHED_PATHS, 30)))
-    assert "collection" not in simulation.scheduler.statistics
+    assert "density.collection" not in simulation.scheduler.statistics
 
 
 def test_loop_over_unpadded_numbers_in_listing_order_ends(monkeypatch):
@@ -233,9 +236,9 @@ def test_loop_over_unpadded_numbers_in_listing_order_ends(monkeypatch):
         names.append(find_next_name(manifest, step))
         return names[-1]
 
-    monkeypatch.setattr("pinch.policy.predictors.transfer.find_next_name", record_next_name)
+    monkeypatch.setattr("pinch.policy.predictors.substitution.find_next_name", record_next_name)
     paths = sorted(b"channels/CSC%d.ncs" % index for index in range(96))
-    simulation = Simulation(MANIFEST, BUDGET, PROFILES["wan"], predictor_names=["transfer"])
+    simulation = Simulation(MANIFEST, BUDGET, PROFILES["wan"], predictor_names=["replay"])
     simulation.run([Read(path, 0, 16 * KIB, 0.001) for path in paths])
     assert 0 < len(names) < 20 * len(paths)
 
@@ -257,7 +260,7 @@ def test_trace_transfers_to_other_subjects():
         ]
         for paths in (SUBJECTS[:2], SUBJECTS[20:22])
     )
-    result, demand_seconds = simulate(reads, ["transfer"], earlier)
+    result, demand_seconds = simulate(reads, ["replay"], earlier)
     assert result.stall_seconds < demand_seconds / 8
 
 
@@ -271,7 +274,7 @@ def test_random_reads_cost_no_more_than_without_prefetch(length):
 
 
 def test_a_loop_over_chunk_files_continues_in_the_next_row():
-    assert simulate(FIRST_RUNS["rows of a grid in one directory"][1], ["transfer"])[0].miss_count < 15
+    assert simulate(FIRST_RUNS["rows of a grid in one directory"][1], ["replay"])[0].miss_count < 15
 
 
 def test_paths_are_related_by_numbers_and_by_names():
@@ -316,7 +319,7 @@ def test_sidecars_and_headers_arrive_with_the_first_miss_in_a_directory():
         Read(b"a/signal.h5", 0, 512, 0.01),
         Read(b"a/signal.h5", 900 * MIB - 512, 512, 0.01),
     ]
-    result = Simulation(create_manifest(sizes), BUDGET, PROFILES["wan"], predictor_names=["directory"]).run(
+    result = Simulation(create_manifest(sizes), BUDGET, PROFILES["wan"], predictor_names=["density"]).run(
         reads
     )
     assert (result.miss_count, result.fetched_blocks) == (1, 12)
@@ -329,7 +332,7 @@ def test_the_tail_of_a_buffered_read_arrives_with_its_first_piece():
         for offset in offsets
         for start, length in ((0, 448 * KIB), (448 * KIB, 4 * KIB))
     ]
-    result = simulate(reads, ["sequential"])[0]
+    result = simulate(reads, ["run-length"])[0]
     assert result.stall_seconds < 1.01 * simulate(reads[::2], [])[1]
 
 
@@ -342,8 +345,8 @@ def test_random_chunk_files_rarely_restart_transfer_plans(monkeypatch):
         return start_plan(scheduler, prediction, file_id_base)
 
     monkeypatch.setattr(Scheduler, "start_plan", record_plan)
-    simulate([Read(CHUNK_PATHS[index], 0, MIB, 0.003) for index in sample_offsets(1600, 400)], ["transfer"])
-    assert 0 < sources.count("loop") < 50
+    simulate([Read(CHUNK_PATHS[index], 0, MIB, 0.003) for index in sample_offsets(1600, 400)], ["replay"])
+    assert 0 < sources.count("replay.loop") < 50
 
 
 @pytest.mark.parametrize(
@@ -363,6 +366,66 @@ def test_random_reads_fill_the_cache_once(budget_bytes, extent_bytes, max_stall_
 def test_retained_chunks_are_released_when_the_reader_leaves_their_file():
     random_reads = read_large_file(sample_offsets(300 * MIB, 200), 20 * KIB)
     scan = [Read(path, 0, 40 * MIB, 0.1) for path in SUBJECTS[:2]]
-    once, twice = (simulate(random_reads + scan * count, ["retention"])[0] for count in (1, 2))
-    assert once.statistics["retention"].prefetched_blocks > 1000
+    once, twice = (simulate(random_reads + scan * count, ["density"])[0] for count in (1, 2))
+    assert once.statistics["density.retention"].prefetched_blocks > 1000
     assert twice.fetched_blocks - once.fetched_blocks < 8 * MIB // (64 * KIB)
+
+
+@pytest.mark.parametrize("thread_count", [8, 9, 64])
+def test_each_thread_has_its_own_pattern(thread_count):
+    """Each thread reads the same epoch of 16 rows, for epochs of its own."""
+    readers = [
+        [
+            Read(b"large.bin", row * 500 * MIB + epoch, 9000, 0.001 * thread_count, stream)
+            for epoch in random.Random(stream).sample(range(400 * MIB), 12)
+            for row in sorted(random.Random(4).sample(range(16), 16), key=lambda row: row * row % 17)
+        ]
+        for stream in range(thread_count)
+    ]
+    result = Simulation(MANIFEST, BUDGET, PROFILES["wan"]).run_readers(readers)
+    assert result.miss_count < 0.25 * result.read_count
+
+
+@pytest.mark.parametrize(
+    "schedule, reader_count",
+    [
+        ("own samples", 2),
+        ("own batches", 4),
+        ("own samples", 64),
+        ("queue of samples", 64),
+        ("queue of batches", 16),
+    ],
+)
+def test_rerun_follows_concurrent_readers(schedule, reader_count):
+    result, belady_count = simulate_rerun(schedule, reader_count, BUDGET)
+    assert result.miss_count <= 0.02 * result.read_count
+    assert result.fetched_blocks <= 1.2 * belady_count
+
+
+def test_few_small_random_reads_fetch_little():
+    reads = read_large_file(sample_offsets(190 * MIB, 200), 4 * KIB)
+    result, _ = simulate(reads, None)
+    assert result.fetched_blocks <= 2 * result.distinct_blocks
+
+
+def test_failing_searches_back_off_on_a_short_link(monkeypatch):
+    searches = []
+    monkeypatch.setattr("pinch.policy.predictors.shift.find_unordered_rounds", searches.append)
+    Simulation(MANIFEST, BUDGET, PROFILES["lan"]).run(read_large_file(sample_offsets(8 << 30, 3000), 100))
+    assert 0 < len(searches) < 1000
+
+
+def test_guesses_pause_while_a_forecast_explains_the_reads():
+    """The reads are dense and ascending, and a forecast names the first 1,000."""
+    reads = read_large_file(sorted(sample_offsets(600 * MIB, 1800)), 9000)
+
+    def run_reads(count):
+        simulation = Simulation(MANIFEST, BUDGET, PROFILES["wan"])
+        simulation.run(reads[:50])
+        extents = [("large.bin", read.offset, read.length) for read in reads[50:1000]]
+        simulation.ensemble.index.apply_forecast(Forecast(0, [], extents, 64, 3, False, "lookahead"))
+        return simulation.run(reads[50:count])
+
+    early, explained, whole = map(run_reads, (200, 1000, 1800))
+    assert early.statistics["density.stream"] == explained.statistics["density.stream"]
+    assert whole.miss_count - explained.miss_count < 40

@@ -7,7 +7,6 @@ from hypothesis import strategies as st
 from pinch.common.errors import AdmissionError
 from pinch.model.access import Access, get_block_keys
 from pinch.model.digest import BLOCK_BYTES
-from pinch.policy.predictors.base import Context
 from pinch.policy.predictors.ensemble import PREDICTOR_NAMES, Ensemble
 from pinch.policy.predictors.traces import TraceLibrary
 from pinch.policy.scheduler.budget import MIN_BUDGET_BYTES, SLOT_OVERHEAD_BYTES, divide_budget
@@ -105,7 +104,7 @@ def test_every_request_gets_its_blocks_within_the_slots(seed, sizes, reader_coun
     driver = RandomDriver(budget, generator)
     scheduler, file = driver.scheduler, MANIFEST.find_file(b"data")
     library = TraceLibrary("0" * 32, budget.trace_bytes, None, None)
-    ensemble = Ensemble(Context(MANIFEST, library, scheduler, 0), PREDICTOR_NAMES)
+    ensemble = Ensemble(MANIFEST, library, scheduler, 0, PREDICTOR_NAMES)
     max_bytes = (budget.max_request_blocks - 1) * BLOCK_BYTES
     loop = [
         (generator.randrange(64 * MIB), generator.randint(1, max_bytes))
@@ -223,9 +222,7 @@ def test_prefetch_from_a_slow_disk_tier_drops_no_block():
         complete_instructions(True)
         scheduler.release_request(request_id)
     library = TraceLibrary("0" * 32, budget.trace_bytes, None, None)
-    Ensemble(Context(MANIFEST, library, scheduler, 0), PREDICTOR_NAMES).hints.add_read(
-        [(file.ordinal, 0, 16 * MIB)]
-    )
+    Ensemble(MANIFEST, library, scheduler, 0, PREDICTOR_NAMES).hints.add_read([(file.ordinal, 0, 16 * MIB)])
     for _ in range(10):
         complete_instructions(False)
     assert keys[0] in scheduler.cache.slots

@@ -64,14 +64,16 @@ class Segment:
         self.gaps_microseconds.append(min(int(gap_seconds * 1e6), MAX_UINT32))
         self._search_keys += create_search_key(path_index, access.offset)
 
-    def find_accesses(self, path: bytes, offset: int) -> Iterator[int]:
-        """Yield, last first, the index of each access that starts in the block of `offset`."""
+    def find_accesses(
+        self, path: bytes, offset: int, indexes: range = range(MAX_ACCESS_COUNT)
+    ) -> Iterator[int]:
+        """Yield, last first, each of `indexes` whose access starts in the block of `offset`."""
         path_index = self.index_by_path.get(path)
         if path_index is None:
             return
         key = create_search_key(path_index, offset)
-        end = len(self._search_keys)
-        while (start := self._search_keys.rfind(key, 0, end)) >= 0:
+        end = indexes.stop * len(key)
+        while (start := self._search_keys.rfind(key, indexes.start * len(key), end)) >= 0:
             if start % len(key) == 0:
                 yield start // len(key)
             end = start + len(key) - 1

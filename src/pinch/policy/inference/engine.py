@@ -225,7 +225,7 @@ class Engine:
             max(projection.row_ends[: shift.confident_count], default=0),
             3,
             previous is not None and (previous.axis, previous.distance) == (shift.axis, shift.distance),
-            source="grid",
+            source="shift.chunks",
         )
 
     def _transfer_models(self, path: str) -> Iterator[Forecast]:

@@ -44,6 +44,6 @@ class Forecast(NamedTuple):
     confident_count: int  # The extents that are worth fetching before any is confirmed.
     reorder_count: int  # How far reads may differ from the order of the extents.
     is_continuation: bool  # It selects the same rows as the forecast that it replaces.
-    source: str = "index"  # Or "grid" if it comes from the order of earlier chunks, or "lookahead".
+    source: str = "index"  # Or "shift.chunks" for the order of earlier chunks, or "lookahead".
     used_share: float = 1  # Of the extents' blocks. The rest is a margin around uncertain positions.
     is_ordered: bool = True  # Otherwise any of the extents may be read next.

@@ -1,67 +1,61 @@
-"""The interface that predictors share."""
+"""The interface of a predictor: a function from a read and the history before it to proposals."""
 
-from collections.abc import Callable, Generator
-from dataclasses import dataclass, field
+from collections.abc import Callable, Generator, Iterator
 from enum import IntEnum, auto
-from typing import Protocol, TypeVar
+from typing import NamedTuple, Protocol, TypeVar
 
 from pinch.model.access import Access
-from pinch.model.manifest import Manifest, PageMissingError
-from pinch.policy.predictors.runs import RunTracker
-from pinch.policy.predictors.traces import TraceLibrary
+from pinch.model.manifest import PageMissingError
 from pinch.policy.scheduler.plan import Plan, Prediction
-from pinch.policy.scheduler.scheduler import Scheduler
 
 Argument = TypeVar("Argument")
 Result = TypeVar("Result")
 
+MAX_INITIAL_BLOCKS = 384  # Of a guess from a pattern.
+
 
 class Priority(IntEnum):
+    """Plans up to LOOKAHEAD follow a known sequence. The others are guesses from a pattern."""
+
     HINT = auto()
     REPLAY = auto()
     READ = auto()
-    INDEX = auto()
-    STRIDE = auto()
-    TRANSFER = auto()
-    SEQUENTIAL = auto()
-    REGION = auto()
+    LOOKAHEAD = auto()
+    SHIFT = auto()
+    SUBSTITUTION = auto()
+    RUN_LENGTH = auto()
+    DENSITY = auto()
+    NONE = auto()
 
 
-@dataclass
-class Context:
-    """One opened version, as its predictors see it."""
+class Observation(NamedTuple):
+    """A read of blocks that were not among the most recently read."""
 
-    manifest: Manifest  # A query raises PageMissingError, and starts loading the page, rather than block.
-    traces: TraceLibrary
-    scheduler: Scheduler
-    file_id_base: int
-    runs: RunTracker = field(default_factory=RunTracker)
+    access: Access
+    is_absent: bool  # A block was neither cached nor on its way.
+    is_cached: bool  # Every block had been read before and was kept.
+    plans: list[Plan]  # Those that predicted it. Only the arbiter changes a plan.
+    priority: int  # Of the first plan that named all its uncached blocks and can be relied on.
+    may_search: bool  # Recent searches for a pattern have repaid their CPU time.
 
-    def start_plan(self, prediction: Prediction) -> Plan:
-        return self.scheduler.start_plan(prediction, self.file_id_base)
 
-    def has_confident_plan(self) -> bool:
-        """Whether a pattern with strong evidence has predicted the last read, or has just started at it."""
-        return any(
-            plan.last_access_index == self.scheduler.access_index
-            and plan.prediction.priority in (Priority.INDEX, Priority.STRIDE)
-            and plan.prediction.ignores_source_accuracy
-            and plan.credit
-            for plan in self.scheduler.plans
-        )
+class Retention(NamedTuple):
+    """A proposal to fetch a chunk over an idle link and keep it, or with `is_released` to stop keeping it."""
+
+    source: str
+    ordinal: int
+    offset: int
+    length: int
+    is_released: bool = False
+
+
+Proposals = Iterator[Prediction | Retention]
 
 
 class Predictor(Protocol):
-    def observe(self, access: Access, matched_plans: list[Plan]) -> None:
-        """See a read that touches new blocks, with the plans that predicted it, and start or cancel plans."""
+    priority: Priority  # It does not see the reads that a plan of an earlier priority explains.
 
-
-def is_covered(matched_plans: list[Plan], priority: Priority) -> bool:
-    """Whether a trusted plan that precedes `priority` predicted the read."""
-    return any(
-        plan.is_trusted and plan.has_explained_read and plan.prediction.priority < priority
-        for plan in matched_plans
-    )
+    def propose_plans(self, read: Observation) -> Proposals: ...
 
 
 def wait_for_pages(query: Callable[[Argument], Result], argument: Argument) -> Generator[None, None, Result]:

@@ -4,7 +4,9 @@ from collections import deque
 from collections.abc import Iterable, Iterator
 
 from pinch.model.access import Extent
-from pinch.policy.predictors.base import Context, Priority, wait_for_pages
+from pinch.model.manifest import Manifest
+from pinch.policy.predictors.arbiter import Arbiter
+from pinch.policy.predictors.base import Priority, wait_for_pages
 from pinch.policy.scheduler.plan import Prediction
 
 MAX_QUEUED_HINT_COUNT = 1 << 16
@@ -14,8 +16,9 @@ Hint = tuple[int, int, int]  # ordinal, offset, length
 
 
 class HintPredictor:
-    def __init__(self, context: Context) -> None:
-        self._context = context
+    def __init__(self, manifest: Manifest, arbiter: Arbiter) -> None:
+        self._manifest = manifest
+        self._arbiter = arbiter
         self._queue: deque[Hint] = deque()
         self._is_started = False
 
@@ -25,7 +28,7 @@ class HintPredictor:
         if not self._is_started:
             self._is_started = True
             extents = self._resolve_hints(self._iterate_queue())
-            self._context.start_plan(
+            self._arbiter.start_plan(
                 Prediction(
                     "hint",
                     Priority.HINT,
@@ -41,7 +44,7 @@ class HintPredictor:
     def add_read(self, hints: list[Hint]) -> None:
         """Fetch the later pieces of a read that is too large for one request."""
         extents = self._resolve_hints(hints)
-        self._context.start_plan(Prediction("read", Priority.READ, extents, HINT_CREDIT_BLOCKS))
+        self._arbiter.start_plan(Prediction("read", Priority.READ, extents, HINT_CREDIT_BLOCKS))
 
     def _iterate_queue(self) -> Iterator[Hint | None]:
         while True:
@@ -51,5 +54,5 @@ class HintPredictor:
         for hint in hints:
             if hint is None:
                 yield None
-            elif file := (yield from wait_for_pages(self._context.manifest.get_file, hint[0])):
+            elif file := (yield from wait_for_pages(self._manifest.get_file, hint[0])):
                 yield file, hint[1], hint[2]

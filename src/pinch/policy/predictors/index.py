@@ -15,12 +15,13 @@ from pinch.policy.inference.protocol import (
     ZARR_SUFFIXES,
     Forecast,
 )
-from pinch.policy.predictors.base import Context, Priority, is_covered, wait_for_pages
+from pinch.policy.predictors.arbiter import Arbiter
+from pinch.policy.predictors.base import Observation, Priority, Proposals, wait_for_pages
+from pinch.policy.predictors.history import History
 from pinch.policy.predictors.lru import touch_entry
 from pinch.policy.predictors.paths import get_target_key
-from pinch.policy.predictors.transfer import OFFSETS_SUFFIX
 from pinch.policy.scheduler.plan import CREDIT_PER_USED_BLOCK, Plan, Prediction
-from pinch.policy.scheduler.scheduler import SourceStatistics
+from pinch.policy.scheduler.scheduler import Scheduler, SourceStatistics
 
 MAX_QUEUED_READ_COUNT = 1024
 MAX_INDEX_FILE_COUNT = 32
@@ -30,24 +31,25 @@ DIVERGENCE_JUMP_COUNT = 1.5  # Above this many recent unexplained jumps, a repla
 MISS_JUMP_WEIGHT = 0.34  # Without an index file, three misses start the search in the analysis's memory.
 MAX_MISS_AGE = 16  # In accesses. Later reads are sent only if a forecast has named them.
 JUMP_DECAY = 0.99  # For each read that a replay plan explains.
-CARRIED_CREDIT_ACCURACY = 0.9
 EXTRA_WINDOW_FRACTION = 0.08  # Of the blocks predicted so far, beyond what the reader's pace needs.
 MAX_METADATA_READ_BYTES = 8 << 10
 MIN_WASTED_BLOCKS = 512
 RETRY_BLOCKS_PER_ACCESS = 1 / 8  # So that forecasts resume in a later phase of the analysis.
 TRUSTED_BLOCKS = 128
-MIN_FOLLOWING_ACCURACY = 0.5
-SWITCH_ACCESS_COUNT = 24
 LEAD_LATENCY_MULTIPLE = 4
 
 
 class IndexPredictor:
-    def __init__(self, context: Context) -> None:
+    priority = Priority.HINT  # The inference process needs every read.
+
+    def __init__(self, history: History, scheduler: Scheduler, arbiter: Arbiter) -> None:
         # Called when there are reads to take, with whether one of them was not predicted.
         self.on_reads: Callable[[bool], None] = lambda is_urgent: None
         # Called when an index has been read, but nothing yet that it could explain.
         self.on_index: Callable[[], None] = lambda: None
-        self._context = context
+        self._history = history
+        self._scheduler = scheduler
+        self._arbiter = arbiter
         self._file = File(-1, b"", Entry(0, 0, 0))  # The last that was read.
         self._path = ""
         self._queue: deque[source.Read] = deque(maxlen=MAX_QUEUED_READ_COUNT)
@@ -57,38 +59,39 @@ class IndexPredictor:
         self._zarr_target_key: bytes | None = None  # Of the first array whose chunks were read.
         self._is_useful = False
         self._jump_count = 0.0
-        self._last_match = b"", 0  # The target's key and the access index.
         self._plans: dict[int, Plan] = {}
         self._pending_extents: dict[Plan, deque[source.Extent]] = {}  # Of plans that a forecast may continue.
         self._miss_index = 0  # The access index of the last miss that started a run.
 
-    def observe(self, access: Access, matched_plans: list[Plan]) -> None:
-        own_plans = [plan for plan in matched_plans if plan.prediction.priority == Priority.INDEX]
-        if is_covered(matched_plans, Priority.INDEX):
+    def propose_plans(self, read: Observation) -> Proposals:
+        """Forecasts arrive later, through `apply_forecast`."""
+        self.observe(read)
+        return iter(())
+
+    def observe(self, read: Observation) -> None:
+        access, matched_plans = read.access, read.plans
+        own_plans = [plan for plan in matched_plans if plan.prediction.priority == Priority.LOOKAHEAD]
+        if read.priority < Priority.READ:
             self._jump_count *= JUMP_DECAY
             self._queue_read(access, None)
             return
         # A plan that names a read without having fetched it has lost its position or its credit.
-        scheduler = self._context.scheduler
-        is_missed = scheduler.was_read_absent
+        scheduler = self._scheduler
+        is_missed = read.is_absent
         is_predicted = not is_missed and any(plan.prediction.source != "lookahead" for plan in own_plans)
         self._queue_read(access, is_predicted, is_missed)
-        is_jump = self._context.runs.current.access_count == 1
+        is_jump = self._history.run.access_count == 1
         if is_missed and is_jump:
             self._miss_index = scheduler.access_index
         for plan in own_plans:
             self._limit_credit(plan)
-            if plan.credit >= TRUSTED_BLOCKS // 2 and plan.accuracy > MIN_FOLLOWING_ACCURACY:
-                self._last_match = get_target_key(access.file.path), self._context.scheduler.access_index
-                self._cancel_spurious_plans(matched_plans)
         if not self._is_useful and is_jump and (self._has_index or is_missed):
             # Zarr's chunks and an HDF5 file's header start at offset 0.
             path = self._path
             is_seek = access.offset > 0 or path[-1].isdigit() or path.endswith(HDF5_SUFFIXES)
             self._jump_count += 1 if is_seek and self._has_index else MISS_JUMP_WEIGHT
             is_replaying = any(
-                plan.is_trusted and plan.prediction.priority < Priority.READ
-                for plan in self._context.scheduler.plans
+                plan.is_trusted and plan.prediction.priority < Priority.READ for plan in self._scheduler.plans
             )
             self._is_useful = self._jump_count >= (DIVERGENCE_JUMP_COUNT if is_replaying else 1)
             if not is_replaying:
@@ -99,12 +102,6 @@ class IndexPredictor:
             # The start of another file may be the next subject's, whose forecast is needed at once.
             is_index = not access.offset and self._path in self._index_reads
             self.on_reads(is_missed or (self._has_index and (is_index or not own_plans)))
-
-    def is_following(self, file: File) -> bool:
-        """Whether an index has just explained this target's reads, so that a miss may start a new group."""
-        key, access_index = self._last_match
-        is_recent = self._context.scheduler.access_index - access_index <= SWITCH_ACCESS_COUNT
-        return is_recent and get_target_key(file.path) == key
 
     def observe_repeat(self, access: Access) -> None:
         """See a read that touches no new block."""
@@ -132,7 +129,7 @@ class IndexPredictor:
         return reads
 
     def apply_forecast(self, forecast: Forecast) -> None:
-        scheduler, source = self._context.scheduler, forecast.source
+        scheduler, source = self._scheduler, forecast.source
         self._pending_extents = {
             plan: other for plan, other in self._pending_extents.items() if plan.is_active
         }
@@ -142,7 +139,7 @@ class IndexPredictor:
             return
         if not forecast.extents:
             for key in self._plans.keys() & forecast.replaced_ids:
-                scheduler.cancel_plan(self._plans.pop(key))
+                self._arbiter.cancel_plan(self._plans.pop(key))
             return
         # Most forecast blocks go unused if the right rows are read in another order.
         if scheduler.is_wasteful(
@@ -152,7 +149,7 @@ class IndexPredictor:
         ):
             for plan in self._plans.values():
                 if plan.prediction.source == source:
-                    scheduler.cancel_plan(plan)
+                    self._arbiter.cancel_plan(plan)
             return
         extents, confident_count = self._skip_read_extents(forecast.extents), forecast.confident_count
         blocks = sum(count_blocks(min(length, CHUNK_BYTES)) + 1 for _, _, length in extents[:confident_count])
@@ -164,11 +161,11 @@ class IndexPredictor:
         pending = deque(extents)
         prediction = Prediction(
             source,
-            Priority.INDEX,
+            Priority.LOOKAHEAD,
             self._resolve_extents(pending, is_open=source == "lookahead"),
             min(blocks, MAX_INITIAL_BLOCKS * (1 + (source == "lookahead"))),
             is_exhaustive=True,
-            ignores_source_accuracy=True,  # Being replaced early says nothing against a forecast.
+            is_confident=True,  # Being replaced early says nothing against a forecast.
             min_reorder_count=forecast.reorder_count,
             waste_penalty=CREDIT_PER_USED_BLOCK * forecast.used_share**2,
         )
@@ -178,21 +175,20 @@ class IndexPredictor:
             replaced.append(self._plans.pop(next(iter(self._plans))))
         if not forecast.is_ordered:
             prediction.min_window_blocks = prediction.initial_blocks = min(blocks, scheduler.max_plan_blocks)
-        plan = self._plans[forecast.forecast_id] = self._context.start_plan(prediction)
+        continued_plans = replaced if forecast.is_continuation else []
+        continued_plan = max(continued_plans, key=lambda other: other.credit, default=None)
+        plan = self._plans[forecast.forecast_id] = self._arbiter.start_plan(prediction, continued_plan)
         self._pending_extents[plan] = pending
         for other in replaced:
-            if forecast.is_continuation and other.accuracy > CARRIED_CREDIT_ACCURACY:
-                plan.credit = max(plan.credit, other.credit)
-                plan.confirmed_count = other.confirmed_count
-            self._context.scheduler.cancel_plan(other)
+            self._arbiter.cancel_plan(other)
 
     def _queue_read(self, access: Access, is_predicted: bool | None, is_missed: bool = False) -> None:
         if access.file is not self._file:
             self._file, self._path = access.file, access.file.path.decode(PATH_ENCODING)
             self._has_index = self._has_index or self._detect_index(access.file)
         # Only a shard is read in parts, and it starts or ends with an index of its chunks.
-        if self._zarr_target_key and is_predicted is False and self._context.scheduler.was_read_absent:
-            self._has_index |= access.offset > 0 and self._context.runs.current.access_count == 1
+        if self._zarr_target_key and is_predicted is False and is_missed:
+            self._has_index |= access.offset > 0 and self._history.run.access_count == 1
         size = access.file.entry.size
         read = source.Read(
             self._path,
@@ -218,17 +214,9 @@ class IndexPredictor:
             self._zarr_target_key = get_target_key(file.path)
         return name.endswith(INDEX_SUFFIXES) or self._zarr_target_key not in (None, get_target_key(file.path))
 
-    def _cancel_spurious_plans(self, matched_plans: list[Plan]) -> None:
-        """Popular chunks keep confirming replay plans, and dense reads keep confirming patterns."""
-        for plan in matched_plans:
-            source = plan.prediction.source
-            is_pattern = source in ("readahead", "stream", "stride") or source.endswith(OFFSETS_SUFFIX)
-            if is_pattern or (plan.prediction.priority == Priority.REPLAY and not plan.is_trusted):
-                self._context.scheduler.cancel_plan(plan)
-
     def _limit_credit(self, plan: Plan) -> None:
         """Bound what is wasted if the analysis stops before the index ends."""
-        scheduler = self._context.scheduler
+        scheduler = self._scheduler
         confirmed_blocks = scheduler.statistics[plan.prediction.source].used_blocks
         required_blocks = plan.get_required_blocks(LEAD_LATENCY_MULTIPLE * scheduler.link.latency_seconds)
         required_blocks += plan.pinned_count - plan.lead_count  # Those that wait for slower readers.
@@ -259,7 +247,7 @@ class IndexPredictor:
 
     def _resolve_extents(self, extents: deque[source.Extent], is_open: bool) -> Iterator[Extent | None]:
         """While `is_open`, further extents may be appended."""
-        find_file = functools.lru_cache(16)(self._context.manifest.find_file)
+        find_file = functools.lru_cache(16)(self._history.manifest.find_file)
         while extents or is_open:
             if not extents:
                 yield None

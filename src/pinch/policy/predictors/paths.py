@@ -9,18 +9,21 @@ from pinch.model.manifest import File, Manifest, join_path
 
 DIGITS = re.compile(rb"(\d+)")
 GRID_NAME = re.compile(rb"((?:c\.)?(?:\d+\.)*)(\d{1,18})\.[1-9]\d*")
+CHUNK_KEY = re.compile(rb"(?<![^/])(?:\d+/)*[^/]*$")  # A name, and the numbered directories above it.
 MAX_SEARCHED_CHILD_COUNT = 256
+MAX_KIND_COUNT = 64  # In a table of state for each kind of file.
 MAX_NUMBER_DIGITS = 18
 
 Family = tuple[bytes, int, bytes]  # The kind of the top directory, the depth, and the kind of the suffix.
 
 
-@functools.lru_cache(256)
+@functools.lru_cache(512)
 def get_kind(path: bytes) -> bytes:
     """Return the path with its numbers masked. Files of one kind tend to be read in one way."""
     return DIGITS.sub(b"#", path)
 
 
+@functools.lru_cache(256)
 def get_family(path: bytes) -> Family:
     """Return what the files of one collection share, even if they are named by hashes or words."""
     directory, _, name = path.rpartition(b"/")
@@ -31,6 +34,25 @@ def get_family(path: bytes) -> Family:
 def get_target_key(path: bytes) -> bytes:
     """Return the path without a Zarr chunk's coordinates."""
     return path.rstrip(b"0123456789./")
+
+
+def split_path(path: bytes) -> tuple[bytes, bytes]:
+    """Return the array's directory, with its slash, and the chunk's key."""
+    key = CHUNK_KEY.findall(path)[0]
+    return path.removesuffix(key), key
+
+
+@functools.lru_cache(512)
+def parse_cell(key: bytes) -> tuple[int, ...]:
+    return tuple(int(number) for number in DIGITS.findall(key) if len(number) <= MAX_NUMBER_DIGITS)
+
+
+def format_key(example: bytes, cell: tuple[int, ...]) -> bytes:
+    """Return `example` with the coordinates of `cell`, keeping its zero padding."""
+    parts = DIGITS.split(example)
+    for index, number in zip(range(1, len(parts), 2), cell, strict=False):
+        parts[index] = b"%0*d" % (len(parts[index]) if parts[index].startswith(b"0") else 1, number)
+    return b"".join(parts)
 
 
 def is_analogous(first: bytes, second: bytes) -> bool:

@@ -2,173 +2,264 @@
 
 After a read that no replay plan predicted, it finds that read in the loaded traces and continues from the
 occurrence whose preceding reads agree best with the last reads of this run.
+
+One plan follows the accesses of all recorded streams, and any reader may confirm them. It serves the slowest
+readers, and tasks that are taken from a queue. A reader that keeps to one recorded stream also gets a plan
+for that stream alone, so it may run ahead of the others by any distance.
 """
 
 import functools
+import math
 from collections import OrderedDict, deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
+from dataclasses import dataclass, field
 from itertools import islice
-from typing import NamedTuple
 
 from pinch.model.access import Access, Extent
 from pinch.model.digest import BLOCK_BYTES, BLOCK_SHIFT
 from pinch.model.protocol import TraceSummary
 from pinch.model.trace import Segment
-from pinch.policy.predictors.base import Context, Priority, is_covered, wait_for_pages
+from pinch.policy.predictors.base import Observation, Priority, Proposals, wait_for_pages
+from pinch.policy.predictors.history import History
 from pinch.policy.predictors.lru import touch_entry
 from pinch.policy.predictors.traces import LIVE_RUN_ID, Position
-from pinch.policy.scheduler.plan import CREDIT_PER_USED_BLOCK, Plan, Prediction
+from pinch.policy.scheduler.plan import TRUSTED_ACCURACY, Prediction
+from pinch.policy.scheduler.scheduler import MAX_STREAM_COUNT
 
-SPARE_PLAN_COUNT = 3
-MAX_STREAM_COUNT = 16
-MIN_STREAM_SCORE = 5
+SPARE_PLAN_COUNT = 4
 HISTORY_LENGTH = 6
 PIECES_PER_HISTORY_ITEM = 8
 MIN_CONFIDENT_SCORE = 3
-UNCERTAIN_ACCURACY = 0.5  # A plan that few reads agree with has to earn its trust.
 CONTEXT_LENGTH = 24  # Longer than the history, since threads reorder reads.
 MAX_OCCURRENCE_COUNT = 8
 REORDER_COUNT = 16  # An event loop reorders the reads of many tasks within one thread.
 BLOCKS_PER_AGREEING_READ = 16
-MIN_INITIAL_BLOCKS = 64
-MAX_INITIAL_BLOCKS = 1024
-MIN_WASTED_BLOCKS = 48
+INITIAL_BLOCKS = range(64, 1025)
 MAX_WASTE_RATIO = 0.75
-WASTEFUL_GROWTH = 0.25
-PROBATION_BLOCKS = 256  # A plan that has predicted this many grows normally again.
 
-History = deque[tuple[bytes, int]]  # path, block index
+Reads = deque[tuple[bytes, int]]  # path, offset of the block
 
 
-class Source(NamedTuple):
-    run_id: str
-    stream: int | None  # The recorded stream that a plan follows, or None for all.
+@dataclass(slots=True)
+class Reader:
+    reads: Reads = field(default_factory=lambda: deque(maxlen=HISTORY_LENGTH))
+    unfollowed_count: int = 0  # Its reads since the last that a plan for one stream predicted.
+
+
+@dataclass(slots=True, eq=False)
+class Cursor:
+    """The part of a trace that a plan follows."""
+
+    start: Position
+    stream: int | None  # The recorded stream, or None for all.
+    last_access_index: int
+    read_start: Position  # Of the first access that its reader has made.
+    # For one stream: the offset and the position of each access that was predicted and is not read yet.
+    pending: deque[tuple[int, Position]] = field(default_factory=lambda: deque(maxlen=INITIAL_BLOCKS.stop))
+    end: Position | None = None  # Of the last access that was read.
+    is_used: bool = False
+
+    def has_read(self, position: Position, since_access_index: int) -> bool:
+        is_recent = self.last_access_index >= since_access_index
+        return is_recent and self.end is not None and self.read_start <= position <= self.end
 
 
 class ReplayPredictor:
-    def __init__(self, context: Context) -> None:
-        self._context = context
-        self._plans: dict[Plan, Source] = {}
-        self._history = create_history()
-        self._history_starts: deque[tuple[int, int]] = deque([(0, 0)], HISTORY_LENGTH)  # In this run's trace.
-        self._stream_histories: OrderedDict[int, History] = OrderedDict()
+    priority = Priority.HINT
 
-    def start_trace(self, summary: TraceSummary, is_same_command: bool) -> None:
+    def __init__(self, history: History) -> None:
+        self._history = history
+        self._cursors: dict[object, Cursor] = {}  # By the key of their plan.
+        self._reads: Reads = deque(maxlen=HISTORY_LENGTH)
+        self._read_starts: deque[tuple[int, int]] = deque([(0, 0)], HISTORY_LENGTH)  # In this run's trace.
+        self._readers: OrderedDict[int, Reader] = OrderedDict()
+        self._stream_cursors: dict[tuple[str, int], Cursor] = {}  # By run ID and recorded stream.
+
+    def predict_start(self, summary: TraceSummary, is_same_command: bool) -> Prediction:
         """Prefetch the start of a trace before the analysis has read anything."""
         # If the trace is wrong, the first window is wasted: keep it a small part of the run.
         blocks = summary.distinct_bytes >> BLOCK_SHIFT >> 3 if is_same_command else 0
-        self._start_plan(
-            Position(summary.run_id, 0, 0),
-            min(max(blocks, MIN_INITIAL_BLOCKS), MAX_INITIAL_BLOCKS),
-            None,
-            is_same_command,
-        )
+        blocks = min(max(blocks, INITIAL_BLOCKS[0]), INITIAL_BLOCKS[-1])
+        return self._predict_accesses(Position(summary.run_id, 0, 0), None, blocks, is_same_command, 0)
 
-    def observe(self, access: Access, matched_plans: list[Plan]) -> None:
-        own_history = touch_entry(self._stream_histories, access.stream, create_history, MAX_STREAM_COUNT)
-        scheduler = self._context.scheduler
-        sources = [self._plans[plan] for plan in matched_plans if plan in self._plans]
-        for plan in matched_plans:
-            if plan.growth == WASTEFUL_GROWTH and plan.confirmed_count > PROBATION_BLOCKS:
-                plan.growth = CREDIT_PER_USED_BLOCK
-        streams = [source.stream for source in sources]
-        if not scheduler.was_read_cached:
-            self._context.traces.record_source(sources[0].run_id if sources else None)
-        if not (streams or scheduler.was_read_cached or is_covered(matched_plans, Priority.REPLAY)):
-            self._cancel_overtaken_plans()
+    def propose_plans(self, read: Observation) -> Proposals:
+        history, access, traces = self._history, read.access, self._history.traces
+        reader = touch_entry(self._readers, access.stream, Reader, MAX_STREAM_COUNT)
+        cursors = [
+            self._cursors[plan.prediction.key] for plan in read.plans if plan.prediction.key in self._cursors
+        ]
+        reader.unfollowed_count += 1
+        for cursor in cursors:
+            cursor.last_access_index, cursor.is_used = history.access_index, True
+            if cursor.stream is not None:
+                advance_cursor(cursor, access.offset)
+        if any(
+            plan.prediction.stream is not None and plan.accuracy > TRUSTED_ACCURACY for plan in read.plans
+        ):
+            reader.unfollowed_count = 0
+        if not read.is_cached:
+            traces.record_source(cursors[0].start.run_id if cursors else None)
+        if read.may_search and read.priority not in (Priority.HINT, Priority.LOOKAHEAD):
             # What a pattern has prefetched says little about the position in a trace.
-            if scheduler.was_read_absent or not self._context.has_confident_plan():
-                self._align(access, own_history, is_matched=False)
-        elif streams == [None] and scheduler.stream_count > 1 and scheduler.was_read_absent:
-            # This reader is ahead of the window, which the slower ones hold back.
-            self._align(access, own_history, is_matched=True)
+            is_lost = not cursors and (
+                read.is_absent or read.priority > Priority.SHIFT or self._is_due(reader)
+            )
+            is_unfollowed = history.stream_count > 1 and reader.unfollowed_count > 0
+            if is_lost or (is_unfollowed and (read.is_absent or self._is_due(reader))):
+                yield from self._align(access, reader, is_lost)
         # The pieces of one read always agree with those of another, and are no evidence of a sequence.
-        if self._context.runs.current.access_count % PIECES_PER_HISTORY_ITEM == 1:
-            for history in (self._history, own_history):
-                history.append((access.file.path, access.offset >> BLOCK_SHIFT))
-            traces = self._context.traces
-            self._history_starts.append((traces.closed_segment_count, len(traces.open_segment)))
+        if history.run.access_count % PIECES_PER_HISTORY_ITEM == 1:
+            for reads in (self._reads, reader.reads):
+                reads.append((access.file.path, access.offset - access.offset % BLOCK_BYTES))
+            self._read_starts.append((traces.closed_segment_count, len(traces.open_segment)))
 
-    def _cancel_overtaken_plans(self) -> None:
-        """What the live trace gains next would be reads that this run has already made."""
-        for plan, source in self._plans.items():
-            if source.run_id == LIVE_RUN_ID and not plan.first_positions:
-                self._context.scheduler.cancel_plan(plan)
+    def _is_due(self, reader: Reader) -> bool:
+        """Back off exponentially from searches for a reader that is not waiting."""
+        count = reader.unfollowed_count
+        return count > MIN_CONFIDENT_SCORE and (count.bit_count() == 1 or count % (4 * REORDER_COUNT) == 0)
 
-    def _align(self, access: Access, own_history: History, is_matched: bool) -> None:
-        """Follow one recorded stream if this thread has read what that did, and otherwise all streams."""
-        is_parallel = self._context.scheduler.stream_count > 1
-        best, best_stream, best_score = None, None, -1
-        for run_id, segment_index, segment in self._context.traces.get_loaded_segments():
+    def _align(self, access: Access, reader: Reader, is_lost: bool) -> Proposals:
+        """Follow the recorded stream whose reads `reader` has made, and if `is_lost`, all streams."""
+        occurrences = list(self._find_occurrences(access))
+        stream_prediction = self._follow_stream(access, reader, occurrences)
+        if stream_prediction is not None:
+            yield stream_prediction
+        if not is_lost:
+            return
+        length = CONTEXT_LENGTH * min(self._history.stream_count, PIECES_PER_HISTORY_ITEM)
+        scored = [(count_agreeing_reads(*item, self._reads, length), *item) for item in occurrences]
+        score, segment, position = max(scored, key=lambda item: item[0], default=(0, None, None))
+        if score < MIN_CONFIDENT_SCORE and stream_prediction is None:
+            self._history.traces.load_expected_segments()
+        if segment and position and not (stream_prediction and self._is_followed(position)):
+            index = position.access_index
+            start = index + 1 if score >= MIN_CONFIDENT_SCORE else find_end_of_run(segment, index)
+            blocks, is_certain = BLOCKS_PER_AGREEING_READ * max(score - 1, 0), score >= HISTORY_LENGTH - 1
+            yield self._predict_accesses(position._replace(access_index=start), None, blocks, is_certain, 0)
+
+    def _find_occurrences(self, access: Access) -> Iterator[tuple[Segment, Position]]:
+        traces = self._history.traces
+        for run_id, segment_index, segment in traces.get_loaded_segments():
             for index in islice(segment.find_accesses(access.file.path, access.offset), MAX_OCCURRENCE_COUNT):
                 # A read within the history would agree with the reads before it by being one of them.
-                if (
-                    run_id == self._context.traces.run_id
-                    and (segment_index, index) >= self._history_starts[0]
-                ):
-                    continue
-                stream, score = None, count_agreeing_reads(segment, index, self._history, None)
-                if is_parallel:
-                    own_score = count_agreeing_reads(segment, index, own_history, segment.streams[index])
-                    if own_score >= max(score, MIN_STREAM_SCORE):
-                        stream, score = segment.streams[index], own_score
-                if score > best_score:
-                    start = index + 1 if score >= MIN_CONFIDENT_SCORE else find_end_of_run(segment, index)
-                    best, best_stream, best_score = Position(run_id, segment_index, start), stream, score
-        if best_score < MIN_CONFIDENT_SCORE:
-            self._context.traces.load_expected_segments()
-        if best is None or (is_matched and best_stream is None):
-            return
-        if best_stream is not None:
-            # The readers have drifted apart, so their recorded interleaving no longer holds.
-            for plan, source in self._plans.items():
-                if source.stream is None:
-                    self._context.scheduler.cancel_plan(plan)
-        self._start_plan(
-            best,
-            BLOCKS_PER_AGREEING_READ * max(best_score - 1, 0),
-            best_stream,
-            best_score >= HISTORY_LENGTH - 1,
+                if run_id != traces.run_id or (segment_index, index) < self._read_starts[0]:
+                    yield segment, Position(run_id, segment_index, index)
+
+    def _follow_stream(
+        self, access: Access, reader: Reader, occurrences: list[tuple[Segment, Position]]
+    ) -> Prediction | None:
+        length, best, best_score = 3 * CONTEXT_LENGTH * self._history.stream_count, None, 0
+        for segment, position in occurrences if self._history.stream_count > 1 else ():
+            stream = segment.streams[position.access_index]
+            score = count_agreeing_reads(segment, position, reader.reads, length, stream)
+            # A scan contains the reads of any sparser pass, but with other lengths.
+            score -= segment.lengths[position.access_index] != access.length
+            # A new reader has few reads. In this run's trace, they are the headers that all readers share.
+            is_own = position.run_id == self._history.traces.run_id
+            min_score = HISTORY_LENGTH - 1 if is_own else min(max(len(reader.reads), 2), MIN_CONFIDENT_SCORE)
+            if score > best_score and score >= min_score:
+                best, best_score = (position._replace(access_index=position.access_index + 1), stream), score
+        if best is None:
+            return None
+        blocks = BLOCKS_PER_AGREEING_READ * (best_score - 1)
+        return self._predict_accesses(*best, blocks, best_score >= MIN_CONFIDENT_SCORE, access.stream)
+
+    def _is_followed(self, position: Position) -> bool:
+        """Whether a plan for all streams of the trace at `position` has predicted a recent read."""
+        first_index = self._history.access_index - REORDER_COUNT * self._history.stream_count
+        return any(
+            cursor.stream is None
+            and cursor.start.run_id == position.run_id
+            and cursor.is_used
+            and cursor.last_access_index >= first_index
+            for cursor in self._cursors.values()
         )
 
-    def _start_plan(
-        self, position: Position, initial_blocks: int, stream: int | None, is_certain: bool
-    ) -> None:
-        self._plans = {plan: other for plan, other in self._plans.items() if plan.is_active}
-        if len(self._plans) >= SPARE_PLAN_COUNT + min(self._context.scheduler.stream_count, MAX_STREAM_COUNT):
-            weakest = min(self._plans, key=lambda plan: (plan.is_trusted, plan.last_access_index))
-            self._context.scheduler.cancel_plan(weakest)
-        extents = self._iterate_extents(position, stream)
-        prediction = Prediction(
-            "replay",
+    def _predict_accesses(
+        self,
+        position: Position,
+        stream: int | None,
+        initial_blocks: int,
+        is_certain: bool,
+        reader_stream: int,
+    ) -> Prediction:
+        history = self._history
+        cursor = Cursor(position, stream, history.access_index, position)
+        if stream is None:
+            key = self._choose_key(position)
+            history.traces.set_anchor(position, is_certain)
+        else:
+            key = "replay", "reader", reader_stream
+            previous = self._stream_cursors.get((position.run_id, stream))
+            if previous is not None and previous is self._cursors.get(key) and previous.start < position:
+                cursor.read_start = previous.read_start
+            self._stream_cursors[position.run_id, stream] = cursor
+            for table in (self._cursors, self._stream_cursors):
+                if len(table) > MAX_STREAM_COUNT:
+                    del table[min(table, key=lambda key: table[key].last_access_index)]  # type: ignore
+        self._cursors[key] = cursor
+        return Prediction(
+            "replay" if stream is None else "replay.stream",
             Priority.REPLAY,
-            extents,
+            self._iterate_extents(cursor),
             initial_blocks,
-            is_exhaustive=True,
-            knows_reuse=position.run_id != self._context.traces.run_id,  # This run's trace grows.
+            key,
+            is_exhaustive=stream is None,
+            stream=None if stream is None else reader_stream,
+            knows_reuse=position.run_id != history.traces.run_id,  # This run's trace grows.
             may_omit_hits=True,
-            min_reorder_count=REORDER_COUNT,
+            min_reorder_count=REORDER_COUNT if stream is None else 3,
+            initial_accuracy=1
+            if is_certain
+            else 0.5,  # A plan that few reads agree with has to earn its trust.
+            max_waste_ratio=MAX_WASTE_RATIO if stream is None else math.inf,
         )
-        self._context.traces.set_anchor(position, is_certain)
-        if not is_certain:
-            prediction.initial_accuracy = UNCERTAIN_ACCURACY
-        plan = self._context.start_plan(prediction)
-        self._plans[plan] = Source(position.run_id, stream)
-        if self._context.scheduler.is_wasteful("replay", MAX_WASTE_RATIO, MIN_WASTED_BLOCKS):
-            # The traces agree with this run only for short stretches, as under another random seed.
-            plan.credit, plan.growth = 0, WASTEFUL_GROWTH
 
-    def _iterate_extents(self, position: Position, stream: int | None) -> Iterator[Extent | None]:
-        find_file = functools.lru_cache(64)(self._context.manifest.find_file)
-        for item in self._context.traces.iterate_accesses(position):
+    def _choose_key(self, position: Position) -> object:
+        """Return the key of the plan to replace: that of the live trace, or else the weakest."""
+        if position.run_id == LIVE_RUN_ID:
+            return "replay", LIVE_RUN_ID  # What that trace gains next would be reads that this run has made.
+        keys = [("replay", index) for index in range(SPARE_PLAN_COUNT)]
+        ranks = {key: self._history.rank_plan(key) for key in keys}
+        return min(keys, key=ranks.__getitem__)
+
+    def _iterate_extents(self, cursor: Cursor) -> Iterator[Extent | None]:
+        find_file = functools.lru_cache(64)(self._history.manifest.find_file)
+        run_id, first_access_index = cursor.start.run_id, cursor.last_access_index
+        for item in self._history.traces.iterate_accesses(cursor.start, cursor.stream):
             if item is None:
                 yield None
                 continue
-            segment, index = item
-            if stream not in (None, segment.streams[index]):
-                continue
+            segment, position = item
+            index = position.access_index
+            if cursor.stream is not None:
+                cursor.pending.append((segment.offsets[index], position))
+            elif (other := self._stream_cursors.get((run_id, segment.streams[index]))) and other.has_read(
+                position, first_access_index
+            ):
+                continue  # A reader that is ahead has made this access.
             if file := (yield from wait_for_pages(find_file, segment.paths[segment.path_indexes[index]])):
                 yield file, segment.offsets[index], segment.lengths[index]
+
+
+def count_agreeing_reads(
+    segment: Segment, position: Position, reads: Reads, length: int, stream: int | None = None
+) -> int:
+    """Count the `reads` that are among the `length` accesses before `position`, of one stream or of all."""
+    indexes = range(max(position.access_index - length, 0), position.access_index)
+    return sum(
+        any(stream in (None, segment.streams[index]) for index in segment.find_accesses(*read, indexes))
+        for read in set(reads)
+    )
+
+
+def advance_cursor(cursor: Cursor, offset: int) -> None:
+    for index, (pending_offset, position) in enumerate(islice(cursor.pending, CONTEXT_LENGTH)):
+        if pending_offset == offset:
+            cursor.end = position
+            for _ in range(index + 1):
+                cursor.pending.popleft()
+            return
 
 
 def find_end_of_run(segment: Segment, index: int) -> int:
@@ -181,21 +272,3 @@ def find_end_of_run(segment: Segment, index: int) -> int:
     ):
         index += 1
     return index + 1
-
-
-def create_history() -> History:
-    return deque(maxlen=HISTORY_LENGTH)
-
-
-def count_agreeing_reads(segment: Segment, index: int, history: History, stream: int | None) -> int:
-    """Count the reads of `history` that are among those before `index`, of one stream or of all."""
-    if stream is None:
-        indexes: Iterable[int] = range(max(index - CONTEXT_LENGTH, 0), index)
-    else:
-        candidates = reversed(range(max(index - CONTEXT_LENGTH * MAX_STREAM_COUNT // 2, 0), index))
-        indexes = islice((other for other in candidates if segment.streams[other] == stream), CONTEXT_LENGTH)
-    preceding = {
-        (segment.paths[segment.path_indexes[other]], segment.offsets[other] >> BLOCK_SHIFT)
-        for other in indexes
-    }
-    return len(preceding.intersection(history))

@@ -9,14 +9,14 @@ from collections import OrderedDict, deque
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
-from pinch.model.access import Access, Extent
+from pinch.model.access import Extent
 from pinch.model.digest import CHUNK_BYTES, count_blocks
 from pinch.model.manifest import MAX_PATH_BYTES, File
-from pinch.policy.predictors.base import Context, Priority, is_covered, wait_for_pages
-from pinch.policy.predictors.listing import INITIAL_FILE_COUNT, MAX_FILE_BYTES
+from pinch.policy.predictors.base import Observation, Priority, Proposals, wait_for_pages
+from pinch.policy.predictors.history import MAX_WHOLE_FILE_BYTES, History
 from pinch.policy.predictors.lru import touch_entry
 from pinch.policy.predictors.paths import Family, get_family
-from pinch.policy.scheduler.plan import Plan, Prediction
+from pinch.policy.scheduler.plan import Prediction
 
 TABLE_SUFFIXES = (b".csv", b".tsv", b".txt", b".jsonl", b".json")
 FIELD_SEPARATOR = re.compile(rb"""["' ]*[,;\t ]["' ]*""")
@@ -107,44 +107,46 @@ def fit_selection(template: Template, read_rows: list[Row], skipped_rows: list[R
 
 
 @dataclass(slots=True)
-class History:
+class Files:
     paths: deque[bytes] = field(default_factory=lambda: deque(maxlen=HISTORY_LENGTH))
     failure_count: int = 0
-    plan: Plan | None = None
 
 
 class TablePredictor:
-    def __init__(self, context: Context) -> None:
+    priority = Priority.SHIFT
+
+    def __init__(self, history: History) -> None:
         # Returns the cached start of a file, up to a length.
         self.read_cached: Callable[[File, int], bytes] = lambda file, length: b""
-        self._context = context
+        self._history = history
         self._tables: deque[File] = deque(maxlen=MAX_TABLE_COUNT)
         self._matched_table: tuple[File | None, bytes] = None, b""  # Its text outlasts its cached blocks.
-        self._histories: OrderedDict[Family, History] = OrderedDict()
+        self._files: OrderedDict[Family, Files] = OrderedDict()
 
-    def observe(self, access: Access, matched_plans: list[Plan]) -> None:
-        file = access.file
-        if access.offset:
+    def propose_plans(self, read: Observation) -> Proposals:
+        file, family = read.access.file, get_family(read.access.file.path)
+        if read.access.offset:
             return
-        if self._tables and file.entry.size <= MAX_FILE_BYTES:
-            history = touch_entry(self._histories, get_family(file.path), History, MAX_FAMILY_COUNT)
-            if file.path not in history.paths:
-                history.paths.append(file.path)
-            if (
-                self._context.scheduler.was_read_absent
-                and len(history.paths) >= MIN_FILE_COUNT
-                and history.plan not in matched_plans
-                and not is_covered(matched_plans, Priority.STRIDE)
-            ):
+        if self._tables and file.entry.size <= MAX_WHOLE_FILE_BYTES:
+            files = touch_entry(self._files, family, Files, MAX_FAMILY_COUNT)
+            if file.path not in files.paths:
+                files.paths.append(file.path)
+            is_following = any(plan.prediction.key == ("table", family) for plan in read.plans)
+            if read.is_absent and len(files.paths) >= MIN_FILE_COUNT and not is_following:
                 # A search takes about a millisecond, so its failures back off exponentially.
-                is_due = history.failure_count < HISTORY_LENGTH or history.failure_count.bit_count() == 1
-                is_found = is_due and self._follow_table(history, file)
-                history.failure_count = 0 if is_found else history.failure_count + 1
+                is_due = files.failure_count < HISTORY_LENGTH or files.failure_count.bit_count() == 1
+                match = self._search_tables(list(files.paths)) if is_due else None
+                files.failure_count = 0 if match else files.failure_count + 1
+                if match:
+                    blocks = MIN_FILE_COUNT * count_blocks(min(file.entry.size, CHUNK_BYTES))
+                    extents = self._iterate_files(*match)
+                    yield Prediction(
+                        "table", Priority.SHIFT, extents, blocks, ("table", family), waste_penalty=1
+                    )
         if file.path.endswith(TABLE_SUFFIXES) and file not in self._tables:
             self._tables.append(file)
 
-    def _follow_table(self, history: History, file: File) -> bool:
-        paths = list(history.paths)
+    def _search_tables(self, paths: list[bytes]) -> tuple[Selection, Iterator[Row]] | None:
         for table in self._tables:
             matched_table, text = self._matched_table
             if table != matched_table:
@@ -152,14 +154,8 @@ class TablePredictor:
             if match := match_paths(text, paths) or match_paths(text, paths[-MIN_FILE_COUNT:]):
                 if len(text) == min(table.entry.size, MAX_TABLE_BYTES):
                     self._matched_table = table, text
-                if history.plan is not None:
-                    self._context.scheduler.cancel_plan(history.plan)
-                blocks = INITIAL_FILE_COUNT * count_blocks(min(file.entry.size, CHUNK_BYTES))
-                history.plan = self._context.start_plan(
-                    Prediction("table", Priority.STRIDE, self._iterate_files(*match), blocks, waste_penalty=1)
-                )
-                return True
-        return False
+                return match
+        return None
 
     def _iterate_files(self, selection: Selection, rows: Iterator[Row]) -> Iterator[Extent | None]:
         skipped_count = 0
@@ -167,9 +163,9 @@ class TablePredictor:
             path = format_path(selection.template, row)[:MAX_PATH_BYTES]
             file = None
             if selection.includes(row):
-                file = yield from wait_for_pages(self._context.manifest.find_file, path)
+                file = yield from wait_for_pages(self._history.manifest.find_file, path)
             skipped_count = 0 if file else skipped_count + 1
             if skipped_count > MAX_SKIPPED_ROW_COUNT:
                 return
             if file:
-                yield file, 0, min(file.entry.size, MAX_FILE_BYTES)
+                yield file, 0, MAX_WHOLE_FILE_BYTES

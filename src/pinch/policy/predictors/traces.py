@@ -128,9 +128,14 @@ class TraceLibrary:
             segments, key=lambda item: (ranks[item[0]], -item[1] if item[0] == self.run_id else item[1])
         )
 
-    def iterate_accesses(self, position: Position) -> Iterator[tuple[Segment, int] | None]:
-        """Yield (segment, index) from `position` on, and None while the next access is not known yet."""
-        run_id, segment_index, access_index = position
+    def iterate_accesses(
+        self, position: Position, stream: int | None = None
+    ) -> Iterator[tuple[Segment, Position] | None]:
+        """Yield the accesses from `position` on, and None while the next one is not known yet.
+
+        With `stream`, yield only its accesses, up to the first segment that has none.
+        """
+        run_id, segment_index, index = position
         while self._has_segment(run_id, segment_index):
             if run_id == LIVE_RUN_ID:
                 self.live_segment_index = segment_index
@@ -138,18 +143,21 @@ class TraceLibrary:
             if segment is None:
                 yield None
                 continue
+            if stream is not None and segment.is_full and stream not in segment.streams:
+                return
             self.get_segment(run_id, segment_index + 1)
-            while access_index < len(segment) or segment is self.open_segment:
-                if access_index < len(segment):
-                    yield segment, access_index
-                    access_index += 1
-                else:
+            while index < len(segment) or segment is self.open_segment:
+                if index >= len(segment):
                     yield None
+                    continue
+                if stream is None or segment.streams[index] == stream:
+                    yield segment, Position(run_id, segment_index, index)
+                index += 1
             if run_id == LIVE_RUN_ID and not segment.is_full:
                 yield None  # Until a longer segment replaces this one.
                 continue
             segment_index += 1
-            access_index = 0
+            index = 0
 
     def _has_segment(self, run_id: str, index: int) -> bool:
         if run_id == LIVE_RUN_ID:

@@ -3,7 +3,7 @@
 import math
 from array import array
 from collections import deque
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Hashable, Iterator
 from dataclasses import dataclass
 
 from pinch.model.access import Extent, get_block_keys
@@ -11,6 +11,7 @@ from pinch.model.access import Extent, get_block_keys
 PENDING, PINNED, RETIRED = range(3)
 NO_POSITION = -1
 PROVEN_BLOCKS = 32
+TRUSTED_ACCURACY = 0.8
 PACE_WINDOW_SECONDS = 0.25
 CREDIT_PER_USED_BLOCK = 3
 MAX_EMPTY_EXTENT_COUNT = 256
@@ -18,24 +19,26 @@ MAX_EMPTY_EXTENT_COUNT = 256
 
 @dataclass(slots=True)
 class Prediction:
-    source: str  # The predictor's name.
+    source: str  # The mechanism's name, and after a dot the variant whose accuracy is kept separately.
     priority: int  # Lower values are matched and prefetched first.
     extents: Iterator[Extent | None]  # In order of use. None means that the next is not known yet.
     initial_blocks: int  # The confidence: how much to prefetch before any of it is confirmed.
+    key: Hashable = None  # It replaces the plan with an equal key.
     # The extents are all the reads to come, so they may guide eviction and fill spare slots.
     is_exhaustive: bool = False
+    stream: int | None = None  # Only this thread's reads confirm it.
     knows_reuse: bool = False  # A block that the extents do not name again is not worth writing to disk.
     # Reads of cached blocks may be absent from the extents or from the observed reads, because an agent
     # that is behind omits them. Only the other reads then determine the reader's position.
     may_omit_hits: bool = False
     is_persistent: bool = False  # Keep it however long the reader does something else.
-    replaces_readahead: bool = False  # It continues so many runs that readahead in each would not fit.
-    ignores_source_accuracy: bool = False  # It gets `initial_blocks` even if the last plans were wrong.
+    is_confident: bool = False  # It gets `initial_blocks` even if the last plans of its source were wrong.
     min_reorder_count: int = 3  # An entry expires after this many accesses have matched later entries.
     initial_accuracy: float = 1
     min_window_blocks: int = 0  # Prefetch this far, credit permitting, however slow the reader is.
     credit_per_access: float = 0  # The blocks that may be wasted to avoid one miss.
     waste_penalty: float = 3  # The credit that an expired entry costs.
+    max_waste_ratio: float = math.inf  # Of its source's unused to its used blocks.
 
 
 class RecentBlocks:
@@ -66,16 +69,19 @@ class Plan:
         self.prediction = prediction
         self.origin = origin  # The scheduler's block clock at position 0.
         self.last_access_index = access_index  # When it was started or last matched.
+        self.match_interval = 0  # The accesses from its second last match to its last.
         self.credit: float = prediction.initial_blocks  # The most entries that may be pinned.
         self.growth: float = CREDIT_PER_USED_BLOCK
         self.is_active = True
         self.is_paused = False
+        self.is_settled = False  # Its window and its buffer stay full until its next match.
         self.is_exhausted = False
         self.head = self.frontier = self.end = 0
         self.pinned_count = 0
         self.confirmed_count = 0
         self.wasted_count = 0
         self.has_explained_read = False  # Its last match named every block that was not cached already.
+        self.has_pinned_read = False  # Its window held those blocks.
         self.value = 0.0  # The blocks that it predicted usefully, and the worth of the misses avoided.
         self.guides_eviction = False
         self.accuracy = prediction.initial_accuracy  # Over the last few hundred entries.
@@ -92,6 +98,8 @@ class Plan:
         self._uncached_position = 0  # Of the next uncached entry after the last one that was confirmed.
         self._retired_count = 0
         self._matched_positions: deque[int] = deque()
+        self._match_count = 0
+        self._lead_position = 0  # The largest of `_matched_positions`.
         self._last_match_time: float | None = None
         self._last_match_blocks = 0
         self._pace_blocks = 0.0
@@ -100,16 +108,23 @@ class Plan:
     @property
     def is_trusted(self) -> bool:
         """Whether the plan is good enough to stand in for all predictors of lower priority."""
-        return self.prediction.is_exhaustive and self.accuracy > 0.8 and self.credit >= 64
+        return self.prediction.is_exhaustive and self.accuracy > TRUSTED_ACCURACY and self.credit >= 64
 
     @property
     def is_proven(self) -> bool:
         return self.confirmed_count >= PROVEN_BLOCKS and self.accuracy > 0.9
 
     @property
+    def mean_match_blocks(self) -> float:
+        return self.confirmed_count / self._match_count
+
+    @property
     def lead_count(self) -> int:
         """The pinned entries ahead of the foremost reader. Those behind it wait for slower threads."""
-        return max(min(self.pinned_count, self.frontier - max(self._matched_positions, default=0)), 0)
+        return max(min(self.pinned_count, self.frontier - self._lead_position), 0)
+
+    def continue_counts(self, previous: "Plan") -> None:
+        self.confirmed_count, self._match_count = previous.confirmed_count, previous._match_count
 
     def get_required_blocks(self, lead_seconds: float) -> float:
         """Return how many blocks the reader consumes in `lead_seconds`, at its pace without stalls."""
@@ -168,6 +183,7 @@ class Plan:
             keys.append(self._keys[index])
         self.pinned_count = 0
         self.frontier = self.head
+        self.is_settled = False
         return keys
 
     def precedes_uncached_entry(self, keys: list[int], is_uncached: Callable[[int], bool]) -> bool:
@@ -212,6 +228,8 @@ class Plan:
                 retired.append((key, self._retire(position)))
         if retired:
             self._matched_positions.append(first_position)
+            self._match_count += 1
+            self._lead_position = max(self._lead_position, first_position)
             self._record_progress(len(retired), time)
         return retired
 
@@ -220,7 +238,10 @@ class Plan:
         reorder_count = max(reorder_count, self.prediction.min_reorder_count)
         while len(self._matched_positions) > reorder_count:
             self._matched_positions.popleft()
-        limit = min(self._matched_positions) if len(self._matched_positions) == reorder_count else 0
+        limit = 0
+        if self._match_count % (1 + reorder_count // 64) == 0:  # A long window is scanned less often.
+            self._lead_position = max(self._matched_positions)
+            limit = min(self._matched_positions) if len(self._matched_positions) == reorder_count else 0
         retired = []
         while self.head < self.end:
             index = self.head - self._base

@@ -7,6 +7,7 @@ reader uses or passes it, and every possible victim is needed later than every i
 leave a reserve of slots, so demand requests always make progress.
 """
 
+import math
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -19,17 +20,16 @@ from pinch.policy.scheduler.instructions import Fetch, Instruction, Reply
 from pinch.policy.scheduler.link import IN_FLIGHT_ROUND_TRIPS, MIN_IN_FLIGHT_BLOCKS, LinkEstimate
 from pinch.policy.scheduler.plan import Plan, Prediction, RecentBlocks
 
-MAX_PLAN_COUNT = 32
+MAX_PLAN_COUNT = 32  # Besides two for each stream.
+MAX_STREAM_COUNT = 256
 MAX_IDLE_ACCESS_COUNT = 64
-MAX_EXHAUSTIVE_IDLE_ACCESS_COUNT = 256
 PAUSE_IDLE_ACCESS_COUNT = 8
 MATCH_SLACK_BLOCKS = 128
 UNPROVEN_PLAN_BLOCKS = 64
 BATCH_BLOCKS = 16
 MAX_UPDATE_BLOCKS = 4096
 REORDER_COUNT_PER_STREAM = 6
-MIN_EXCLUSIVE_COVERAGE = 0.9
-MIN_SOURCE_ACCURACY = 0.4
+BATCH_READ_COUNT = 64  # What one worker of a pool may read while the others wait.
 LEAD_LATENCY_MULTIPLE = 3
 IDLE_LINK_SHARE = 0.5
 REUSE_RESERVE_MULTIPLE = 3  # Where blocks are read again, so are many that were read only once so far.
@@ -75,10 +75,7 @@ class Scheduler:
         self.may_prefetch: Callable[[int], bool] = lambda key: True  # Whether --max-fetch allows a block.
         self.is_widening_enabled = True  # Whether plans may fetch more than they expect to be read.
         self.access_index = 0
-        self.was_read_absent = False  # The last read needed a block that was neither cached nor on its way.
-        self.stream_count = 1  # The threads that have read recently.
-        self.was_read_cached = False  # Every block of the last read had been read before and was kept.
-        self.coverage = 1.0  # The share of recent reads of uncached blocks that a trusted plan explained.
+        self.stream_count = 1  # The threads that read concurrently.
         self.link = LinkEstimate()
         self.unused_prefetch_bytes = 0
         slot_count = budget.memory_slot_count
@@ -88,7 +85,10 @@ class Scheduler:
         self._demand_reserve = budget.max_request_blocks + self._recent_count
         self._block_clock = 0
         self._completed_count = 0
-        self._streams: deque[int] = deque(maxlen=64)
+        self._checked_access_index = self._paused_access_index = -1
+        self._streams: list[int] = []  # Most recent first.
+        self._stream_distances: deque[int] = deque([0], MAX_IDLE_ACCESS_COUNT)
+        self._recent_streams: deque[int] = deque(maxlen=MAX_IDLE_ACCESS_COUNT)
         self._requests: dict[int, Request] = {}
         self._queued_request_ids: deque[int] = deque()
         self._waiters: dict[int, list[int]] = {}
@@ -111,8 +111,18 @@ class Scheduler:
         """The slots that a speculative plan may pin and still leave room for the other plans."""
         return (self._budget.memory_slot_count - self._demand_reserve) * 7 // 8
 
+    @property
+    def request_count(self) -> int:
+        return len(self._requests)
+
+    @property
+    def max_credit(self) -> int:
+        return self._budget.memory_slot_count + BLOCKS_PER_CHUNK
+
     def is_wasteful(self, source: str, max_ratio: float, free_blocks: float) -> bool:
         """Whether `source` has wasted over `free_blocks`, and `max_ratio` blocks for each that was read."""
+        if max_ratio == math.inf:
+            return False
         statistics = self.statistics.get(source, SourceStatistics())
         first_index = self.access_index - PAUSE_IDLE_ACCESS_COUNT * self.stream_count
         pinned_count = sum(
@@ -137,12 +147,8 @@ class Scheduler:
 
     def start_plan(self, prediction: Prediction, file_id_base: int) -> Plan:
         plan = Plan(prediction, file_id_base, self._recent_count, self._block_clock, self.access_index)
-        statistics = self.statistics.setdefault(prediction.source, SourceStatistics())
-        # What a plan has prefetched when the reader leaves it is wasted, so short-lived plans grow slowly.
-        plan.growth *= min(max(statistics.accuracy / 0.8, 0.5), 1)
-        if statistics.accuracy < MIN_SOURCE_ACCURACY and not prediction.ignores_source_accuracy:
-            plan.credit = 0  # The plan is still followed, and earns credit if it is right.
-        if len(self.plans) >= MAX_PLAN_COUNT:
+        self.statistics.setdefault(prediction.source, SourceStatistics())
+        if len(self.plans) >= MAX_PLAN_COUNT + 2 * (self.stream_count - 1):
             self.cancel_plan(
                 min(self.plans, key=lambda other: (other.prediction.is_persistent, other.last_access_index))
             )
@@ -171,17 +177,51 @@ class Scheduler:
             return None
         self.access_index += 1
         self._block_clock += len(new_keys)
-        self._streams.append(stream)
-        self.stream_count = len(set(self._streams))
+        self._count_streams(stream)
         uncached_keys = set(filter(self.cache.is_uncached, new_keys))
-        self.was_read_cached = not uncached_keys
-        self.was_read_absent = not uncached_keys <= self.cache.unread
+        is_absent = not uncached_keys <= self.cache.unread
         for key in new_keys:
             self._record_read(key)
             self.cache.pin(key)
             if (displaced := self._recent.add(key)) is not None:
                 self.cache.unpin(displaced)
-        return NewBlocks(new_keys, uncached_keys, self.was_read_absent)
+        return NewBlocks(new_keys, uncached_keys, is_absent)
+
+    def match_plan(self, plan: Plan, blocks: NewBlocks, time: float) -> tuple[int, int, int] | None:
+        """Retire the entries that a read confirms or passes. Return the counts for `Plan.record_outcome`."""
+        prediction, is_uncached, uncached_keys = plan.prediction, self.cache.is_uncached, blocks.uncached_keys
+        stream_count = self.stream_count if prediction.stream is None else 1
+        is_pooled = stream_count > 1 and prediction.knows_reuse and prediction.is_exhaustive
+        skips_hits = prediction.may_omit_hits and not is_pooled
+        # A later entry of a cached block is no evidence that the reader has passed an uncached one.
+        if skips_hits and not (uncached_keys or plan.precedes_uncached_entry(blocks.keys, is_uncached)):
+            return None
+        slack = plan.end if is_pooled and plan.is_trusted else MATCH_SLACK_BLOCKS
+        if not (confirmed := plan.match_keys(blocks.keys, time, slack)):
+            return None
+        plan.match_interval = self.access_index - plan.last_access_index
+        plan.last_access_index = self.access_index
+        plan.is_paused = plan.is_settled = False
+        used_count = sum(key in uncached_keys for key, _ in confirmed)
+        plan.has_explained_read = used_count == len(uncached_keys)
+        plan.has_pinned_read = all(was_pinned for key, was_pinned in confirmed if key in uncached_keys)
+        reorder_count = (BATCH_READ_COUNT if is_pooled else REORDER_COUNT_PER_STREAM) * stream_count
+        # An entry that has waited while the whole memory tier was read is not worth its slot.
+        reorder_count = min(reorder_count, int(self._budget.memory_slot_count / plan.mean_match_blocks))
+        expired = plan.expire_entries(reorder_count * (stream_count > 1))
+        wasted_count = sum(is_uncached(key) for key, _ in expired)
+        cached_balance = len(confirmed) - used_count - (len(expired) - wasted_count)
+        if prediction.may_omit_hits and used_count and not wasted_count:
+            expired += plan.skip_cached_entries(is_uncached, MATCH_SLACK_BLOCKS) if skips_hits else []
+            cached_balance = max(cached_balance, 0)
+        for key, was_pinned in confirmed + expired:
+            if was_pinned:
+                self.cache.unpin(key)
+            elif plan.guides_eviction:
+                self.cache.update_next_use(key)
+        if plan.end - plan.head < 2 * MATCH_SLACK_BLOCKS:
+            self._extend_plan(plan)
+        return used_count, wasted_count, cached_balance
 
     def request_blocks(self, request_id: int, keys: range) -> None:
         """Queue a demand for at most `budget.max_request_blocks` blocks. A Reply follows."""
@@ -248,7 +288,10 @@ class Scheduler:
         self._completed_count = 0
         self._start_requests()
         self._update_next_uses()
-        for plan in list(self.plans):
+        if self.access_index != self._checked_access_index:
+            self._checked_access_index = self.access_index
+            self._cancel_idle_plans()
+        for plan in [plan for plan in self.plans if not plan.is_settled]:
             try:
                 if plan.is_active:
                     self._advance_plan(plan)
@@ -276,52 +319,17 @@ class Scheduler:
             self._unread_sources.pop(key).used_blocks += 1
         self.cache.record_read(key, counts_reuse=key // BLOCKS_PER_CHUNK not in self._retained_chunks)
 
-    def match_plans(self, blocks: NewBlocks, time: float) -> list[Plan]:
-        """Return the plans that predicted a read."""
-        keys, uncached_keys, _ = blocks
-        matched_plans = []
-        is_explained = is_prefetched = False
-        is_uncached = self.cache.is_uncached
-        for plan in self.plans:
-            # While trusted plans explain nearly every read, partial plans see none and expire.
-            if is_explained and self.coverage > MIN_EXCLUSIVE_COVERAGE and not plan.is_trusted:
-                continue
-            may_omit_hits = plan.prediction.may_omit_hits
-            # A later entry of a cached block is no evidence that the reader has passed an uncached one.
-            if may_omit_hits and not (uncached_keys or plan.precedes_uncached_entry(keys, is_uncached)):
-                continue
-            confirmed = plan.match_keys(keys, time, MATCH_SLACK_BLOCKS)
-            if not confirmed:
-                continue
-            matched_plans.append(plan)
-            plan.last_access_index = self.access_index
-            plan.is_paused = False
-            plan.has_explained_read = uncached_keys <= {key for key, _ in confirmed}
-            is_explained |= plan.is_trusted and plan.has_explained_read
-            expired = plan.expire_entries(
-                REORDER_COUNT_PER_STREAM * self.stream_count * (self.stream_count > 1)
-            )
-            used_count = sum(key in uncached_keys for key, _ in confirmed)
-            if not plan.prediction.credit_per_access:
-                is_prefetched |= plan.has_explained_read and plan.is_proven
-            elif is_prefetched:
-                used_count = 0  # A wider fetch avoids no miss that an exact plan avoids.
-            wasted_count = sum(is_uncached(key) for key, _ in expired)
-            cached_balance = len(confirmed) - used_count - (len(expired) - wasted_count)
-            if may_omit_hits and used_count and not wasted_count:
-                expired += plan.skip_cached_entries(is_uncached, MATCH_SLACK_BLOCKS)
-                cached_balance = max(cached_balance, 0)
-            plan.record_outcome(used_count, wasted_count, cached_balance, self._budget.memory_slot_count + 64)
-            for key, was_pinned in confirmed + expired:
-                if was_pinned:
-                    self.cache.unpin(key)
-                elif plan.guides_eviction:
-                    self.cache.update_next_use(key)
-            if plan.end - plan.head < 2 * MATCH_SLACK_BLOCKS:
-                self._extend_plan(plan)
-        if uncached_keys:
-            self.coverage += (is_explained - self.coverage) / 32
-        return matched_plans
+    def _count_streams(self, stream: int) -> None:
+        """Count those of the last reads, or those that have read between two reads of one stream."""
+        streams = self._streams
+        distance = streams.index(stream) if stream in streams else None
+        if distance != 0:
+            streams.insert(0, stream if distance is None else streams.pop(distance))
+            del streams[MAX_STREAM_COUNT:]
+        if len(streams) > 1:
+            self._stream_distances.append(distance or 0)
+            self._recent_streams.append(stream)
+            self.stream_count = max(max(self._stream_distances) + 1, len(set(self._recent_streams)))
 
     def _start_requests(self) -> None:
         cache = self.cache
@@ -347,7 +355,8 @@ class Scheduler:
             if not request.missing_count:
                 cache.instructions.append(Reply(request_id))
 
-    def _extend_plan(self, plan: Plan) -> None:
+    def _extend_plan(self, plan: Plan) -> bool:
+        """Buffer the plan's next entries, and return whether it has enough."""
         length = min(int(plan.credit), self._budget.memory_slot_count) + 3 * MATCH_SLACK_BLOCKS
         if not (plan.credit or plan.confirmed_count):
             length = UNPROVEN_PLAN_BLOCKS  # Entries can cost manifest pages.
@@ -357,26 +366,44 @@ class Scheduler:
                 other.prediction.is_exhaustive for other in self.plans
             )
             length = max(length, min(16 * plan.confirmed_count, 8 * self.cache.capacity, share))
+        elif len(self.plans) > MAX_PLAN_COUNT:
+            length = min(length, max(plan.frontier - plan.head, 0) + MATCH_SLACK_BLOCKS)
         if plan.head + length - plan.end >= BATCH_BLOCKS:
             for key in plan.extend(min(plan.head + length, plan.end + 1024)):
                 if plan.guides_eviction:
                     self.cache.update_next_use(key)
+        return plan.is_exhausted or plan.head + length - plan.end < BATCH_BLOCKS
+
+    def _get_idle_limit(self, plan: Plan) -> int:
+        """Return the accesses without a match after which the reader has probably left `plan`."""
+        # Most threads of a large pool are idle, so only a plan's own pace shows that it takes turns.
+        return PAUSE_IDLE_ACCESS_COUNT * min(
+            self.stream_count, max(plan.match_interval, PAUSE_IDLE_ACCESS_COUNT)
+        )
+
+    def _cancel_idle_plans(self) -> None:
+        last_index = self.access_index - MAX_IDLE_ACCESS_COUNT
+        for plan in [plan for plan in self.plans if plan.last_access_index < last_index]:
+            prediction = plan.prediction
+            idle_limit = max(MAX_IDLE_ACCESS_COUNT, 3 * self._get_idle_limit(plan))
+            idle_limit *= 4 if prediction.is_exhaustive or prediction.stream is not None else 1
+            if self.access_index - plan.last_access_index > idle_limit and not prediction.is_persistent:
+                self.cancel_plan(plan)
 
     def _advance_plan(self, plan: Plan) -> None:
         prediction = plan.prediction
-        idle_limit = MAX_EXHAUSTIVE_IDLE_ACCESS_COUNT if prediction.is_exhaustive else MAX_IDLE_ACCESS_COUNT
-        is_idle = self.access_index - plan.last_access_index > idle_limit and not prediction.is_persistent
-        if is_idle or (plan.is_exhausted and plan.head == plan.end):
+        if plan.is_exhausted and plan.head == plan.end:
             self.cancel_plan(plan)
             return
-        self._extend_plan(plan)
+        is_buffered = self._extend_plan(plan)
         if plan.is_trusted or plan.credit < BATCH_BLOCKS:
             self._set_eviction_guide(plan, plan.is_trusted)
         is_allowed = self.is_prefetch_enabled and (
             self.is_widening_enabled or not prediction.credit_per_access
         )
+        plan.is_settled = plan.is_paused and is_buffered
         if is_allowed and not (self._queued_request_ids or plan.is_paused):
-            self._fill_window(plan)
+            plan.is_settled = self._fill_window(plan) and is_buffered and not prediction.is_exhaustive
 
     def _set_eviction_guide(self, plan: Plan, guides_eviction: bool) -> None:
         if plan.guides_eviction != guides_eviction:
@@ -389,7 +416,8 @@ class Scheduler:
         for _ in range(min(len(self._outdated_keys), MAX_UPDATE_BLOCKS)):
             self.cache.update_next_use(self._outdated_keys.popleft())
 
-    def _fill_window(self, plan: Plan) -> None:
+    def _fill_window(self, plan: Plan) -> bool:
+        """Pin and fetch the plan's next entries. Return whether its pace or its credit allows no more."""
         cache = self.cache
         required_count = plan.get_required_blocks(LEAD_LATENCY_MULTIPLE * self.link.latency_seconds + 0.01)
         lead_count = plan.lead_count
@@ -399,31 +427,44 @@ class Scheduler:
             spare_count = len(cache.free_slots) + cache.evictable.unpredicted_count - 2 * self._demand_reserve
             share = self._budget.memory_slot_count / sum(other.is_trusted for other in self.plans)
             room = max(room, min(spare_count, share - plan.pinned_count))
-        room = min(
-            room, plan.credit - plan.pinned_count, self.link.max_in_flight_blocks - len(cache.in_flight)
-        )
-        if room > cache.available_count - self._demand_reserve and lead_count < required_count:
-            self._pause_idle_plans(plan.last_access_index)
-        room = min(room, cache.available_count - self._demand_reserve)
+        room = min(room, plan.credit - plan.pinned_count)
         # Waiting for a batch lets adjacent blocks share a request.
-        if room < max(1, min(BATCH_BLOCKS, lead_count // 4)):
-            return
+        min_room = max(1, min(BATCH_BLOCKS, lead_count // 4))
+        if room < min_room:
+            return True
+        room = min(room, self.link.max_in_flight_blocks - len(cache.in_flight))
+        if room < min_room:
+            return False
+        # With several readers, the last slots are for the plans whose windows are below an equal share.
+        usable_count = self._budget.memory_slot_count - self._demand_reserve
+        shared_count = min(usable_count // 2, BLOCKS_PER_CHUNK * (self.stream_count - 1))
+        if room > cache.available_count - self._demand_reserve - shared_count and lead_count < required_count:
+            self._pause_idle_plans(plan.last_access_index)
+        available_count = cache.available_count - self._demand_reserve
+        if room > available_count - shared_count and shared_count:
+            share = usable_count / max(sum(not other.is_paused for other in self.plans), 4 / 3)
+            share = max(share, usable_count / 4 * (plan.is_trusted or plan.prediction.credit_per_access > 0))
+            room = min(room, max(share - plan.pinned_count, available_count - shared_count))
+        room = min(room, available_count)
+        if room < min_room:
+            return bool(shared_count)
         statistics = self.statistics[plan.prediction.source]
         sufficient_count = max(IN_FLIGHT_ROUND_TRIPS * self.link.round_trip_blocks, MIN_IN_FLIGHT_BLOCKS)
         for _ in range(int(room)):
             key = plan.peek_key()
             if key is None:
-                return
+                return plan.is_exhausted
             if key not in cache.slots:
                 if not self.may_prefetch(key):
-                    return
+                    break
                 # Without a free slot, a victim would be dropped instead of written to disk.
                 is_ahead = lead_count > required_count / 2 or len(cache.in_flight) >= sufficient_count
                 if cache.must_wait_for_spill(key, is_ahead):
-                    return
+                    break
                 self._prefetch_block(key, statistics)
             cache.pin(key)
             plan.pin_entry()
+        return False
 
     def _fetch_retained_blocks(self) -> None:
         """Use only an idle link, and wait for the disk tier rather than drop blocks for a slot."""
@@ -451,12 +492,12 @@ class Scheduler:
         self.cache.start_transfer(key, is_demand=False)
 
     def _pause_idle_plans(self, access_index: int) -> None:
+        if access_index <= self._paused_access_index:
+            return
+        self._paused_access_index = access_index
         for plan in self.plans:
-            if (
-                plan.pinned_count
-                and access_index - plan.last_access_index > PAUSE_IDLE_ACCESS_COUNT * self.stream_count
-            ):
-                plan.is_paused = True
+            if not plan.is_paused and access_index - plan.last_access_index > self._get_idle_limit(plan):
+                plan.is_paused = plan.pinned_count > 0 or not plan.prediction.is_exhaustive
                 self._unpin_window(plan)
 
     def _unpin_window(self, plan: Plan) -> None:

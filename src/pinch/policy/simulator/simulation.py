@@ -11,7 +11,6 @@ from pinch.model.digest import BLOCK_BYTES
 from pinch.model.manifest import Manifest
 from pinch.model.protocol import TraceQuery, TraceSummary
 from pinch.model.trace import Segment
-from pinch.policy.predictors.base import Context
 from pinch.policy.predictors.ensemble import PREDICTOR_NAMES, Ensemble
 from pinch.policy.predictors.traces import TraceLibrary
 from pinch.policy.scheduler.budget import Budget
@@ -74,7 +73,7 @@ class Simulation:
             RUN_ID, budget.trace_bytes, self._request_segment, self._result.trace.append
         )
         self._library.add_summaries(summaries)
-        self.ensemble = Ensemble(Context(manifest, self._library, self.scheduler, 0), predictor_names)
+        self.ensemble = Ensemble(manifest, self._library, self.scheduler, 0, predictor_names)
         if summaries:
             self.ensemble.start_trace(summaries[0], is_same_command)
 

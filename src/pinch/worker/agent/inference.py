@@ -380,7 +380,7 @@ class InferenceHost:
             Priority.READ,
             iter(extents),
             blocks,
-            ignores_source_accuracy=True,  # The analysis need not read these blocks.
+            is_confident=True,  # The analysis need not read these blocks.
             min_window_blocks=blocks,
             waste_penalty=0,
         )

@@ -17,6 +17,13 @@ def create_report(
 ) -> Report:
     record, scheduler = services.record, services.scheduler
     version = sessions[0].version if sessions else None
+    predictors: dict[str, PredictorReport] = {}
+    for source, statistics in scheduler.statistics.items():
+        mechanism = source.partition(".")[0]
+        total = predictors.get(mechanism, PredictorReport(0, 0))
+        predictors[mechanism] = PredictorReport(
+            total.prefetched_blocks + statistics.prefetched_blocks, total.used_blocks + statistics.used_blocks
+        )
     report = Report(
         version=version.label if version else None,
         manifest_digest=version.manifest_digest if version else None,
@@ -37,10 +44,7 @@ def create_report(
         stall_seconds=record.get_stall_seconds(time.monotonic()),
         cache_budget_bytes=services.budget.total_bytes,
         peak_cache_bytes=services.budget.get_used_bytes(scheduler.cache.peak_slot_count),
-        predictors={
-            source: PredictorReport(statistics.prefetched_blocks, statistics.used_blocks)
-            for source, statistics in scheduler.statistics.items()
-        },
+        predictors=predictors,
         timeline=timeline.encode_timeline(
             sum(session.max_fetch_bytes for session in sessions),
             services.settings.is_prefetch_enabled,

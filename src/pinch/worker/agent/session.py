@@ -103,12 +103,11 @@ class Session:
     @functools.cached_property
     def predictors(self) -> "Ensemble":
         """The analysis starts without waiting for these imports."""
-        from pinch.policy.predictors.base import Context
         from pinch.policy.predictors.ensemble import PREDICTOR_NAMES, Ensemble
 
         services = self._services
-        context = Context(self.manifest, self.traces.library, services.scheduler, self.file_id_base)
-        return Ensemble(context, PREDICTOR_NAMES if services.settings.is_prefetch_enabled else ())
+        names = PREDICTOR_NAMES if services.settings.is_prefetch_enabled else ()
+        return Ensemble(self.manifest, self.traces.library, services.scheduler, self.file_id_base, names)
 
     @property
     def capability(self) -> str:

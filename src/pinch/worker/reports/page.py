@@ -13,26 +13,14 @@ from pinch.worker.reports.history import RecordedRun
 SOURCE_DESCRIPTIONS = {
     "hint": "Announced with dataset.prefetch",
     "read": "The rest of a large read",
-    "replay": "A similar run's trace, or an earlier pass",
+    "replay": "A similar run's trace, an earlier pass or the previous subject",
+    "lookahead": "A sequence in the analysis's memory",
     "index": "Offsets inferred from data that was read",
     "layout": "An HDF5 or Zarr chunk layout",
-    "stride": "A repeating step between offsets",
-    "listing": "The next files of a directory",
-    "subset": "The next files of a directory, of which some are skipped",
     "table": "Files that a text table names",
-    "grid": "The next chunk files along an axis",
-    "collection": "Small files that are read in random order",
-    "transfer": "Another run's subject, applied to this one",
-    "iteration": "The previous file's reads, applied to this one",
-    "loop": "The previous file's reads, applied to the next ones",
-    "extent": "The rest of a read that the kernel split",
-    "interleave": "Several files or rows read in turn",
-    "whole-file": "The rest of a small file whose start was read",
-    "readahead": "A sequential scan",
-    "directory": "The small files and headers beside a file that was opened",
-    "retention": "Chunks that random reads may return to",
-    "fill": "The rest of a chunk with dense misses",
-    "stream": "The next chunks of a region with dense misses",
+    "shift": "Earlier reads under a constant shift of file, chunk or offset",
+    "run-length": "The rest of a scan, or of a read that the kernel split",
+    "density": "Whole chunks or files where misses are dense",
 }
 
 
@@ -56,7 +44,7 @@ def render_page(run: RecordedRun) -> str:
     predictors = [
         {
             "name": name,
-            "description": SOURCE_DESCRIPTIONS.get(name.removesuffix("-offsets"), ""),
+            "description": SOURCE_DESCRIPTIONS.get(name, ""),
             "prefetched_bytes": predictor.prefetched_blocks * BLOCK_BYTES,
             "used_bytes": predictor.used_blocks * BLOCK_BYTES,
         }

@@ -6,17 +6,20 @@ them, so the two are separate plans that earn their windows separately.
 """
 
 import functools
+import math
 from collections import OrderedDict
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
-from pinch.model.access import Access, Extent
+from pinch.model.access import Extent
 from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES
 from pinch.model.manifest import File, join_path
 from pinch.model.trace import Segment
-from pinch.policy.predictors.base import Context, Priority, is_covered, wait_for_pages
+from pinch.policy.predictors.base import Observation, Priority, Proposals, wait_for_pages
+from pinch.policy.predictors.history import MAX_WHOLE_FILE_BYTES, History
 from pinch.policy.predictors.lru import touch_entry
 from pinch.policy.predictors.paths import (
+    MAX_KIND_COUNT,
     Substitution,
     find_analogue,
     find_next_name,
@@ -27,24 +30,17 @@ from pinch.policy.predictors.paths import (
     iterate_row_starts,
     shift_path,
 )
-from pinch.policy.predictors.sequential import is_start_of_whole_read
-from pinch.policy.scheduler.plan import Plan, Prediction
+from pinch.policy.predictors.run_length import is_start_of_whole_read
+from pinch.policy.scheduler.plan import Prediction
 
-MAX_FILE_COUNT = 512
 SEARCHED_PATH_COUNT = 128
 MAX_STRUCTURE_READ_BYTES = 4 * BLOCK_BYTES
 MAX_STRUCTURE_DISTANCE_BYTES = CHUNK_BYTES // 4
-MAX_WHOLE_FILE_BYTES = 4 * CHUNK_BYTES
 STRUCTURE_BLOCKS = 64
-BODY_BLOCKS = 16
 MAX_INTERLEAVED_COUNT = 8
-STRUCTURE_REORDER_COUNT = 12
 MAX_PERSISTENT_DEPTH = 3
-MAX_KIND_COUNT = 64
 MAX_TOKENS = 8.0
 TOKENS_PER_FILE = 1 / 32
-TOKENS_PER_PREDICTED_FILE = 1
-OFFSETS_SUFFIX = "-offsets"
 
 
 class TemplateRead(NamedTuple):
@@ -107,56 +103,75 @@ def find_last_visit(segment: Segment, step: Substitution) -> int:
     return start
 
 
-class TransferPredictor:
-    def __init__(self, context: Context) -> None:
-        self._context = context
-        self._arrival_count = 0
-        self._seen_ordinals: OrderedDict[int, None] = OrderedDict()
-        self._tokens: OrderedDict[bytes, float] = OrderedDict()  # By kind of file.
-        self._plans: dict[
-            tuple[str, int, bytes], Plan
-        ] = {}  # By source, the loop's depth and its directory's kind.
-
-    def observe(self, access: Access, matched_plans: list[Plan]) -> None:
-        scheduler = self._context.scheduler
-        for plan in matched_plans:
+def predict_reads(
+    source: str,
+    loop: tuple[int, bytes],
+    template: list[TemplateRead],
+    iterate: Callable[[list[TemplateRead]], Iterator[Extent | None]],
+) -> Proposals:
+    """`loop` is the depth of the substituted name, and the kind of its directory."""
+    if structure := [read for read in template if read.is_structural]:
+        yield Prediction(
+            source,
+            Priority.SUBSTITUTION,
+            iterate(structure),
+            STRUCTURE_BLOCKS,
+            (source, loop),
+            is_persistent=source != "replay.iteration" and loop[0] < MAX_PERSISTENT_DEPTH,
+            min_reorder_count=12,
+            min_window_blocks=STRUCTURE_BLOCKS,
+            waste_penalty=1,
             # Popular chunks keep confirming another subject's order.
-            if plan.prediction.source == "transfer" and scheduler.is_wasteful(
-                "transfer", 1, STRUCTURE_BLOCKS
-            ):
-                scheduler.cancel_plan(plan)
-        is_seen = access.file.ordinal in self._seen_ordinals
-        touch_entry(self._seen_ordinals, access.file.ordinal, lambda: None, MAX_FILE_COUNT)
-        has_new_trace = self._arrival_count != self._context.traces.arrival_count
-        self._arrival_count = self._context.traces.arrival_count
-        if (is_seen and not has_new_trace) or is_covered(matched_plans, Priority.INDEX):
+            max_waste_ratio=1 if source == "replay.subject" else math.inf,
+        )
+    if body := [read for read in template if not read.is_structural]:
+        source += "-offsets"
+        yield Prediction(source, Priority.SUBSTITUTION, iterate(body), STRUCTURE_BLOCKS // 4, (source, loop))
+
+
+class SubstitutionPredictor:
+    priority = Priority.LOOKAHEAD
+
+    def __init__(self, history: History) -> None:
+        self._history = history
+        self._arrival_count = 0
+        self._tokens: OrderedDict[bytes, float] = OrderedDict()  # By kind of file.
+
+    def propose_plans(self, read: Observation) -> Proposals:
+        history, file = self._history, read.access.file
+        has_new_trace = self._arrival_count != history.traces.arrival_count
+        self._arrival_count = history.traces.arrival_count
+        if not (has_new_trace or (history.is_new_file and read.may_search)):
             return
         # Starting plans takes milliseconds, which a reader of many small files would wait for.
-        is_proven = any(
-            plan.is_proven and plan.prediction.priority == Priority.STRIDE for plan in matched_plans
-        )
-        if is_proven or (access.length == access.file.entry.size and self._context.has_confident_plan()):
+        if any(
+            plan.prediction.priority == Priority.SHIFT and (plan.is_proven or plan.prediction.is_confident)
+            for plan in read.plans
+        ):
             return
-        sources = {plan.prediction.source.removesuffix(OFFSETS_SUFFIX) for plan in matched_plans}
-        if not (self._spend_token(access.file, sources) or has_new_trace):
+        sources = {
+            plan.prediction.source.removesuffix("-offsets")
+            for plan in read.plans
+            if plan.prediction.priority == Priority.SUBSTITUTION
+        }
+        if not (self._spend_token(file, bool(sources)) or has_new_trace):
             return
-        if not is_seen and sources.isdisjoint(("iteration", "loop")):
-            self._follow_loop(access.file)
-        if sources.isdisjoint(("iteration", "loop", "transfer")):
-            self._follow_other_run(access.file)
+        if history.is_new_file and sources <= {"replay.subject"}:
+            yield from self._follow_loop(file)
+        if not sources:
+            yield from self._follow_other_run(file)
 
-    def _spend_token(self, file: File, sources: set[str]) -> bool:
-        """Starting plans takes milliseconds, so files of a kind that they fail to predict rarely do it."""
+    def _spend_token(self, file: File, is_predicted: bool) -> bool:
+        """Files of a kind that plans fail to predict rarely start new ones."""
         kind = get_kind(file.path)
         tokens = touch_entry(self._tokens, kind, lambda: MAX_TOKENS, MAX_KIND_COUNT)
-        is_predicted = not sources.isdisjoint(("iteration", "loop", "transfer"))
-        tokens = min(tokens + (TOKENS_PER_PREDICTED_FILE if is_predicted else TOKENS_PER_FILE), MAX_TOKENS)
+        tokens = min(tokens + (1 if is_predicted else TOKENS_PER_FILE), MAX_TOKENS)
         self._tokens[kind] = tokens - (tokens >= 1 and not is_predicted)
         return tokens >= 1
 
-    def _follow_loop(self, file: File) -> None:
+    def _follow_loop(self, file: File) -> Proposals:
         """Find the last analogous file of this run, and repeat the reads of its subtree."""
-        segment = self._context.traces.open_segment
+        segment = self._history.traces.open_segment
         paths = [path for path in reversed(segment.paths[-SEARCHED_PATH_COUNT:]) if path != file.path]
         # A loop may alternate between analogous directories, such as images and their masks.
         kind = get_kind(file.path)
@@ -171,11 +186,13 @@ class TransferPredictor:
         depth = join_path(step.directory, step.old).count(b"/")
         # That this iteration resembles the last is far more certain than which one comes next.
         loop = depth, get_kind(step.directory)
-        self._start_plans("iteration", loop, template, functools.partial(self._iterate_template, step.apply))
-        self._start_plans("loop", loop, template, functools.partial(self._iterate_loop, step))
+        yield from predict_reads(
+            "replay.iteration", loop, template, functools.partial(self._iterate_template, step.apply)
+        )
+        yield from predict_reads("replay.loop", loop, template, functools.partial(self._iterate_loop, step))
 
-    def _follow_other_run(self, file: File) -> None:
-        traces = self._context.traces
+    def _follow_other_run(self, file: File) -> Proposals:
+        traces = self._history.traces
         segments = [item[1:] for item in traces.get_loaded_segments() if item[0] != traces.run_id]
         if any(file.path in segment.index_by_path for _, segment in segments):
             return  # Replay has a better template.
@@ -185,39 +202,17 @@ class TransferPredictor:
                     return  # Another chunk of the same array is no other subject.
                 if is_analogous(path, file.path) and (step := find_substitution(path, file.path)):
                     template = read_template(segment, segment.path_indexes.index(path_index))
-                    substitute = functools.partial(shift_path, self._context.manifest, step)
-                    self._start_plans(
-                        "transfer", (0, b""), template, functools.partial(self._iterate_template, substitute)
+                    substitute = functools.partial(shift_path, self._history.manifest, step)
+                    yield from predict_reads(
+                        "replay.subject",
+                        (0, b""),
+                        template,
+                        functools.partial(self._iterate_template, substitute),
                     )
                     return
 
-    def _start_plans(
-        self,
-        source: str,
-        loop: tuple[int, bytes],
-        template: list[TemplateRead],
-        iterate: Callable[[list[TemplateRead]], Iterator[Extent | None]],
-    ) -> None:
-        if structure := [read for read in template if read.is_structural]:
-            prediction = Prediction(
-                source, Priority.TRANSFER, iterate(structure), STRUCTURE_BLOCKS, waste_penalty=1
-            )
-            prediction.is_persistent = source != "iteration" and loop[0] < MAX_PERSISTENT_DEPTH
-            prediction.min_reorder_count = STRUCTURE_REORDER_COUNT
-            prediction.min_window_blocks = STRUCTURE_BLOCKS
-            self._replace_plan(prediction, loop)
-        if body := [read for read in template if not read.is_structural]:
-            self._replace_plan(
-                Prediction(source + OFFSETS_SUFFIX, Priority.TRANSFER, iterate(body), BODY_BLOCKS), loop
-            )
-
-    def _replace_plan(self, prediction: Prediction, loop: tuple[int, bytes]) -> None:
-        if previous := self._plans.get((prediction.source, *loop)):
-            self._context.scheduler.cancel_plan(previous)
-        self._plans[prediction.source, *loop] = self._context.start_plan(prediction)
-
     def _iterate_loop(self, step: Substitution, template: list[TemplateRead]) -> Iterator[Extent | None]:
-        manifest = self._context.manifest
+        manifest = self._history.manifest
         current = step
         # Numeric order and listing order can form a cycle: CSC9 -> CSC10 ... CSC32 -> CSC4 ... CSC9.
         visited_names = {step.old, step.new}
@@ -239,7 +234,7 @@ class TransferPredictor:
         self, substitute: Callable[[bytes], bytes], template: list[TemplateRead]
     ) -> Iterator[Extent | None]:
         find_file = functools.lru_cache(64)(
-            lambda path: find_analogue(self._context.manifest, substitute(path))
+            lambda path: find_analogue(self._history.manifest, substitute(path))
         )
         for read in template:
             file = yield from wait_for_pages(find_file, read.path)

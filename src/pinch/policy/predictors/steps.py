@@ -13,8 +13,8 @@ from typing import NamedTuple
 
 from pinch.model.access import Extent
 from pinch.model.digest import BLOCK_BYTES, count_blocks
-from pinch.policy.predictors.base import Priority
-from pinch.policy.predictors.runs import TOLERANCE_BYTES, Visit
+from pinch.policy.predictors.base import MAX_INITIAL_BLOCKS, Priority
+from pinch.policy.predictors.history import TOLERANCE_BYTES, Visit
 from pinch.policy.scheduler.plan import Prediction
 
 MAX_JITTER_BYTES = 512 << 10
@@ -23,16 +23,16 @@ MIN_VISIT_COUNT = 5
 PROVEN_VISIT_COUNT = 10
 MARGIN_VISIT_COUNT = 48
 INITIAL_VISIT_COUNT = 4
-MAX_INITIAL_BLOCKS = 384
+
+
+def is_paged(visits: list[Visit]) -> bool:
+    """Whether `visits` are probably page faults, which show an offset only to the page."""
+    return not any(visit.start % mmap.PAGESIZE for visit in visits[:MARGIN_VISIT_COUNT])
 
 
 class Pass(NamedTuple):
     visits: list[Visit]  # Newest first.
     indexes: list[int]  # In steps from the newest visit.
-
-    @property
-    def is_paged(self) -> bool:
-        return not any(visit.start % mmap.PAGESIZE for visit in self.visits[:MARGIN_VISIT_COUNT])
 
     def fit_step(self) -> float:
         return statistics.linear_regression(self.indexes, [visit.start for visit in self.visits]).slope
@@ -66,7 +66,7 @@ def find_equal_steps(visits: list[Visit], max_jitter_bytes: int) -> Pass | None:
     return found if len(found.visits) >= MIN_VISIT_COUNT else None
 
 
-class Lattice:
+class StepFitter:
     def __init__(self) -> None:
         self._step = 0.0
         self._visit_count = 0  # Of the pass that gave the step.
@@ -101,20 +101,21 @@ class Lattice:
                 itertools.islice(extents, max(index + step_count, 1)),
                 iterate_passes((file, start + round(index * step), length), step, step_count, shift),
             )
-        if current.is_paged:  # The mount records a window that it has filled at the predicted offset.
+        if is_paged(current.visits):  # The mount records a window that it has filled at the predicted offset.
             extents = (
                 (file, low - low % mmap.PAGESIZE, size + low % mmap.PAGESIZE) for _, low, size in extents
             )
         visit_count = step_count + current.indexes[-1] if is_repeated else self._visit_count
         blocks = max(visit_count, INITIAL_VISIT_COUNT) * (1 + length / BLOCK_BYTES)
         return Prediction(
-            "stride",
-            Priority.STRIDE,
+            "shift.step",
+            Priority.SHIFT,
             extents,
             min(int(blocks), MAX_INITIAL_BLOCKS),
             may_omit_hits=True,
-            ignores_source_accuracy=len(longest.visits) >= PROVEN_VISIT_COUNT,
+            is_confident=len(longest.visits) >= PROVEN_VISIT_COUNT,
             waste_penalty=1,
+            max_waste_ratio=1,
         )
 
     def _learn_step(self, visits: list[Visit]) -> None:
@@ -135,8 +136,8 @@ def predict_jittered_steps(visits: list[Visit], round_trip_blocks: float) -> Pre
     start, length = estimate_range(current, step)
     blocks = count_blocks(length) + 1
     return Prediction(
-        "stride",
-        Priority.STRIDE,
+        "shift.jitter",
+        Priority.SHIFT,
         iterate_steps((visits[0].file, start, length), step),
         INITIAL_VISIT_COUNT * blocks,
         credit_per_access=min(blocks, round_trip_blocks),
@@ -148,7 +149,7 @@ def estimate_range(current: Pass, step: float) -> tuple[int, int]:
     """Return the offset and the length that cover the newest visit, and each later one when stepped."""
     starts, ends = zip(*current.get_ranges(step), strict=True)
     jitter = max(starts) - min(starts)
-    if current.is_paged and max(starts) < min(ends) + mmap.PAGESIZE:
+    if is_paged(current.visits) and max(starts) < min(ends) + mmap.PAGESIZE:
         # Each fault's window contains what the reader touches.
         margin = min(jitter, mmap.PAGESIZE)
         return max(starts) - margin, min(ends) - max(starts) + 2 * margin

@@ -1,0 +1,151 @@
+"""Decides what proposals may fetch. It alone starts plans, gives them credit and cancels them."""
+
+from collections import OrderedDict
+from collections.abc import Hashable
+
+from pinch.model.access import Access, get_block_keys
+from pinch.policy.predictors.base import MAX_INITIAL_BLOCKS, Observation, Priority, Retention
+from pinch.policy.predictors.lru import touch_entry
+from pinch.policy.predictors.paths import MAX_KIND_COUNT, get_target_key
+from pinch.policy.scheduler.plan import (
+    CREDIT_PER_USED_BLOCK,
+    PROVEN_BLOCKS,
+    TRUSTED_ACCURACY,
+    Plan,
+    Prediction,
+)
+from pinch.policy.scheduler.scheduler import NewBlocks, Scheduler, SourceStatistics
+
+MIN_SOURCE_ACCURACY = 0.4
+MIN_EXCLUSIVE_COVERAGE = 0.9
+FREE_WASTED_BLOCKS = 48
+PROBATION_GROWTH = 0.25
+PROBATION_BLOCKS = 256  # A plan of a wasteful source grows normally once it has predicted this many.
+SEARCH_SECONDS = 0.0003  # The CPU time of all predictors for a read that no plan explains.
+MAX_SEARCH_SHARE = 0.03  # Of the time of misses, for searches that avoid none.
+MAX_SEARCH_BALANCE_SECONDS = 256 * SEARCH_SECONDS
+
+
+class Arbiter:
+    def __init__(self, scheduler: Scheduler, file_id_base: int) -> None:
+        self._scheduler = scheduler
+        self._file_id_base = file_id_base
+        self._plans: dict[Hashable, Plan] = {}  # By the key of their prediction.
+        self._search_balance_seconds = MAX_SEARCH_BALANCE_SECONDS
+        # For each file or array, the share of its recent reads that a known sequence has explained.
+        self._coverages: OrderedDict[bytes, float] = OrderedDict()
+        self._is_covered = False  # That share is high for the target of the last read.
+
+    def score_plans(self, access: Access, blocks: NewBlocks) -> Observation:
+        """Match a read against the plans, credit those that predicted it, and cancel redundant guesses."""
+        scheduler, target = self._scheduler, get_target_key(access.file.path)
+        coverage = touch_entry(self._coverages, target, float, MAX_KIND_COUNT)
+        self._is_covered = coverage > 1 / 2
+        plans: list[Plan] = []
+        reliable_plans: list[Plan] = []
+        for plan in [
+            plan for plan in scheduler.plans if not plan.first_positions.keys().isdisjoint(blocks.keys)
+        ]:
+            if plan.prediction.stream not in (None, access.stream):
+                continue
+            if any(
+                other.has_pinned_read and is_redundant(plan.prediction, other, coverage)
+                for other in reliable_plans
+            ):
+                if blocks.uncached_keys and not plan.prediction.is_persistent:
+                    scheduler.cancel_plan(plan)
+            elif (match := scheduler.match_plan(plan, blocks, access.time)) is not None:
+                self._credit_plan(plan, *match, reliable_plans)
+                plans.append(plan)
+                reliable_plans += [plan] * is_reliable(plan)
+        priority = reliable_plans[0].prediction.priority if reliable_plans else Priority.NONE
+        if priority == Priority.LOOKAHEAD:
+            for plan in plans:
+                if plan.prediction.priority == Priority.REPLAY and plan.accuracy <= TRUSTED_ACCURACY:
+                    scheduler.cancel_plan(plan)  # Popular blocks keep confirming a wrong alignment.
+        if not blocks.uncached_keys:
+            return Observation(access, False, True, plans, priority, False)
+        self._coverages[target] = coverage + ((priority <= Priority.LOOKAHEAD) - coverage) / 16
+        may_search = self._spend_search_time(blocks.is_absent, priority)
+        return Observation(access, blocks.is_absent, False, plans, priority, may_search)
+
+    def accept_proposal(self, proposal: Prediction | Retention) -> bool:
+        """Return whether the proposal is confident and funded, so that later predictors need not run."""
+        if isinstance(proposal, Retention):
+            keys = get_block_keys(self._file_id_base + proposal.ordinal, proposal.offset, proposal.length)
+            if proposal.is_released:
+                self._scheduler.release_chunk(keys)
+            elif not self._is_covered:
+                self._scheduler.retain_chunk(keys, proposal.source)
+            return False
+        plan = self.start_plan(proposal)
+        # Beside a known sequence, a guess has to explain other reads before it may fetch.
+        is_guess = proposal.priority > Priority.LOOKAHEAD or proposal.initial_accuracy < 1
+        if self._is_covered and is_guess and proposal.priority != Priority.RUN_LENGTH:
+            plan.credit = 0
+        return proposal.is_confident and plan.credit > 0
+
+    def start_plan(self, prediction: Prediction, continued_plan: Plan | None = None) -> Plan:
+        """Replace the plan with the same key. The new plan inherits the credit of `continued_plan`."""
+        scheduler = self._scheduler
+        if (previous := self._plans.get(prediction.key)) is not None:
+            scheduler.cancel_plan(previous)
+        plan = scheduler.start_plan(prediction, self._file_id_base)
+        if prediction.key is not None:
+            if len(self._plans) > 2 * len(scheduler.plans):
+                self._plans = {key: other for key, other in self._plans.items() if other.is_active}
+            self._plans[prediction.key] = plan
+        accuracy = scheduler.statistics.get(prediction.source, SourceStatistics()).accuracy
+        # What a plan has prefetched when the reader leaves it is wasted, so short-lived plans grow slowly.
+        plan.growth *= min(max(accuracy / TRUSTED_ACCURACY, 0.5), 1)
+        if accuracy < MIN_SOURCE_ACCURACY and not prediction.is_confident:
+            plan.credit = 0  # The plan is still followed, and earns credit if it is right.
+        free_blocks = 2 * MAX_INITIAL_BLOCKS if prediction.is_confident else FREE_WASTED_BLOCKS
+        if scheduler.is_wasteful(prediction.source, prediction.max_waste_ratio, free_blocks):
+            plan.credit, plan.growth = 0, PROBATION_GROWTH
+        if continued_plan is not None and continued_plan.accuracy > TRUSTED_ACCURACY:
+            plan.credit = max(plan.credit, continued_plan.credit)
+            plan.continue_counts(continued_plan)
+        return plan
+
+    def cancel_plan(self, plan: Plan) -> None:
+        self._scheduler.cancel_plan(plan)
+
+    def _credit_plan(
+        self, plan: Plan, used_count: int, wasted_count: int, cached_balance: int, earlier_plans: list[Plan]
+    ) -> None:
+        exact_plans = (other for other in earlier_plans if not other.prediction.credit_per_access)
+        if plan.prediction.credit_per_access and any(other.is_proven for other in exact_plans):
+            used_count = 0  # A wider fetch avoids no miss that an exact plan avoids.
+        plan.record_outcome(used_count, wasted_count, cached_balance, self._scheduler.max_credit)
+        if plan.growth == PROBATION_GROWTH and plan.confirmed_count > PROBATION_BLOCKS:
+            plan.growth = CREDIT_PER_USED_BLOCK
+
+    def _spend_search_time(self, is_absent: bool, priority: int) -> bool:
+        """An avoided miss pays for searches with its whole time, and a miss with a small share."""
+        scheduler = self._scheduler
+        miss_seconds = scheduler.link.round_trip_seconds / max(scheduler.request_count, 1)
+        is_avoided = not is_absent and priority < Priority.DENSITY
+        balance = self._search_balance_seconds + miss_seconds * (1 if is_avoided else MAX_SEARCH_SHARE)
+        may_search = balance >= SEARCH_SECONDS
+        balance -= SEARCH_SECONDS * (may_search and not is_avoided)
+        self._search_balance_seconds = min(balance, MAX_SEARCH_BALANCE_SECONDS)
+        return may_search
+
+
+def is_reliable(plan: Plan) -> bool:
+    """Popular blocks confirm any known sequence, so its plan must be accurate and ahead of the reader."""
+    is_guess = plan.prediction.priority > Priority.LOOKAHEAD
+    is_ahead = plan.accuracy > TRUSTED_ACCURACY and plan.has_pinned_read
+    return plan.has_explained_read and plan.credit > 0 and (is_guess or is_ahead)
+
+
+def is_redundant(guess: Prediction, plan: Plan, coverage: float) -> bool:
+    """Whether `guess` is not worth following, since `plan` explains a read that both name."""
+    other = plan.prediction
+    if other.priority <= Priority.LOOKAHEAD:
+        return guess.priority > Priority.LOOKAHEAD and coverage > MIN_EXCLUSIVE_COVERAGE
+    if guess.priority == Priority.DENSITY and other.priority == Priority.SHIFT:
+        is_proven = plan.confirmed_count > PROVEN_BLOCKS and other.min_reorder_count <= 3
+        return other.is_confident or is_proven
+    return guess.source == other.source and guess.priority == Priority.DENSITY
