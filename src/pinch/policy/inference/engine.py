@@ -55,6 +55,7 @@ class Track:
     selection_start_count: int = 0  # The visit count at which the selection last changed.
     next_check_count: int = 0
     next_search_count: int = 2
+    last_miss_count: int = 0  # The visit count at the last read that no mechanism had prefetched.
     inconclusive_fit_count: int = 0  # Fits since the last that gave good evidence.
     earlier_visit_count: int = 0  # Of the targets from which its model was carried over.
     successor_extents: list[Extent] | None = None
@@ -115,6 +116,8 @@ class Engine:
                     target, position = location
                     track = self._get_track(target)
                     track.history.add_read(read, position)
+                    if read.is_missed:
+                        track.last_miss_count = track.history.visit_count
                     self._touched_tracks[id(track)] = track
                     locations.append((read, location))
         return locations
@@ -161,6 +164,8 @@ class Engine:
         is_due = (previous or track.shift_forecast_id >= 0) and count >= track.next_check_count
         if not history.visits or not (has_misprediction or is_due):
             return
+        if previous is None and count - track.last_miss_count > ACCURACY_VISIT_COUNT:
+            return  # Another mechanism predicts the reads.
         may_search = count >= track.next_search_count
         if not may_search and track.inconclusive_fit_count > EAGER_SEARCH_COUNT:
             return
