@@ -69,6 +69,10 @@ def test_npy_columns(tmp_path, array, expected):
     [
         "onset\ttype\n1.5\ta b\n2\tc\nn/a\tc\n4\ta b\n",
         '\ufeffonset,type\r\n# comment\r\n1.5,"a b"\r\n2,c\r\n\r\n,c\r\n4, a b',
+        "Session 3; mouse 7\nonset,type\ns,\n1.5,a b\n2,c\n,c\n4,a b\n",
+        "Trials, day 1;\nonset;type\n[s];-\n1,5;a b\n2;c\n;c\n4,0;a b\n",
+        'onset,type\n"1,5",a b\n2,c\n,c\n4,a b\n',
+        "1,5\ta b\n2\tc\nNA\tc\n4\ta b\n",
     ],
 )
 def test_text_columns(tmp_path, text):
@@ -76,6 +80,15 @@ def test_text_columns(tmp_path, text):
     onsets, labels = decode_columns(tmp_path, "events.csv")
     np.testing.assert_equal(onsets, [1.5, 2, np.nan, 4])
     assert labels == [b"a b", b"c", b"c", b"a b"]
+
+
+@pytest.mark.parametrize(
+    ("header", "expected"),
+    [("onset\n", [[1.5] * 8]), ("title\nstart,stop\n", [[1] * 8, [5] * 8]), ("", [[1] * 8, [5] * 8])],
+)
+def test_header_distinguishes_decimal_commas_from_delimiters(tmp_path, header, expected):
+    (tmp_path / "events.csv").write_text(header + "1,5\n" * 8)
+    assert decode_columns(tmp_path, "events.csv") == expected
 
 
 def test_text_without_header(tmp_path):

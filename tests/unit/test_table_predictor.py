@@ -20,6 +20,7 @@ ROW_FORMATS = {
     "paths": lambda name, label, fold: b"images/%b/%b.png,%d\n" % (label, name, fold),
     "quoted relative paths": lambda name, label, fold: b'"%d", "%b/%b.png"\r\n' % (fold, label, name),
     "identifiers and classes": lambda name, label, fold: b"%b\t%d\t%b\n" % (name, fold, label),
+    "decimal commas": lambda name, label, fold: b"%b;%b;%b\n" % ([b"1", b"1,5", b"2,5"][fold], label, name),
     "JSON lines": lambda name, label, fold: b'{"file": "%b/%b.png", "fold": %d}\n' % (label, name, fold),
 }
 
@@ -27,7 +28,9 @@ ROW_FORMATS = {
 @pytest.mark.parametrize("row_format", ROW_FORMATS)
 @pytest.mark.parametrize("folds", [(0, 1, 2), (1,), (0, 2)], ids=str)
 def test_files_that_a_table_names_are_prefetched(row_format, folds):
-    text = b"header\n" + b"".join(ROW_FORMATS[row_format](*record) for record in RECORDS)
+    text = b"Title, with a comma\nheader\nunits\n" + b"".join(
+        ROW_FORMATS[row_format](*record) for record in RECORDS
+    )
     paths = {b"images/%b/%b.png" % (label, name): fold for name, label, fold in RECORDS}
     manifest = create_manifest({b"labels.csv": len(text)} | dict.fromkeys(paths, FILE_BYTES))
     reads = [Read(path, 0, FILE_BYTES, 0.003) for path, fold in paths.items() if fold in folds][:300]

@@ -36,7 +36,10 @@ Template = list[bytes | int]  # The parts of a path: constants, and indexes of f
 def iterate_rows(text: bytes, start: int) -> Iterator[Row]:
     while start < len(text):
         end = text.find(b"\n", start) % (len(text) + 1)
-        yield FIELD_SEPARATOR.split(text[start : min(end, start + MAX_ROW_BYTES)].strip(b"\r\t \"',"))
+        line = text[start : min(end, start + MAX_ROW_BYTES)].strip(b"\r\t \"',")
+        if b";" in line or b"\t" in line:
+            line = re.sub(rb"(?<=\d),(?=\d)", b".", line)  # A decimal comma separates no fields.
+        yield FIELD_SEPARATOR.split(line)
         start = end + 1
 
 
