@@ -11,7 +11,9 @@ MIN_CPU_COUNT = 3  # With fewer, the analysis and the agent use them all.
 MEMORY_LIMIT_BYTES_PER_PROCESS = 1 << 30
 HEADROOM_BYTES_PER_PROCESS = 128 << 20
 SAMPLE_SECONDS = 0.5
-BUSY_CPU_SHARE = 0.6
+BUSY_AGENT_CPU_SHARE = 0.6
+# A lightly loaded process wakes up for every packet, so its share overstates its load.
+BUSY_PROCESS_CPU_SHARE = 0.85
 MIN_BYTES_PER_SECOND = 50e6  # Below it, copying data is not what keeps a process busy.
 IDLE_SECONDS = 30
 
@@ -38,7 +40,8 @@ def get_max_count(process_count: int) -> int:
 
 def choose_count(process_count: int, cpu_share: float, bytes_per_second: float) -> int:
     """`cpu_share` is the mean of the fetch processes or, without any, the agent's."""
-    if cpu_share < BUSY_CPU_SHARE or bytes_per_second < MIN_BYTES_PER_SECOND:
+    busy_share = BUSY_PROCESS_CPU_SHARE if process_count else BUSY_AGENT_CPU_SHARE
+    if cpu_share < busy_share or bytes_per_second < MIN_BYTES_PER_SECOND:
         return process_count
     # Each change moves connections, which then start slowly, so there are few and large changes.
     return max(process_count, min(max(2 * process_count, 2), get_max_count(process_count)))
