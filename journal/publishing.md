@@ -62,8 +62,8 @@ since aiohttp does the same, and was removed.
 
 Inline files reach 18,000 a second. Scanning twice and building the manifest run in one process and are the largest part.
 
-Skipping files by size and mtime was rejected: a wrong guess publishes stale bytes under a valid digest. An unchanged
-2 GiB takes 1.3 to 1.6 s.
+Skipping files by size and mtime was rejected: a wrong guess publishes stale bytes under a valid digest. Reading an unchanged
+2 GiB takes 1.3 to 1.6 s. [Appending](appending.md#unchanged-files) has the conditions under which a file is skipped.
 
 ## Writers that use mmap
 

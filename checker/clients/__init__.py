@@ -2,6 +2,7 @@
 
 from checker.clients import (
     analyses,
+    appends,
     background,
     computed,
     deletions,
@@ -32,6 +33,7 @@ CLIENTS = {
     "tokens": tokens.revoke_token,
     "computed": computed.run_computed_patterns,
     "sources": create_client(sources.publish_guarded_source, sources.export_over_another_version),
+    "appends": create_client(appends.append_concurrently, appends.import_url, appends.save_results),
     "commands": create_client(
         analyses.pin_nested_commands, analyses.swallow_nested_failure, analyses.pass_command_line
     ),

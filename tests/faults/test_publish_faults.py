@@ -10,7 +10,7 @@ import pytest
 from pinch.common.errors import UnavailableError
 from pinch.model.digest import CHUNK_BYTES
 from pinch.tools.publisher.publish import publish_directory
-from tests.support.cluster import create_dataset_name
+from tests.support.cluster import call_at_step, create_dataset_name
 from tests.support.faults import (
     count_replicas,
     create_small_disk_prefix,
@@ -45,12 +45,6 @@ publish.publish_directory(
     load_client_config(), pathlib.Path(source), name, process_count=2, report_progress=report_progress
 )
 """
-
-
-def call_at_step(step, function):
-    """Return a progress callback that calls `function` once."""
-    pending = [function]
-    return lambda current_step, *_: current_step == step and pending and pending.pop()()
 
 
 def has_exited(pid):

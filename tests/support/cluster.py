@@ -34,6 +34,12 @@ def create_dataset_name():
     return f"dataset-{uuid.uuid4().hex[:12]}"
 
 
+def call_at_step(step, function):
+    """Return a progress callback that calls `function` once."""
+    pending = [function]
+    return lambda current_step, *_: current_step == step and pending and pending.pop()()
+
+
 def run_pinch(*arguments, environment=None, check=True, **options):
     """Run the `pinch` command and return the CompletedProcess, with text output by default."""
     options = {"capture_output": True, "text": True, "timeout": 2 * TIMEOUT_SECONDS, **options}

@@ -16,7 +16,8 @@ from pinch.tools.cluster.administration import call_cluster
 from pinch.tools.datasets.fetcher import open_fetcher
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.process_pool import ProcessPool, get_default_process_count
-from pinch.tools.publisher.publish import DEFAULT_TIMEOUT_SECONDS, ProgressCallback
+from pinch.tools.publisher.publish import DEFAULT_TIMEOUT_SECONDS
+from pinch.tools.publisher.transfer import ProgressCallback
 from pinch.worker.ipc.enclosing_run import pin_reference
 
 T = TypeVar("T")

@@ -30,7 +30,7 @@ from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.process_pool import ProcessPool
 from pinch.tools.publisher.bookkeeping import OVERLAY_NAME
 from pinch.tools.publisher.exclusions import Exclusions
-from pinch.tools.publisher.source import is_git_repository
+from pinch.tools.publisher.path_filter import is_git_repository
 
 
 class Outcome(NamedTuple):

@@ -7,7 +7,7 @@ import click
 from pinch.cli._output import print_json, print_table
 from pinch.common.transport.client import MetadataClient, decode_message
 from pinch.model.names import format_size
-from pinch.model.protocol import Version
+from pinch.model.protocol import Provenance, Version
 from pinch.tools.cluster.administration import (
     call_cluster,
     fetch_datasets,
@@ -35,6 +35,11 @@ async def fetch_tagged_versions(
     ]
 
 
+def describe_provenance(provenance: Provenance) -> dict[str, object]:
+    inputs = [{"version": label, "manifest_digest": digest} for label, digest in provenance.inputs.items()]
+    return {"inputs": inputs, "command": provenance.command}
+
+
 @click.command()
 @click.argument("name", required=False)
 @click.option("--json", "as_json", is_flag=True, help="Print a JSON array.")
@@ -51,6 +56,8 @@ def command(name: str | None, as_json: bool) -> None:
                     "file_count": version.file_count,
                     "manifest_digest": version.manifest_digest,
                     "tags": tags,
+                    "base": version.base_number and f"{version.dataset_name}@{version.base_number}",
+                    "provenance": version.provenance and describe_provenance(version.provenance),
                 }
                 for version, tags in versions
             ]

@@ -271,6 +271,16 @@ class ManifestBuilder:
         if self._page_bytes >= MIN_PAGE_BYTES and key_hash % MEAN_EXTRA_PAGE_BYTES < item_bytes:
             self._end_page()
 
+    def try_add_subtree(self, first_key: bytes, page: PageReference, level: int) -> bool:
+        """Add a finished page of `level`, in which leaves have 0, unless an unfinished one precedes it."""
+        if self._level > level:
+            self.add_item(first_key, page)
+            return True
+        if self._page.keys:
+            return False
+        self._parent = self._parent or ManifestBuilder(self._write_page, self._level + 1)
+        return self._parent.try_add_subtree(first_key, page, level)
+
     def finish_manifest(self) -> PageReference:
         """Write the unfinished pages and return the root."""
         if self._parent is None and len(self._page.children) == 1:

@@ -7,12 +7,13 @@ import msgspec
 from pinch.model.digest import CHUNK_BYTES, ChunkReference
 from pinch.model.manifest import PageReference
 from pinch.model.ownership import MAX_GROUP_COUNT, Name, Placement
-from pinch.model.protocol import Count, Identifier, TraceSummary, Version
+from pinch.model.protocol import Count, Identifier, Provenance, TraceSummary, Version
 
 MAX_BATCH_BYTES = 2 * CHUNK_BYTES
 MAX_BATCH_CHUNK_COUNT = 512
 MAX_REFERENCE_COUNT = 8192
 MAX_VERIFICATION_BYTES = 16 * CHUNK_BYTES
+MAX_DAMAGED_PATH_COUNT = 100  # For each version and kind of damage.
 
 Role = Literal["read", "publish", "admin", "node", "metrics"]
 NodeState = Literal["live", "reconciling", "unreachable", "dead", "draining", "drained"]
@@ -93,7 +94,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
 
 class ChunkDamage(msgspec.Struct, frozen=True):
     chunk_count: int = 0  # A chunk counts once for each use. Includes manifest pages.
-    paths: list[str] = []  # Up to 100 of the files.
+    paths: list[str] = []  # Up to MAX_DAMAGED_PATH_COUNT of the files.
 
 
 class VersionDamage(msgspec.Struct, frozen=True):
@@ -114,6 +115,16 @@ class AuditReport(msgspec.Struct, frozen=True):
     lost_chunk_count: int
     single_copy_chunk_count: int
     damaged_versions: list[VersionDamage]  # The unreadable ones first.
+
+
+class ReplicationStatus(msgspec.Struct, frozen=True):
+    """Whether one version's chunks are on 2 nodes."""
+
+    epoch: int
+    under_replicated_group_count: int
+    lost: ChunkDamage
+    single_copy: ChunkDamage
+    is_audit_current: bool  # The audit that found the damage began after the request.
 
 
 class ClusterStatus(msgspec.Struct, frozen=True):
@@ -145,6 +156,8 @@ class CommitRequest(msgspec.Struct, frozen=True):
     first_number: Count
     latest_number: Count | None = None  # The version that the publisher compared with; 0 if there was none.
     nonce: Annotated[str, msgspec.Meta(max_length=32)] = ""  # The same in the retries of one publisher.
+    base: Version | None = None  # It must still exist, so that no collection has deleted an inherited chunk.
+    provenance: Provenance | None = None
 
 
 class CommitResult(msgspec.Struct, frozen=True):

@@ -41,15 +41,24 @@ from pinch.model.placement import ClusterMap
 RENEWAL_INTERVAL_SECONDS = 300
 PADDING_DIGEST_HEX = "0" * 64
 MAX_TRACE_SEGMENT_BYTES = 1 << 20
+MAX_COMMAND_CHARACTERS = 8192
 MAX_TRACE_MATCH_COUNT = 4
 
 Identifier = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{32}\Z")]
 Key = Annotated[bytes, msgspec.Meta(max_length=16)]
 Keys = Annotated[list[Key], msgspec.Meta(max_length=64)]
+Label = Annotated[str, msgspec.Meta(max_length=160)]
 Count = Annotated[int, msgspec.Meta(ge=0)]
 
 
-class Version(msgspec.Struct, frozen=True):
+class Provenance(msgspec.Struct, frozen=True):
+    """The run whose output a version adds, as its publisher states it."""
+
+    inputs: Annotated[dict[Label, Label], msgspec.Meta(max_length=64)]  # Manifest digests by NAME@NUMBER.
+    command: Annotated[str, msgspec.Meta(max_length=MAX_COMMAND_CHARACTERS)]  # Quoted for a shell.
+
+
+class Version(msgspec.Struct, frozen=True, omit_defaults=True):
     dataset_name: str
     dataset_id: Identifier
     number: int
@@ -57,6 +66,8 @@ class Version(msgspec.Struct, frozen=True):
     size: int  # The sum of all file sizes.
     file_count: int
     published_at: float  # Unix time.
+    base_number: int | None = None  # The version that it was derived from.
+    provenance: Provenance | None = None
 
     @property
     def label(self) -> str:

@@ -3,7 +3,9 @@
 Every process imports this module, so it imports ctypes only where it is used.
 """
 
+import functools
 import os
+from collections.abc import Callable
 
 F_GET_SEALS = 1034
 RWF_NOWAIT = 8
@@ -30,10 +32,26 @@ def set_parent_death_signal(signal_number: int) -> None:
     _call_libc("prctl", _PR_SET_PDEATHSIG, signal_number)
 
 
-def _call_libc(name: str, *arguments: int | bytes) -> int:
+def get_file_system_type(descriptor: int) -> int:
+    """Return f_type, the first field of `struct statfs`."""
     import ctypes
 
-    result: int = ctypes.CDLL(None, use_errno=True)[name](*arguments)
+    status = (ctypes.c_ulong * 32)()
+    _call_libc("fstatfs", descriptor, status)
+    return int(status[0]) & 0xFFFFFFFF
+
+
+@functools.cache
+def _load_function(name: str) -> Callable[..., int]:
+    import ctypes
+
+    return ctypes.CDLL(None, use_errno=True)[name]
+
+
+def _call_libc(name: str, *arguments: object) -> int:
+    import ctypes
+
+    result = _load_function(name)(*arguments)
     if result < 0:
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
     return result

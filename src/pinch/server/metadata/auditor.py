@@ -22,7 +22,7 @@ from pinch.model.digest import DIGEST_PREFIX_BYTES, ChunkReference
 from pinch.model.messages import AuditReport, Chunk, VersionDamage
 from pinch.model.ownership import REPLICA_COUNT, Member, Placement
 from pinch.model.protocol import Version
-from pinch.server.metadata.catalog import Catalog
+from pinch.server.metadata.catalog import Catalog, DatasetSnapshot
 from pinch.server.metadata.dataset_audit import CopyCounts, DatasetIndex
 from pinch.server.metadata.manifests import ManifestStore
 from pinch.server.metadata.references import Prefixes, decode_prefixes, get_prefixes
@@ -47,6 +47,7 @@ class _DatasetState:
     index: DatasetIndex
     inputs: object = None  # While they are unchanged, so is the result.
     damage: list[VersionDamage] = field(default_factory=list)
+    audited_number: int = 0  # The latest version that `damage` covers.
     lost_count: int = 0
     single_copy_count: int = 0
     repairs: dict[Member, list[bytes]] = field(default_factory=dict)  # A digest prefix for each group.
@@ -87,6 +88,16 @@ class Auditor:
             async with asyncio.timeout(timeout_seconds):
                 await self._refresh_report()
         return self.report
+
+    def find_damage(self, version: Version, dataset: DatasetSnapshot) -> VersionDamage | None:
+        """Return the last audit's result for `version` or, if it is newer, for its nearest audited base."""
+        if (state := self._states.get(version.dataset_id)) is None:
+            return None
+        while version.number > state.audited_number and (
+            base := dataset.versions.get(version.base_number or 0)
+        ):
+            version = base.version
+        return next((row for row in state.damage if row.version == version.label), None)
 
     async def _audit_cluster(self) -> None:
         datasets = {
@@ -196,6 +207,7 @@ class Auditor:
         counts[page_indexes[absent]] = 1  # This replica has a copy, which readers fall back on.
         await self._restore_pages(dataset_id, placement, [pages[index] for index in absent])
         state.damage = await state.index.describe_damage(versions, counts)
+        state.audited_number = max(version.number for version in versions)
         single_copies = prefixes[counts == 1]
         state.lost_count, state.single_copy_count = int((counts == 0).sum()), len(single_copies)
         group_indexes, first_indexes = await asyncio.to_thread(

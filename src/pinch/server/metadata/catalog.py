@@ -200,6 +200,8 @@ class Catalog:
                     return CommitResult(existing.version, is_new=False)
             if request.latest_number not in (None, max(dataset.versions, default=0)):
                 raise ConflictError(f"the latest version of {name!r} is no longer {request.latest_number}")
+            if (base := request.base) and base not in (item.version for item in dataset.versions.values()):
+                raise ConflictError(f"the base version {base.label} was deleted")
             if not request.collection_epoch == dataset.record.collection_epoch < request.epoch:
                 raise ConflictError(f"garbage collection of {name!r} began after this publish registered")
             placement_revision, placement = await self._load_placement()
@@ -215,6 +217,8 @@ class Catalog:
                 request.size,
                 request.file_count,
                 time.time(),
+                base.number if base else None,
+                request.provenance,
             )
             if await self._commit(
                 {dataset.key: dataset.revision, PLACEMENT_KEY: placement_revision},

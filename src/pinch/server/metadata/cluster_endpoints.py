@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Callable
 from functools import partial
 
@@ -18,12 +19,12 @@ from pinch.common.transport.server import (
 )
 from pinch.common.transport.tasks import gather_all
 from pinch.model.membership import add_nodes, remove_node, set_draining
-from pinch.model.messages import ReplicaStatus
+from pinch.model.messages import ChunkDamage, ReplicaStatus, ReplicationStatus
 from pinch.model.ownership import Member, Placement
 from pinch.server.metadata.auditor import Auditor
 from pinch.server.metadata.catalog import Catalog
 from pinch.server.metadata.client import probe_replica
-from pinch.server.metadata.health import create_cluster_status
+from pinch.server.metadata.health import count_under_replicated_groups, create_cluster_status
 from pinch.server.metadata.monitor import Monitor
 from pinch.server.metadata.restores import check_placement_confirmed
 from pinch.server.metadata.store.interface import KeyValueStore
@@ -31,6 +32,7 @@ from pinch.server.node.settings import NodeSettings
 from pinch.server.storage.epoch import EpochFence
 
 AUDIT_TIMEOUT_SECONDS = 8
+PUBLISH_AUDIT_TIMEOUT_SECONDS = 0.5  # An audit's time follows the dataset's size, which an append's must not.
 
 logger = logging.getLogger(__name__)
 
@@ -64,7 +66,11 @@ class ClusterEndpoints:
             web.get("/v1/replica/nodes", self._list_responsive_nodes),
             *self._store.get_routes(),
         ]
-        return [web.get("/v1/placement", self._get_placement), *require_role("admin", *admin_routes)]
+        return [
+            web.get("/v1/placement", self._get_placement),
+            web.get(f"/v1/datasets/{NAME}/versions/{{number}}/replication", self._get_replication),
+            *require_role("admin", *admin_routes),
+        ]
 
     async def _get_placement(self, request: web.Request) -> web.Response:
         return create_response(await self._fence.refresh_placement())
@@ -83,6 +89,26 @@ class ClusterEndpoints:
         )
         return create_response(
             create_cluster_status(placement, heartbeats, self._monitor.disk_failures, replicas, audit)
+        )
+
+    async def _get_replication(self, request: web.Request) -> web.Response:
+        get_claims(request).require_dataset_name("publish", name := request.match_info["name"])
+        started_at = time.time()
+        dataset = await self._catalog.load_dataset(name)
+        version = dataset.find_version(request.match_info["number"]).version
+        placement = await self._fence.refresh_placement()
+        heartbeats, audit = await asyncio.gather(
+            self._monitor.probe_nodes(placement), self._auditor.fetch_report(PUBLISH_AUDIT_TIMEOUT_SECONDS)
+        )
+        damage = self._auditor.find_damage(version, dataset)
+        return create_response(
+            ReplicationStatus(
+                placement.epoch,
+                count_under_replicated_groups(placement, heartbeats),
+                damage.lost if damage else ChunkDamage(),
+                damage.single_copy if damage else ChunkDamage(),
+                audit is not None and audit.started_at >= started_at,
+            )
         )
 
     async def _add_nodes(self, request: web.Request) -> web.Response:

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from pinch.common.errors import PinchError
 from pinch.model.digest import DIGEST_BYTES, ChunkReference
 from pinch.model.manifest import SEGMENT_PREFIX, Page, parse_entry_key, parse_segment_path
-from pinch.model.messages import ChunkDamage, VersionDamage
+from pinch.model.messages import MAX_DAMAGED_PATH_COUNT, ChunkDamage, VersionDamage
 from pinch.model.ownership import REPLICA_COUNT
 from pinch.model.protocol import Version
 from pinch.server.metadata.references import (
@@ -21,8 +21,6 @@ from pinch.server.metadata.references import (
     merge_prefixes,
     walk_pages,
 )
-
-MAX_PATH_COUNT = 100  # For each version and kind of damage.
 
 CopyCounts = NDArray[np.uint8]  # For each item of `DatasetIndex.prefixes`.
 Damage = tuple[ChunkDamage, ChunkDamage]  # Of the chunks with no copy, and of those with one.
@@ -98,7 +96,7 @@ class DatasetIndex:
             damage, error = (ChunkDamage(), ChunkDamage()), self.errors.get(version.number, "")
             if has_damage and not error:
                 new_damage: dict[ChunkReference, Damage] = {}
-                remaining_path_counts[:] = [MAX_PATH_COUNT] * REPLICA_COUNT
+                remaining_path_counts[:] = [MAX_DAMAGED_PATH_COUNT] * REPLICA_COUNT
                 try:
                     await walk_pages(self._load_pages, [version.root.chunk], visit_page, page_damage)
                     damage = sum_subtree(version.root.chunk)
@@ -128,4 +126,4 @@ def _merge_damage(parts: Iterable[ChunkDamage]) -> ChunkDamage:
     for part in parts:
         chunk_count += part.chunk_count
         paths.update(part.paths)
-    return ChunkDamage(chunk_count, sorted(paths)[:MAX_PATH_COUNT])
+    return ChunkDamage(chunk_count, sorted(paths)[:MAX_DAMAGED_PATH_COUNT])

@@ -15,9 +15,7 @@ def create_cluster_status(
     replicas: list[ReplicaStatus],
     audit: AuditReport | None,
 ) -> ClusterStatus:
-    under_replicated_count = sum(
-        not _is_replicated(placement, index, heartbeats) for index in range(len(placement.groups))
-    )
+    under_replicated_count = count_under_replicated_groups(placement, heartbeats)
     migrating_count = sum(bool(group.sources) for group in placement.groups)
     owned_counts = Counter(index for group in placement.groups for index in group.owners)
     holders = {index for group in placement.groups for index in group.holders}
@@ -50,6 +48,10 @@ def create_cluster_status(
         _list_layout_warnings(placement, replicas),
         audit,
     )
+
+
+def count_under_replicated_groups(placement: Placement, heartbeats: dict[str, Heartbeat]) -> int:
+    return sum(not _is_replicated(placement, index, heartbeats) for index in range(len(placement.groups)))
 
 
 def _list_layout_warnings(placement: Placement, replicas: list[ReplicaStatus]) -> list[str]:

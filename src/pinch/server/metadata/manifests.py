@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import time
+from collections import deque
 from collections.abc import Sequence
 from operator import attrgetter
 
@@ -28,6 +29,7 @@ COPY_CONCURRENCY = 4
 COPY_BATCH_BYTES = 2 << 20
 COPY_RETENTION_SECONDS = 60
 MIN_REPAIR_INTERVAL_SECONDS = 60
+MAX_COPIED_ROOT_COUNT = 16
 
 
 class ManifestStore:
@@ -47,6 +49,8 @@ class ManifestStore:
         self._copies: dict[tuple[str, ChunkReference, int, str], asyncio.Task[PinchError | None]] = {}
         self._root_pages: dict[tuple[str, ChunkReference], bytes] = {}
         self._verified_versions: set[tuple[str, int]] = set()
+        # By dataset ID, the collection epoch and root of the latest commit requests that were copied here.
+        self._copied_roots: dict[str, deque[tuple[int, ChunkReference]]] = {}
         self._verified_since = time.monotonic()
         self._needs_repair = False
         self._next_repair_time = 0.0
@@ -73,7 +77,7 @@ class ManifestStore:
         async def copy_manifest() -> PinchError | None:
             retention_seconds = 0
             try:
-                error = await capture_error(self._copy_tree(dataset_id, commit.root.chunk, set()))
+                error = await capture_error(self._copy_commit(dataset_id, commit))
                 retention_seconds = 0 if error else COPY_RETENTION_SECONDS
                 return error
             finally:
@@ -112,6 +116,7 @@ class ManifestStore:
         is_repair_due = self._needs_repair and now >= self._next_repair_time
         if is_repair_due or now - self._verified_since > self._tuning.scrub_interval_seconds:
             self._verified_versions.clear()
+            self._copied_roots.clear()
             self._verified_since = now
             self._needs_repair = False
             self._next_repair_time = now + MIN_REPAIR_INTERVAL_SECONDS
@@ -122,8 +127,11 @@ class ManifestStore:
             for number, record in dataset.versions.items():
                 if (dataset_id, number) not in self._verified_versions:
                     await self._fence.reach_epoch(record.epoch)
+                    base = dataset.versions.get(record.version.base_number or 0)
+                    is_verified = base and (dataset_id, base.version.number) in self._verified_versions
+                    stored_root = base.version.root.chunk if base and is_verified else None
                     if error := await capture_error(
-                        self._copy_tree(dataset_id, record.version.root.chunk, visited)
+                        self._copy_tree(dataset_id, record.version.root.chunk, visited, stored_root)
                     ):
                         errors.append(error)
                         visited.clear()
@@ -132,7 +140,42 @@ class ManifestStore:
         if errors:
             raise errors[0]
 
-    async def _copy_tree(self, dataset_id: str, root: ChunkReference, visited: set[ChunkReference]) -> None:
+    async def _copy_commit(self, dataset_id: str, commit: CommitRequest) -> None:
+        """The commit fails if its base is deleted, so a base that was stored here is still complete."""
+        copied_roots = self._copied_roots.setdefault(dataset_id, deque(maxlen=MAX_COPIED_ROOT_COUNT))
+        stored_root = None
+        if (base := commit.base) and not self._needs_repair:
+            is_verified = (dataset_id, base.number) in self._verified_versions
+            if is_verified or (commit.collection_epoch, base.root.chunk) in copied_roots:
+                stored_root = base.root.chunk
+        await self._copy_tree(dataset_id, commit.root.chunk, set(), stored_root)
+        copied_roots.append((commit.collection_epoch, commit.root.chunk))
+
+    async def _list_pages(self, dataset_id: str, root: ChunkReference) -> set[ChunkReference]:
+        """Return a manifest's pages, having read the inner ones and one leaf: about 1 in 300."""
+        pages, level = {root}, [root]
+        while level:
+            children = []
+            for batch in (level[:1], *split_into_batches(level[1:], COPY_BATCH_BYTES)):
+                for data in (await self.load_pages(dataset_id, batch)).values():
+                    children += [child.chunk for child in decode_page(data).children]
+                    await asyncio.sleep(0)
+                if not children:
+                    break
+            level = list(set(children) - pages)
+            pages.update(level)
+        return pages
+
+    async def _copy_tree(
+        self,
+        dataset_id: str,
+        root: ChunkReference,
+        visited: set[ChunkReference],
+        stored_root: ChunkReference | None,
+    ) -> None:
+        """Skip the subtrees in `visited`, and those of the complete manifest at stored_root."""
+        if stored_root and stored_root not in visited:
+            visited |= await self._list_pages(dataset_id, stored_root)
         level = {root}
         children: set[ChunkReference] = set()
 

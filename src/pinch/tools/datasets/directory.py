@@ -18,7 +18,7 @@ from pinch.tools.datasets.tree import VersionPiece, VersionTree, create_entry_ra
 from pinch.tools.process_pool import ProcessPool
 from pinch.tools.publisher.batches import create_batches
 from pinch.tools.publisher.exclusions import Exclusions
-from pinch.tools.publisher.publish import ProgressCallback
+from pinch.tools.publisher.transfer import ProgressCallback
 
 
 class FileState(IntEnum):

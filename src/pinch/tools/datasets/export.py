@@ -46,7 +46,7 @@ from pinch.tools.datasets.tree import VersionPiece
 from pinch.tools.process_pool import ProcessPool
 from pinch.tools.publisher.batches import create_batches
 from pinch.tools.publisher.bookkeeping import EXPORT_MARKER_NAME
-from pinch.tools.publisher.publish import ProgressCallback
+from pinch.tools.publisher.transfer import ProgressCallback
 
 PIECE_CONCURRENCY = 64
 

@@ -21,7 +21,7 @@ from pinch.tools.datasets.history import OtherPaths, find_entries, find_equal_fi
 from pinch.tools.process_pool import ProcessPool
 from pinch.tools.publisher.bookkeeping import OVERLAY_NAME, is_partial_file
 from pinch.tools.publisher.exclusions import iterate_ancestors
-from pinch.tools.publisher.source import is_git_repository
+from pinch.tools.publisher.path_filter import is_git_repository
 
 MAX_LISTED_PATH_COUNT = 5
 

@@ -18,8 +18,8 @@ from pinch.server.storage.client import ChunkClient, fetch_placement, split_into
 from pinch.tools.datasets.fetcher import ChunkFetcher
 from pinch.tools.datasets.symlinks import Origin, iterate_contained_pieces
 from pinch.tools.datasets.tree import VersionTree
-from pinch.tools.publisher.publish import ProgressCallback
 from pinch.tools.publisher.spool import ChunkTable, open_spool
+from pinch.tools.publisher.transfer import ProgressCallback
 from pinch.tools.publisher.uploader import NODE_CONCURRENCY, get_bucket_group
 
 RETRY_DELAY_SECONDS = 1

@@ -84,6 +84,10 @@ class Subtree(NamedTuple):
     page: PageReference
 
 
+def list_children(parent: Subtree, page: Page) -> list[Subtree]:
+    return list(map(Subtree, page.keys, [*page.keys[1:], parent.stop_key], page.children))
+
+
 class VersionPiece(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """One chunk of a file, or the whole of an inline file, an empty file, a directory or a symlink."""
 
@@ -151,7 +155,7 @@ class VersionTree:
             return None
         children: list[Subtree] = []
         async for parent, page in self._load_pages(level, expects_leaves=False):
-            subtrees = map(Subtree, page.keys, [*page.keys[1:], parent.stop_key], page.children)
+            subtrees = list_children(parent, page)
             children += (item for item in subtrees if ranges.overlaps_range(item.start_key, item.stop_key))
         return children
 
@@ -174,8 +178,11 @@ class VersionTree:
         if len(path) > MAX_PATH_BYTES:
             return None
         key = create_entry_key(path)
-        entries = [entry async for _, entry in self.iterate_items(KeyRanges([(key, key + b"\0")]))]
-        return entries[0] if entries else None
+        return (await self.find_items([key])).get(key)
+
+    async def find_items(self, keys: Iterable[bytes]) -> dict[bytes, Entry]:
+        bounds = {(key, key + b"\0") for key in keys}
+        return {key: entry async for key, entry in self.iterate_items(KeyRanges(bounds))} if bounds else {}
 
     async def resolve_file(self, path: bytes) -> File:
         """Return the file or directory that `path` leads to, through any symlinks."""

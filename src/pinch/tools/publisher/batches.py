@@ -4,16 +4,15 @@ from collections.abc import AsyncIterable, AsyncIterator, Awaitable, Callable, I
 from functools import partial
 from typing import NamedTuple, Protocol, TypeVar
 
-import msgspec
-
 from pinch.common.transport.client import MetadataClient
-from pinch.model.digest import CHUNK_BYTES, count_chunks, create_chunk_reference
-from pinch.model.manifest import MAX_INLINE_BYTES
+from pinch.model.digest import CHUNK_BYTES, ChunkReference, count_chunks, create_chunk_reference
 from pinch.model.messages import Chunk, PublishRegistration
 from pinch.tools.publisher.source import (
+    Piece,
+    PieceReader,
     SourceFile,
+    Tracking,
     create_source_error,
-    read_chunk,
     refuse_credentials,
     refuse_placeholder,
 )
@@ -31,22 +30,12 @@ class SizedPiece(Protocol):
 P = TypeVar("P", bound=SizedPiece)
 
 
-class Piece(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """One chunk of a file, or the whole of an inline file, an empty file, a directory or a symlink."""
-
-    file: SourceFile
-    chunk_index: int
-    size: int
-
-
-class HashedPiece(Piece, frozen=True):
-    content: bytes  # The digest, or the data if the piece is inline.
-
-
 class BatchResult(NamedTuple):
     contents: list[bytes]  # For each piece, its digest, or its data if it is inline.
     uploaded_bytes: int
     untracked_indexes: list[int]  # The pieces that can change without a change of ctime.
+    new_digests: dict[int, bytes]  # By index, for the digest cache.
+    read_bytes: int
 
 
 async def create_batches(pieces: AsyncIterable[P]) -> AsyncIterator[list[P]]:
@@ -69,39 +58,61 @@ async def iterate_pieces(files: Iterable[SourceFile]) -> AsyncIterator[Piece]:
 
 
 def create_batch_uploader(
-    root: bytes, registration: PublishRegistration, timeout_seconds: float, metadata: MetadataClient
+    root: bytes,
+    read_pieces: PieceReader,
+    registration: PublishRegistration,
+    timeout_seconds: float,
+    metadata: MetadataClient,
 ) -> Callable[[list[Piece]], Awaitable[BatchResult]]:
-    return partial(_upload_batch, Uploader(metadata, registration, timeout_seconds), root)
+    return partial(_upload_batch, Uploader(metadata, registration, timeout_seconds), root, read_pieces)
 
 
-async def _upload_batch(uploader: Uploader, root: bytes, batch: list[Piece]) -> BatchResult:
-    contents = []
-    chunks = {}
-    untracked_indexes = []
-    for index, piece in enumerate(batch):
-        data, is_tracked = read_chunk(root, piece.file, piece.chunk_index) if piece.size else (b"", True)
-        if not is_tracked:
+async def _upload_batch(
+    uploader: Uploader, root: bytes, read_pieces: PieceReader, batch: list[Piece]
+) -> BatchResult:
+    """A piece whose content is known is read only if an owner has no valid replica."""
+    contents = [piece.content for piece in batch]
+    known_chunks = {
+        index: ChunkReference(piece.content, piece.size)
+        for index, piece in enumerate(batch)
+        if piece.content and not piece.is_inline
+    }
+    missing = await uploader.find_missing_chunks(set(known_chunks.values()))
+    indexes = [
+        index
+        for index, piece in enumerate(batch)
+        if piece.size and (not piece.content or known_chunks.get(index) in missing)
+    ]
+    chunks, new_digests, untracked_indexes = {}, {}, []
+    for index, (data, tracking) in zip(
+        indexes, read_pieces([batch[index] for index in indexes]), strict=True
+    ):
+        piece, reference = batch[index], create_chunk_reference(data)
+        if tracking == Tracking.NONE:
             untracked_indexes.append(index)
+        # Whether a .dvc file is a placeholder depends on other files, so each publish reads it.
+        elif tracking == Tracking.PERSISTENT and not piece.file.path.endswith(b".dvc"):
+            new_digests[index] = reference.digest
         refuse_placeholder(root, piece.file, data)
-        if piece.file.size <= MAX_INLINE_BYTES:
+        if piece.is_inline:
             refuse_credentials(root, piece.file, data)
-            contents.append(data)
+            contents[index] = data
         else:
-            reference = create_chunk_reference(data)
             chunks[reference] = Chunk(reference, memoryview(data))
-            contents.append(reference.digest)
-    return BatchResult(contents, await uploader.upload_chunks(chunks), untracked_indexes)
+            contents[index] = reference.digest
+    read_bytes = sum(batch[index].size for index in indexes)
+    return BatchResult(
+        contents, await uploader.upload_chunks(chunks), untracked_indexes, new_digests, read_bytes
+    )
 
 
 def create_batch_verifier(
-    root: bytes, metadata: MetadataClient
-) -> Callable[[list[HashedPiece]], Awaitable[None]]:
-    return partial(_verify_batch, root)
+    root: bytes, read_pieces: PieceReader, metadata: MetadataClient
+) -> Callable[[list[Piece]], Awaitable[None]]:
+    return partial(_verify_batch, root, read_pieces)
 
 
-async def _verify_batch(root: bytes, batch: list[HashedPiece]) -> None:
-    for piece in batch:
-        data, _ = read_chunk(root, piece.file, piece.chunk_index)
-        content = data if piece.file.size <= MAX_INLINE_BYTES else create_chunk_reference(data).digest
-        if content != piece.content:
+async def _verify_batch(root: bytes, read_pieces: PieceReader, batch: list[Piece]) -> None:
+    for piece, (data, _) in zip(batch, read_pieces(batch), strict=True):
+        if piece.content != (data if piece.is_inline else create_chunk_reference(data).digest):
             raise create_source_error(root, piece.file.path, "it changed during the publish")

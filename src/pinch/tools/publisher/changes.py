@@ -2,12 +2,13 @@
 
 import os
 import stat
+from collections.abc import Callable
 from dataclasses import dataclass
 
 from pinch.common.errors import UsageError
 from pinch.model.manifest import Entry
 from pinch.model.protocol import Version
-from pinch.tools.datasets.diff import iterate_changes
+from pinch.tools.datasets.diff import Change, iterate_changes
 from pinch.tools.datasets.tree import VersionTree
 
 FILE_OVERHEAD_BYTES = 4096  # With it, the sizes of small files do not decide what is "most".
@@ -28,12 +29,18 @@ class ChangeSummary:
 
 
 async def summarize_changes(
-    old_tree: VersionTree, new_tree: VersionTree, allows_removal: bool
+    old_tree: VersionTree,
+    new_tree: VersionTree,
+    allows_removal: bool,
+    check_change: Callable[[Change], None] | None,
 ) -> ChangeSummary:
     """Raise UsageError if `new_tree` lacks most of the files or bytes of `old_tree`."""
     summary = ChangeSummary()
     removed_path = b""
-    async for kind, path, old, new in iterate_changes(old_tree, new_tree, b""):
+    async for change in iterate_changes(old_tree, new_tree, b""):
+        if check_change:
+            check_change(change)
+        kind, path, old, new = change
         old_file, new_file = _select_file(old), _select_file(new)
         summary.directory_count += (old_file, new_file) != (old, new)
         if old_file and new_file and kind == "metadata":
@@ -76,5 +83,6 @@ def _select_file(entry: Entry | None) -> Entry | None:
 def _create_removal_error(version: Version, amount: str) -> UsageError:
     return UsageError(
         f"the new version would remove most of {version.label}: {amount}. A version is the whole source "
-        "directory, not an addition to the previous one: publish the complete tree, or pass --allow-removal"
+        f"directory: pass --base {version.dataset_name} to add to the latest version, publish the complete "
+        "tree, or pass --allow-removal"
     )

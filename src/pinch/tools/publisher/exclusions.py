@@ -103,8 +103,13 @@ class Exclusions:
         directory: bytes | None = None,
         base: bytes = b"",
         follows_symlinks: bool = False,
+        prefix: bytes = b"",
     ) -> None:
-        """The local `directory` corresponds to the version's directory `base`."""
+        """The local `directory` corresponds to the version's directory `base`.
+
+        Each path is also tested below `prefix`, the value of --into.
+        """
+        self._prefix = normalize_text(prefix)
         self._directory = None if directory is None else os.fsdecode(os.path.realpath(directory))
         self._base = os.fsdecode(base)
         self._follows_symlinks = follows_symlinks
@@ -170,7 +175,11 @@ class Exclusions:
         name = path.rpartition("/")[2]
 
         def is_match(names: re.Pattern[str], paths: re.Pattern[str]) -> bool:
-            return bool((matches_name and names.match(name)) or paths.match(path))
+            return bool(
+                (matches_name and names.match(name))
+                or paths.match(path)
+                or (self._prefix and paths.match(os.path.join(self._prefix, path)))
+            )
 
         if not is_match(self._name_expression, self._path_expression):
             return False

@@ -6,60 +6,56 @@
 4. Compare the manifest with the latest version's.
 5. Commit. The replica first copies the manifest to a majority, then compares the epoch, the registration and
    the latest version's number.
+
+A derived version (journal/appending.md) repeats these steps for its new pages whenever its base changes.
 """
 
+import asyncio
+import contextlib
 import os
 import socket
+import sqlite3
 import uuid
-from collections.abc import AsyncIterable, Callable, Collection, Iterable
-from functools import partial
+from collections.abc import Callable, Collection
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 
 from pinch.common.config import ClientConfig
-from pinch.common.errors import ChunkUnavailableError, NotFoundError
+from pinch.common.errors import ChunkUnavailableError, NotFoundError, UsageError
 from pinch.common.transport.client import decode_message
+from pinch.common.transport.retries import draw_backoff_seconds
 from pinch.common.transport.status import ConflictError, StaleEpochError
-from pinch.common.transport.tasks import capture_error, run_for_each
-from pinch.model.digest import ChunkReference
+from pinch.common.transport.tasks import capture_error
+from pinch.model.digest import ChunkReference, count_chunks
 from pinch.model.manifest import PageReference
-from pinch.model.messages import Chunk, CommitRequest, CommitResult, PublishRegistration
-from pinch.model.protocol import Admission, Version
-from pinch.server.storage.client import split_into_batches
+from pinch.model.messages import CommitRequest, CommitResult, PublishRegistration
+from pinch.model.protocol import Admission, Provenance, Version
 from pinch.tools.cluster.administration import call_cluster, parse_dataset_name
 from pinch.tools.datasets.fetcher import ChunkFetcher, Registration
 from pinch.tools.datasets.tree import VersionTree
-from pinch.tools.iteration import chain_items
 from pinch.tools.process_pool import ProcessPool, get_default_process_count
-from pinch.tools.publisher.batches import (
-    BatchResult,
-    HashedPiece,
-    Piece,
-    create_batch_uploader,
-    create_batch_verifier,
-    create_batches,
-    iterate_pieces,
-)
 from pinch.tools.publisher.changes import ChangeSummary, check_file_count, summarize_changes
-from pinch.tools.publisher.manifest_writer import ManifestWriter
+from pinch.tools.publisher.derivation import Derivation, ManifestEditor
+from pinch.tools.publisher.digest_cache import DigestCache
+from pinch.tools.publisher.inherited import wait_for_inherited_chunks
+from pinch.tools.publisher.local_source import LocalSource
+from pinch.tools.publisher.manifest_writer import ManifestSummary, ManifestWriter
+from pinch.tools.publisher.path_filter import PathFilter
 from pinch.tools.publisher.source import (
     PlaceholderError,
-    create_source_error,
+    Source,
     list_placeholders,
-    verify_tree,
-    wait_for_timestamp_tick,
 )
-from pinch.tools.publisher.source_filter import SourceFilter
 from pinch.tools.publisher.spool import FileTable, PieceTable, open_spool
-from pinch.tools.publisher.uploader import Confirmation, Uploader
+from pinch.tools.publisher.transfer import ProgressCallback, Transfer
+from pinch.tools.publisher.uploader import Confirmation
 
 DEFAULT_TIMEOUT_SECONDS = 120.0
 COMMIT_TIMEOUT_SECONDS_PER_PAGE = 0.01
-
-ProgressCallback = Callable[[str, int, int], None]
-"""Receives the current step's name, the bytes processed and the total bytes."""
+MIN_CONFLICT_BACKOFF_SECONDS = 0.02
+MAX_CONFLICT_BACKOFF_SECONDS = 5
 
 
 class PublishResult(NamedTuple):
@@ -68,7 +64,22 @@ class PublishResult(NamedTuple):
     uploaded_bytes: int
     previous_version: Version | None
     changes: ChangeSummary | None  # None if the previous version's manifest is unavailable.
-    source_filter: SourceFilter
+    path_filter: PathFilter
+    read_bytes: int  # From the source, without second reads.
+
+
+class PublishOptions(NamedTuple):
+    derivation: Derivation | None = None
+    provenance: Provenance | None = None
+    allows_removal: bool = False
+    allows_damage: bool = False
+    process_count: int | None = None
+    timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
+    report_progress: ProgressCallback = lambda step, done_bytes, total_bytes: None
+    report_unused_patterns: Callable[[list[str]], None] = lambda patterns: None
+    check_commit: Callable[[], None] = lambda: None  # Called just before the commit. It may raise.
+    # Called while the publish is still registered: until then, a retry finds its version.
+    acknowledge: Callable[[PublishResult], None] = lambda result: None
 
 
 def publish_directory(
@@ -78,109 +89,116 @@ def publish_directory(
     *,
     exclude_patterns: Collection[str] = (),
     includes_git: bool = False,
-    allows_removal: bool = False,
     allows_hard_links: bool = False,
-    process_count: int | None = None,
-    timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
-    report_progress: ProgressCallback = lambda step, done_bytes, total_bytes: None,
-    report_unused_patterns: Callable[[list[str]], None] = lambda patterns: None,
-    check_commit: Callable[[], None] = lambda: None,
-    acknowledge: Callable[[PublishResult], None] = lambda result: None,
+    **options: Any,
+) -> PublishResult:
+    """`options` are the fields of PublishOptions."""
+    prefix = (options.get("derivation") or Derivation()).directory
+    source = LocalSource(source_directory, exclude_patterns, includes_git, allows_hard_links, prefix)
+    return publish_source(config, source, dataset_name, PublishOptions(**options))
+
+
+def publish_source(
+    config: ClientConfig, source: Source, dataset_name: str, options: PublishOptions
 ) -> PublishResult:
     """Publish the tree and return once the version is saved.
 
-    `check_commit` is called just before the commit, and may raise.
-    `acknowledge` is called while the publish is still registered: until then, a retry finds its version.
     A large tree is uploaded by spawned processes, so the main module must be safe to import.
     """
-    parse_dataset_name(dataset_name)
-    root = os.fsencode(source_directory.absolute())
-    source_filter = SourceFilter(root, exclude_patterns, includes_git)
-    with open_spool() as database:
-        report_progress("scanning", 0, 0)
-        files = FileTable(database, source_filter.scan_source())
-        report_unused_patterns(source_filter.exclusions.check_unused_patterns(os.fsdecode(root)))
-        if not allows_hard_links:
-            source_filter.excluded_files.refuse_hard_links(files.iterate_in_scan_order())
-        wait_for_timestamp_tick(files.latest_ctime_ns)
+    dataset_name = parse_dataset_name(dataset_name)
+    source_id = uuid.uuid5(uuid.NAMESPACE_URL, f"{socket.gethostname()}{source.identity}")
+    # The same command has the same ID, so a rerun finds the registration of a killed attempt.
+    publish_id = source_id
+    if derivation := options.derivation:
+        publish_id = uuid.uuid5(source_id, repr((derivation.directory, sorted(derivation.removed_paths))))
+    with open_spool() as database, contextlib.closing(DigestCache(source_id.hex)) as cache:
+        options.report_progress("scanning", 0, 0)
+        files = FileTable(database, source.scan_files())
+        exclusions = source.path_filter.exclusions
+        options.report_unused_patterns(exclusions.check_unused_patterns(os.fsdecode(source.root)))
+        source.prepare_reads(files.iterate_in_scan_order(), files.latest_ctime_ns)
+        process_count = 1 if source.is_sequential else options.process_count or get_default_process_count()
         try:
-            return call_cluster(
+            result = call_cluster(
                 lambda metadata: _Publish(
-                    ProcessPool(config, metadata, process_count or get_default_process_count()),
-                    root,
+                    ProcessPool(config, metadata, process_count),
+                    source,
+                    database,
                     files,
-                    PieceTable(database),
-                    ManifestWriter(database),
+                    cache,
                     dataset_name,
-                    allows_removal,
-                    timeout_seconds,
-                    report_progress,
-                ).run(source_filter, check_commit, acknowledge),
+                    publish_id.hex,
+                    options,
+                ).run(),
                 config,
             )
         except PlaceholderError as error:
-            messages = list_placeholders(root, files.iterate_in_scan_order())
+            messages = list_placeholders(source, files.iterate_in_scan_order())
             raise PlaceholderError("\n".join(messages) or str(error)) from None
+        if source.keeps_digests:
+            paths = (file.path for file in files.iterate_in_manifest_order())
+            cache.retain_paths(paths, files.file_count + count_chunks(files.size))
+        else:
+            cache.retain_paths((), 0)
+        return result
 
 
 class _Publish:
     def __init__(
         self,
         pool: ProcessPool,
-        root: bytes,
+        source: Source,
+        database: sqlite3.Connection,
         files: FileTable,
-        untracked_pieces: PieceTable,
-        manifest: ManifestWriter,
+        cache: DigestCache,
         dataset_name: str,
-        allows_removal: bool,
-        timeout_seconds: float,
-        report_progress: ProgressCallback,
+        publish_id: str,
+        options: PublishOptions,
     ) -> None:
         self._pool = pool
         self._metadata = pool.metadata
-        self._root = root
+        self._source = source
         self._files = files
-        self._untracked_pieces = untracked_pieces
-        self._manifest = manifest
+        self._cache = cache
+        self._untracked_pieces = PieceTable(database)
+        self._editor = ManifestEditor(database, files, options.derivation) if options.derivation else None
+        self._manifest = self._editor or ManifestWriter(database)
+        self._dataset_name = dataset_name
         self._dataset_path = f"/v1/datasets/{dataset_name}"
-        self._allows_removal = allows_removal
-        self._timeout_seconds = timeout_seconds
-        self._report_progress = report_progress
-        # The same command has the same ID, so a rerun finds the registration of a killed attempt.
-        publish_id = uuid.uuid5(uuid.NAMESPACE_URL, f"{socket.gethostname()}{os.path.realpath(root)!r}")
-        self._registration_path = f"{self._dataset_path}/publishes/{publish_id.hex}"
-        self._uploaded_bytes = 0
+        self._options = options
+        self._timeout_seconds = options.timeout_seconds
+        self._report_progress = options.report_progress
+        self._registration_path = f"{self._dataset_path}/publishes/{publish_id}"
+        self._confirmations: set[Confirmation] = set()
         self._may_be_committed = False
+        self._origin: Version | None = None  # See Derivation.origin.
+        self._is_origin_readable = True
+        self._fetcher: ChunkFetcher | None = None
+        self._pinned_base: Version | None = None
+        self._inherited_epoch = 0  # The last in which the base's chunks were confirmed.
         self._previous_version: Version | None = None
         self._changes: ChangeSummary | None = None
 
-    async def run(
-        self,
-        source_filter: SourceFilter,
-        check_commit: Callable[[], None],
-        acknowledge: Callable[[PublishResult], None],
-    ) -> PublishResult:
+    async def run(self) -> PublishResult:
         await self._register_publish()
+        self._transfer = Transfer(
+            self._pool,
+            self._registration,
+            self._source,
+            self._files,
+            self._untracked_pieces,
+            self._cache,
+            self._manifest,
+            self._timeout_seconds,
+            self._report_progress,
+        )
+        self._uploader = self._transfer.uploader
         self._upload_epoch = self._registration.placement.epoch
+        self._first_number = self._registration.first_number
         try:
-            versions = await self._fetch_versions()
-            # A later version may be the result of an interrupted attempt.
-            if (
-                versions
-                and versions[-1].number < self._registration.first_number
-                and not self._allows_removal
-            ):
-                check_file_count(versions[-1], self._files.file_count)
-            pieces = iterate_pieces(self._files.iterate_in_manifest_order())
-            await self._upload_pieces(pieces, self._files.size, self._manifest.add_piece)
-            self._report_progress("saving the manifest", 0, 0)
-            root = self._manifest.finish_manifest()
-            pages = self._manifest.pages.iterate_items()
-            await self._upload_pages(ChunkReference(digest, len(data)) for digest, data in pages)
-            await self._verify_untracked_pieces()
-            verify_tree(self._root, self._files.iterate_in_scan_order(), source_filter.scan_source())
-            check_commit()
-            result = await self._commit_version(root)
+            await self._check_versions(await self._fetch_versions())
+            await self._transfer.upload_source(self._open_tree(self._origin) if self._origin else None)
+            result = await self._commit_version()
         except BaseException:
             if not self._may_be_committed:
                 await self._end_publish()
@@ -188,12 +206,13 @@ class _Publish:
         published = PublishResult(
             result.version,
             result.is_new,
-            self._uploaded_bytes,
+            self._transfer.uploaded_bytes,
             self._previous_version,
             self._changes,
-            source_filter,
+            self._source.path_filter,
+            self._transfer.read_bytes,
         )
-        acknowledge(published)
+        self._options.acknowledge(published)
         await self._end_publish()
         return published
 
@@ -202,8 +221,6 @@ class _Publish:
             "PUT", self._registration_path, retry_seconds=self._timeout_seconds, waits_for_start=True
         )
         self._registration = decode_message(body, PublishRegistration)
-        self._uploader = Uploader(self._metadata, self._registration, self._timeout_seconds)
-        self._confirmations: set[Confirmation] = set()
 
     async def _end_publish(self) -> None:
         await capture_error(self._metadata.send_request("DELETE", self._registration_path, retry_seconds=10))
@@ -217,126 +234,179 @@ class _Publish:
             return []
         return sorted(decode_message(body, list[Version]), key=lambda version: version.number)
 
-    async def _compare_with_latest(self, root: PageReference) -> Version | None:
+    async def _find_version(self, versions: list[Version], name: str) -> Version:
+        """`name` is a number or a tag."""
+        if name.isdigit():
+            number: int | None = int(name)
+        else:
+            body = await self._metadata.send_request("GET", "/v1/tags", retry_seconds=self._timeout_seconds)
+            number = decode_message(body, dict[str, dict[str, int]]).get(self._dataset_name, {}).get(name)
+        if version := next((version for version in versions if version.number == number), None):
+            return version
+        raise NotFoundError(f"the version {self._dataset_name}@{name} does not exist")
+
+    def _open_tree(self, version: Version) -> VersionTree:
+        if self._fetcher is None:
+            cluster_map = self._uploader.placement.cluster_map
+            admission = Admission(version, self._registration.capability, cluster_map, b"", [])
+            self._fetcher = ChunkFetcher(self._metadata, Registration(admission, "", self._timeout_seconds))
+        self._fetcher.version = version  # Errors name it.
+        return VersionTree(self._fetcher, version, self._manifest.pages.find_value)
+
+    async def _check_versions(self, versions: list[Version]) -> None:
+        """Set _origin and _pinned_base, and refuse what needs no upload to be refused."""
+        self._origin = latest = versions[-1] if versions else None
+        # A later version may be the result of an interrupted attempt.
+        earlier = [version for version in versions if version.number < self._registration.first_number][-1:]
+        if self._editor is None:
+            if latest and [latest] == earlier and not self._options.allows_removal:
+                check_file_count(latest, self._files.file_count)
+            return
+        derivation = self._editor.derivation
+        if derivation.origin:
+            self._origin = await self._find_version(versions, derivation.origin)
+            earlier = [self._origin]
+        if derivation.base:
+            self._pinned_base, earlier = await self._find_version(versions, derivation.base), []
+        if base := self._pinned_base or latest:
+            await self._editor.check_removed_paths([self._open_tree(item) for item in (base, *earlier)])
+            await self._editor.check_replacements(self._open_tree(base))
+        elif not derivation.creates_dataset:
+            raise NotFoundError(f"the base {self._dataset_name!r} does not exist or has no versions")
+
+    async def _compare_with_latest(self, versions: list[Version], root: PageReference) -> Version | None:
         """Set _previous_version and _changes. Return the version that this tree already is, if any."""
-        versions = await self._fetch_versions()
         self._previous_version = latest = versions[-1] if versions else None
         if latest is None:
             self._changes = ChangeSummary(self._files.file_count, self._files.size)
             return None
         self._changes = ChangeSummary()
         for version in reversed(versions):
-            if version.number >= self._registration.first_number and version.root == root:
+            if version.number >= self._get_first_number(latest) and version.root == root:
                 self._previous_version = version
                 return version
-        admission = Admission(
-            latest, self._registration.capability, self._uploader.placement.cluster_map, b"", []
-        )
-        fetcher = ChunkFetcher(self._metadata, Registration(admission, "", self._timeout_seconds))
-        old_tree, new_tree = (
-            VersionTree(fetcher, version, self._manifest.pages.find_value)
-            for version in (latest, msgspec.structs.replace(latest, root=root))
-        )
-        try:
-            self._changes = await summarize_changes(old_tree, new_tree, self._allows_removal)
-        except ChunkUnavailableError as error:
-            if not self._allows_removal:
-                raise ChunkUnavailableError(
-                    f"{error}; pass --allow-removal to publish without comparing with {latest.label}"
-                ) from None
-            self._changes = None
-        return latest if self._changes == ChangeSummary() else None
+        old_tree, new_tree = map(self._open_tree, (latest, msgspec.structs.replace(latest, root=root)))
+        allows_removal = self._options.allows_removal
+        if self._editor and self._pinned_base in (None, latest):
+            origin_tree = self._open_tree(self._origin) if self._origin else None
+            check_change = await self._editor.create_change_checker(origin_tree, old_tree)
+            self._changes = await summarize_changes(old_tree, new_tree, True, check_change)
+        else:
+            try:
+                self._changes = await summarize_changes(old_tree, new_tree, allows_removal, None)
+            except ChunkUnavailableError as error:
+                if not allows_removal:
+                    raise ChunkUnavailableError(
+                        f"{error}; pass --allow-removal to publish without comparing with {latest.label}"
+                    ) from None
+                self._changes = None
+        if self._changes == ChangeSummary():
+            return latest
+        if self._pinned_base and self._origin and latest.number > self._origin.number:
+            raise UsageError(
+                f"{latest.label} was published meanwhile, and the new version would lack its changes: "
+                f"pass --base {self._dataset_name} to add to the latest version"
+            )
+        return None
 
-    async def _upload_pieces(
-        self, pieces: AsyncIterable[Piece], total_bytes: int, record_content: Callable[[Piece, bytes], None]
-    ) -> None:
-        done_bytes = 0
+    def _get_first_number(self, latest: Version | None) -> int:
+        """A change to the latest version is complete only if the latest has it, not an earlier one."""
+        if latest and self._editor and not self._pinned_base:
+            return latest.number
+        return self._first_number
 
-        def record_result(batch: list[Piece], result: BatchResult) -> None:
-            nonlocal done_bytes
-            for piece, content in zip(batch, result.contents, strict=True):
-                record_content(piece, content)
-                done_bytes += piece.size
-            for index in result.untracked_indexes:
-                piece = batch[index]
-                self._untracked_pieces.add_piece(
-                    HashedPiece(piece.file, piece.chunk_index, piece.size, result.contents[index])
-                )
-            self._uploaded_bytes += result.uploaded_bytes
-            self._report_progress("uploading", done_bytes, total_bytes)
+    async def _save_manifest(self, base: Version | None) -> ManifestSummary:
+        self._report_progress("saving the manifest", 0, 0)
+        saved_count = self._manifest.pages.row_count
+        if self._editor:
+            manifest = await self._editor.derive_manifest(self._open_tree(base) if base else None)
+        else:
+            manifest = ManifestSummary(
+                self._manifest.finish_manifest(), self._files.size, self._files.file_count
+            )
+        pages = self._manifest.pages.iterate_items(saved_count)
+        await self._transfer.upload_pages(ChunkReference(digest, len(data)) for digest, data in pages)
+        return manifest
 
-        self._report_progress("uploading", 0, total_bytes)
-        create_handler = partial(create_batch_uploader, self._root, self._registration, self._timeout_seconds)
-        await self._pool.run_batches(create_handler, create_batches(pieces), record_result)
+    async def _save_latest_manifest(
+        self, versions: list[Version]
+    ) -> tuple[list[Version], Version | None, ManifestSummary]:
+        """Return the versions, the base and the manifest. A forced collection may delete a base meanwhile."""
+        while True:
+            base = await self._select_base(versions)
+            try:
+                return versions, base, await self._save_manifest(base)
+            except ChunkUnavailableError:
+                if base in (None, *(versions := await self._fetch_versions())):
+                    raise
 
-    async def _verify_untracked_pieces(self) -> None:
-        """If two passes read equal contents, the source had those contents between the passes."""
-        done_bytes = 0
+    async def _select_base(self, versions: list[Version]) -> Version | None:
+        if self._pinned_base:
+            return await self._find_version(versions, str(self._pinned_base.number))
+        if self._editor and self._origin and not versions:
+            raise NotFoundError(f"the base {self._origin.label} was deleted during the publish")
+        return versions[-1] if self._editor and versions else None
 
-        def record_result(batch: list[HashedPiece], result: None) -> None:
-            nonlocal done_bytes
-            done_bytes += sum(piece.size for piece in batch)
-            self._report_progress("verifying the source", done_bytes, self._untracked_pieces.size)
-
-        batches = create_batches(chain_items(self._untracked_pieces.iterate_pieces()))
-        await self._pool.run_batches(partial(create_batch_verifier, self._root), batches, record_result)
-
-    async def _upload_pages(self, references: Iterable[ChunkReference]) -> None:
-        """In digest order, a batch has few owners."""
-
-        async def upload_batch(batch: list[ChunkReference]) -> None:
-            find_page = self._manifest.pages.find_value
-            pages = {item: Chunk(item, memoryview(find_page(item.digest) or b"")) for item in batch}
-            uploaded_bytes = await self._uploader.upload_chunks(pages)
-            self._uploaded_bytes += uploaded_bytes
-
-        await run_for_each(upload_batch, split_into_batches(references), 4)
-
-    async def _upload_missing_chunks(self, missing: set[ChunkReference]) -> None:
-        pages = []
-        digests: dict[Piece, bytes] = {}
-        for reference in sorted(missing, key=lambda reference: reference.digest):
-            path, chunk_index = self._manifest.chunks.get_location(reference)
-            if path is None:
-                pages.append(reference)
-            else:
-                digests[Piece(self._files.get_file(path), chunk_index, reference.size)] = reference.digest
-
-        def check_digest(piece: Piece, digest: bytes) -> None:
-            if digest != digests[piece]:
-                raise create_source_error(self._root, piece.file.path, "it changed during the publish")
-
-        await self._upload_pages(pages)
-        await self._upload_pieces(chain_items(digests), sum(piece.size for piece in digests), check_digest)
-
-    async def _commit_version(self, root: PageReference) -> CommitResult:
-        size, file_count = self._files.size, self._files.file_count
-        first_number = self._registration.first_number
-        nonce = uuid.uuid4().hex
-        copy_seconds = COMMIT_TIMEOUT_SECONDS_PER_PAGE * self._manifest.pages.row_count
+    async def _confirm_chunks(self, base: Version | None) -> int | None:
+        """Return an epoch in which every chunk is on 2 nodes, or None if `base` was deleted."""
         while True:
             self._report_progress("confirming replicas", 0, 0)
             epoch, missing = await self._uploader.confirm_chunks(
                 self._manifest.chunks, self._confirmations, self._upload_epoch
             )
             if missing:
-                await self._upload_missing_chunks(missing)
-                continue
+                await self._transfer.upload_missing_chunks(missing)
+            # What a later base adds in the same epoch was confirmed by its own publisher.
+            elif self._editor is None or base is None or epoch == self._inherited_epoch:
+                return epoch
+            else:
+                self._report_progress("confirming the base's replicas", 0, 0)
+                try:
+                    self._inherited_epoch = await wait_for_inherited_chunks(
+                        self._metadata,
+                        base,
+                        self._editor.is_inherited,
+                        self._options.allows_damage,
+                        self._timeout_seconds,
+                    )
+                except NotFoundError:
+                    if base in await self._fetch_versions():
+                        raise UsageError("the cluster cannot derive versions: upgrade its nodes") from None
+                    return None
+                if self._inherited_epoch != epoch:
+                    await capture_error(self._uploader.refresh_placement())
+
+    async def _commit_version(self) -> CommitResult:
+        _, base, manifest = await self._save_latest_manifest(
+            await self._fetch_versions() if self._editor else []
+        )
+        await self._transfer.verify_source()
+        self._options.check_commit()
+        nonce, conflict_count = uuid.uuid4().hex, 0
+        while True:
+            epoch = await self._confirm_chunks(base)
             self._report_progress("comparing with the latest version", 0, 0)
-            if equal_version := await self._compare_with_latest(root):
+            versions = await self._fetch_versions()
+            if base != await self._select_base(versions):
+                versions, base, manifest = await self._save_latest_manifest(versions)
+                epoch = await self._confirm_chunks(base)
+            if epoch is None:
+                continue
+            if equal_version := await self._compare_with_latest(versions, manifest.root):
                 return CommitResult(equal_version, is_new=False)
-            latest_number = self._previous_version.number if self._previous_version else 0
+            latest = self._previous_version
             self._report_progress("committing", 0, 0)
             request = CommitRequest(
-                root,
-                size,
-                file_count,
+                *manifest,
                 epoch,
                 self._registration.collection_epoch,
-                first_number,
-                latest_number,
+                self._get_first_number(latest),
+                latest.number if latest else 0,
                 nonce,
+                base,
+                self._options.provenance,
             )
+            copy_seconds = COMMIT_TIMEOUT_SECONDS_PER_PAGE * self._manifest.pages.row_count
             self._may_be_committed = True
             try:
                 body = await self._metadata.send_request(
@@ -350,4 +420,15 @@ class _Publish:
                 await self._uploader.refresh_placement()
             except ConflictError:
                 self._may_be_committed = False
+                # Without a backoff, n concurrent appends would derive n^2 / 2 manifests.
+                await asyncio.sleep(
+                    draw_backoff_seconds(
+                        MIN_CONFLICT_BACKOFF_SECONDS, conflict_count, MAX_CONFLICT_BACKOFF_SECONDS
+                    )
+                )
+                conflict_count += 1
                 await self._register_publish()
+                if self._registration.placement.epoch > self._uploader.placement.epoch:
+                    self._uploader.placement = self._registration.placement
+                if self._registration.collection_epoch != request.collection_epoch:
+                    self._confirmations.clear()

@@ -1,6 +1,8 @@
 """Scans and reads the source tree, and detects changes to it."""
 
+import abc
 import contextlib
+import enum
 import errno
 import fcntl
 import os
@@ -14,14 +16,18 @@ from itertools import zip_longest
 import msgspec
 
 from pinch.common.errors import UsageError
-from pinch.common.system.linux import F_GET_SEALS
+from pinch.common.system.linux import F_GET_SEALS, get_file_system_type
 from pinch.model.digest import CHUNK_BYTES
-from pinch.model.manifest import MAX_FILE_BYTES, MAX_PATH_BYTES
+from pinch.model.manifest import MAX_FILE_BYTES, MAX_INLINE_BYTES, MAX_PATH_BYTES
+from pinch.tools.publisher.path_filter import PathFilter
 from pinch.tools.publisher.placeholders import MAX_PLACEHOLDER_BYTES, describe_placeholder, is_git_submodule
 from pinch.tools.publisher.symlinks import ExcludedTargetError
 
 MAX_LISTED_PLACEHOLDER_COUNT = 20
 TIMESTAMP_TICK_SECONDS = 0.02
+# ext4, XFS, Btrfs, ZFS and F2FS store a ctime that only this kernel sets. FAT, FUSE and network file systems
+# may invent or cache it, and a lease on overlayfs does not see the mappings of the underlying file.
+PERSISTENT_CTIME_TYPES = {0xEF53, 0x58465342, 0x9123683E, 0x2FC12FC1, 0xF2F52010}
 # The start of every token, which is {"alg":"EdDSA"} and {"r":" in Base64, and a part of credentials.json.
 CREDENTIALS_PATTERN = re.compile(rb'eyJhbGciOiJFZERTQSJ9\.eyJyIjoi|"authority":\{"certificate_pem":')
 
@@ -46,19 +52,68 @@ class SourceFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
     inode: int
     link_count: int
     link_target: bytes = b""
+    validator: str = ""  # A remote object's ETag.
 
     @property
     def is_directory(self) -> bool:
         return stat.S_ISDIR(self.mode)
 
 
+class Piece(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """One chunk of a file, or the whole of an inline file, an empty file, a directory or a symlink."""
+
+    file: SourceFile
+    chunk_index: int
+    size: int
+    content: bytes = b""  # If it is known: the digest, or the data if the piece is inline.
+
+    @property
+    def is_inline(self) -> bool:
+        return self.file.size <= MAX_INLINE_BYTES
+
+
+class Tracking(enum.IntEnum):
+    """For how long after the start of a read an equal SourceFile proves equal content."""
+
+    NONE = 0
+    PUBLISH = 1
+    PERSISTENT = 2
+
+
+PieceReader = Callable[[list[Piece]], Iterable[tuple[bytes, Tracking]]]
+"""It is sent to the transfer processes, so it must be picklable."""
+
+
+class Source(abc.ABC):
+    root: bytes  # Precedes a path in messages.
+    identity: str  # Equal for the same source in a later command.
+    path_filter: PathFilter
+    read_pieces: PieceReader
+    is_sequential = False  # One process must read all pieces, in order.
+    keeps_digests = True  # Otherwise, cached digests only resume an interrupted publish.
+
+    @abc.abstractmethod
+    def scan_files(self) -> Iterator[SourceFile]:
+        """Yield the root and everything below it, depth first and sorted by name."""
+
+    @abc.abstractmethod
+    def prepare_reads(self, files: Iterable[SourceFile], latest_ctime_ns: int) -> None:
+        """Called between the first scan and the first read."""
+
+
+def create_directory(path: bytes) -> SourceFile:
+    return SourceFile(path, stat.S_IFDIR | 0o755, 0, 0, 0, 0, 0)
+
+
 def create_source_error(root: bytes, path: bytes, problem: str) -> SourceError:
     return SourceError(f"cannot publish {os.fsdecode(os.path.join(root, path) if path else root)}: {problem}")
 
 
-def is_git_repository(path: bytes) -> bool:
-    """It holds remote URLs, which may have credentials, deleted files, and every annexed file once more."""
-    return os.path.basename(path) == b".git"
+def check_limits(root: bytes, path: bytes, size: int) -> None:
+    if len(path) > MAX_PATH_BYTES or size > MAX_FILE_BYTES:
+        raise create_source_error(
+            root, path, f"the limits are {MAX_PATH_BYTES} bytes of path and {MAX_FILE_BYTES} of data"
+        )
 
 
 def scan_tree(
@@ -97,10 +152,7 @@ def scan_tree(
                 if b"annex/objects/" in os.readlink(full_path):
                     problem += " to annexed content: run `datalad get` or `git annex get`, or pass --exclude"
             raise create_source_error(root, path, problem) from None
-        if len(path) > MAX_PATH_BYTES or status.st_size > MAX_FILE_BYTES:
-            raise create_source_error(
-                root, path, f"the limits are {MAX_PATH_BYTES} bytes of path and {MAX_FILE_BYTES} of data"
-            )
+        check_limits(root, path, status.st_size)
         if names == [] and is_git_submodule(full_path):
             problem = (
                 "it is a git submodule without its content: "
@@ -136,23 +188,24 @@ def refuse_placeholder(root: bytes, file: SourceFile, data: bytes) -> None:
         raise PlaceholderError(f"cannot publish {path}: it is {description}, or pass --exclude")
 
 
-def list_placeholders(root: bytes, files: Iterable[SourceFile]) -> list[str]:
+def list_placeholders(source: Source, files: Iterable[SourceFile]) -> list[str]:
     """Return an error message for each of the first placeholders, and one for the number of the rest."""
     messages, count = [], 0
     for file in files:
         try:
             if stat.S_ISREG(file.mode) and 0 < file.size <= MAX_PLACEHOLDER_BYTES:
-                refuse_placeholder(root, file, read_chunk(root, file, 0)[0])
+                [(data, _)] = source.read_pieces([Piece(file, 0, file.size)])
+                refuse_placeholder(source.root, file, data)
         except PlaceholderError as error:
             if (count := count + 1) <= MAX_LISTED_PLACEHOLDER_COUNT:
                 messages.append(str(error))
     return messages + [f"and {count - len(messages)} more placeholders"] * (count > len(messages))
 
 
-def wait_for_timestamp_tick(latest_ctime_ns: int) -> None:
-    """Ensure that any later write changes a ctime, which has the resolution of the kernel's tick."""
+def wait_for_timestamp_tick(latest_ctime_ns: int, tick_seconds: float = TIMESTAMP_TICK_SECONDS) -> None:
+    """Ensure that any later write changes a ctime, whose resolution is tick_seconds."""
     age_seconds = time.time() - latest_ctime_ns / 1e9
-    time.sleep(min(max(TIMESTAMP_TICK_SECONDS - age_seconds, 0), TIMESTAMP_TICK_SECONDS))
+    time.sleep(min(max(tick_seconds - age_seconds, 0), tick_seconds))
 
 
 def verify_tree(root: bytes, earlier_scan: Iterable[SourceFile], later_scan: Iterable[SourceFile]) -> None:
@@ -170,15 +223,14 @@ def verify_tree(root: bytes, earlier_scan: Iterable[SourceFile], later_scan: Ite
             raise create_source_error(root, changed.path, "it changed during the publish")
 
 
-def read_chunk(root: bytes, file: SourceFile, chunk_index: int) -> tuple[bytes, bool]:
-    """Return the data, and whether any write after the start of the read will change the file's ctime."""
+def read_chunk(root: bytes, file: SourceFile, chunk_index: int) -> tuple[bytes, Tracking]:
     offset = chunk_index * CHUNK_BYTES
     size = min(CHUNK_BYTES, file.size - offset)
     try:
         # O_NONBLOCK has no effect on a file, and prevents a hang if it was replaced with a named pipe.
         descriptor = os.open(root + b"/" + file.path, os.O_RDONLY | os.O_NONBLOCK)
         try:
-            is_tracked = _are_writes_tracked(descriptor)
+            tracking = _get_tracking(descriptor, file)
             data = os.pread(descriptor, size, offset)
             while len(data) < size and (rest := os.pread(descriptor, size - len(data), offset + len(data))):
                 data += rest
@@ -189,7 +241,16 @@ def read_chunk(root: bytes, file: SourceFile, chunk_index: int) -> tuple[bytes, 
         raise create_source_error(root, file.path, str(error.strerror)) from None
     if len(data) != size or _describe_file(file.path, status) != file:
         raise create_source_error(root, file.path, "it changed during the publish")
-    return data, is_tracked
+    return data, tracking
+
+
+def _get_tracking(descriptor: int, file: SourceFile) -> Tracking:
+    if not _are_writes_tracked(descriptor):
+        return Tracking.NONE
+    # ext4 with 128-byte inodes has whole seconds, which are longer than TIMESTAMP_TICK_SECONDS.
+    if file.ctime_ns % 10**9 and get_file_system_type(descriptor) in PERSISTENT_CTIME_TYPES:
+        return Tracking.PERSISTENT
+    return Tracking.PUBLISH
 
 
 def _are_writes_tracked(descriptor: int) -> bool:

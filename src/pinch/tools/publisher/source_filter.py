@@ -1,4 +1,4 @@
-"""Decides which paths of a source are published, skipped or refused."""
+"""Decides which paths of a local source are published, skipped or refused."""
 
 import os
 import re
@@ -14,39 +14,37 @@ from pinch.tools.publisher.bookkeeping import (
     find_output_problem,
     is_partial_file,
 )
+from pinch.tools.publisher.digest_cache import get_cache_directory
 from pinch.tools.publisher.exclusions import Exclusions, find_relative_path, iterate_ancestors
 from pinch.tools.publisher.hard_links import ExcludedFiles
+from pinch.tools.publisher.path_filter import PathFilter
 from pinch.tools.publisher.source import (
     SourceError,
     SourceFile,
     create_source_error,
-    is_git_repository,
     scan_tree,
 )
 from pinch.tools.publisher.symlinks import ExcludedTargetError, LinkClassifier
 from pinch.worker.reports.history import get_history_directory
 
-MAX_LISTED_PATH_COUNT = 5
 ANNEX_OBJECT_PATTERN = re.compile(r"/\.git/(.+/)?annex/objects/")
 
 
-class SourceFilter:
-    def __init__(self, root: bytes, patterns: Collection[str], includes_git: bool) -> None:
-        self.exclusions = Exclusions(patterns, root, follows_symlinks=True)
-        self.excluded_count = 0  # A directory counts once.
-        self.first_excluded_paths: list[bytes] = []
-        self.skipped_repositories: list[bytes] = []
-        self.skipped_state: list[bytes] = []
+class SourceFilter(PathFilter):
+    def __init__(
+        self, root: bytes, patterns: Collection[str], includes_git: bool, prefix: bytes = b""
+    ) -> None:
+        super().__init__(Exclusions(patterns, root, follows_symlinks=True, prefix=prefix), includes_git)
         self.excluded_files = ExcludedFiles(root)
         self._root = root
         self._real_root = os.fsdecode(os.path.realpath(root))
-        self._includes_git = includes_git
-        self._history_directory = os.path.realpath(os.fsencode(get_history_directory()))
+        self._state_directories = {
+            os.path.realpath(os.fsencode(path)) for path in (get_history_directory(), get_cache_directory())
+        }
         self._checked_directories: set[str] = set()
 
     def scan_source(self) -> Iterator[SourceFile]:
-        self.excluded_count = 0
-        self.first_excluded_paths, self.skipped_repositories, self.skipped_state = [], [], []
+        self.begin_scan()
         self.excluded_files = ExcludedFiles(self._root)
         self._checked_directories.clear()
         self._check_ancestors(b"", self._real_root)
@@ -63,10 +61,9 @@ class SourceFilter:
 
     def _is_state(self, path: bytes) -> bool:
         name = path.rpartition(b"/")[2]
-        return name == OVERLAY_NAME or (name == b"runs" and self._is_history_directory(path))
-
-    def _is_skipped_repository(self, path: bytes) -> bool:
-        return not self._includes_git and is_git_repository(path)
+        if name in (b"runs", b"digests"):
+            return os.path.realpath(os.path.join(self._root, path)) in self._state_directories
+        return super()._is_state(path)
 
     def _is_excluded(self, path: bytes) -> bool:
         """Raise SourceError if `path` shows that its directory must not be published."""
@@ -82,17 +79,8 @@ class SourceFilter:
         if problem:
             raise create_source_error(self._root, directory, problem)
         if is_matched:
-            self.excluded_count += 1
             self.excluded_files.add_path(path)
-            if len(self.first_excluded_paths) < MAX_LISTED_PATH_COUNT:
-                self.first_excluded_paths.append(path)
-        elif self._is_state(path):
-            self.skipped_state.append(path)
-        elif self._is_skipped_repository(path):
-            self.skipped_repositories.append(path)
-        else:
-            return False
-        return True
+        return self.skip_path(path, is_matched)
 
     def _check_symlink(self, path: bytes) -> None:
         """Raise an error if the symlink's real target is something that must not be published."""
@@ -104,9 +92,6 @@ class SourceFilter:
             if is_skipped or self.exclusions.is_target_excluded(target):
                 raise ExcludedTargetError(os.fsencode(target))
             self._check_ancestors(path, os.path.dirname(target))
-
-    def _is_history_directory(self, path: bytes) -> bool:
-        return os.path.realpath(os.path.join(self._root, path)) == self._history_directory
 
     def _check_ancestors(self, path: bytes, real_directory: str) -> None:
         """A part of a failed run's output or of an unfinished export is no better than the whole."""

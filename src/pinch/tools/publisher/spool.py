@@ -11,8 +11,7 @@ from pinch.model.digest import DIGEST_BYTES, ChunkReference
 from pinch.model.manifest import create_entry_key
 from pinch.model.ownership import MAX_GROUP_COUNT
 from pinch.model.placement import get_group_index
-from pinch.tools.publisher.batches import HashedPiece
-from pinch.tools.publisher.source import SourceFile
+from pinch.tools.publisher.source import Piece, SourceFile
 
 CACHE_KIBIBYTES = 16 << 10
 
@@ -50,6 +49,9 @@ class FileTable:
     def get_file(self, path: bytes) -> SourceFile:
         return next(self._select_files("WHERE key = ?", create_entry_key(path)))
 
+    def has_file(self, path: bytes) -> bool:
+        return any(self._select_files("WHERE key = ?", create_entry_key(path)))
+
     def _create_row(self, file: SourceFile) -> tuple[bytes, bytes]:
         self.size += file.size
         self.file_count += not file.is_directory
@@ -69,12 +71,12 @@ class PieceTable:
         self._database = database
         database.execute("CREATE TABLE pieces (piece BLOB)")
 
-    def add_piece(self, piece: HashedPiece) -> None:
+    def add_piece(self, piece: Piece) -> None:
         self.size += piece.size
         self._database.execute("INSERT INTO pieces VALUES (?)", (msgspec.msgpack.encode(piece),))
 
-    def iterate_pieces(self) -> Iterator[HashedPiece]:
-        decode_piece = msgspec.msgpack.Decoder(HashedPiece).decode
+    def iterate_pieces(self) -> Iterator[Piece]:
+        decode_piece = msgspec.msgpack.Decoder(Piece).decode
         return (decode_piece(data) for (data,) in self._database.execute("SELECT piece FROM pieces"))
 
 
@@ -91,11 +93,16 @@ class BlobTable:
         self.row_count += 1
         self._database.execute(f"INSERT INTO {self._name} VALUES (?, ?)", (key, value))
 
+    def delete_values(self) -> None:
+        self.row_count = 0
+        self._database.execute(f"DELETE FROM {self._name}")
+
     def find_value(self, key: bytes) -> bytes | None:
         return next((value for _, value in self._select_items("WHERE key = ?", key)), None)
 
-    def iterate_items(self) -> Iterator[tuple[bytes, bytes]]:
-        return self._select_items("ORDER BY key")
+    def iterate_items(self, skipped_count: int = 0) -> Iterator[tuple[bytes, bytes]]:
+        """Yield in key order all but the first skipped_count items that were added."""
+        return self._select_items(f"WHERE +rowid > {skipped_count} ORDER BY key")
 
     def _select_items(self, clause: str, *parameters: bytes) -> Iterator[tuple[bytes, bytes]]:
         self._database.execute(f"CREATE INDEX IF NOT EXISTS {self._name}_keys ON {self._name} (key)")

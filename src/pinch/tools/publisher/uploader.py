@@ -55,20 +55,15 @@ class Uploader:
 
     async def upload_chunks(self, chunks: Mapping[ChunkReference, Chunk]) -> int:
         """Write the chunks of which an owner has no valid copy, and return their size."""
-        buckets = create_buckets(chunks.keys() - self._recent_chunks)
-        uploaded: set[ChunkReference] = set()
-
-        async def upload(node: ChunkClient, confirmations: list[Confirmation], epoch: int) -> None:
-            references = [item for bucket, _, _ in confirmations for item in buckets[bucket]]
-            missing = await node.confirm_chunks(self._dataset_id, references, epoch, verifies=True)
-            await node.write_chunks(self._dataset_id, {item: chunks[item] for item in missing}, epoch)
-            uploaded.update(missing)
-
-        await self._apply_to_owners(buckets, upload, set())
-        if len(self._recent_chunks) > MAX_RECENT_CHUNK_COUNT:
-            self._recent_chunks.clear()
-        self._recent_chunks.update(chunks)
+        uploaded = await self._verify_replicas(set(chunks), chunks)
+        self._remember_chunks(chunks)
         return sum(reference.size for reference in uploaded)
+
+    async def find_missing_chunks(self, references: set[ChunkReference]) -> set[ChunkReference]:
+        """Return the chunks of which an owner has no valid copy."""
+        missing = await self._verify_replicas(references, None)
+        self._remember_chunks(references - missing)
+        return missing
 
     async def confirm_chunks(
         self, buckets: Buckets, confirmations: set[Confirmation], upload_epoch: int
@@ -96,6 +91,28 @@ class Uploader:
             confirmation for confirmation in confirmations if confirmation[0] in incomplete_buckets
         }
         return epoch, missing
+
+    async def _verify_replicas(
+        self, references: set[ChunkReference], chunks: Mapping[ChunkReference, Chunk] | None
+    ) -> set[ChunkReference]:
+        """Return the references of which an owner had no valid copy. With `chunks`, write those copies."""
+        buckets = create_buckets(references - self._recent_chunks)
+        all_missing: set[ChunkReference] = set()
+
+        async def verify(node: ChunkClient, confirmations: list[Confirmation], epoch: int) -> None:
+            owned = [item for bucket, _, _ in confirmations for item in buckets[bucket]]
+            missing = await node.confirm_chunks(self._dataset_id, owned, epoch, verifies=True)
+            if chunks is not None:
+                await node.write_chunks(self._dataset_id, {item: chunks[item] for item in missing}, epoch)
+            all_missing.update(missing)
+
+        await self._apply_to_owners(buckets, verify, set())
+        return all_missing
+
+    def _remember_chunks(self, references: Iterable[ChunkReference]) -> None:
+        if len(self._recent_chunks) > MAX_RECENT_CHUNK_COUNT:
+            self._recent_chunks.clear()
+        self._recent_chunks.update(references)
 
     async def _apply_to_owners(
         self, buckets: Buckets, operation: NodeOperation, done: set[Confirmation]

@@ -1,0 +1,108 @@
+"""Options and output that `publish` and `save` share."""
+
+import contextlib
+import dataclasses
+import os
+import time
+
+import click
+
+from pinch.cli._datasets import (
+    print_unused_patterns,
+    show_progress,
+)
+from pinch.cli._output import print_json, quote_path, summarize_paths
+from pinch.common.config import load_client_config
+from pinch.common.system.interruption import interrupt_on_sigterm
+from pinch.model.names import format_size
+from pinch.tools.publisher.path_filter import PathFilter
+from pinch.tools.publisher.publish import PublishOptions, PublishResult, publish_source
+from pinch.tools.publisher.source import Source
+from pinch.worker.ipc.enclosing_run import find_enclosing_run
+
+into_option = click.option(
+    "--into", metavar="PATH", help="Add the files below this directory of the version."
+)
+overwrite_option = click.option(
+    "--overwrite", is_flag=True, help="Replace the latest version's files that have other content."
+)
+allow_damage_option = click.option(
+    "--allow-damage", is_flag=True, help="Also inherit files with a chunk that is lost or has one copy."
+)
+
+
+def describe_changes(result: PublishResult) -> str:
+    changes, previous = result.changes, result.previous_version
+    if changes is None:
+        return "the changes are unknown: the previous version's manifest is unavailable"
+    return (
+        f"{f'compared with {previous.label}' if previous else 'first version'}: "
+        f"{changes.added_count} added ({format_size(changes.added_bytes)}), "
+        f"{changes.modified_count} modified ({format_size(changes.modified_bytes)}), "
+        f"{changes.removed_count} removed ({format_size(changes.removed_bytes)})"
+        + f", {changes.metadata_count} with another mode or time" * bool(changes.metadata_count)
+        + f"; {changes.directory_count} directories changed" * bool(changes.directory_count)
+    )
+
+
+def print_skipped_paths(source: PathFilter) -> None:
+    if paths := source.first_excluded_paths:
+        rest = f" and {source.excluded_count - len(paths)} more" * (source.excluded_count > len(paths))
+        click.echo(f"pinch: excluded {', '.join(map(quote_path, paths))}{rest}", err=True)
+    if paths := sorted(source.skipped_repositories):
+        click.echo(f"pinch: skipped {summarize_paths(paths)} (see --include-git)", err=True)
+    if paths := sorted(source.skipped_state):
+        click.echo(f"pinch: skipped Pinch's own state in {summarize_paths(paths)}", err=True)
+
+
+def publish_and_print(source: Source, name: str, options: PublishOptions, as_json: bool) -> None:
+    config = load_client_config()
+    interrupt_on_sigterm()
+    started_at = time.monotonic()
+
+    unused_patterns: list[str] = []
+
+    def report_unused_patterns(patterns: list[str]) -> None:
+        unused_patterns.extend(patterns)
+        print_unused_patterns(patterns)
+
+    def print_result(result: PublishResult) -> None:
+        version, previous, path_filter = result.version, result.previous_version, result.path_filter
+        progress_bar.close()
+        print_skipped_paths(path_filter)
+        if result.is_new:
+            click.echo(f"pinch: {describe_changes(result)}", err=True)
+        click.echo(
+            f"pinch: {'published' if result.is_new else 'already published as'} {version.label}: "
+            f"{version.file_count} files, {format_size(version.size)}; "
+            f"uploaded {format_size(result.uploaded_bytes)} in {time.monotonic() - started_at:.1f} s",
+            err=True,
+        )
+        if as_json:
+            print_json(
+                {
+                    "version": version.label,
+                    "manifest_digest": version.manifest_digest,
+                    "size": version.size,
+                    "file_count": version.file_count,
+                    "is_new": result.is_new,
+                    "read_bytes": result.read_bytes,
+                    "uploaded_bytes": result.uploaded_bytes,
+                    "previous_version": previous and previous.label,
+                    "changes": result.changes and dataclasses.asdict(result.changes),
+                    "excluded_count": path_filter.excluded_count,
+                    "unused_patterns": [quote_path(os.fsencode(pattern)) for pattern in unused_patterns],
+                    "skipped_repositories": list(map(quote_path, sorted(path_filter.skipped_repositories))),
+                }
+            )
+        else:
+            click.echo(version.label)
+
+    with contextlib.ExitStack() as progress_bar:
+        options = options._replace(
+            check_commit=find_enclosing_run().check_failure,
+            report_progress=progress_bar.enter_context(show_progress()),
+            report_unused_patterns=report_unused_patterns,
+            acknowledge=print_result,
+        )
+        publish_source(config, source, name, options)

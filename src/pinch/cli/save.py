@@ -1,0 +1,76 @@
+"""`pinch save`."""
+
+from pathlib import Path
+
+import click
+
+from pinch.cli._datasets import (
+    exclude_option,
+    json_option,
+    processes_option,
+    refuse_empty_path,
+    timeout_option,
+)
+from pinch.cli._publishing import allow_damage_option, into_option, overwrite_option, publish_and_print
+from pinch.tools.cluster.administration import parse_dataset_name
+from pinch.tools.publisher.derivation import Derivation, parse_version_path
+from pinch.tools.publisher.publish import PublishOptions
+from pinch.tools.publisher.run_output import (
+    RunOutput,
+    create_provenance,
+    find_successful_run,
+    get_output_directory,
+    list_removed_paths,
+)
+
+
+@click.command()
+@click.argument("selector", metavar="RUN", callback=refuse_empty_path)
+@click.argument("name")
+@click.option(
+    "--from",
+    "source_directory",
+    metavar="DIRECTORY",
+    callback=refuse_empty_path,
+    help="The results, if the run wrote them outside {data}.  [default: the run's output directory]",
+)
+@into_option
+@overwrite_option
+@exclude_option
+@allow_damage_option
+@processes_option
+@timeout_option
+@json_option
+def command(
+    selector: str,
+    name: str,
+    source_directory: str | None,
+    into: str | None,
+    overwrite: bool,
+    exclude: tuple[str, ...],
+    allow_damage: bool,
+    processes: int | None,
+    timeout: float,
+    as_json: bool,
+) -> None:
+    """Add a successful run's output to the dataset NAME, and print NAME@VERSION.
+
+    RUN is its output directory, a file from `pinch run --report`, or the start of an ID from `pinch runs`.
+    The version records the run's input versions and command, which every reader of NAME can see.
+    """
+    run, name = find_successful_run(selector), parse_dataset_name(name)
+    directory = b"" if into is None else parse_version_path(into, "--into")
+    derivation = Derivation(directory=directory, overwrites=overwrite, creates_dataset=True)
+    if source_directory is None:
+        source_directory = get_output_directory(run)
+        input_name, _, input_number = (run.version or "").partition("@")
+        if name == input_name and not directory and (paths := list_removed_paths(source_directory)):
+            derivation = derivation._replace(removed_paths=paths, origin=input_number)
+    options = PublishOptions(
+        derivation,
+        create_provenance(run),
+        allows_damage=allow_damage,
+        process_count=processes,
+        timeout_seconds=timeout,
+    )
+    publish_and_print(RunOutput(run, Path(source_directory), exclude, directory), name, options, as_json)

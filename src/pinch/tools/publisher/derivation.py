@@ -1,0 +1,196 @@
+"""Derives a version from a base version and a source, and detects conflicts (journal/appending.md)."""
+
+import heapq
+import os
+import sqlite3
+import stat
+from collections.abc import AsyncIterator, Callable, Iterator
+from itertools import chain, groupby, islice
+from operator import itemgetter
+from typing import NamedTuple
+
+import msgspec
+
+from pinch.common.errors import NotFoundError, UsageError
+from pinch.model.digest import count_chunks
+from pinch.model.manifest import (
+    CHUNKS_PER_SEGMENT,
+    MAX_PATH_BYTES,
+    Entry,
+    ManifestBuilder,
+    create_entry_key,
+    create_inline_key,
+    create_segment_key,
+    parse_entry_key,
+)
+from pinch.model.symlinks import split_path
+from pinch.tools.datasets.diff import Change, iterate_changes
+from pinch.tools.datasets.tree import VersionTree, create_entry_ranges
+from pinch.tools.publisher.exclusions import iterate_ancestors
+from pinch.tools.publisher.manifest_merge import Edit, merge_edits
+from pinch.tools.publisher.manifest_writer import ManifestSummary, ManifestWriter
+from pinch.tools.publisher.spool import BlobTable, FileTable
+
+LOOKUP_BATCH_SIZE = 4096
+
+
+class Derivation(NamedTuple):
+    """How a source changes its base. Paths are relative to the version's root."""
+
+    base: str = ""  # A number or a tag. If it is empty, the base is the latest version at the commit.
+    directory: bytes = b""  # Receives the source's content.
+    removed_paths: frozenset[bytes] = frozenset()  # Removed before the source is added.
+    overwrites: bool = False
+    origin: str = ""  # Others' changes since this version are conflicts. By default, the latest at the start.
+    creates_dataset: bool = False
+
+
+def parse_version_path(text: str, option: str) -> bytes:
+    names = split_path(os.fsencode(text))
+    if not text or b".." in names:
+        raise UsageError(f"invalid {option} {text!r}: expected a path in the version, without '..'")
+    return b"/".join(names)
+
+
+class ManifestEditor(ManifestWriter):
+    """Keeps the source's items, so that they can be merged into any number of successive bases."""
+
+    def __init__(self, database: sqlite3.Connection, files: FileTable, derivation: Derivation) -> None:
+        super().__init__(database, derivation.directory)
+        self.derivation = derivation
+        self._files = files
+        self._entries = BlobTable(database, "entries")
+        self._removed_keys = BlobTable(database, "removed")
+
+    async def check_removed_paths(self, trees: list[VersionTree]) -> None:
+        """Raise NotFoundError for a removed path that none of `trees` has."""
+        keys = set(map(create_entry_key, self.derivation.removed_paths))
+        for tree in trees:
+            keys -= (await tree.find_items(keys)).keys()
+        if keys:
+            path = os.fsdecode(parse_entry_key(min(keys)))
+            raise NotFoundError(f"cannot remove {path!r}: {trees[0].version.label} has no such path")
+
+    async def check_replacements(self, base: VersionTree) -> None:
+        """Raise the conflicts that types and sizes alone show, before any upload."""
+        async for path, old, new in self._iterate_collisions(base):
+            if old.size != new.size:
+                self._check_overwrite(base, path)
+
+    async def create_change_checker(
+        self, origin: VersionTree | None, base: VersionTree
+    ) -> Callable[[Change], None]:
+        """Return a function that raises UsageError if a change to `base` is a conflict."""
+        concurrent_paths = set()
+        if origin and (self.derivation.overwrites or self.derivation.removed_paths):
+            concurrent_paths = {change.path async for change in iterate_changes(origin, base, b"")}
+
+        def check_change(change: Change) -> None:
+            if change.kind == "metadata" or (not change.old and change.new and stat.S_ISDIR(change.new.mode)):
+                return
+            if origin and change.path in concurrent_paths:
+                raise _create_conflict(
+                    change.path,
+                    f"another publish has changed it between {origin.version.label} and {base.version.label}",
+                )
+            if change.kind == "modified" and not self._is_removed(change.path):
+                self._check_overwrite(base, change.path)
+
+        return check_change
+
+    async def derive_manifest(self, base: VersionTree | None) -> ManifestSummary:
+        size, file_count = self._files.size, self._files.file_count
+        self._removed_keys.delete_values()
+        kept_keys = set()  # A directory that both have keeps the base's mode and time.
+        if base:
+            size, file_count = size + base.version.size, file_count + base.version.file_count
+            async for path, entry in self._iterate_displaced_entries(base):
+                if stat.S_ISDIR(entry.mode) and not self._is_removed(path):
+                    kept_keys.add(create_entry_key(path))
+                    continue
+                size, file_count = size - entry.size, file_count - (not stat.S_ISDIR(entry.mode))
+                for key in _iterate_item_keys(path, entry):
+                    self._removed_keys.add_value(key, b"")
+        decode_entry = msgspec.msgpack.Decoder(Entry).decode
+        additions: Iterator[Edit] = chain(
+            ((create_entry_key(path), entry) for path, entry in self._list_parent_directories()),
+            ((key, decode_entry(value)) for key, value in self._entries.iterate_items()),
+            self._iterate_content_items(),
+        )
+        removals: Iterator[Edit] = ((key, None) for key, _ in self._removed_keys.iterate_items())
+        # The merge is stable, so an addition precedes the removal of its key.
+        groups = groupby(heapq.merge(additions, removals, key=itemgetter(0)), itemgetter(0))
+        builder = ManifestBuilder(self._add_page)
+        await merge_edits(base, (next(edits) for key, edits in groups if key not in kept_keys), builder)
+        return ManifestSummary(builder.finish_manifest(), size, file_count)
+
+    def is_inherited(self, path: bytes) -> bool:
+        """Return whether the base's file at `path` is also in the derived version."""
+        prefix = self.derivation.directory + b"/" * bool(self.derivation.directory)
+        is_replaced = path.startswith(prefix) and self._files.has_file(path.removeprefix(prefix))
+        return not (is_replaced or self._is_removed(path))
+
+    def _add_entry(self, key: bytes, entry: Entry) -> None:
+        self._entries.add_value(key, msgspec.msgpack.encode(entry))
+
+    def _list_parent_directories(self) -> list[tuple[bytes, Entry]]:
+        entry = Entry(stat.S_IFDIR | 0o755, 0, self._files.get_file(b"").mtime_ns)
+        return [(os.path.dirname(path), entry) for path in iterate_ancestors(self.derivation.directory)][::-1]
+
+    def _is_removed(self, path: bytes) -> bool:
+        removed_paths = self.derivation.removed_paths
+        return bool(removed_paths) and not removed_paths.isdisjoint(iterate_ancestors(path))
+
+    def _check_overwrite(self, base: VersionTree, path: bytes) -> None:
+        if not (self.derivation.overwrites or self.derivation.base):
+            raise _create_conflict(
+                path, f"{base.version.label} has other content there; pass --overwrite to replace it"
+            )
+
+    async def _iterate_displaced_entries(self, base: VersionTree) -> AsyncIterator[tuple[bytes, Entry]]:
+        """Yield once each entry of `base` that is removed, or that the source has too."""
+        roots = [
+            path for path in self.derivation.removed_paths if not self._is_removed(os.path.dirname(path))
+        ]
+        for root_key, root_entry in (await base.find_items(map(create_entry_key, roots))).items():
+            if stat.S_ISDIR(root_entry.mode):
+                async for key, entry in base.iterate_items(create_entry_ranges(parse_entry_key(root_key))):
+                    yield parse_entry_key(key), entry
+            else:
+                yield parse_entry_key(root_key), root_entry
+        async for path, entry, _ in self._iterate_collisions(base):
+            yield path, entry
+
+    async def _iterate_collisions(self, base: VersionTree) -> AsyncIterator[tuple[bytes, Entry, Entry]]:
+        """Yield the source's paths that `base` still has after the removals, with its entry and the new."""
+        entries = chain(
+            self._list_parent_directories(),
+            (
+                (self.get_version_path(file.path), Entry(file.mode, file.size, file.mtime_ns))
+                for file in self._files.iterate_in_manifest_order()
+            ),
+        )
+        while batch := dict(islice(entries, LOOKUP_BATCH_SIZE)):
+            if len(path := max(batch, key=len)) > MAX_PATH_BYTES:
+                raise UsageError(f"the path {os.fsdecode(path)!r} has more than {MAX_PATH_BYTES} bytes")
+            for key, old in (await base.find_items(map(create_entry_key, batch))).items():
+                if not self._is_removed(path := parse_entry_key(key)):
+                    if stat.S_ISDIR(old.mode) != stat.S_ISDIR(batch[path].mode):
+                        raise _create_conflict(
+                            path,
+                            f"only one of {base.version.label} and the source has a directory there; "
+                            "pass --remove with that path to replace it",
+                        )
+                    yield path, old, batch[path]
+
+
+def _iterate_item_keys(path: bytes, entry: Entry) -> Iterator[bytes]:
+    yield (key := create_entry_key(path))
+    if entry.has_inline_item:
+        yield create_inline_key(key)
+    elif (chunk_count := count_chunks(entry.size)) > CHUNKS_PER_SEGMENT:
+        yield from (create_segment_key(path, index) for index in range(-(-chunk_count // CHUNKS_PER_SEGMENT)))
+
+
+def _create_conflict(path: bytes, problem: str) -> UsageError:
+    return UsageError(f"conflict at {os.fsdecode(path)!r}: {problem}")

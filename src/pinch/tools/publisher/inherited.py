@@ -1,0 +1,57 @@
+"""Confirms the chunks that a version inherits from its base, by placement group instead of one by one."""
+
+import asyncio
+import math
+import time
+from collections.abc import Callable
+
+from pinch.common.errors import ChunkUnavailableError, UnavailableError
+from pinch.common.transport.client import MetadataClient, decode_message
+from pinch.model.messages import MAX_DAMAGED_PATH_COUNT, ChunkDamage, ReplicationStatus
+from pinch.model.protocol import Version
+
+POLL_INTERVAL_SECONDS = 0.5
+
+
+async def wait_for_inherited_chunks(
+    metadata: MetadataClient,
+    base: Version,
+    is_inherited: Callable[[bytes], bool],
+    allows_damage: bool,
+    timeout_seconds: float,
+) -> int:
+    """Return an epoch in which every group has 2 replicas, and the audit finds no inherited file damaged."""
+
+    def find_inherited_path(damage: ChunkDamage) -> str | None:
+        paths = [path for path in damage.paths if is_inherited(path.encode())]
+        if paths or len(damage.paths) >= MAX_DAMAGED_PATH_COUNT:
+            return repr((paths or damage.paths)[0])
+        return None  # Manifest pages have no path, and are on the metadata replicas too.
+
+    deadline, least_count = math.inf, math.inf
+    while True:
+        is_last_attempt = time.monotonic() > deadline
+        body = await metadata.send_request(
+            "GET",
+            f"/v1/datasets/{base.dataset_name}/versions/{base.number}/replication",
+            retry_seconds=timeout_seconds,
+        )
+        status = decode_message(body, ReplicationStatus)
+        remedy = "publish that file again, --remove it, or pass --allow-damage"
+        if count := status.under_replicated_group_count:
+            problem = f"{count} placement groups await repair"
+        elif not allows_damage and (path := find_inherited_path(status.lost)):
+            problem = f"no storage node has a chunk of {path}: {remedy}"
+            if status.is_audit_current:
+                raise ChunkUnavailableError(f"cannot derive a version from {base.label}: {problem}")
+        elif not allows_damage and (path := find_inherited_path(status.single_copy)):
+            problem = f"a chunk of {path} has one copy: {remedy}"
+        else:
+            return status.epoch
+        if (remaining_count := count + status.single_copy.chunk_count) < least_count:
+            deadline, least_count = time.monotonic() + timeout_seconds, remaining_count
+        elif is_last_attempt:
+            raise UnavailableError(
+                f"the chunks of {base.label} are not on 2 nodes after {timeout_seconds:g} s: {problem}"
+            )
+        await asyncio.sleep(POLL_INTERVAL_SECONDS)

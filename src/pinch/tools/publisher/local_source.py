@@ -1,0 +1,63 @@
+"""A directory on this machine, as the source of a publish."""
+
+import os
+from collections.abc import Collection, Iterable, Iterator
+from functools import partial
+from pathlib import Path
+
+from pinch.tools.publisher.exclusions import Exclusions
+from pinch.tools.publisher.path_filter import PathFilter
+from pinch.tools.publisher.source import (
+    Piece,
+    Source,
+    SourceFile,
+    Tracking,
+    create_directory,
+    read_chunk,
+    wait_for_timestamp_tick,
+)
+from pinch.tools.publisher.source_filter import SourceFilter
+
+
+class LocalSource(Source):
+    def __init__(
+        self,
+        directory: Path,
+        patterns: Collection[str],
+        includes_git: bool,
+        allows_hard_links: bool,
+        prefix: bytes,
+    ) -> None:
+        """`prefix` is the path of `directory` in the version."""
+        self.root = os.fsencode(directory.absolute())
+        self.identity = repr(os.path.realpath(self.root))
+        self.read_pieces = partial(_read_pieces, self.root)
+        self.path_filter = self._filter = SourceFilter(self.root, patterns, includes_git, prefix)
+        self._allows_hard_links = allows_hard_links
+
+    def scan_files(self) -> Iterator[SourceFile]:
+        return self._filter.scan_source()
+
+    def prepare_reads(self, files: Iterable[SourceFile], latest_ctime_ns: int) -> None:
+        if not self._allows_hard_links:
+            self._filter.excluded_files.refuse_hard_links(files)
+        wait_for_timestamp_tick(latest_ctime_ns)
+
+
+class EmptySource(Source):
+    """Of a publish that only removes paths."""
+
+    def __init__(self) -> None:
+        self.root, self.identity = b"", ""
+        self.read_pieces = partial(_read_pieces, self.root)
+        self.path_filter = PathFilter(Exclusions(()), includes_git=False)
+
+    def scan_files(self) -> Iterator[SourceFile]:
+        yield create_directory(b"")
+
+    def prepare_reads(self, files: Iterable[SourceFile], latest_ctime_ns: int) -> None:
+        """There is nothing to read."""
+
+
+def _read_pieces(root: bytes, pieces: list[Piece]) -> Iterator[tuple[bytes, Tracking]]:
+    return (read_chunk(root, piece.file, piece.chunk_index) for piece in pieces)

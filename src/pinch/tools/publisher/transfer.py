@@ -1,0 +1,172 @@
+"""Moves a source's chunks and its manifest's pages to the storage nodes."""
+
+from collections.abc import AsyncIterator, Callable, Iterable
+from functools import partial
+
+import msgspec
+
+from pinch.common.errors import ChunkUnavailableError
+from pinch.common.transport.tasks import run_for_each
+from pinch.model.digest import ChunkReference, create_chunk_reference
+from pinch.model.manifest import create_entry_key, create_inline_key
+from pinch.model.messages import Chunk, PublishRegistration
+from pinch.server.storage.client import split_into_batches
+from pinch.tools.datasets.tree import VersionTree
+from pinch.tools.iteration import chain_items
+from pinch.tools.process_pool import ProcessPool
+from pinch.tools.publisher.batches import (
+    BatchResult,
+    create_batch_uploader,
+    create_batch_verifier,
+    create_batches,
+    iterate_pieces,
+)
+from pinch.tools.publisher.digest_cache import DigestCache
+from pinch.tools.publisher.manifest_writer import ManifestWriter
+from pinch.tools.publisher.source import (
+    Piece,
+    Source,
+    create_source_error,
+    verify_tree,
+)
+from pinch.tools.publisher.spool import FileTable, PieceTable
+from pinch.tools.publisher.uploader import Uploader
+
+ProgressCallback = Callable[[str, int, int], None]
+"""Receives the current step's name, the bytes processed and the total bytes."""
+
+
+class Transfer:
+    def __init__(
+        self,
+        pool: ProcessPool,
+        registration: PublishRegistration,
+        source: Source,
+        files: FileTable,
+        untracked_pieces: PieceTable,
+        cache: DigestCache,
+        manifest: ManifestWriter,
+        timeout_seconds: float,
+        report_progress: ProgressCallback,
+    ) -> None:
+        self.uploader = Uploader(pool.metadata, registration, timeout_seconds)
+        self.uploaded_bytes = self.read_bytes = 0
+        self._pool = pool
+        self._registration = registration
+        self._source = source
+        self._root = source.root
+        self._files = files
+        self._untracked_pieces = untracked_pieces
+        self._cache = cache
+        self._manifest = manifest
+        self._timeout_seconds = timeout_seconds
+        self._report_progress = report_progress
+        self._previous_tree: VersionTree | None = None
+
+    async def upload_source(self, previous_tree: VersionTree | None) -> None:
+        """Store every chunk, and add every piece to the manifest."""
+        self._previous_tree = previous_tree
+        batches = create_batches(iterate_pieces(self._files.iterate_in_manifest_order()))
+        known_batches = (await self._add_known_contents(batch) async for batch in batches)
+        await self._upload_batches(known_batches, self._files.size, self._manifest.add_piece)
+
+    async def _add_known_contents(self, batch: list[Piece]) -> list[Piece]:
+        """Fill in cached digests. An inline file's data comes from _previous_tree, if its digest matches."""
+        contents = self._cache.find_digests(batch)
+        inline_digests = {index: contents.pop(index) for index in list(contents) if batch[index].is_inline}
+        indexes = {
+            create_inline_key(
+                create_entry_key(self._manifest.get_version_path(batch[index].file.path))
+            ): index
+            for index in inline_digests
+        }
+        if self._previous_tree:
+            try:
+                for key, item in (await self._previous_tree.find_items(indexes)).items():
+                    if create_chunk_reference(item.content).digest == inline_digests[indexes[key]]:
+                        contents[indexes[key]] = item.content
+            except ChunkUnavailableError:
+                self._previous_tree = None
+        for index, content in contents.items():
+            batch[index] = msgspec.structs.replace(batch[index], content=content)
+        return batch
+
+    async def _upload_batches(
+        self,
+        batches: AsyncIterator[list[Piece]],
+        total_bytes: int,
+        record_content: Callable[[Piece, bytes], None],
+    ) -> None:
+        done_bytes = 0
+
+        def record_result(batch: list[Piece], result: BatchResult) -> None:
+            nonlocal done_bytes
+            for piece, content in zip(batch, result.contents, strict=True):
+                record_content(piece, content)
+                done_bytes += piece.size
+            for index in result.untracked_indexes:
+                self._untracked_pieces.add_piece(
+                    msgspec.structs.replace(batch[index], content=result.contents[index])
+                )
+            self._cache.add_digests((batch[index], digest) for index, digest in result.new_digests.items())
+            self.uploaded_bytes += result.uploaded_bytes
+            self.read_bytes += result.read_bytes
+            self._report_progress("uploading", done_bytes, total_bytes)
+
+        self._report_progress("uploading", 0, total_bytes)
+        create_handler = partial(
+            create_batch_uploader,
+            self._root,
+            self._source.read_pieces,
+            self._registration,
+            self._timeout_seconds,
+        )
+        await self._pool.run_batches(create_handler, batches, record_result)
+
+    async def verify_source(self) -> None:
+        await self._verify_untracked_pieces()
+        verify_tree(self._root, self._files.iterate_in_scan_order(), self._source.scan_files())
+
+    async def _verify_untracked_pieces(self) -> None:
+        """If two passes read equal contents, the source had those contents between the passes."""
+        done_bytes = 0
+
+        def record_result(batch: list[Piece], result: None) -> None:
+            nonlocal done_bytes
+            done_bytes += sum(piece.size for piece in batch)
+            self._report_progress("verifying the source", done_bytes, self._untracked_pieces.size)
+
+        batches = create_batches(chain_items(self._untracked_pieces.iterate_pieces()))
+        await self._pool.run_batches(
+            partial(create_batch_verifier, self._root, self._source.read_pieces), batches, record_result
+        )
+
+    async def upload_pages(self, references: Iterable[ChunkReference]) -> None:
+        """In digest order, a batch has few owners."""
+
+        async def upload_batch(batch: list[ChunkReference]) -> None:
+            find_page = self._manifest.pages.find_value
+            pages = {item: Chunk(item, memoryview(find_page(item.digest) or b"")) for item in batch}
+            uploaded_bytes = await self.uploader.upload_chunks(pages)
+            self.uploaded_bytes += uploaded_bytes
+
+        await run_for_each(upload_batch, split_into_batches(references), 4)
+
+    async def upload_missing_chunks(self, missing: set[ChunkReference]) -> None:
+        pages = []
+        digests: dict[Piece, bytes] = {}
+        for reference in sorted(missing, key=lambda reference: reference.digest):
+            path, chunk_index = self._manifest.chunks.get_location(reference)
+            if path is None:
+                pages.append(reference)
+            else:
+                digests[Piece(self._files.get_file(path), chunk_index, reference.size)] = reference.digest
+
+        def check_digest(piece: Piece, digest: bytes) -> None:
+            if digest != digests[piece]:
+                raise create_source_error(self._root, piece.file.path, "it changed during the publish")
+
+        await self.upload_pages(pages)
+        await self._upload_batches(
+            create_batches(chain_items(digests)), sum(piece.size for piece in digests), check_digest
+        )
