@@ -17,7 +17,7 @@ from pinch.server.storage.client import split_into_batches
 from pinch.tools.cluster.administration import call_cluster
 from pinch.tools.publisher.batches import BATCH_BYTES, iterate_pieces
 from pinch.tools.publisher.manifest_writer import ManifestWriter
-from pinch.tools.publisher.source import SourceFile
+from pinch.tools.publisher.source import SourceFile, create_directory
 from pinch.tools.publisher.spool import FileTable, open_spool
 from pinch.tools.publisher.uploader import Uploader
 
@@ -46,12 +46,12 @@ def iterate_files(layout: str, chunk_count: int) -> Iterator[SourceFile]:
     step = chunk_count // LARGE_FILE_COUNT if layout == "large" else 1
     size = step * CHUNK_BYTES if layout == "large" else SMALL_FILE_BYTES
     directory = b""
-    yield SourceFile(directory, stat.S_IFDIR | 0o755, 0, 0, 0, 0)
+    yield create_directory(directory)
     for index in range(0, chunk_count, step):
         path, _ = locate_chunk(layout, chunk_count, index)
         if directory != (directory := path.partition(b"/")[0]):
-            yield SourceFile(directory, stat.S_IFDIR | 0o755, 0, 0, 0, 0)
-        yield SourceFile(path, stat.S_IFREG | 0o644, size, 1_700_000_000 * 10**9 + index, 0, index)
+            yield create_directory(directory)
+        yield SourceFile(path, stat.S_IFREG | 0o644, size, 1_700_000_000 * 10**9 + index, 0, index, 1)
 
 
 async def commit_version(

@@ -28,9 +28,10 @@ def name(cluster):
 
 def test_append_adds_the_source_to_the_base(cluster, name, tmp_path):
     data = create_random_bytes(CHUNK_BYTES + 1, 1)
-    write_tree(tmp_path, {"raw.bin": data})
+    write_tree(tmp_path, {"raw.bin": data, "names.csv": b"private"})
     (tmp_path / "link").symlink_to("raw.bin")
     arguments = ["publish", tmp_path, name, "--base", name, "--into", "sub-02/ses-1/", "--json"]
+    arguments += ["--exclude", "sub-*/names.csv"]
     result = json.loads(cluster.run_pinch(*arguments).stdout)
     expected = BASE_FILES | {"sub-02/ses-1/raw.bin": data}
     assert (result["version"], result["file_count"]) == (f"{name}@2", 5)

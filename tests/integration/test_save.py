@@ -3,6 +3,7 @@
 import json
 import os
 import shlex
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -48,6 +49,15 @@ def test_array_tasks_all_save_their_results(cluster, version, tmp_path, is_same_
     assert {row["version"]: row["provenance"] for row in listing[-3:]} == {
         label: {"inputs": inputs, "command": command} for label, command in commands.items()
     }
+
+
+def test_every_opened_version_is_recorded(cluster, version, tmp_path):
+    other, name = cluster.publish_files({"labels": b"labels"}), create_dataset_name()
+    run_shell(
+        cluster, version, tmp_path / "a", f"{sys.executable} -m pinch cat {other.label}/labels > result"
+    )
+    cluster.run_pinch("save", tmp_path / "a", name)
+    assert list(cluster.list_versions(name)[0].provenance.inputs) == [version.label, other.label]
 
 
 def test_deleted_and_rewritten_files_are_saved_unless_another_run_changed_them(cluster, version, tmp_path):

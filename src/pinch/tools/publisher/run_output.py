@@ -82,7 +82,7 @@ def create_provenance(run: RecordedRun) -> Provenance:
     command = shlex.join(run.command)
     if len(command) > MAX_COMMAND_CHARACTERS:
         command = command[: MAX_COMMAND_CHARACTERS - 1] + "…"
-    return Provenance({run.version or "": run.manifest_digest or ""}, command)
+    return Provenance({run.version or "": run.manifest_digest or ""} | run.input_versions, command)
 
 
 def _find_last_writer(output_directory: str) -> RecordedRun | None:

@@ -27,6 +27,7 @@ def create_report(
     report = Report(
         version=version.label if version else None,
         manifest_digest=version.manifest_digest if version else None,
+        input_versions={session.version.label: session.version.manifest_digest for session in sessions},
         version_bytes=sum(session.version.size for session in sessions),
         status="failed" if exit_status else "succeeded",
         exit_status=exit_status,

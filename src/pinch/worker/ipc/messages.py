@@ -142,6 +142,7 @@ class Report(msgspec.Struct):
 
     version: str | None = None
     manifest_digest: str | None = None
+    input_versions: dict[str, str] = {}  # The manifest digest of every version that the run has opened.
     version_bytes: int = 0
     status: str = "refused"  # Or "succeeded", "failed" (by the analysis's exit status) or "unavailable".
     exit_status: int = 0
