@@ -76,6 +76,7 @@ ENDPOINTS = {
         ("GET", "/v1/replica/state", set()),
         ("GET", "/v1/replica/nodes", set()),
         ("POST", "/v1/replica/traces", set()),
+        ("POST", "/v1/replica/segments", set()),
         ("POST", "/v1/replica/manifests/{dataset_id}", set()),
         ("POST", PEER_PATH, set()),
     ],

@@ -199,6 +199,9 @@ class TraceChange(msgspec.Struct, frozen=True):
     segment_indexes: list[int]
 
 
+SegmentKey = tuple[Identifier, Identifier, Count]  # The dataset ID, the run ID and the segment's index.
+
+
 class TraceChanges(msgspec.Struct, frozen=True):
     cursor: TraceCursor
     changes: list[TraceChange]

@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator
 
 from aiohttp import web
 
-MAX_ACTIVE_COUNT = 32
+MAX_ACTIVE_COUNT = 128  # Most of them wait for a group commit, and use no CPU.
 MAX_WAITING_COUNT = 256
 MAX_WAIT_SECONDS = 0.4  # Below a worker's hedge delay, so that it does not connect to the other replicas too.
 MAX_RETRY_WAIT_SECONDS = 2.5  # A refused worker hedges later. Waiting longer puts it ahead of new runs.

@@ -1,26 +1,37 @@
 """Group commit: concurrent requests share one transaction."""
 
 import asyncio
+import math
+import time
 from collections.abc import Awaitable, Callable, Sequence
 from typing import Generic, TypeVar
 
 from pinch.common.errors import PinchError
+
+UNPACED_BATCH_COUNT = 16  # An idle batcher starts this many batches without a delay.
 
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 
 
 class Batcher(Generic[Item, Result]):
-    """Processes one batch at a time, of the items that arrived meanwhile. A lone item is not delayed."""
+    """Processes one batch at a time, of the items that arrived meanwhile.
+
+    Under sustained load, batches start interval_seconds apart. That bounds the CPU time of the transactions,
+    which costs far more for each transaction than for each item.
+    """
 
     def __init__(
         self,
         process_batch: Callable[[list[Item]], Awaitable[Sequence[Result | PinchError]]],
         max_item_count: int,
+        interval_seconds: float,
     ) -> None:
         """process_batch returns a result or an error for each item, or raises an error for all."""
         self._process_batch = process_batch
         self._max_item_count = max_item_count
+        self._interval_seconds = interval_seconds
+        self._next_start_time = -math.inf
         self._lock = asyncio.Lock()
         self._open_batch: tuple[list[Item], asyncio.Task[Sequence[Result | PinchError]]] | None = None
 
@@ -38,6 +49,11 @@ class Batcher(Generic[Item, Result]):
 
     async def _run_batch(self, items: list[Item]) -> Sequence[Result | PinchError]:
         async with self._lock:
+            now = time.monotonic()
+            start_time = max(self._next_start_time, now - UNPACED_BATCH_COUNT * self._interval_seconds)
+            if len(items) < self._max_item_count:
+                self._next_start_time = start_time + self._interval_seconds
+                await asyncio.sleep(start_time - now)
             if self._open_batch is not None and self._open_batch[0] is items:
                 self._open_batch = None
             try:

@@ -15,6 +15,7 @@ from pinch.server.metadata.catalog import Catalog, DatasetSnapshot, RunRecord, V
 from pinch.server.metadata.store.interface import ABSENT, KeyValueStore
 
 MAX_BATCH_RUN_COUNT = 128
+BATCH_INTERVAL_SECONDS = 0.1
 # A suspended run cannot be told from a killed one, and can resume reading until its capability expires.
 REGISTRATION_LIFETIME_SECONDS = CAPABILITY_LIFETIME_SECONDS
 MIN_OBSERVATION_SECONDS = 86400  # On the monotonic clock, so that a wrong wall clock unregisters no live run.
@@ -31,8 +32,8 @@ class RunRegistry:
         self._store = store
         self._catalog = catalog
         self._datasets: dict[str, DatasetSnapshot] = {}  # May be stale. Each commit compares the revision.
-        self._registrations = Batcher(self._commit_registrations, MAX_BATCH_RUN_COUNT)
-        self._deletions = Batcher(self._commit_deletions, MAX_BATCH_RUN_COUNT)
+        self._registrations = Batcher(self._commit_registrations, MAX_BATCH_RUN_COUNT, BATCH_INTERVAL_SECONDS)
+        self._deletions = Batcher(self._commit_deletions, MAX_BATCH_RUN_COUNT, BATCH_INTERVAL_SECONDS)
         self._first_seen: dict[tuple[str, int], float] = {}
 
     async def admit_run(self, request: AdmissionRequest, subject: str) -> VersionRecord:

@@ -1,7 +1,6 @@
 """The trace endpoints, and the copying of traces between replicas."""
 
 import asyncio
-import contextlib
 import time
 from functools import partial
 
@@ -18,13 +17,14 @@ from pinch.common.transport.server import (
     read_message,
 )
 from pinch.common.transport.tasks import gather_all, repeat_forever, wait_for_event
-from pinch.model.messages import TraceChange, TraceChanges, TraceCursor
+from pinch.model.messages import SegmentKey, TraceChange, TraceChanges, TraceCursor
 from pinch.model.protocol import MAX_TRACE_SEGMENT_BYTES, TraceQuery, TraceSummary, TraceUpload
 from pinch.server.metadata.trace_store import TraceStore, get_run_identity
 
 MAX_SEGMENT_COUNT = 1 << 20
 LONG_POLL_SECONDS = 10
 COPY_INTERVAL_SECONDS = 0.2  # Under load, one page then carries many changes.
+SEGMENTS_PER_REQUEST = 64
 RETENTION_INTERVAL_SECONDS = 3600
 MAX_DUPLICATE_COUNT = 8  # In each window, on each replica.
 DUPLICATE_WINDOW_SECONDS = 60
@@ -61,6 +61,7 @@ class TraceEndpoints:
             web.get(f"/v1/traces/{DATASET_ID}/{RUN_ID}/{{index:[0-9]{{1,9}}}}", self._get_segment),
             web.post(f"/v1/traces/{DATASET_ID}/search", self._search_traces),
             web.post("/v1/replica/traces", self._list_changes),
+            web.post("/v1/replica/segments", self._get_segments),
         ]
 
     async def run(self) -> None:
@@ -114,6 +115,10 @@ class TraceEndpoints:
             changes = await self._store.list_changes(cursor)
         return create_response(changes)
 
+    async def _get_segments(self, request: web.Request) -> web.Response:
+        get_claims(request).require_role("admin")
+        return create_response(await self._store.get_segments(await read_message(request, list[SegmentKey])))
+
     async def _merge_trace(self, change: TraceChange, segments: dict[int, bytes]) -> None:
         if await self._store.put_trace(change.dataset_id, change.summary, change.updated_at, segments):
             self._next_change.set()
@@ -128,17 +133,23 @@ class TraceEndpoints:
             timeout_seconds=2 * LONG_POLL_SECONDS,
         )
         page = decode_message(body, TraceChanges)
-        for change, missing_indexes in await self._store.select_new_changes(page.changes):
-            with contextlib.suppress(NotFoundError):  # The peer's retention has removed the trace.
-                await self._copy_trace(address, change, missing_indexes)
+        changes = await self._store.select_new_changes(page.changes)
+        await gather_all(self._merge_trace(change, {}) for change, indexes in changes if not indexes)
+        missing_segments = [(change, index) for change, indexes in changes for index in indexes]
+        while missing_segments:
+            del missing_segments[
+                : await self._copy_segments(address, missing_segments[:SEGMENTS_PER_REQUEST])
+            ]
         self._cursors[address] = page.cursor
 
-    async def _copy_trace(self, address: str, change: TraceChange, missing_indexes: list[int]) -> None:
-        run_id = change.summary.run_id
-        for index in missing_indexes:
-            segment = await self._http.send_request(
-                address, "GET", f"/v1/traces/{change.dataset_id}/{run_id}/{index}"
-            )
-            await self._merge_trace(change, {index: segment})
-        if not missing_indexes:
-            await self._merge_trace(change, {})
+    async def _copy_segments(self, address: str, segments: list[tuple[TraceChange, int]]) -> int:
+        """Copy a prefix of segments, and return its length."""
+        keys = [(change.dataset_id, change.summary.run_id, index) for change, index in segments]
+        body = await self._http.send_request(address, "POST", "/v1/replica/segments", keys)
+        contents = decode_message(body, list[bytes | None])
+        await gather_all(
+            self._merge_trace(change, {index: content})
+            for (change, index), content in zip(segments, contents, strict=False)
+            if content is not None  # Otherwise the peer's retention has removed the trace.
+        )
+        return len(contents)

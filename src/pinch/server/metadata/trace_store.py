@@ -15,13 +15,15 @@ from typing import Any, TypeVar
 import msgspec
 
 from pinch.common.errors import UnavailableError
-from pinch.model.messages import TraceChange, TraceChanges, TraceCursor
-from pinch.model.protocol import MAX_TRACE_MATCH_COUNT, TraceQuery, TraceSummary
+from pinch.model.messages import SegmentKey, TraceChange, TraceChanges, TraceCursor
+from pinch.model.protocol import MAX_TRACE_MATCH_COUNT, MAX_TRACE_SEGMENT_BYTES, TraceQuery, TraceSummary
+from pinch.server.metadata.batching import Batcher
 from pinch.server.node.settings import Tuning
 
 FORMAT_VERSION = 1
 CANDIDATES_PER_KEY = 16
 CHANGES_PER_PAGE = 256
+MAX_BATCH_WRITE_COUNT = 16  # The search of an admission waits for at most one batch of writes.
 MAX_CACHED_RESULT_COUNT = 64
 BYTES_PER_POSTING = 200
 BYTES_PER_SEGMENT_ROW = 100
@@ -46,6 +48,10 @@ COMMIT;
 """
 
 _SEGMENT_INDEXES = "(SELECT json_group_array(segment_index) FROM segments WHERE trace_id = id)"
+_SELECT_SEGMENT = """
+SELECT data FROM traces JOIN segments ON trace_id = id
+WHERE dataset_id = ? AND run_id = ? AND segment_index = ?
+"""
 _SELECT_CANDIDATES = f"""
 SELECT * FROM (
     SELECT trace_id FROM postings WHERE key = ?
@@ -53,6 +59,7 @@ SELECT * FROM (
 """
 
 T = TypeVar("T")
+TraceWrite = tuple[str, TraceSummary, float, dict[int, bytes]]  # The arguments of put_trace.
 
 logger = logging.getLogger(__name__)
 
@@ -89,6 +96,7 @@ class TraceStore:
         self._tuning = tuning
         self._connection: sqlite3.Connection | None = None
         self._executor = ThreadPoolExecutor(1, "traces")
+        self._writes = Batcher(self._write_traces, MAX_BATCH_WRITE_COUNT, interval_seconds=0)
         # Each write replaces this, so that a search that it overlaps is not kept either.
         self._search_results: OrderedDict[Hashable, list[TraceSummary]] = OrderedDict()
         self._segment_rows: OrderedDict[Hashable, tuple[bytes] | None] = OrderedDict()  # They never change.
@@ -97,67 +105,88 @@ class TraceStore:
         self, dataset_id: str, summary: TraceSummary, updated_at: float, segments: dict[int, bytes]
     ) -> bool:
         """Merge the trace into the store, and return whether that changed it. Uploads may be reordered."""
+        return await self._writes.submit_item((dataset_id, summary, updated_at, segments))
 
-        def put(database: sqlite3.Connection) -> bool:
-            row = database.execute(
-                "SELECT id, summary, updated_at, size FROM traces WHERE dataset_id = ? AND run_id = ?",
-                (dataset_id, summary.run_id),
-            ).fetchone()
-            if row is None:
-                insert = "INSERT INTO traces (dataset_id, run_id) VALUES (?, ?)"
-                trace_id, size, is_newer = (
-                    database.execute(insert, (dataset_id, summary.run_id)).lastrowid,
-                    0,
-                    True,
-                )
-            else:
-                trace_id, size = row[0], row[3]
-                is_newer = _is_newer(summary, updated_at, row[1], row[2])
-            added_bytes = 0
-            for index, data in segments.items():
-                cursor = database.execute(
-                    "INSERT OR IGNORE INTO segments VALUES (?, ?, ?)", (trace_id, index, data)
-                )
-                added_bytes += cursor.rowcount * (len(data) + BYTES_PER_SEGMENT_ROW)
-            if not (is_newer or added_bytes):
-                return False
-            if is_newer:
-                postings = [
-                    (key, summary.is_complete, updated_at, trace_id)
-                    for key in get_posting_keys(dataset_id, summary.query)
-                ]
-                removed_count = database.execute(
-                    "DELETE FROM postings WHERE trace_id = ?", (trace_id,)
-                ).rowcount
-                database.execute(
-                    f"INSERT INTO postings VALUES {', '.join(['(?, ?, ?, ?)'] * len(postings))}",
-                    [value for posting in postings for value in posting],
-                )
-                added_bytes += (len(postings) - removed_count) * BYTES_PER_POSTING
-                database.execute(
-                    "UPDATE traces SET summary = ?, updated_at = ? WHERE id = ?",
-                    (msgspec.msgpack.encode(summary), updated_at, trace_id),
-                )
-            database.execute("UPDATE state SET sequence = sequence + 1, size = size + ?", (added_bytes,))
-            database.execute(
-                "UPDATE traces SET sequence = (SELECT sequence FROM state), size = ? WHERE id = ?",
-                (size + added_bytes, trace_id),
-            )
+    async def _write_traces(self, writes: list[TraceWrite]) -> list[bool]:
+        def merge_traces(database: sqlite3.Connection) -> list[bool]:
+            results = [self._merge_trace(database, *write) for write in writes]
             self._enforce_retention(database)
-            return True
+            return results
 
-        return await self._run_write(put)
+        return await self._run_write(merge_traces)
+
+    @staticmethod
+    def _merge_trace(
+        database: sqlite3.Connection,
+        dataset_id: str,
+        summary: TraceSummary,
+        updated_at: float,
+        segments: dict[int, bytes],
+    ) -> bool:
+        row = database.execute(
+            "SELECT id, summary, updated_at, size FROM traces WHERE dataset_id = ? AND run_id = ?",
+            (dataset_id, summary.run_id),
+        ).fetchone()
+        if row is None:
+            insert = "INSERT INTO traces (dataset_id, run_id) VALUES (?, ?)"
+            trace_id, size, is_newer = (
+                database.execute(insert, (dataset_id, summary.run_id)).lastrowid,
+                0,
+                True,
+            )
+        else:
+            trace_id, size = row[0], row[3]
+            is_newer = _is_newer(summary, updated_at, row[1], row[2])
+        added_bytes = 0
+        for index, data in segments.items():
+            cursor = database.execute(
+                "INSERT OR IGNORE INTO segments VALUES (?, ?, ?)", (trace_id, index, data)
+            )
+            added_bytes += cursor.rowcount * (len(data) + BYTES_PER_SEGMENT_ROW)
+        if not (is_newer or added_bytes):
+            return False
+        if is_newer:
+            postings = [
+                (key, summary.is_complete, updated_at, trace_id)
+                for key in get_posting_keys(dataset_id, summary.query)
+            ]
+            removed_count = database.execute("DELETE FROM postings WHERE trace_id = ?", (trace_id,)).rowcount
+            database.execute(
+                f"INSERT INTO postings VALUES {', '.join(['(?, ?, ?, ?)'] * len(postings))}",
+                [value for posting in postings for value in posting],
+            )
+            added_bytes += (len(postings) - removed_count) * BYTES_PER_POSTING
+            database.execute(
+                "UPDATE traces SET summary = ?, updated_at = ? WHERE id = ?",
+                (msgspec.msgpack.encode(summary), updated_at, trace_id),
+            )
+        database.execute("UPDATE state SET sequence = sequence + 1, size = size + ?", (added_bytes,))
+        database.execute(
+            "UPDATE traces SET sequence = (SELECT sequence FROM state), size = ? WHERE id = ?",
+            (size + added_bytes, trace_id),
+        )
+        return True
 
     async def get_segment(self, dataset_id: str, run_id: str, index: int) -> bytes | None:
-        query = (
-            "SELECT data FROM traces JOIN segments ON trace_id = id "
-            "WHERE dataset_id = ? AND run_id = ? AND segment_index = ?"
-        )
         key = (dataset_id, run_id, index)
         row = await self._read_cached(
-            self._segment_rows, key, lambda database: database.execute(query, key).fetchone()
+            self._segment_rows, key, lambda database: database.execute(_SELECT_SEGMENT, key).fetchone()
         )
         return row[0] if row else None
+
+    async def get_segments(self, keys: list[SegmentKey]) -> list[bytes | None]:
+        """Return the segments of a prefix of keys, which ends once it has MAX_TRACE_SEGMENT_BYTES."""
+
+        def select(database: sqlite3.Connection) -> list[bytes | None]:
+            segments: list[bytes | None] = []
+            size = 0
+            while len(segments) < len(keys) and size < MAX_TRACE_SEGMENT_BYTES:
+                row = database.execute(_SELECT_SEGMENT, keys[len(segments)]).fetchone()
+                segments.append(row[0] if row else None)
+                size += len(row[0]) if row else 0
+            return segments
+
+        return await self._run_transaction(select)
 
     async def select_new_changes(self, changes: list[TraceChange]) -> list[tuple[TraceChange, list[int]]]:
         """Return a peer's changes that this store lacks, each with the indexes of the missing segments."""
