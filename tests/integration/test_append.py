@@ -111,7 +111,16 @@ def test_concurrent_change_is_never_discarded(cluster, name, tmp_path, derivatio
     assert cluster.read_files(name) == BASE_FILES | {"sub-01/new": b"other"}
 
 
-@pytest.mark.parametrize("step", ["uploading", "saving the manifest", "confirming replicas", "committing"])
+@pytest.mark.parametrize(
+    "step",
+    [
+        "uploading",
+        "saving the manifest",
+        "confirming replicas",
+        "comparing with the latest version",
+        "committing",
+    ],
+)
 def test_base_that_is_deleted_and_collected_meanwhile_is_not_inherited(cluster, name, tmp_path, step):
     cluster.publish_files(BASE_FILES | {"deleted.bin": create_random_bytes(5000, 9)}, name)
 

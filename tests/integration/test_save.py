@@ -67,6 +67,8 @@ def test_deleted_and_rewritten_files_are_saved_unless_another_run_changed_them(c
     cluster.run_pinch("save", tmp_path / "a.json", name)
     assert_refused(cluster, "conflict at 'sub-1/raw.bin'", tmp_path / "b", name)
     assert cluster.read_files(name) == {"sub-1/raw.bin": b"a\n", "sub-2/raw.bin": FILES["sub-2/raw.bin"]}
+    cluster.run_pinch("save", tmp_path / "b", name, "--overwrite")
+    assert cluster.read_files(name)["sub-1/raw.bin"] == b"b\n"
 
 
 def test_output_of_a_failed_run_is_refused(cluster, version, tmp_path):

@@ -16,9 +16,10 @@ import os
 import socket
 import sqlite3
 import uuid
-from collections.abc import Callable, Collection
+from collections.abc import Awaitable, Callable, Collection
+from functools import partial
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 
@@ -56,6 +57,8 @@ DEFAULT_TIMEOUT_SECONDS = 120.0
 COMMIT_TIMEOUT_SECONDS_PER_PAGE = 0.01
 MIN_CONFLICT_BACKOFF_SECONDS = 0.02
 MAX_CONFLICT_BACKOFF_SECONDS = 5
+
+T = TypeVar("T")
 
 
 class PublishResult(NamedTuple):
@@ -172,7 +175,8 @@ class _Publish:
         self._confirmations: set[Confirmation] = set()
         self._may_be_committed = False
         self._origin: Version | None = None  # See Derivation.origin.
-        self._is_origin_readable = True
+        self._base: Version | None = None  # Of _summary.
+        self._summary: ManifestSummary | None = None
         self._fetcher: ChunkFetcher | None = None
         self._pinned_base: Version | None = None
         self._inherited_epoch = 0  # The last in which the base's chunks were confirmed.
@@ -196,7 +200,7 @@ class _Publish:
         self._upload_epoch = self._registration.placement.epoch
         self._first_number = self._registration.first_number
         try:
-            await self._check_versions(await self._fetch_versions())
+            await self._call_with_versions(self._check_versions)
             await self._transfer.upload_source(self._open_tree(self._origin) if self._origin else None)
             result = await self._commit_version()
         except BaseException:
@@ -234,6 +238,16 @@ class _Publish:
             return []
         return sorted(decode_message(body, list[Version]), key=lambda version: version.number)
 
+    async def _call_with_versions(self, function: Callable[[list[Version]], Awaitable[T]]) -> T:
+        """Repeat the call if it lacks the manifest of a version that was deleted and collected meanwhile."""
+        versions = await self._fetch_versions()
+        while True:
+            try:
+                return await function(versions)
+            except ChunkUnavailableError:
+                if versions == (versions := await self._fetch_versions()):
+                    raise
+
     async def _find_version(self, versions: list[Version], name: str) -> Version:
         """`name` is a number or a tag."""
         if name.isdigit():
@@ -264,8 +278,8 @@ class _Publish:
             return
         derivation = self._editor.derivation
         if derivation.origin:
-            self._origin = await self._find_version(versions, derivation.origin)
-            earlier = [self._origin]
+            earlier = [await self._find_version(versions, derivation.origin)]
+            self._origin = latest if derivation.overwrites else earlier[0]
         if derivation.base:
             self._pinned_base, earlier = await self._find_version(versions, derivation.base), []
         if base := self._pinned_base or latest:
@@ -315,7 +329,13 @@ class _Publish:
             return latest.number
         return self._first_number
 
-    async def _save_manifest(self, base: Version | None) -> ManifestSummary:
+    async def _save_manifest(self, versions: list[Version]) -> ManifestSummary:
+        """Build and upload the manifest, unless that is done for the same base."""
+        base = await self._select_base(versions)
+        if self._summary and base == self._base:
+            return self._summary
+        if base and self._base and base.number < self._base.number:
+            self._inherited_epoch = 0
         self._report_progress("saving the manifest", 0, 0)
         saved_count = self._manifest.pages.row_count
         if self._editor:
@@ -326,19 +346,8 @@ class _Publish:
             )
         pages = self._manifest.pages.iterate_items(saved_count)
         await self._transfer.upload_pages(ChunkReference(digest, len(data)) for digest, data in pages)
+        self._base, self._summary = base, manifest
         return manifest
-
-    async def _save_latest_manifest(
-        self, versions: list[Version]
-    ) -> tuple[list[Version], Version | None, ManifestSummary]:
-        """Return the versions, the base and the manifest. A forced collection may delete a base meanwhile."""
-        while True:
-            base = await self._select_base(versions)
-            try:
-                return versions, base, await self._save_manifest(base)
-            except ChunkUnavailableError:
-                if base in (None, *(versions := await self._fetch_versions())):
-                    raise
 
     async def _select_base(self, versions: list[Version]) -> Version | None:
         if self._pinned_base:
@@ -376,36 +385,39 @@ class _Publish:
                 if self._inherited_epoch != epoch:
                     await capture_error(self._uploader.refresh_placement())
 
-    async def _commit_version(self) -> CommitResult:
-        _, base, manifest = await self._save_latest_manifest(
-            await self._fetch_versions() if self._editor else []
+    async def _prepare_commit(self, nonce: str, versions: list[Version]) -> CommitRequest | Version | None:
+        """Return the request, or the version that this tree already is, or None if the base was deleted."""
+        manifest = await self._save_manifest(versions)
+        if (epoch := await self._confirm_chunks(self._base)) is None:
+            return None
+        self._report_progress("comparing with the latest version", 0, 0)
+        if equal_version := await self._compare_with_latest(versions, manifest.root):
+            # The confirmation may have taken long, and no commit will compare the latest version's number.
+            return equal_version if versions == await self._fetch_versions() else None
+        latest = self._previous_version
+        return CommitRequest(
+            *manifest,
+            epoch,
+            self._registration.collection_epoch,
+            self._get_first_number(latest),
+            latest.number if latest else 0,
+            nonce,
+            self._base,
+            self._options.provenance,
         )
+
+    async def _commit_version(self) -> CommitResult:
+        await self._call_with_versions(self._save_manifest)
         await self._transfer.verify_source()
         self._options.check_commit()
-        nonce, conflict_count = uuid.uuid4().hex, 0
+        prepare_commit, conflict_count = partial(self._prepare_commit, uuid.uuid4().hex), 0
         while True:
-            epoch = await self._confirm_chunks(base)
-            self._report_progress("comparing with the latest version", 0, 0)
-            versions = await self._fetch_versions()
-            if base != await self._select_base(versions):
-                versions, base, manifest = await self._save_latest_manifest(versions)
-                epoch = await self._confirm_chunks(base)
-            if epoch is None:
+            request = await self._call_with_versions(prepare_commit)
+            if request is None:
                 continue
-            if equal_version := await self._compare_with_latest(versions, manifest.root):
-                return CommitResult(equal_version, is_new=False)
-            latest = self._previous_version
+            if isinstance(request, Version):
+                return CommitResult(request, is_new=False)
             self._report_progress("committing", 0, 0)
-            request = CommitRequest(
-                *manifest,
-                epoch,
-                self._registration.collection_epoch,
-                self._get_first_number(latest),
-                latest.number if latest else 0,
-                nonce,
-                base,
-                self._options.provenance,
-            )
             copy_seconds = COMMIT_TIMEOUT_SECONDS_PER_PAGE * self._manifest.pages.row_count
             self._may_be_committed = True
             try:
