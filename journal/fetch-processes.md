@@ -47,8 +47,20 @@ lookahead, whose process is listed separately.
 | Random misses a second, 16 readers, `lan`, with both traces | 971 to 1,015 | 1,090 to 1,225 |
 
 The rate rose 2.4 times, but so did the CPU time, by half. The count doubled whenever the processes used 60% of a core each. A
-lightly loaded process wakes up for every packet, so halving its bytes does not halve its share, and the count reached the maximum.
-It now doubles at 85%.
+lightly loaded process wakes up for every packet, so halving its bytes does not halve its share, and the count reached 8.
+
+**Doubling at 85%** (e37ded1). Quiet, one run: 4 processes took 2.98 s/GB instead of 3.21 to 3.25, at the same rate, and private
+memory fell from 225 to 164 MiB. Two of four other scans still reached 8. That commit also has the new predictors, which are the
+likely cause of 894 MB/s on loopback and 1,587 misses a second. Without any prediction there are 1,966.
+
+**The small worker** (256 MiB, one reader of 1 GiB on `wan`, quiet, three alternating runs) starts no fetch process. It got 264
+to 298 MB/s against 254 to 366 at 585ef15, with its agent at a whole core. It fetched 1.2 GB instead of 1.1, and had 68 MiB of
+private memory instead of 49, since the prediction process now starts for this scan.
+
+**Real size.** Two passes over 47 GiB with the default budget did not end within a limit of 225 s, which included publishing and
+a run of the small worker. The cause is not known.
+
+The changes to the blocks in flight (effd97a) and to the filling of slots have not been measured by themselves.
 
 ## Where the CPU time goes
 
