@@ -58,7 +58,10 @@ to 298 MB/s against 254 to 366 at 585ef15, with its agent at a whole core. It fe
 private memory instead of 49, since the prediction process now starts for this scan.
 
 **Real size.** Two passes over 47 GiB with the default budget did not end within a limit of 225 s, which included publishing and
-a run of the small worker. The cause is not known.
+a run of the small worker. The cause is not known. On a machine with a load of about 35, twelve passes over 8 GiB through the
+mount, in 16 GB with a 6 GiB budget, read 103 GB with correct checksums, at 511 to 1,006 MB/s and 4.1 s/GB. The cache peaked at
+5,986 of 6,144 MiB. Private memory was not steady: its peaks in the four quarters were 222, 247, 292 and 310 MiB. That includes
+tables and plans that the budget counts, and it has not been broken down.
 
 The changes to the blocks in flight (effd97a) and to the filling of slots have not been measured by themselves.
 
