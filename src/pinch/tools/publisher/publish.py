@@ -439,6 +439,9 @@ class _Publish:
                     )
                 )
                 conflict_count += 1
+                # Registering rewrites the dataset's record, which would fail the others' transactions.
+                if any(item.number > (request.latest_number or 0) for item in await self._fetch_versions()):
+                    continue
                 await self._register_publish()
                 if self._registration.placement.epoch > self._uploader.placement.epoch:
                     self._uploader.placement = self._registration.placement
