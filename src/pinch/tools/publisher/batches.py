@@ -38,13 +38,15 @@ class BatchResult(NamedTuple):
     read_bytes: int
 
 
-async def create_batches(pieces: AsyncIterable[P]) -> AsyncIterator[list[P]]:
+async def create_batches(
+    pieces: AsyncIterable[P], max_piece_count: int | None = None
+) -> AsyncIterator[list[P]]:
     batch: list[P] = []
     size = 0
     async for piece in pieces:
         batch.append(piece)
         size += piece.size
-        if size >= BATCH_BYTES or len(batch) == BATCH_PIECE_COUNT:
+        if size >= BATCH_BYTES or len(batch) == (max_piece_count or BATCH_PIECE_COUNT):
             yield batch
             batch, size = [], 0
     if batch:

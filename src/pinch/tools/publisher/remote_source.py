@@ -22,6 +22,8 @@ HTTP_TIMESTAMP_TICK_SECONDS = 1.1  # nginx derives an ETag from the size and the
 
 
 class RemoteSource(Source):
+    batch_piece_count = 128  # Each costs up to two requests.
+
     def __init__(
         self, url: str, patterns: Collection[str], includes_git: bool, prefix: bytes, timeout_seconds: float
     ) -> None:

@@ -89,6 +89,7 @@ class Source(abc.ABC):
     identity: str  # Equal for the same source in a later command.
     path_filter: PathFilter
     read_pieces: PieceReader
+    batch_piece_count: int | None = None  # A lower limit than the default, if each read is costly.
     is_sequential = False  # One process must read all pieces, in order.
     keeps_digests = True  # Otherwise, cached digests only resume an interrupted publish.
 

@@ -66,7 +66,9 @@ class Transfer:
     async def upload_source(self, previous_tree: VersionTree | None) -> None:
         """Store every chunk, and add every piece to the manifest."""
         self._previous_tree = previous_tree
-        batches = create_batches(iterate_pieces(self._files.iterate_in_manifest_order()))
+        batches = create_batches(
+            iterate_pieces(self._files.iterate_in_manifest_order()), self._source.batch_piece_count
+        )
         known_batches = (await self._add_known_contents(batch) async for batch in batches)
         await self._upload_batches(known_batches, self._files.size, self._manifest.add_piece)
 

@@ -1,0 +1,69 @@
+# Appending, importing and saving results
+
+## Problem
+
+Adding one session to a 20 TB dataset needed all 20 TB on the publishing machine. Three steps followed the version's size:
+building the manifest, confirming every chunk, and the metadata replicas' walk of every page.
+
+## Deriving a version
+
+- **Manifest.** Sorted edits are merged into the base's tree. A subtree without an edit is reused if the builder is at a page
+  boundary on its level and all below. In 240 seeded cases the root equals that of a full build (`test_derivation.py`).
+- **Replicas.** One that has stored or verified the base lists its pages from the inner ones, about 1 in 300, and skips them.
+  Any other walks the whole tree, so the first append after a restart can be slow.
+- **Collection.** The commit's transaction requires the base to exist. Every collection until then has kept its chunks.
+- **Inherited chunks.** Confirming 5 million one by one would follow the version's size. The publisher instead waits until no
+  placement group is under-replicated, and commits in that epoch. It also asks for an audit, but takes the last one after 0.5 s.
+
+## Conflicts
+
+| Option | Result |
+|---|---|
+| A lock for each dataset | Not built: a killed rig would block the others |
+| The replica merges | Not built: it would need the source's items and every conflict rule |
+| **Compare the latest number at the commit, and derive again** | Chosen. Chunks are uploaded once. Many small appends can delay one with very many files |
+
+Replacing a file needs `--overwrite`. Otherwise two rigs that write one path would get an error or a silent overwrite depending on
+which started first. With `--overwrite` or `--remove`, a path that others have changed since the start is still a conflict.
+
+A lost race first registered the publish again, which rewrites the dataset's record and failed the others' transactions. Without that, 32
+concurrent appends take 11.2, 13.0 and 15.3 s instead of 15.6, 20.3 and 18.8 s.
+
+## Unchanged files
+
+The manifest has no ctime or inode, so the proof is local: a table of digests, each with a checksum of the file's status. A digest enters it
+only if a read lease showed that nobody could write without changing the ctime ([publishing](publishing.md#writers-that-use-mmap)), on a
+file system that stores a real ctime. It holds no content: an inline file's data comes from the previous manifest.
+
+The nodes still hash their replicas. With a source in the page cache that dominates, so the table saves reads but little time. For inline files
+it is a loss there; cold or slow sources were not measured.
+
+| Unchanged tree | Reading everything | With the table |
+|---|---|---|
+| 1 GB | 2.59, 2.19, 2.15 s | 2.19, 2.31, 2.19 s |
+| 8,000 files of 8 kB | 2.55, 2.33, 1.83 s | 2.53, 2.12, 1.95 s |
+| 20,000 files of 1 kB | 2.54, 2.17, 2.16 s | 3.28, 3.01, 2.64 s |
+
+Filling it takes the first publish of those 8,000 files from 2.80, 2.66 and 2.47 s to 3.08, 2.68 and 2.80 s.
+
+## Imports
+
+The same table, with the ETag as the status, resumes an import inside an object. An object is described again after each batch, so that no
+other revision's digest is cached, and the whole listing is compared at the end. nginx derives ETags from the size and mtime, so digests
+from HTTP are dropped after a success. fsspec downloads a whole object for each range if the server ignores `Range`, so that is probed first.
+
+## Times
+
+`python -m benchmarks.cluster.append DIRECTORY large small sources`. All figures on this page are measured on one machine, over
+loopback with 4 storage nodes, at a load average of 10 to 45.
+
+| | 1 MB | 1 GB |
+|---|---|---|
+| Publish alone | 0.96, 0.65, 0.64 s | 2.33, 2.85, 2.42 s |
+| Append to 5 million chunks in 20 files | 1.35, 0.98, 0.89 s | 2.42, 2.44, 2.12 s |
+| Publish alone, on tmpfs | 0.80, 0.83, 0.88 s | 5.46, 3.19, 2.89 s |
+| Append to 5 million files, on tmpfs | 1.95, 0.96, 0.83 s | 3.28, 3.08, 2.67 s |
+| `pinch save` | 1.79 s | 2.91 s |
+| Import from MinIO; again | 1.62; 1.74 s | 3.38; 2.36 s |
+
+These appends upload 49 and 89 kB of manifest pages more than a publish alone.
