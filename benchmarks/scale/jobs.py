@@ -6,7 +6,6 @@ import random
 
 from benchmarks.mix import Kind, Run
 
-CATALOG_JOB_COUNT = 32
 NEW_JOB_SHARE = 0.25
 ZIPF_EXPONENT = 0.9
 SUBJECTS = [f"sub-{number:02}" for number in range(1, 7)]
@@ -45,10 +44,10 @@ def create_job(analysis, arguments):
 class JobSource:
     """A seed gives every machine the same catalog and the same sequence of jobs."""
 
-    def __init__(self, seed):
+    def __init__(self, seed, catalog_job_count):
         self._generator = random.Random(seed)
         self._drawn_jobs = set()
-        analyses = itertools.islice(itertools.cycle(PARAMETERS), CATALOG_JOB_COUNT)
+        analyses = itertools.islice(itertools.cycle(PARAMETERS), catalog_job_count)
         self.catalog = [self._draw_new_job([analysis]) for analysis in analyses]  # The most popular first.
 
     def generate_jobs(self):

@@ -114,14 +114,16 @@ def main(context, **options):
 @click.option("--workers", "worker_count", default=8, show_default=True)
 @click.option("--seconds", default=60.0, show_default=True)
 @click.option("--seed", default=0, show_default=True)
+@peak.CATALOG_OPTION
 @click.pass_obj
-def run_peak(create_lab, data_directory, scale, worker_count, seconds, seed):
+def run_peak(create_lab, data_directory, scale, worker_count, seconds, seed, catalog_job_count):
     """The lab at peak. The dataset is generated in DATA_DIRECTORY, unless it is there."""
     generate_dataset(data_directory, scale)
     version_directory = get_version_directory(data_directory, 1)
     lab = create_lab()
     lab.run_module("cluster", "pinch", "publish", version_directory, peak.DATASET)
     options = [f"--workers={worker_count}", f"--total-workers={worker_count}", f"--seed={seed}"]
+    options.append(f"--catalog-jobs={catalog_job_count}")
     lab.run_module("worker", PEAK, "prime", *options, has_samples=True)
     lab.run_trial(PEAK, ["workers", *options, f"--seconds={seconds}"])
     lab.run_module("worker", PEAK, "baseline", version_directory, lab.samples_path, has_samples=True)
@@ -130,15 +132,18 @@ def run_peak(create_lab, data_directory, scale, worker_count, seconds, seed):
 
 @main.command("herd", context_settings={"ignore_unknown_options": True})
 @click.option("--dataset-chunks", "chunk_count", default=600, show_default=True)
+@click.option("--spread-seconds", default=10.0, show_default=True)
 @click.argument("worker_options", nargs=-1, type=click.UNPROCESSED)
 @click.pass_obj
-def run_herd(create_lab, chunk_count, worker_options):
+def run_herd(create_lab, chunk_count, spread_seconds, worker_options):
     """A study start. WORKER_OPTIONS are those of `benchmarks.scale.herd workers`."""
     lab = create_lab()
     size_option = f"--dataset-chunks={chunk_count}"
     lab.run_module("cluster", HERD, "publish", lab.directory, size_option)
-    launches = ["unrelated", size_option, "--count=0", "--seconds=10"]
-    lab.run_trial(HERD, ["workers", size_option, *worker_options], launches)
+    launches = ["unrelated", size_option, "--count=0", f"--seconds={spread_seconds}"]
+    lab.run_trial(
+        HERD, ["workers", size_option, f"--spread-seconds={spread_seconds}", *worker_options], launches
+    )
     lab.run_module("worker", HERD, "report", lab.samples_path)
 
 

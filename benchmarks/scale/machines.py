@@ -92,7 +92,7 @@ def monitor_machine(role, start_time, seconds, log_directory, cluster):
         for name, process in find_node_processes(log_directory, node_role).items()
     }
     earlier_connections, connections = list_connections(endpoints), set()
-    started_at, idle_seconds, sent_bytes = time.time(), psutil.cpu_times().idle, get_sent_bytes()
+    started_at, cpu_times, sent_bytes = time.time(), psutil.cpu_times(), get_sent_bytes()
     with contextlib.suppress(KeyboardInterrupt):
         while time.time() < start_time + seconds:
             time.sleep(SAMPLE_INTERVAL_SECONDS)
@@ -101,11 +101,13 @@ def monitor_machine(role, start_time, seconds, log_directory, cluster):
             for usage in nodes.values():
                 usage.sample_counters()
     core_seconds = (time.time() - started_at) * psutil.cpu_count()
-    cpu_seconds = core_seconds - (psutil.cpu_times().idle - idle_seconds)
+    cpu_seconds = core_seconds - (psutil.cpu_times().idle - cpu_times.idle)
     print_sample(
         kind=f"{role} machine",
         cpu_share=cpu_seconds / core_seconds,
         cpu_seconds=cpu_seconds,
+        # The part of cpu_share in which a virtual core waited for its host.
+        steal_share=(psutil.cpu_times().steal - cpu_times.steal) / core_seconds,
         # Not the sum: a tunnel's bytes are also counted on the device that carries it.
         sent_bytes=max((count - sent_bytes[name] for name, count in get_sent_bytes().items()), default=0),
         connection_count=len((connections | list_connections(endpoints)) - earlier_connections),

@@ -48,6 +48,14 @@ TIMEOUT_SECONDS = 120
 START_SPREAD_SECONDS = 3
 MAX_BASELINE_ATTEMPT_COUNT = 3
 FAULT_WINDOW_SECONDS = 5
+CATALOG_OPTION = click.option(
+    "--catalog-jobs",
+    "catalog_job_count",
+    default=32,
+    show_default=True,
+    help="Recurring jobs.",
+    type=click.IntRange(1, 48),
+)
 
 
 def add_worker_options(command):
@@ -56,6 +64,7 @@ def add_worker_options(command):
         click.option("--first-worker", "first_index", default=0, help="The index of the first of them."),
         click.option("--total-workers", "total_count", type=int, required=True, help="On all machines."),
         click.option("--seed", default=0, show_default=True),
+        CATALOG_OPTION,
     ):
         command = option(command)
     return command
@@ -93,11 +102,11 @@ def main():
 
 @main.command("prime")
 @add_worker_options
-def prime_catalog(worker_count, first_index, total_count, seed):
+def prime_catalog(worker_count, first_index, total_count, seed, catalog_job_count):
     """Run this machine's share of the catalog, so that the cluster has a trace of each recurring job."""
 
     def run_share(worker_index):
-        for job in JobSource(seed).catalog[worker_index::total_count]:
+        for job in JobSource(seed, catalog_job_count).catalog[worker_index::total_count]:
             run_job(job, "priming run", worker_index)
 
     run_workers(partial(run_share, first_index + index) for index in range(worker_count))
@@ -107,11 +116,13 @@ def prime_catalog(worker_count, first_index, total_count, seed):
 @add_worker_options
 @START_TIME_OPTION
 @click.option("--seconds", default=60.0, show_default=True, help="No job starts after this time.")
-def run_peak(worker_count, first_index, total_count, seed, start_time, seconds):
+def run_peak(worker_count, first_index, total_count, seed, catalog_job_count, start_time, seconds):
     """Run jobs back to back, each with an empty cache in its own memory cgroup."""
 
     def run_jobs(worker_index):
-        jobs = itertools.islice(JobSource(seed).generate_jobs(), worker_index, None, total_count)
+        jobs = itertools.islice(
+            JobSource(seed, catalog_job_count).generate_jobs(), worker_index, None, total_count
+        )
         sleep_until(start_time + random.Random(worker_index).uniform(0, min(START_SPREAD_SECONDS, seconds)))
         for job in jobs:
             run_job(job, "run", worker_index)
@@ -164,9 +175,12 @@ def report_slowdowns(runs, faults):
     def is_unpredictable(run):
         return run["is_new"] and run["analysis"] == UNPREDICTABLE_ANALYSIS
 
-    predictable_runs = list(itertools.filterfalse(is_unpredictable, runs))
     print("Slowdown:")
     print_slowdowns("all", runs)
+    runs = [run for run in runs if run["status"] == 0]
+    predictable_runs = list(itertools.filterfalse(is_unpredictable, runs))
+    print("Slowdown of the runs that succeeded:")
+    print_slowdowns("succeeded", runs)
     print_slowdowns("predictable", predictable_runs)
     print_slowdowns("unpredictable", list(filter(is_unpredictable, runs)))
     print_slowdowns("reruns", [run for run in runs if not run["is_new"]])

@@ -59,7 +59,7 @@ def report_machines(groups, runs):
                 f"{len(machines)} {role} machines sent {sent_bytes / 1e9:.2f} GB, "
                 f"{sent_bytes / fetched_bytes:.1%} of the bytes fetched"
             )
-            print_distributions(machines, "cpu_share", "cpu_seconds")
+            print_distributions(machines, "cpu_share", "steal_share")
             if connection_count := sum_field(machines, "connection_count"):
                 print(f"  storage connections a run: {connection_count / len(runs):.1f}")
         if nodes := groups[f"{role} node"]:

@@ -113,3 +113,37 @@ def test_harness_runs_pinch_over_the_link(data_directory, tmp_path):
     measurements = load_results(tmp_path / "results.json").measurements
     assert len(measurements) == 8
     assert all(item.link_bytes > 0 for item in measurements if item.system != "local")
+
+
+@requires_cgroup
+@requires_link
+def test_lab_at_peak_checks_outputs_under_a_fault(data_directory, tmp_path):
+    output = run_module(
+        "benchmarks.scale.local",
+        *(
+            "--work-directory",
+            tmp_path,
+            "--storage-nodes",
+            3,
+            "--link",
+            "lan",
+            "--fault",
+            "kill",
+            "storage-1",
+            0,
+        ),
+        *("peak", data_directory, "--scale", 0, "--workers", 2, "--seconds", 0, "--catalog-jobs", 2),
+    )
+    assert "2 runs: 0 timed out, 0 failed, 0 wrong outputs" in output
+    assert "Pinch on the workers" in output
+
+
+@requires_cgroup
+@requires_link
+def test_herd_checks_each_shard(tmp_path):
+    output = run_module(
+        "benchmarks.scale.local",
+        *("--work-directory", tmp_path, "--storage-nodes", 3, "--link", "lan"),
+        *("herd", "--dataset-chunks", 9, "--workers", 3, "--count", 5, "--spread-seconds", 0),
+    )
+    assert "\n3 runs: 0 timed out, 0 failed, 0 wrong outputs" in output
