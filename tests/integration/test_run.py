@@ -90,7 +90,7 @@ def test_mount_works_through_fusermount(cluster, version, tmp_path):
         import os, sys
         from pinch.worker.mount import mountpoint
         from pinch.cli import main
-        mountpoint.mount_as_root = mountpoint.mount_as_user
+        mountpoint.mount_directly = mountpoint.mount_as_user
         main()
     """
     command = [

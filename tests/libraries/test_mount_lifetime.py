@@ -322,7 +322,8 @@ def test_daemon_keeps_only_the_mount_path_in_use(cluster, version, tmp_path):
         wait_until(
             lambda: (
                 not any(
-                    "pinch-" in mapping.path and "memfd" in mapping.path for mapping in server.memory_maps()
+                    "memfd:pinch-" in mapping.path and "pinch-infrastructure" not in mapping.path
+                    for mapping in server.memory_maps()
                 )
             )
         )

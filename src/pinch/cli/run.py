@@ -12,7 +12,7 @@ from pinch.cli import fail_enclosing_run
 from pinch.cli._analysis import AnalysisCommand, analysis_argument
 from pinch.common.errors import PinchError, UnavailableError, UsageError
 from pinch.common.system.notices import print_notice
-from pinch.model.names import parse_reference, parse_size
+from pinch.model.names import parse_size
 from pinch.policy.scheduler.limit import resolve_max_fetch
 from pinch.worker.agent.earlier_runs import describe_inputs
 from pinch.worker.agent.identity import create_trace_query
@@ -21,6 +21,7 @@ from pinch.worker.ipc.memory_access import create_memory_scope
 from pinch.worker.ipc.messages import Failure, Report
 from pinch.worker.ipc.settings import DEFAULT_STALL_TIMEOUT_SECONDS, AgentSettings
 from pinch.worker.reports.history import record_run
+from pinch.worker.run.datasets import check_references
 from pinch.worker.run.placeholder import DATA_PLACEHOLDER, has_placeholder, split_command
 from pinch.worker.run.run import launch_run
 from pinch.worker.run.spare_agent import load_config_once
@@ -29,6 +30,13 @@ from pinch.worker.run.spare_agent import load_config_once
 @click.command(cls=AnalysisCommand)
 @click.argument("reference", metavar="NAME[@VERSION]")
 @analysis_argument
+@click.option(
+    "--with",
+    "other_references",
+    metavar="NAME[@VERSION]",
+    multiple=True,
+    help="Also mount this dataset, read-only, at {data:NAME}, under the same budget. Repeatable.",
+)
 @click.option(
     "--cache-budget",
     metavar="SIZE",
@@ -70,6 +78,7 @@ from pinch.worker.run.spare_agent import load_config_once
 def command(
     reference: str,
     analysis: tuple[str, ...],
+    other_references: tuple[str, ...],
     cache_budget: str | None,
     max_fetch: str | None,
     stall_timeout: float,
@@ -88,7 +97,7 @@ def command(
     """
     started_at = time.time()
     try:
-        parse_reference(reference)
+        check_references([reference, *other_references])
         resolve_max_fetch(max_fetch, 0, 0)
         if math.isnan(stall_timeout):
             raise UsageError("--stall-timeout must be a positive number of seconds, not nan")
@@ -97,6 +106,8 @@ def command(
             raise UsageError(f"{placeholder or DATA_PLACEHOLDER} needs the mount: remove --no-mount")
         if no_mount and (mount_path or output_directory):
             raise UsageError("--mount-path and --output-directory need the mount: remove --no-mount")
+        if no_mount and other_references:
+            raise UsageError("--with needs the mount: remove --no-mount")
         budget_bytes = None if cache_budget is None else parse_size(cache_budget)
         config, query = load_config_once(), create_trace_query(list(analysis))
         settings = AgentSettings(
@@ -110,7 +121,9 @@ def command(
             enclosing_run=find_enclosing_run(),
             memory_scope=create_memory_scope("launcher", os.getpid()),
         )
-        report = launch_run(settings, reference, words, not no_mount, mount_path, output_directory)
+        report = launch_run(
+            settings, reference, words, not no_mount, mount_path, output_directory, other_references
+        )
     except PinchError as error:
         report = Report(exit_status=error.exit_status, failure=Failure.from_error(error).text)
         write_report(record_run(report, analysis, started_at), report_file)

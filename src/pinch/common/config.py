@@ -23,6 +23,14 @@ def read_configuration_file(path: str | os.PathLike[str]) -> str:
     return data.decode("utf-16") if is_utf16 else data.removeprefix(codecs.BOM_UTF8).decode()
 
 
+def is_switch_on(variable: str) -> bool:
+    """Read an environment variable that is `on`, the default, or `off`."""
+    value = os.environ.get(variable) or "on"
+    if value not in ("on", "off"):
+        raise UsageError(f"{variable} is {value!r}: expected on or off")
+    return value == "on"
+
+
 def load_client_config(path: str | os.PathLike[str] | None = None) -> ClientConfig:
     if path is None:
         if not os.environ.get("PINCH_CONFIG"):

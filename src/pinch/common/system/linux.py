@@ -8,6 +8,7 @@ import os
 from collections.abc import Callable
 
 F_GET_SEALS = 1034
+MS_RDONLY, MS_NOSUID, MS_NODEV, MS_REC, MS_SLAVE = 1, 2, 4, 1 << 14, 1 << 19
 RWF_NOWAIT = 8
 TCP_NOTSENT_LOWAT = 25
 
@@ -30,6 +31,14 @@ def open_pidfd(pid: int) -> int:
 
 def set_parent_death_signal(signal_number: int) -> None:
     _call_libc("prctl", _PR_SET_PDEATHSIG, signal_number)
+
+
+def mount_file_system(kind: str, directory: str, flags: int, options: str = "") -> None:
+    _call_libc("mount", b"pinch", os.fsencode(directory), kind.encode(), flags, options.encode())
+
+
+def unshare_namespaces(flags: int) -> None:
+    _call_libc("unshare", flags)
 
 
 def get_file_system_type(descriptor: int) -> int:

@@ -65,3 +65,8 @@ def read_status_numbers(thread_id: int, name: bytes) -> list[int]:
 def has_same_image(pid: int, parent_pid: int) -> bool:
     """A fork has its parent's auxiliary vector. A Python program that has adopted an orphan has another."""
     return read_process_file(pid, "auxv") == read_process_file(parent_pid, "auxv")
+
+
+def has_single_user_namespace() -> bool:
+    """Whether this process's user namespace maps only one user ID, like that of a run without root."""
+    return read_process_file(os.getpid(), "uid_map").split()[2:] == [b"1"]

@@ -12,7 +12,7 @@ from pinch.model.names import format_size
 from pinch.tools.doctor.finding import Finding
 from pinch.worker.agent.scratch import ScratchFile, get_cache_directory, resolve_budget
 from pinch.worker.ipc.memory_access import LOOKAHEAD_VARIABLE, is_lookahead_enabled, read_ptrace_scope
-from pinch.worker.mount.mountpoint import create_mount, remove_mount
+from pinch.worker.mount.mountpoint import create_mount
 from pinch.worker.reports.history import create_history_directory, get_history_directory
 from pinch.worker.shared_agent.address import connect_to_shared_agent
 from pinch.worker.shared_agent.protocol import GetStatus, StatusReply, call_shared_agent
@@ -31,12 +31,12 @@ def check_kernel() -> Finding:
 
 def check_mount() -> Finding:
     try:
-        directory, descriptor = create_mount()
+        point, descriptor = create_mount()
     except AdmissionError as error:
         return Finding("FUSE", "failed", str(error))
     os.close(descriptor)
-    remove_mount(directory)
-    return Finding("FUSE", "ok", f"mounted and unmounted in {os.path.dirname(directory)}")
+    point.remove()
+    return Finding("FUSE", "ok", f"mounted and unmounted in {os.path.dirname(point.directory)}")
 
 
 def check_lookahead() -> Finding:

@@ -178,6 +178,11 @@ class VersionReader:
             self.version.root, functools.lru_cache(DECODED_PAGE_COUNT)(self._fetch_page), self._report_error
         )
 
+    def adopt_agent(self, other: "VersionReader") -> None:
+        """Continue with the agent of `other`, which has opened the same version."""
+        self._file_id_base = other._file_id_base
+        self.client = other.client
+
     def read(self, file: File, offset: int, length: int, stream: int = 0) -> bytes:
         client = self.client
         client.check_run()

@@ -15,7 +15,7 @@ from typing import Literal
 
 import msgspec
 
-from pinch.common.errors import UsageError
+from pinch.common.config import is_switch_on
 from pinch.common.system.linux import create_memory_file
 from pinch.common.system.os_errors import suppress_system_errors
 from pinch.common.system.procfs import (
@@ -49,10 +49,7 @@ class MemoryScope(msgspec.Struct, frozen=True):
 
 
 def is_lookahead_enabled() -> bool:
-    value = os.environ.get(LOOKAHEAD_VARIABLE) or "on"
-    if value not in ("on", "off"):
-        raise UsageError(f"{LOOKAHEAD_VARIABLE} is {value!r}: expected on or off")
-    return value == "on"
+    return is_switch_on(LOOKAHEAD_VARIABLE)
 
 
 def create_memory_scope(kind: OwnerKind, root_pid: int) -> MemoryScope | None:

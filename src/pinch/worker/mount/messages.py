@@ -1,6 +1,15 @@
-"""What the owner of a mount sends to its server. The first packet is the version's label."""
+"""What the owner of a mount sends to its server. The first packet is a Serve."""
 
 from pinch.worker.ipc.messages import Message
+
+
+class Serve(Message):
+    """It carries the /dev/fuse descriptor, and then the output directory's lock if there is one."""
+
+    label: str
+    directory: bytes
+    device: str | None
+    keeps_directory: bool
 
 
 class Stop(Message):

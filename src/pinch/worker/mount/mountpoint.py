@@ -1,4 +1,4 @@
-"""Mounting and unmounting: by system call as root, and through fusermount3 otherwise."""
+"""Mounting and unmounting: by system call where that is permitted, and through fusermount3 otherwise."""
 
 import contextlib
 import ctypes
@@ -10,9 +10,11 @@ import socket
 from typing import NamedTuple
 
 from pinch.common.errors import AdmissionError, UsageError
+from pinch.common.system.linux import MS_NODEV, MS_NOSUID, MS_RDONLY, mount_file_system
+from pinch.common.system.procfs import has_single_user_namespace
 
 DIRECTORY_PREFIX = "pinch-mount-"
-MS_NOSUID, MS_NODEV = 2, 4
+NAMESPACE_VARIABLE = "PINCH_MOUNT_NAMESPACE"
 MNT_DETACH = 2
 IDLE_BLOCK_BYTES = 512  # The block size in statfs that marks a mount as replaceable.
 FUSE_REMEDY = (
@@ -20,6 +22,9 @@ FUSE_REMEDY = (
     "(in a container: --device /dev/fuse --cap-add SYS_ADMIN)"
 )
 APPARMOR_REMEDY = "Choose a mount point below your home directory, /tmp, /mnt or /media, as AppArmor requires"
+NAMESPACE_REMEDY = (
+    f"fusermount3 cannot work in a user namespace: start an enclosing run with {NAMESPACE_VARIABLE}=off"
+)
 REMEDY = "or pass --no-mount and read through pinch.open"
 
 libc = ctypes.CDLL(None, use_errno=True)
@@ -46,18 +51,21 @@ class MountPoint(NamedTuple):
             remove_mount(self.directory, self.keeps_directory)
 
 
-def create_mount(path: str | None = None) -> tuple[str, int]:
-    """Mount on `path`, or on a new private directory. Return the directory and the descriptor to serve."""
+def create_mount(path: str | None = None, is_read_only: bool = False) -> tuple[MountPoint, int]:
+    """Mount on `path`, or on a new private directory. Return the mount and the descriptor to serve."""
     remove_stale_mounts()
+    keeps_directory = path is not None and os.path.lexists(path)
     if path is None:
-        return mount_private_directory()
-    # The server of the previous mount may remove the directory, once, while this call takes it over.
-    with contextlib.suppress(AdmissionError):
-        return mount_directory(path)
-    return mount_directory(path)
+        directory, descriptor = mount_private_directory(is_read_only)
+    else:
+        try:
+            directory, descriptor = mount_directory(path, is_read_only)
+        except AdmissionError:  # The previous mount's server may remove the directory, once, meanwhile.
+            directory, descriptor = mount_directory(path, is_read_only)
+    return MountPoint(directory, get_mount_device(directory), keeps_directory), descriptor
 
 
-def mount_private_directory() -> tuple[str, int]:
+def mount_private_directory(is_read_only: bool) -> tuple[str, int]:
     """fusermount3 refuses some file systems, and its AppArmor profile allows only a few directories."""
     candidates = (os.environ.get("TMPDIR"), "/tmp", os.environ.get("XDG_RUNTIME_DIR"), os.environ.get("HOME"))
     errors = []
@@ -70,14 +78,14 @@ def mount_private_directory() -> tuple[str, int]:
             errors.append(AdmissionError(f"cannot create the mount point: {error}. {remedy}"))
             continue
         try:
-            return mount_directory(directory)
+            return mount_directory(directory, is_read_only)
         except AdmissionError as error:
             os.rmdir(directory)
             errors.insert(0, error)
     raise errors[0]
 
 
-def mount_directory(directory: str) -> tuple[str, int]:
+def mount_directory(directory: str, is_read_only: bool) -> tuple[str, int]:
     try:
         if is_mounted(directory) and is_replaceable(directory):
             detach_mount(directory)
@@ -91,9 +99,11 @@ def mount_directory(directory: str) -> tuple[str, int]:
         check_unmounted(directory)
         if os.listdir(lock):
             raise UsageError(f"the mount point {directory} is not empty")
-        return directory, mount_as_root(directory) if os.geteuid() == 0 else mount_as_user(directory)
+        return directory, (mount_directly if os.geteuid() == 0 else mount_as_user)(directory, is_read_only)
     except OSError as error:
         remedy = APPARMOR_REMEDY if "mount failed: Permission denied" in str(error) else FUSE_REMEDY
+        if os.geteuid() and has_single_user_namespace() and os.access("/dev/fuse", os.W_OK):
+            remedy = NAMESPACE_REMEDY
         raise AdmissionError(f"cannot mount the dataset: {error}. {remedy}, {REMEDY}") from None
     finally:
         os.close(lock)
@@ -107,23 +117,25 @@ def check_unmounted(directory: str) -> None:
         )
 
 
-def mount_as_root(directory: str) -> int:
+def mount_directly(directory: str, is_read_only: bool) -> int:
     descriptor = os.open("/dev/fuse", os.O_RDWR)
     options = f"fd={descriptor},rootmode=40000,user_id={os.getuid()},group_id={os.getgid()}"
-    flags = ctypes.c_ulong(MS_NOSUID | MS_NODEV)
-    if libc.mount(b"pinch", os.fsencode(directory), b"fuse.pinch", flags, options.encode()):
+    try:
+        mount_file_system("fuse.pinch", directory, MS_NOSUID | MS_NODEV | MS_RDONLY * is_read_only, options)
+    except OSError:
         os.close(descriptor)
-        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+        raise
     return descriptor
 
 
-def mount_as_user(directory: str) -> int:
+def mount_as_user(directory: str, is_read_only: bool) -> int:
     import subprocess
 
+    options = "nosuid,nodev,fsname=pinch,subtype=pinch" + ",ro" * is_read_only
     receiver, sender = socket.socketpair()
     with receiver, sender:
         result = subprocess.run(
-            ["fusermount3", "-o", "nosuid,nodev,fsname=pinch,subtype=pinch", "--", directory],
+            ["fusermount3", "-o", options, "--", directory],
             env={**os.environ, "_FUSE_COMMFD": str(sender.fileno())},
             pass_fds=[sender.fileno()],
             stdin=subprocess.DEVNULL,
@@ -138,9 +150,7 @@ def mount_as_user(directory: str) -> int:
 
 
 def detach_mount(directory: str) -> None:
-    if os.geteuid() == 0:
-        libc.umount2(os.fsencode(directory), MNT_DETACH)
-    else:
+    if libc.umount2(os.fsencode(directory), MNT_DETACH) and os.geteuid() != 0:
         import subprocess
 
         subprocess.run(["fusermount3", "-uzq", "--", directory], stdin=subprocess.DEVNULL, check=False)

@@ -7,15 +7,19 @@ import select
 import signal
 import socket
 
+import msgspec
+
 from pinch.common.errors import PinchError
 from pinch.common.system.child import Child
 from pinch.common.system.notices import print_notice
+from pinch.common.system.procfs import has_single_user_namespace
 from pinch.model.protocol import Version
 from pinch.worker.ipc.launch import AgentHandle
-from pinch.worker.ipc.messages import Report, encode_packet
+from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES, Report, encode_packet
 from pinch.worker.ipc.settings import AgentSettings
-from pinch.worker.mount.messages import Detach, Stop
-from pinch.worker.mount.mountpoint import MountPoint, create_mount, get_mount_device
+from pinch.worker.mount.default_paths import DefaultPaths
+from pinch.worker.mount.messages import Detach, Serve, Stop
+from pinch.worker.mount.mountpoint import MountPoint, create_mount
 from pinch.worker.mount.output import OutputDirectory
 
 BUFFERED_MOUNT_VARIABLE = "PINCH_BUFFERED_MOUNT"
@@ -35,6 +39,8 @@ class Mount:
     Raises AdmissionError if this machine cannot mount, and UsageError if a directory is unusable.
     """
 
+    point: MountPoint  # Set by `serve`.
+
     def __init__(
         self,
         agent_address: str,
@@ -50,24 +56,39 @@ class Mount:
         self._is_serving = False
         self._is_detached: bool | None = None  # Whether the server outlives `detach`. None before that.
         self._output = OutputDirectory(output_directory, mount_path, standalone_agent is not None)
-        keeps_directory = mount_path is not None and os.path.lexists(mount_path)
+        self._mount_path = mount_path
         self._write_failure = mmap.mmap(-1, MAX_FAILURE_BYTES)  # Shared with the server.
         self._exit_status: int | None = None
-        self.directory, self._descriptor = create_mount(mount_path)
-        self.point = MountPoint(self.directory, get_mount_device(self.directory), keeps_directory)
         kept_descriptors = [self._agent_connection.fileno()] if self._agent_connection else []
-        self.server = Child(self._run_server, self._descriptor, *kept_descriptors)
-        # While this descriptor is open, the server's death blocks requests instead of failing them.
-        if standalone_agent is None:
-            os.close(self._descriptor)
+        self.server = Child(self._run_server, *kept_descriptors)
 
-    def serve(self, version: Version) -> None:
+    @property
+    def directory(self) -> str:
+        return self.point.directory
+
+    def serve(
+        self, version: Version, default_paths: DefaultPaths | None = None, is_read_only: bool = False
+    ) -> None:
+        """Mount on one of `default_paths`, or else on `mount_path`."""
         self._output.acquire(version)
+        self.point, self._descriptor = (
+            default_paths.create_mount(version, is_read_only)
+            if default_paths
+            else create_mount(self._mount_path, is_read_only)
+        )
+        message = Serve(version.label, os.fsencode(self.directory), *self.point[1:])
         # With a copy of the lock, the server keeps the next mount out even if this process is killed.
         locks = [] if self._output.lock is None else [self._output.lock]
         with contextlib.suppress(ConnectionError):  # `finish` reports a server that has died.
-            socket.send_fds(self.server.connection, [version.label.encode()], locks)
+            socket.send_fds(self.server.connection, [encode_packet(message)], [self._descriptor, *locks])
         self._is_serving = True
+        # While this descriptor is open, the server's death blocks requests instead of failing them.
+        if not self._agent_connection:
+            os.close(self._descriptor)
+            # Until its first stat, the root belongs to user 0. If that is unmapped, writes get EACCES.
+            if not is_read_only and has_single_user_namespace():
+                with contextlib.suppress(OSError):
+                    os.stat(self.directory)
 
     def request_stop(self, sender_pid: int) -> None:
         """Make a standalone server exit once all readers other than `sender_pid` have exited."""
@@ -96,7 +117,7 @@ class Mount:
         self.detach([])
         self._exit_status = 0 if self._is_detached else self.server.stop()
         # The guard process removes a standalone mount, once its readers have exited.
-        if self._exit_status and not (self._agent_connection and self._is_serving):
+        if self._exit_status and self._is_serving and not self._agent_connection:
             self.point.remove()
 
     def release_server(self, expects_exit: bool = False, has_failed: bool = False) -> None:
@@ -139,39 +160,45 @@ class Mount:
         from pinch.worker.mount.server import FuseServer
 
         owner = socket.socket(fileno=owner_descriptor)
-        packet, locks, _, _ = socket.recv_fds(owner, select.PIPE_BUF, 1)
+        packet, descriptors, _, _ = socket.recv_fds(owner, MAX_MESSAGE_BYTES, 2)
+        if not packet:
+            return
+        message = msgspec.msgpack.decode(packet, type=Serve)
+        self.point = MountPoint(os.fsdecode(message.directory), message.device, message.keeps_directory)
+        for descriptor in descriptors:
+            os.set_inheritable(descriptor, False)
+        self._descriptor, *locks = descriptors
         if locks:
             self._output.lock = locks[0]
         # After a failure the mount stays, so that the analysis gets errors and not an empty directory.
-        if label := packet.decode():
-            try:
-                server = FuseServer(
-                    self._descriptor,
-                    self.directory,
-                    self._agent_address,
-                    label,
-                    self._output,
-                    self._record_write_failure,
-                    not os.environ.get(BUFFERED_MOUNT_VARIABLE),
-                    self._settings,
-                    AgentHandle(self._agent_connection) if self._agent_connection else None,
-                )
-            except (PinchError, OperationError):  # The run has ended already, or its failure is recorded.
-                os.close(self._descriptor)
-                self._output.unlock()
-                if self._agent_connection:
-                    os._exit(os.EX_UNAVAILABLE)
-                owner.recv(1)
-            else:
-                server.threads.start_thread()
-                run_address = None if self._agent_connection else self._agent_address
-                guard = MountGuard(self.point, self._descriptor, run_address)
-                lifetime = MountLifetime(server, owner, self.point, guard, self._agent_address)
-                if self._agent_connection:
-                    lifetime.serve_standalone()
-                elif not lifetime.serve_run():  # The analysis may have found no files.
-                    os._exit(os.EX_UNAVAILABLE)
-                os._exit(0)
+        try:
+            server = FuseServer(
+                self._descriptor,
+                self.directory,
+                self._agent_address,
+                message.label,
+                self._output,
+                self._record_write_failure,
+                not os.environ.get(BUFFERED_MOUNT_VARIABLE),
+                self._settings,
+                AgentHandle(self._agent_connection) if self._agent_connection else None,
+            )
+        except (PinchError, OperationError):  # The run has ended already, or its failure is recorded.
+            os.close(self._descriptor)
+            self._output.unlock()
+            if self._agent_connection:
+                os._exit(os.EX_UNAVAILABLE)
+            owner.recv(1)
+        else:
+            server.threads.start_thread()
+            run_address = None if self._agent_connection else self._agent_address
+            guard = MountGuard(self.point, self._descriptor, run_address)
+            lifetime = MountLifetime(server, owner, self.point, guard, self._agent_address)
+            if self._agent_connection:
+                lifetime.serve_standalone()
+            elif not lifetime.serve_run():  # The analysis may have found no files.
+                os._exit(os.EX_UNAVAILABLE)
+            os._exit(0)
         self.point.remove()
 
     def _record_write_failure(self, text: str) -> None:

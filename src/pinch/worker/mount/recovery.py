@@ -127,11 +127,10 @@ class AgentRecovery:
         else:
             self._agent = spawn_private_agent()
             self._address = self._agent.launch(launch)
-        # It is each agent's first version, so the file IDs are the same.
         reader = VersionReader(AgentClient(self._address, self._reader.client.on_wait), version.label)
         if reader.version.manifest_digest != version.manifest_digest:
             raise UnavailableError(
                 f"{version.label} now has the manifest digest {reader.version.manifest_digest}, "
                 f"but was mounted with {version.manifest_digest}"
             )
-        self._reader.client = reader.client
+        self._reader.adopt_agent(reader)

@@ -1,0 +1,43 @@
+"""A mount namespace for one run, in which a path can differ from other runs' (journal/stable-paths.md)."""
+
+import contextlib
+import os
+from collections.abc import Callable
+
+from pinch.common.system.linux import MS_REC, MS_SLAVE, mount_file_system, unshare_namespaces
+from pinch.common.system.procfs import read_process_file
+
+CLONE_NEWNS, CLONE_NEWUSER = 0x20000, 0x10000000
+
+
+def enter_mount_namespace() -> None:
+    """Move this single-threaded process to a namespace in which it may mount. Its mounts stay in there."""
+    if b"CapEff:\t0000000000000000" in read_process_file(os.getpid(), "status"):
+        user_id, group_id = os.geteuid(), os.getegid()
+        unshare_namespaces(CLONE_NEWUSER | CLONE_NEWNS)
+        for name, text in (
+            ("setgroups", "deny"),
+            ("uid_map", f"{user_id} {user_id} 1"),
+            ("gid_map", f"{group_id} {group_id} 1"),
+        ):
+            with open(f"/proc/self/{name}", "wb") as file:
+                file.write(text.encode())
+    else:  # A user namespace would take this process's capabilities from the analysis.
+        unshare_namespaces(CLONE_NEWNS)
+    mount_file_system("", "/", MS_REC | MS_SLAVE)  # An automounter's mounts still arrive.
+
+
+def succeeds_in_fork(function: Callable[[], object]) -> bool:
+    """Try steps that cannot be undone. AppArmor lets a process enter a user namespace, but not use it."""
+    read_end, write_end = os.pipe()
+    if not (pid := os.fork()):
+        try:
+            function()
+            os.write(write_end, b"\0")
+        finally:
+            os._exit(0)
+    os.close(write_end)
+    with contextlib.suppress(ChildProcessError):  # An ignored SIGCHLD discards the exit status.
+        os.waitpid(pid, 0)
+    with open(read_end, "rb") as result:
+        return bool(result.read(1))
