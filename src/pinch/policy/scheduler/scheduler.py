@@ -438,6 +438,8 @@ class Scheduler:
         # With several readers, the last slots are for the plans whose windows are below an equal share.
         usable_count = self._budget.memory_slot_count - self._demand_reserve
         shared_count = min(usable_count // 2, BLOCKS_PER_CHUNK * (self.stream_count - 1))
+        if len(self._streams) > 1:  # A process that reads alone may be ahead of others that are starting.
+            shared_count = max(shared_count, usable_count // 6)
         if room > cache.available_count - self._demand_reserve - shared_count and lead_count < required_count:
             self._pause_idle_plans(plan.last_access_index)
         available_count = cache.available_count - self._demand_reserve
