@@ -18,6 +18,7 @@ from pinch.policy.scheduler.scheduler import NewBlocks, Scheduler, SourceStatist
 
 MIN_SOURCE_ACCURACY = 0.4
 MIN_EXCLUSIVE_COVERAGE = 0.9
+MAX_IDLE_REQUEST_COUNT = 4
 FREE_WASTED_BLOCKS = 48
 PROBATION_GROWTH = 0.25
 PROBATION_BLOCKS = 256  # A plan of a wasteful source grows normally once it has predicted this many.
@@ -35,6 +36,11 @@ class Arbiter:
         # For each file or array, the share of its recent reads that a known sequence has explained.
         self._coverages: OrderedDict[bytes, float] = OrderedDict()
         self._is_covered = False  # That share is high for the target of the last read.
+
+    @property
+    def _is_link_busy(self) -> bool:
+        """Whether so many misses overlap that a guess takes bandwidth from them."""
+        return self._scheduler.request_count > MAX_IDLE_REQUEST_COUNT
 
     def score_plans(self, access: Access, blocks: NewBlocks) -> Observation:
         """Match a read against the plans, credit those that predicted it, and cancel redundant guesses."""
@@ -65,7 +71,8 @@ class Arbiter:
                     scheduler.cancel_plan(plan)  # Popular blocks keep confirming a wrong alignment.
         if not blocks.uncached_keys:
             return Observation(access, False, True, plans, priority, False)
-        self._coverages[target] = coverage + ((priority <= Priority.LOOKAHEAD) - coverage) / 16
+        is_known = priority <= Priority.LOOKAHEAD or any(map(is_proven_trace, plans))
+        self._coverages[target] = coverage + (is_known - coverage) / 16
         may_search = self._spend_search_time(blocks.is_absent, priority)
         return Observation(access, blocks.is_absent, False, plans, priority, may_search)
 
@@ -77,6 +84,8 @@ class Arbiter:
                 self._scheduler.release_chunk(keys)
             elif not self._is_covered:
                 self._scheduler.retain_chunk(keys, proposal.source)
+            return False
+        if self._is_covered and self._is_link_busy and proposal.priority > Priority.LOOKAHEAD:
             return False
         plan = self.start_plan(proposal)
         # Beside a known sequence, a guess has to explain other reads before it may fetch.
@@ -138,6 +147,13 @@ def is_reliable(plan: Plan) -> bool:
     is_guess = plan.prediction.priority > Priority.LOOKAHEAD
     is_ahead = plan.accuracy > TRUSTED_ACCURACY and plan.has_pinned_read
     return plan.has_explained_read and plan.credit > 0 and (is_guess or is_ahead)
+
+
+def is_proven_trace(plan: Plan) -> bool:
+    """Whether `plan` replays the right trace, even if readers have overtaken its window."""
+    accuracy = plan.confirmed_count / (plan.confirmed_count + plan.wasted_count)
+    is_proven = plan.confirmed_count > PROBATION_BLOCKS and accuracy > TRUSTED_ACCURACY
+    return is_proven and plan.prediction.knows_reuse and plan.has_explained_read
 
 
 def is_redundant(guess: Prediction, plan: Plan, coverage: float) -> bool:
