@@ -1,7 +1,8 @@
 # Predictors
 
 **Problem.** Only a third of a day's runs repeat a sequence. With replay alone, the baseline took 7.3 times the local
-time through the mount. [index-inference.md](index-inference.md) covers the index predictor.
+time through the mount. [index-inference.md](index-inference.md) covers the index predictor, and
+[mechanisms.md](mechanisms.md) the mechanisms that replaced these predictors.
 
 ## What each gains
 
