@@ -29,6 +29,10 @@ start of its array.
 | Decode attributes of objects | `path_objects` | 4.0 | 0.45 |
 | Group reads at fixed distances into one step | `channels` | 3.3 | 0.3 |
 | Offset tables, stop columns, unordered selections, and less evidence for a recurring distance (measured together) | `h5py_nuclei`; `nwb_units`; `xarray_widefield` | 54.6; 5.9; 5.5 | 3.7; 2.1; 0.95 |
+| A match of one step counts less after many unexplained steps | `torch_hdf5`, at a load of 50 to 60 | 10.9 (other runs: 1.5 and 5.7) | 1.8 |
+
+Failed searches took 6.1 CPU seconds in the 14 s of the loop `unpredictable`. With the share halved after 1.5 s instead of 3, and
+falling with the fourth power instead of the second, they take 3.5.
 
 ## Wrong guesses
 

@@ -29,6 +29,7 @@ MAX_PLAN_COUNT = 8
 MAX_INITIAL_BLOCKS = 256
 DIVERGENCE_JUMP_COUNT = 1.5  # Above this many recent unexplained jumps, a replay plan is not enough.
 MISS_JUMP_WEIGHT = 0.34  # Without an index file, three misses start the search in the analysis's memory.
+MIN_SCAN_BYTES = 8 * CHUNK_BYTES  # Beside reading this much, the miss at the file's start costs little.
 MAX_MISS_AGE = 16  # In accesses. Later reads are sent only if a forecast has named them.
 JUMP_DECAY = 0.99  # For each read that a replay plan explains.
 EXTRA_WINDOW_FRACTION = 0.08  # Of the blocks predicted so far, beyond what the reader's pace needs.
@@ -85,7 +86,8 @@ class IndexPredictor:
             self._miss_index = scheduler.access_index
         for plan in own_plans:
             self._limit_credit(plan)
-        if not self._is_useful and is_jump and (self._has_index or is_missed):
+        is_scan_start = not access.offset and access.file.entry.size >= MIN_SCAN_BYTES
+        if not self._is_useful and is_jump and (self._has_index or (is_missed and not is_scan_start)):
             # Zarr's chunks and an HDF5 file's header start at offset 0.
             path = self._path
             is_seek = access.offset > 0 or path[-1].isdigit() or path.endswith(HDF5_SUFFIXES)

@@ -99,6 +99,8 @@ def score_restart(sequence: Sequence, steps: list[Step], row: int, previous: Cur
     bits += previous.step_bits + LOOP_START_BITS * is_loop_start
     bits += SAME_ENCODING_BITS * (sequence.encoding == old_sequence.encoding)
     bits += SAME_LENGTH_BITS * (len(sequence.bounds) == len(old_sequence.bounds))
+    # Each earlier step that it does not explain has been another chance of a coincidence.
+    bits -= 2 * math.log2(1 + steps.index(pairs[0][1]))
     # The array from which the loop's values were selected contains them too, but is denser.
     old_jump = get_typical_jump(get_starts([step for _, step in previous.pairs], axis_map.axis))
     jump_ratio = get_typical_jump(starts[-indexes.start :][: RECENT_STEP_COUNT // 2]) / old_jump

@@ -37,7 +37,7 @@ MAX_SEARCHED_TRACK_COUNT = 6
 SLICE_SECONDS = 0.003
 # A miss earns as much search time as it has cost. That share halves after FAILURE_SECONDS without a result.
 MAX_CREDIT_SECONDS = 0.6
-FAILURE_SECONDS = 3
+FAILURE_SECONDS = 1.5
 MAX_FILE_TABLE_LENGTH = 1 << 18
 MIN_CONFIRMED_COUNT = 8
 
@@ -137,7 +137,7 @@ class Lookahead:
                     self._missed_tracks.pop(track, None)
                     self._missed_tracks[track] = self._unchecked_tracks[track] = None
         self._settle_misses()
-        share = 1 / (1 + (self._failed_seconds / FAILURE_SECONDS) ** 2)
+        share = 1 / (1 + (self._failed_seconds / FAILURE_SECONDS) ** 4)
         earned_seconds = share * miss_seconds * sum(read.is_missed for read in reads)
         self._credit_seconds = min(self._credit_seconds + earned_seconds, MAX_CREDIT_SECONDS)
 
