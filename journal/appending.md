@@ -52,6 +52,8 @@ The same table, with the ETag as the status, resumes an import inside an object.
 other revision's digest is cached, and the whole listing is compared at the end. nginx derives ETags from the size and mtime, so digests
 from HTTP are dropped after a success. fsspec downloads a whole object for each range if the server ignores `Range`, so that is probed first.
 
+In batches of 2,048, one process imported 5,000 objects of 8 kB, in 24.6 s. Batches of 128 start more processes: 7.6 s (one run each).
+
 ## Times
 
 `python -m benchmarks.cluster.append DIRECTORY large small sources`. All figures on this page are measured on one machine, over

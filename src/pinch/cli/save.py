@@ -17,10 +17,10 @@ from pinch.tools.publisher.derivation import Derivation, parse_version_path
 from pinch.tools.publisher.publish import PublishOptions
 from pinch.tools.publisher.run_output import (
     RunOutput,
+    add_removals,
     create_provenance,
     find_successful_run,
     get_output_directory,
-    list_removed_paths,
 )
 
 
@@ -63,9 +63,8 @@ def command(
     derivation = Derivation(directory=directory, overwrites=overwrite, creates_dataset=True)
     if source_directory is None:
         source_directory = get_output_directory(run)
-        input_name, _, input_number = (run.version or "").partition("@")
-        if name == input_name and not directory and (paths := list_removed_paths(source_directory)):
-            derivation = derivation._replace(removed_paths=paths, origin=input_number)
+        if not directory:
+            derivation = add_removals(derivation, source_directory, name)
     options = PublishOptions(
         derivation,
         create_provenance(run),

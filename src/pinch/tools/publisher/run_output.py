@@ -10,6 +10,7 @@ import msgspec
 
 from pinch.common.errors import NotFoundError, UsageError
 from pinch.model.protocol import MAX_COMMAND_CHARACTERS, Provenance
+from pinch.tools.publisher.derivation import Derivation
 from pinch.tools.publisher.local_source import LocalSource
 from pinch.tools.publisher.source import SourceFile, create_source_error
 from pinch.worker.mount.output import OutputDirectory
@@ -66,16 +67,23 @@ def get_output_directory(run: RecordedRun) -> str:
     return run.output_directory
 
 
-def list_removed_paths(output_directory: str) -> frozenset[bytes]:
-    """Return the version's paths that runs have deleted or rewritten."""
+def add_removals(derivation: Derivation, output_directory: str, dataset_name: str) -> Derivation:
+    """Add the paths that runs have deleted or rewritten, if they belong to a version of dataset_name."""
     try:
         state = OutputDirectory(output_directory, None, False).load_state()
     except (OSError, msgspec.DecodeError) as error:
         raise UsageError(
             f"cannot read the state of the output directory {output_directory}: {error}"
         ) from None
-    changes = state.changes if state else []
-    return frozenset(unquote_to_bytes(change.path) for change in changes if change.source is None)
+    if state is None:
+        return derivation
+    name, _, number = state.version.partition("@")
+    paths = frozenset(unquote_to_bytes(change.path) for change in state.changes if change.source is None)
+    return (
+        derivation._replace(removed_paths=paths, origin=number)
+        if paths and name == dataset_name
+        else derivation
+    )
 
 
 def create_provenance(run: RecordedRun) -> Provenance:
