@@ -1,5 +1,6 @@
 """The procedures of docs/runbooks.md. The tests share one deployment, and each leaves it healthy."""
 
+import getpass
 import itertools
 import json
 import shutil
@@ -100,6 +101,39 @@ def test_grow_and_retire(deployment):
     deployment.run_pinch("token", "revoke", "--file", settings_file)
     token = msgspec.toml.decode(settings_file.read_bytes())["token"]
     assert call_metadata(deployment.config, "GET", "/v1/placement", token=token)[0] == 401
+
+
+def test_machine_with_two_disks_is_installed_at_once_and_loses_one(deployment):
+    arguments = [deployment.cluster_directory, "large", deployment.allocate_address(), "--per-machine=2"]
+    node_directories = deployment.run_pinch("node", "add", *arguments).stdout.splitlines()
+    root = deployment.get_root("large")
+    options = [
+        "--data-directory=/disk0",
+        "--data-directory=/disk1",
+        "--root",
+        root,
+        "--user",
+        getpass.getuser(),
+    ]
+    result = deployment.run_pinch("node", "join", *node_directories, *options)
+    assert result.stdout.split() == ["pinch-large.0.service", "pinch-large.1.service"]
+    deployment.start_nodes("large.0", "large.1")
+    deployment.wait_until_healthy()
+    chunk_names = [{path.name for path in root.glob(f"disk{index}/*/chunks/*/*/*")} for index in range(2)]
+    assert all(chunk_names)
+    assert chunk_names[0].isdisjoint(chunk_names[1])
+
+    def is_repaired():
+        status = json.loads(deployment.run_pinch("cluster", "status", "--json").stdout)
+        states = {node["name"]: node["state"] for node in status["storage_nodes"]}
+        return states.pop("large.0") == "dead" and set(states.values()) == {"live"}
+
+    (root / "disk0").rename(root / "unmounted")
+    wait_until(is_repaired, "the repair")
+    assert read_files(deployment, "study") == FILES
+    deployment.run_pinch("node", "remove", "large.0", "--force")
+    deployment.stop_nodes("large.0")
+    retire_node(deployment, "large.1")
 
 
 def test_replace_storage_nodes(deployment):

@@ -57,7 +57,7 @@ class Deployment(contextlib.ExitStack):
                 return f"127.0.0.1:{port}"
 
     def get_root(self, name):
-        return self.directory / "machines" / name
+        return self.directory / "machines" / name.partition(".")[0]
 
     def get_unit_file(self, name):
         return self.get_root(name) / f"etc/systemd/system/pinch-{name}.service"

@@ -16,7 +16,7 @@ from pinch.model.ownership import MAX_NODE_COUNT, Member, Placement
 from pinch.server.node.settings import SETTINGS_FILE_NAME, load_node_settings
 from pinch.server.storage.client import fetch_placement
 from pinch.tools.cluster.administration import call_cluster
-from pinch.tools.cluster.installation import install_node
+from pinch.tools.cluster.installation import install_nodes
 from pinch.tools.cluster.provisioning import add_node_directories, get_node_directory, load_credentials
 
 
@@ -43,8 +43,20 @@ def command() -> None:
     help="More nodes, one on each line: NAME HOST:PORT [FAILURE_DOMAIN], separated by spaces or commas.",
 )
 @click.option("--failure-domain", callback=validate_name, help="A rack, for example.  [default: HOST]")
+@click.option(
+    "--per-machine",
+    "nodes_per_machine",
+    type=click.IntRange(1, MAX_NODE_COUNT),
+    metavar="COUNT",
+    help="Treat each entry as a machine with COUNT nodes: NAME.0 at PORT, NAME.1 at PORT + 1, and so on. "
+    "A node uses one core and one disk.",
+)
 def add_nodes(
-    directory: Path, arguments: tuple[str, ...], file: TextIO | None, failure_domain: str | None
+    directory: Path,
+    arguments: tuple[str, ...],
+    file: TextIO | None,
+    failure_domain: str | None,
+    nodes_per_machine: int | None,
 ) -> None:
     """Add storage nodes to the cluster in DIRECTORY, and print the node directory to copy to each.
 
@@ -53,9 +65,11 @@ def add_nodes(
     credentials = load_credentials(directory)
     rows = [list(arguments[start : start + 2]) for start in range(0, len(arguments), 2)]
     rows += filter(None, (line.partition("#")[0].replace(",", " ").split() for line in file or ()))
-    if not 0 < len(rows) <= MAX_NODE_COUNT:
+    if not 0 < len(rows) * (nodes_per_machine or 1) <= MAX_NODE_COUNT:
         raise UsageError(f"expected 1 to {MAX_NODE_COUNT} nodes, as NAME HOST:PORT or in --file")
     members = [parse_member(row, failure_domain) for row in rows]
+    if nodes_per_machine:
+        members = [node for member in members for node in expand_machine(member, nodes_per_machine)]
     names = [member.name for member in members] + [replica.name for replica in credentials.replicas]
     name, count = Counter(names).most_common(1)[0]
     if count > 1:
@@ -90,13 +104,29 @@ def parse_member(row: list[str], default_domain: str | None) -> Member:
     return Member(row[0], format_address(host, port), domain)
 
 
+def expand_machine(machine: Member, node_count: int) -> list[Member]:
+    host, port = parse_address(machine.address)
+    return [
+        parse_member([f"{machine.name}.{index}", format_address(host, port + index)], machine.failure_domain)
+        for index in range(node_count)
+    ]
+
+
 @command.command("join")
-@click.argument("node_directory", type=click.Path(path_type=Path, file_okay=False))
+@click.argument(
+    "node_directories",
+    metavar="NODE_DIRECTORY...",
+    nargs=-1,
+    required=True,
+    type=click.Path(path_type=Path, file_okay=False),
+)
 @click.option(
     "--data-directory",
+    "data_directories",
     type=click.Path(path_type=Path, file_okay=False, resolve_path=True),
     required=True,
-    help="Where the node stores its data.",
+    multiple=True,
+    help="Where the nodes store their data. Repeat it for each disk.",
 )
 @click.option("--user", default="pinch", show_default=True, help="The account that runs the node.")
 @click.option(
@@ -108,17 +138,24 @@ def parse_member(row: list[str], default_domain: str | None) -> Member:
     default="/",
     help="Install under this directory, such as a machine image.",
 )
-def join_cluster(node_directory: Path, data_directory: Path, user: str, bootstrap: bool, root: Path) -> None:
-    """Install a storage node or metadata replica on this machine, and print its systemd unit's name.
+def join_cluster(
+    node_directories: tuple[Path, ...],
+    data_directories: tuple[Path, ...],
+    user: str,
+    bootstrap: bool,
+    root: Path,
+) -> None:
+    """Install storage nodes or a metadata replica on this machine, and print their systemd units' names.
 
-    NODE_DIRECTORY is copied to /etc/pinch. Run the command again to update that copy.
+    Each NODE_DIRECTORY is copied to /etc/pinch. Run the command again to update that copy. Several nodes are
+    spread evenly over the data directories, each in a subdirectory. A node that has data stays with it.
     """
+    nodes = [load_node_settings(directory) for directory in node_directories]
     with report_file_errors():
-        unit_name = install_node(load_node_settings(node_directory), data_directory, user, bootstrap, root)
-    click.echo(
-        f"pinch: start it with `systemctl daemon-reload && systemctl enable --now {unit_name}`", err=True
-    )
-    click.echo(unit_name)
+        unit_names = install_nodes(nodes, data_directories, user, bootstrap, root)
+    start_command = f"systemctl daemon-reload && systemctl enable --now {' '.join(unit_names)}"
+    click.echo(f"pinch: start with `{start_command}`", err=True)
+    click.echo("\n".join(unit_names))
 
 
 @command.command("drain")

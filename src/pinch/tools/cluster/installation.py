@@ -1,12 +1,16 @@
-"""Installs a node on this machine as a systemd service."""
+"""Installs nodes on this machine as systemd services."""
 
 import os
 import pwd
 import re
 import subprocess
 import sys
+from collections import Counter
+from collections.abc import Sequence
 from importlib.resources import files
 from pathlib import Path
+
+import msgspec
 
 from pinch.common.errors import UsageError
 from pinch.common.system.files import write_private_file
@@ -57,6 +61,49 @@ def check_account(account: pwd.struct_passwd) -> None:
             f"the user {account.pw_name!r} cannot run Pinch with {sys.executable}: "
             "install Python and Pinch where all users can read them, such as /usr and /opt"
         )
+
+
+def assign_data_directories(names: Sequence[str], disks: Sequence[Path], root: Path) -> dict[str, Path]:
+    """Return each node's data directory: the one that it has, or a new one on the disk with fewest nodes."""
+    if len(set(names)) < len(names):
+        raise UsageError(f"the node {Counter(names).most_common(1)[0][0]} is listed twice")
+    directories: dict[str, Path] = {}
+    node_counts = dict.fromkeys(disks, 0)
+    for disk in node_counts:
+        for pattern in (IDENTITY_FILE_NAME, f"*/{IDENTITY_FILE_NAME}"):
+            for path in (root / disk.relative_to("/")).glob(pattern):
+                name, directory = read_node_name(path.parent), "/" / path.parent.relative_to(root)
+                if directories.setdefault(name, directory) != directory and name in names:
+                    raise UsageError(f"{name} has two data directories: {directories[name]} and {directory}")
+                node_counts[disk] += 1
+    if len(names) == len(disks) == 1 and set(directories.values()) <= set(disks):
+        return {names[0]: disks[0]}
+    for name in names:
+        if name not in directories:
+            disk = min(node_counts, key=node_counts.__getitem__)
+            directories[name] = disk / name
+            node_counts[disk] += 1
+    if unused_disks := [disk for disk, count in node_counts.items() if not count]:
+        raise UsageError(
+            f"no node is left for {unused_disks[0]}: add one for each disk with `pinch node add`"
+        )
+    return {name: directories[name] for name in names}
+
+
+def read_node_name(data_directory: Path) -> str:
+    """A node writes a damaged identity file again. Until then, the directory's name is the best evidence."""
+    try:
+        return str(msgspec.json.decode((data_directory / IDENTITY_FILE_NAME).read_bytes(), type=dict)["name"])
+    except (ValueError, KeyError):
+        return data_directory.name
+
+
+def install_nodes(
+    nodes: Sequence[NodeSettings], disks: Sequence[Path], user: str, bootstrap: bool, root: Path
+) -> list[str]:
+    """Each node has its own unit, so that a disk that cannot be mounted stops only the nodes on it."""
+    directories = assign_data_directories([node.name for node in nodes], disks, root)
+    return [install_node(node, directories[node.name], user, bootstrap, root) for node in nodes]
 
 
 def install_node(settings: NodeSettings, data_directory: Path, user: str, bootstrap: bool, root: Path) -> str:
