@@ -44,6 +44,25 @@ prototype measured 5 s for adding a learner; that is etcd's `--strict-reconfig-c
 etcd's database has no checksums on values, and a recovery would copy a flipped bit to all three members.
 Each value therefore carries a CRC-32, checked on reads, on joins, on recoveries and every 10 minutes.
 
+## A restart while another replica is down
+
+With A down, a clean restart of B stopped new runs until A returned, although C had never stopped. C alone cannot exclude that A and B
+elected a leader without it, and B's disk proves nothing.
+
+| Option | Result |
+|---|---|
+| A "stopped cleanly" marker on B's disk | Rejected: an old disk has one too. |
+| The leader removes a silent A, so that every write needs B and C | Not built. It would cover crashes too, but a short partition would then cost a member its vote. |
+| B tells both peers its last log position | Rejected: A and C could each recover with B in turn, and the second would lose the first's writes. |
+| **B makes C the leader, stops etcd, checks that its log ends in C's term, and tells only C** | Chosen. |
+
+After that notice every quorum includes C. When B is back, C checks that its term and B's member ID are unchanged, stops etcd, checks
+that its log reaches the commit index that it had in memory, and recovers. B joins as a learner, so its disk may be old or empty. The
+evidence is only in C's memory, and C discards it if A starts a recovery. A replica whose disk has failed sends no notice.
+
+The test that restarts B and then C takes 10 s with A killed, and 55 s with A paused or cut off, because each round of reports then
+waits 3 s for A. After a crash of B, the status names the command that starts A.
+
 ## Reads and writes
 
 - **Reads go through the log.** etcd's changelog lists stale linearizable reads after a process pause, from

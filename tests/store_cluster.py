@@ -148,6 +148,10 @@ class StoreCluster:
         for child in children:
             wait_for_status(child, psutil.STATUS_ZOMBIE)
 
+    async def terminate(self, name):
+        self._processes[name].terminate()
+        await asyncio.to_thread(self._processes.pop(name).wait)
+
     def pause(self, name):
         supervisor = psutil.Process(self._processes[name].pid)
         supervisor.suspend()

@@ -65,6 +65,7 @@ def create_application(settings, http_port, bootstrap=False, before_join=None):
     async def run_store(_):
         await store.start()
         yield
+        await store.prepare_stop()
         await store.stop()
 
     application = web.Application(middlewares=[block_peer_requests])
@@ -101,7 +102,13 @@ def main():
             raise UnavailableError("pages are missing")
 
     _, application = create_application(settings, http_port, "--bootstrap" in sys.argv, catch_up_pages)
-    web.run_app(application, host=get_host(settings, settings.name), port=http_port, access_log=None)
+    web.run_app(
+        application,
+        host=get_host(settings, settings.name),
+        port=http_port,
+        access_log=None,
+        shutdown_timeout=0.1,
+    )
 
 
 if __name__ == "__main__":

@@ -119,6 +119,45 @@ async def test_damaged_and_lagging_members_wait_for_the_third(cluster, load, dam
     await load.check_all_members()
 
 
+@pytest.mark.parametrize("cluster", [{"use_proxies": True}], indirect=True, ids=["proxies"])
+@pytest.mark.parametrize("fault", ["killed", "isolated"])
+async def test_two_members_restart_cleanly_in_turn_without_the_third(cluster, load, fault):
+    absent_name = await cluster.find_leader()
+    first_name, second_name = names = get_others(absent_name)
+    cluster.back_up_disk(first_name)
+    if fault == "isolated":
+        await cluster.isolate(absent_name)
+    else:
+        cluster.kill(absent_name)
+    # After the first restart, second_name is the leader.
+    for name, damage_disk in (first_name, cluster.roll_back_disk), (second_name, cluster.erase_disk):
+        await load.wait_for_writes(*names)
+        await cluster.terminate(name)
+        damage_disk(name)
+        cluster.start(name)
+    await load.wait_for_writes(*names)
+    if fault == "isolated":
+        await cluster.reconnect()
+    else:
+        cluster.start(absent_name)
+    await load.check_all_members()
+
+
+async def test_leader_with_an_old_disk_does_not_recover_after_a_clean_restart(cluster, load):
+    cluster.back_up_disk("c")
+    await load.wait_for_writes(*NAMES)
+    cluster.kill("a")
+    await load.wait_for_writes("b", "c")
+    await cluster.terminate("b")
+    cluster.roll_back_disk("c")
+    cluster.start("b")
+    for name in "b", "c":
+        await cluster.wait_for_state(name, "waiting", "systemctl start pinch-a")
+    await assert_unavailable(cluster, "b", "c")
+    cluster.start("a")
+    await load.check_all_members()
+
+
 async def test_all_members_restart_at_once(cluster, load):
     for erased_name in None, "c":
         cluster.kill(*NAMES)

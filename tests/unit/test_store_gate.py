@@ -5,13 +5,13 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from pinch.server.metadata.store.gate import Join, MemberReport, Recover, Wait, decide_action
+from pinch.server.metadata.store.gate import CompleteLog, Join, MemberReport, Recover, Wait, decide_action
 from pinch.server.metadata.store.gateway import Member
 from pinch.server.metadata.store.settings import MemberSettings
 from pinch.server.metadata.store.wal import EMPTY_POSITION, LogPosition
 
 
-def decide(own, *peers):
+def decide(own, *peers, complete_log=None):
     settings = MemberSettings(
         name=own.name,
         data_directory=Path(),
@@ -21,7 +21,7 @@ def decide(own, *peers):
         certificate_file=Path(),
         key_file=Path(),
     )
-    return decide_action(own, peers, settings)
+    return decide_action(own, peers, settings, complete_log)
 
 
 def create_stopped(name, term=0, index=0, **fields):
@@ -36,6 +36,15 @@ def create_running(name, voters="", learner=""):
 def test_member_joins_through_one_peer_with_a_leader():
     sponsor = create_running("b", voters="abc")
     assert decide(create_stopped("a", 9, 9), sponsor) == Join([sponsor])
+
+
+@pytest.mark.parametrize(
+    ("own_index", "incarnation", "expected"), [(7, "", Recover), (6, "", Wait), (7, "earlier", Wait)]
+)
+def test_complete_log_replaces_the_third_answer(own_index, incarnation, expected):
+    complete_log = CompleteLog(incarnation, LogPosition(3, 7))
+    action = decide(create_stopped("a", 3, own_index), create_stopped("b"), complete_log=complete_log)
+    assert isinstance(action, expected)
 
 
 def test_member_replaces_its_own_learner_but_waits_for_another():

@@ -180,6 +180,8 @@ async def serve_metadata(settings: NodeSettings, bootstrap: bool, disk: DiskMoni
                     ]
                 )
             finally:
+                if not disk.failure:
+                    await store.prepare_stop()
                 await store.stop()  # With a failed disk, etcd must not vote.
             await traces.close()
             await disk.wait_for_recovery()

@@ -6,6 +6,8 @@ A disk cannot reveal that it was rolled back, so no member resumes voting from i
 - Where none is, all three members stop and compare logs. An acknowledged write is on two disks, so with at
   most one of them damaged, the newest log holds it. That member restarts as the only voter, and serves
   nothing until another has joined.
+- If a member was stopped as the follower of a leader that has run ever since, no quorum has existed without
+  that leader. Its log holds every acknowledged write, so it recovers without the third member.
 """
 
 from collections.abc import Sequence
@@ -33,6 +35,15 @@ class MemberReport(msgspec.Struct, frozen=True):
 
 
 @dataclass(frozen=True)
+class CompleteLog:
+    """Evidence, kept only in memory, that no write was acknowledged after committed_position."""
+
+    peer_incarnation: str
+    """Of the stopped follower. After another start, it may have formed a quorum with the third member."""
+    committed_position: LogPosition
+
+
+@dataclass(frozen=True)
 class Wait:
     reason: str
 
@@ -50,7 +61,10 @@ class Recover:
 
 
 def decide_action(
-    own: MemberReport, peers: Sequence[MemberReport], settings: MemberSettings
+    own: MemberReport,
+    peers: Sequence[MemberReport],
+    settings: MemberSettings,
+    complete_log: CompleteLog | None = None,
 ) -> Wait | Join | Recover:
     """Decide from this member's report and those of the peers that answered."""
     if sponsors := [peer for peer in peers if peer.members]:
@@ -60,7 +74,18 @@ def decide_action(
             return Wait("waiting for another member to catch up, since etcd allows one learner")
         return Join(sponsors)
     if missing_names := sorted(set(settings.peer_names) - {peer.name for peer in peers}):
-        return Wait(f"no quorum is running; recovery needs an answer from {' and '.join(missing_names)}")
+        if (
+            complete_log is not None
+            and [peer.incarnation for peer in peers] == [complete_log.peer_incarnation]
+            and (own.position or EMPTY_POSITION) >= complete_log.committed_position
+        ):
+            return _create_recovery([own, *peers])
+        unit_names = " ".join(f"pinch-{name}" for name in missing_names)
+        return Wait(
+            f"no quorum is running; recovery needs an answer from {' and '.join(missing_names)}: run "
+            f"`systemctl start {unit_names}` there, or `pinch cluster up DIRECTORY` for a cluster on one "
+            "machine. An empty data directory can replace one lost disk"
+        )
     reports = [own, *peers]
     for report in reports:
         if not report.is_stopped:
@@ -76,5 +101,9 @@ def decide_action(
         )
     if newest.name != own.name:
         return Wait(f"waiting for {newest.name}, which has the newest log, to start")
+    return _create_recovery(reports)
+
+
+def _create_recovery(reports: Sequence[MemberReport]) -> Recover:
     # A recovery writes entries in its own term, and then in the next as leader.
     return Recover(term=max(report.highest_term for report in reports) + 2)

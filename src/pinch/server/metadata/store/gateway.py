@@ -27,6 +27,8 @@ class Header(msgspec.Struct):
 class EtcdStatus(msgspec.Struct):
     header: Header
     leader: int = 0
+    term: int = msgspec.field(default=0, name="raftTerm")
+    committed_index: int = msgspec.field(default=0, name="raftIndex")
     applied_index: int = msgspec.field(default=0, name="raftAppliedIndex")
     is_learner: bool = msgspec.field(default=False, name="isLearner")
     database_bytes: int = msgspec.field(default=0, name="dbSize")
@@ -93,6 +95,9 @@ class EtcdGateway:
 
     async def remove_member(self, member_id: int) -> None:
         await self.call("cluster/member/remove", {"ID": str(member_id)}, _MemberList)
+
+    async def transfer_leadership(self, member_id: int) -> None:
+        await self.call("maintenance/transfer-leadership", {"targetID": str(member_id)}, dict)
 
     async def promote_learner(self, member_id: int) -> None:
         await self.call("cluster/member/promote", {"ID": str(member_id)}, _MemberList)

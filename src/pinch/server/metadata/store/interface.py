@@ -51,6 +51,9 @@ class KeyValueStore(ABC):
     async def start(self) -> None:
         """Take the data directory and return. A replica then joins its cluster in the background."""
 
+    async def prepare_stop(self) -> None:  # noqa: B027
+        """Call this before `stop` if the disk works. The next start may then need only one peer."""
+
     @abstractmethod
     async def stop(self) -> None:
         """Release the data directory and end every process and task of the store."""

@@ -23,6 +23,14 @@ class GetReport(msgspec.Struct, tag=True):
     """A term for the peer to record durably first, for the sender's recovery."""
 
 
+class StopNotice(msgspec.Struct, tag=True):
+    """The sender's etcd has stopped for good under member_id, as the receiver's follower in `term`."""
+
+    name: str
+    member_id: int
+    term: int
+
+
 class SponsorRequest(msgspec.Struct, tag=True):
     incarnation: str
     """The sponsor's. A request that was delayed across a recovery is refused."""
@@ -45,7 +53,7 @@ class PromoteLearner(SponsorRequest):
     member_id: int
 
 
-PeerRequest = GetReport | AddLearner | CommitBarrier | PromoteLearner
+PeerRequest = GetReport | StopNotice | AddLearner | CommitBarrier | PromoteLearner
 
 
 class PeerResponse(msgspec.Struct):

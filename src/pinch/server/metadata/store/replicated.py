@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 from collections.abc import Collection, Iterator, Mapping
 
 import msgspec
@@ -9,6 +10,7 @@ from aiohttp import web
 
 from pinch.common.errors import PinchError, UnavailableError
 from pinch.server.metadata.store.directory import MemberDirectory
+from pinch.server.metadata.store.handover import hand_over_to_peer
 from pinch.server.metadata.store.interface import KeyValueStore, Record, StoreState, get_key_range
 from pinch.server.metadata.store.peers import PEER_PATH, PeerClient, PeerRequest, PeerResponse
 from pinch.server.metadata.store.process import find_etcd
@@ -17,6 +19,8 @@ from pinch.server.metadata.store.settings import JoinHook, MemberSettings, PeerC
 from pinch.server.metadata.store.supervisor import Supervisor
 
 _REQUEST_DECODER: msgspec.json.Decoder[PeerRequest] = msgspec.json.Decoder(PeerRequest)
+
+logger = logging.getLogger(__name__)
 
 
 class EtcdStore(KeyValueStore):
@@ -55,6 +59,16 @@ class EtcdStore(KeyValueStore):
             self._settings, self._directory, self._peers, self._before_join, self._bootstrap
         )
         self._task = asyncio.create_task(self._supervisor.run())
+
+    async def prepare_stop(self) -> None:
+        if self._supervisor is None or self._task is None or self._supervisor.state.phase != "serving":
+            return
+        try:
+            await hand_over_to_peer(
+                self._settings, self._supervisor.gateway, self._directory, self._peers, self._task
+            )
+        except (PinchError, OSError) as error:
+            logger.info("the next start needs all three replicas: %s", error)
 
     async def stop(self) -> None:
         supervisor, self._supervisor = self._supervisor, None

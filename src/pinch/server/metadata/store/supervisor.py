@@ -15,7 +15,7 @@ from pinch.common.transport.retries import draw_backoff_seconds
 from pinch.common.transport.tasks import repeat_forever
 from pinch.server.metadata.store.client_listener import ClientListener
 from pinch.server.metadata.store.directory import MemberDirectory
-from pinch.server.metadata.store.gate import Join, MemberReport, Recover, Wait, decide_action
+from pinch.server.metadata.store.gate import CompleteLog, Join, MemberReport, Recover, Wait, decide_action
 from pinch.server.metadata.store.gateway import EtcdGateway, Member
 from pinch.server.metadata.store.interface import StoreState
 from pinch.server.metadata.store.peers import (
@@ -25,12 +25,13 @@ from pinch.server.metadata.store.peers import (
     PeerClient,
     PeerRequest,
     PromoteLearner,
+    StopNotice,
 )
 from pinch.server.metadata.store.process import EtcdExitedError, EtcdProcess, StartMode
 from pinch.server.metadata.store.quota import CHECK_INTERVAL_SECONDS, reclaim_space
 from pinch.server.metadata.store.records import CorruptRecordError, RecordClient
 from pinch.server.metadata.store.settings import JoinHook, MemberSettings
-from pinch.server.metadata.store.wal import EMPTY_POSITION, LogTail
+from pinch.server.metadata.store.wal import EMPTY_POSITION, LogPosition, LogTail
 
 POLL_SECONDS = 0.025
 MONITOR_SECONDS = 0.2
@@ -69,6 +70,8 @@ class Supervisor:
         self._tail_task: asyncio.Task[LogTail | None] | None = None
         self._membership_lock = asyncio.Lock()
         self._crash_count = 0
+        self._stop_notice: StopNotice | None = None
+        self._complete_log: CompleteLog | None = None
 
     async def run(self) -> None:
         """Keep the member in the cluster until cancelled."""
@@ -102,9 +105,13 @@ class Supervisor:
     async def handle_request(self, request: PeerRequest) -> object:
         if isinstance(request, GetReport):
             if request.reserve_term:
+                self._complete_log = None  # The sender recovers, so this member must not.
                 with contextlib.suppress(OSError):  # The report shows that the reservation failed.
                     await self._directory.reserve_term(request.reserve_term)
             return await self._create_report()
+        if isinstance(request, StopNotice):
+            self._stop_notice = request
+            return None
         async with self._membership_lock:  # Raft drops a change, with no error, while another is pending.
             if request.incarnation != self._incarnation:
                 raise UnavailableError("etcd has restarted since the join began")
@@ -177,12 +184,15 @@ class Supervisor:
     def _set_stopped(self, is_stopped: bool) -> None:
         self._is_stopped, self._incarnation = is_stopped, secrets.token_hex(8)
         self._is_voter, self._tail_task, self.corruption = False, None, None
+        self._stop_notice = None
+        if not is_stopped:
+            self._complete_log = None
 
     async def _wait_for_gate(self) -> tuple[Join | Recover, list[MemberReport]]:
         start = time.monotonic()
         while True:
             reports = await self._peers.collect_reports()
-            action = decide_action(await self._create_report(), reports, self._settings)
+            action = decide_action(await self._create_report(), reports, self._settings, self._complete_log)
             if not isinstance(action, Wait):
                 return action, reports
             self.state = StoreState("waiting", detail=action.reason)
@@ -270,7 +280,8 @@ class Supervisor:
                 await self._serve(process)
         except (EtcdExitedError, CorruptRecordError) as error:
             # If a peer has no data either, this copy may be the only one that holds a write.
-            is_replaceable = all(report.position != EMPTY_POSITION for report in reports)
+            copy_count = sum(report.position != EMPTY_POSITION for report in reports)
+            is_replaceable = copy_count == len(self._settings.peer_names)
             if is_replaceable and not self._is_voter and await self._is_caused_by_copy(error):
                 await self._directory.quarantine_copy(copy)
             raise
@@ -289,7 +300,7 @@ class Supervisor:
         return True
 
     async def _serve(self, process: EtcdProcess) -> None:
-        """Serve until etcd exits, a record is corrupt, or both peers wait for this member to stop."""
+        """Serve until etcd exits, a record is corrupt, or a recovery needs this member to stop."""
         self.state, self._may_bootstrap = StoreState("serving"), False
         scrub_task = asyncio.create_task(self._scrub_records())
         quota_task = asyncio.create_task(
@@ -310,11 +321,32 @@ class Supervisor:
                     reports = await self._peers.collect_reports()
                     if sum(report.is_stopped for report in reports) == len(self._settings.peer_names):
                         raise UnavailableError("both peers have stopped; stopping etcd for the recovery")
+                    with contextlib.suppress(UnavailableError):
+                        self._complete_log = await self._confirm_complete_log(reports)
+                    if self._complete_log is not None:
+                        raise UnavailableError(
+                            "the only follower has restarted; stopping etcd for the recovery"
+                        )
                 await asyncio.sleep(MONITOR_SECONDS)
             raise self.corruption
         finally:
             scrub_task.cancel()
             quota_task.cancel()
+
+    async def _confirm_complete_log(self, reports: list[MemberReport]) -> CompleteLog | None:
+        """Check that the sender of the StopNotice is back, and has not rejoined since it sent that."""
+        notice = self._stop_notice
+        if notice is None or [(report.name, report.is_stopped) for report in reports] != [
+            (notice.name, True)
+        ]:
+            return None
+        status = await self.gateway.get_status()
+        if status.term != notice.term or status.applied_index < status.committed_index:
+            return None
+        # A join first removes the previous ID, which cannot be committed without this member.
+        if notice.member_id not in {member.id for member in await self.gateway.list_members()}:
+            return None
+        return CompleteLog(reports[0].incarnation, LogPosition(status.term, status.committed_index))
 
     async def _scrub_records(self) -> None:
         while True:
