@@ -18,6 +18,7 @@ from checker.metrics import record_metrics
 from checker.promises import find_violations
 from checker.scenario import run_scenario
 from checker.summary import summarize_events
+from checker.upgrade import run_upgrade
 
 MIB = 1 << 20
 
@@ -43,20 +44,27 @@ def build_parser() -> argparse.ArgumentParser:
     clients.add_argument("--herd-size", type=int, default=12, help="six of these runs get a fault")
     clients.add_argument("--herd-period", type=float, default=20, metavar="SECONDS")
     clients.add_argument("--seconds", type=float, default=300, help="the duration of the load")
+    local = argparse.ArgumentParser(add_help=False, parents=[clients])
+    local.add_argument("--storage-nodes", type=int, default=4)
+    local.add_argument("--machines", type=int, default=0, help="put the storage nodes on 2 or more machines")
+    local.add_argument(
+        "--isolate", action="store_true", help="add TLS and partitions, in a network namespace"
+    )
     remote = argparse.ArgumentParser(add_help=False, parents=[clients])
     remote.add_argument("--config", type=parse_path, required=True, help="an administrator's client.toml")
 
     parser = argparse.ArgumentParser(prog="python -m checker", description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
-    run = commands.add_parser("run", parents=[clients], help="start a cluster, inject faults, audit, check")
+    run = commands.add_parser("run", parents=[local], help="start a cluster, inject faults, audit, check")
     run.add_argument("--faults", type=int, default=10**6, help="end the load after this many node faults")
     run.add_argument("--longest-fault", type=float, default=15, metavar="SECONDS")
-    run.add_argument("--storage-nodes", type=int, default=4)
-    run.add_argument("--machines", type=int, default=0, help="put the storage nodes on 2 or more machines")
-    run.add_argument("--isolate", action="store_true", help="add TLS and partitions, in a network namespace")
     run.add_argument(
         "--disk-faults", choices=("no", "also", "only"), default="no", help="fail the disks of running nodes"
     )
+    upgrade = commands.add_parser(
+        "upgrade", parents=[local], help="upgrade a cluster node by node, under load"
+    )
+    upgrade.add_argument("--old-pinch", type=parse_path, required=True, help="with `python` beside it")
     commands.add_parser("load", parents=[remote], help="record the load on an existing cluster")
     commands.add_parser("audit", parents=[remote], help="record a full read of the load's versions")
     commands.add_parser(
@@ -94,24 +102,32 @@ def main() -> int:
     arguments = parser.parse_args()
     if arguments.command == "check":
         return check_histories(arguments.histories)
-    needs_publisher = (
-        arguments.command == "run" or arguments.readers or set(arguments.clients) - {"herd", "tokens"}
-    )
+    is_local = arguments.command in ("run", "upgrade")
+    needs_publisher = is_local or arguments.readers or set(arguments.clients) - {"herd", "tokens"}
     if needs_publisher and not arguments.publishers:
         parser.error("--publishers 0 needs `load`, --readers 0, and no --clients but herd and tokens")
     os.umask(0o022)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    arguments.directory.mkdir(parents=True, exist_ok=arguments.command != "run")
-    if arguments.command == "run":
+    arguments.directory.mkdir(parents=True, exist_ok=not is_local)
+    if is_local:
         if arguments.isolate:
             enter_network_namespace()
         cluster_directory = arguments.directory / "cluster"
-        cluster = LocalCluster(arguments.pinch, cluster_directory, arguments.storage_nodes, arguments.isolate)
+        executable = arguments.old_pinch if arguments.command == "upgrade" else arguments.pinch
+        cluster = LocalCluster(executable, cluster_directory, arguments.storage_nodes, arguments.isolate)
         cluster.assign_machines(arguments.machines)
         load = create_load(cluster.pinch, arguments)
-        run_scenario(
-            cluster, load, arguments.faults, arguments.seconds, arguments.longest_fault, arguments.disk_faults
-        )
+        if arguments.command == "upgrade":
+            run_upgrade(cluster, load, Pinch(arguments.pinch, cluster.pinch.config), arguments.seconds)
+        else:
+            run_scenario(
+                cluster,
+                load,
+                arguments.faults,
+                arguments.seconds,
+                arguments.longest_fault,
+                arguments.disk_faults,
+            )
         status = check_histories([load.history.path])
         if status == 0:
             shutil.rmtree(cluster_directory)

@@ -61,13 +61,30 @@ def read_trace(cluster, label, command):
     return [[os.fsdecode(segment.paths[index]), offset, length] for index, offset, length in columns]
 
 
-def check_fixture(directory):
-    expected = json.loads((directory / "expected.json").read_text())
+def relocate_cluster(directory):
     state = json.loads((directory / "cluster.json").read_text())
     for node in state["nodes"]:
-        node["data_directory"] = str(directory / node["data_directory"])
+        node["data_directory"] = str(directory / "data" / node["name"])
     (directory / "cluster.json").write_text(json.dumps(state))
 
+
+def check_output_directory(directory):
+    """A new mount shows the version with the stored changes, as a local copy with the same changes does."""
+    script = """
+    describe() { (cd "$1" && find . -mindepth 1 -printf '%p %y %m %l\\n' | sort); }
+    diff -r "$1" "$2" && diff <(describe "$1") <(describe "$2")
+    """
+    with Cluster(directory, 2, embedded_metadata=False) as cluster:
+        command = ["bash", "-c", script, "bash", "{data}", directory / "expected"]
+        cluster.run_pinch("run", "study@1", "--output-directory", directory / "output", "--", *command)
+
+
+def check_fixture(directory):
+    relocate_cluster(directory)
+    if (directory / "output").exists():
+        check_output_directory(directory)
+        return
+    expected = json.loads((directory / "expected.json").read_text())
     with Cluster(directory, embedded_metadata=False) as cluster:
         cluster.wait_until_healthy()
         trace = expected["trace"]

@@ -6,7 +6,16 @@ import sys
 from pathlib import Path
 
 DIRECTORY = Path(__file__).parent
-ISOLATION_PREFIX = ["unshare", "--map-root-user", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
+ISOLATION_PREFIX = [
+    "unshare",
+    "--map-root-user",
+    "--net",
+    "--mount",
+    "sh",
+    "-c",
+    'ip link set lo up && exec "$@"',
+    "sh",
+]
 
 
 def test_stored_clusters_open_whole(tmp_path):
