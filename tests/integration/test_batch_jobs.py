@@ -11,6 +11,7 @@ from benchmarks.cgroup import create_memory_cgroup
 from pinch.common.system.resources import get_memory_limit
 from pinch.model.digest import BLOCK_BYTES
 from pinch.worker.agent import scratch
+from pinch.worker.fetch import block_file
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.runs import Analysis
 from tests.support.trees import create_random_bytes
@@ -128,7 +129,7 @@ def test_temporary_directory_that_is_no_disk_is_not_used(monkeypatch, directory)
 def test_default_cache_stops_growing_before_the_disk_is_full(monkeypatch, tmp_path):
     file, views = scratch.ScratchFile(tmp_path, 100 * MIB, False), [memoryview(mmap.mmap(-1, BLOCK_BYTES))]
     assert file.write_views(views, 0)
-    monkeypatch.setattr(scratch, "get_free_bytes", lambda descriptor: 49 * MIB)
+    monkeypatch.setattr(block_file, "get_free_bytes", lambda descriptor: 49 * MIB)
     assert not file.write_views(views, BLOCK_BYTES)
     assert file.write_views(views, 0)
     file.close()

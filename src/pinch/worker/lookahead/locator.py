@@ -7,6 +7,7 @@ from collections.abc import Callable, Hashable, Iterator
 from dataclasses import dataclass, field
 from typing import TypeVar
 
+from pinch.policy.inference.protocol import HDF5_SUFFIXES
 from pinch.policy.inference.source import Read
 from pinch.policy.inference.targets import MIN_TARGET_BYTES, ContiguousArray, GridTarget, Location
 from pinch.worker.lookahead.files import (
@@ -54,7 +55,8 @@ class Locator:
             read_locations.setdefault(id(read), []).append(location)
         for read, number in zip(reads, self._read_numbers, strict=False):
             known = read_locations.get(id(read), [])
-            if not known and read.file_size >= MIN_TARGET_BYTES and read.length > MAX_MINOR_BYTES:
+            is_metadata = read.length <= MAX_MINOR_BYTES and read.path.endswith(HDF5_SUFFIXES)
+            if not known and read.file_size >= MIN_TARGET_BYTES and not is_metadata:
                 known = ContiguousArray(read.path, "", 0, (read.file_size,), 0).locate(
                     read.offset, read.length
                 )
