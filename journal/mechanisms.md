@@ -59,6 +59,13 @@ the replay window made it look unreliable, so run-length and density spent the l
 `python -m benchmarks.readers` now gives at most 1.0% of reads waiting with 2 to 64 readers, except 3.5% for 64 readers that
 take batches from a queue, at 1.08 to 1.20 times Belady's bytes.
 
+## Random reads on a short link
+
+3,000 random reads of 1,000 small files took 1.3 to 1.5 times as long as with `--no-prefetch` over loopback, with or without
+lookahead. They aligned with the run's own trace by chance. The arbiter now rejects an alignment of fewer than three agreeing
+reads while searches do not repay their time. Simulated at 0.5 ms, CPU time fell from 1.11 to 0.52 s (demand alone: 0.27 s), and
+fetched blocks from 3,017 to 1,980 (1,917).
+
 ## What failed
 
 Simulated. The first run of `duckdb_parquet` stalls 4.99 s and wastes 716 MiB, most of it in the windows of plans that are

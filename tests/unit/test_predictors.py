@@ -429,3 +429,13 @@ def test_guesses_pause_while_a_forecast_explains_the_reads():
     early, explained, whole = map(run_reads, (200, 1000, 1800))
     assert early.statistics["density.stream"] == explained.statistics["density.stream"]
     assert whole.miss_count - explained.miss_count < 40
+
+
+def test_chance_alignments_of_random_reads_fetch_little_on_a_short_link():
+    sizes, generator = {b"%04d.bin" % index: 70_000 for index in range(1000)}, random.Random(0)
+    reads = [
+        Read(path, generator.randrange(69_000), 100, 1e-4) for path in generator.choices(list(sizes), k=3000)
+    ]
+    arguments = create_manifest(sizes), divide_budget(32 * MIB, 32 * MIB), PROFILES["lan"]
+    demand_only = Simulation(*arguments, predictor_names=()).run(reads)
+    assert Simulation(*arguments).run(reads).fetched_blocks <= 1.1 * demand_only.fetched_blocks

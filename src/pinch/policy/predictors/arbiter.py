@@ -87,6 +87,10 @@ class Arbiter:
             return False
         if self._is_covered and self._is_link_busy and proposal.priority > Priority.LOOKAHEAD:
             return False
+        # Random reads align with a trace by chance, and following each alignment costs CPU time.
+        is_weak_alignment = proposal.initial_accuracy < 1 and proposal.initial_blocks < PROVEN_BLOCKS
+        if is_weak_alignment and self._search_balance_seconds < MAX_SEARCH_BALANCE_SECONDS / 2:
+            return False
         plan = self.start_plan(proposal)
         # Beside a known sequence, a guess has to explain other reads before it may fetch.
         is_guess = proposal.priority > Priority.LOOKAHEAD or proposal.initial_accuracy < 1
