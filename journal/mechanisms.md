@@ -64,7 +64,14 @@ take batches from a queue, at 1.08 to 1.20 times Belady's bytes.
 3,000 random reads of 1,000 small files took 1.3 to 1.5 times as long as with `--no-prefetch` over loopback, with or without
 lookahead. They aligned with the run's own trace by chance. The arbiter now rejects an alignment of fewer than three agreeing
 reads while searches do not repay their time. Simulated at 0.5 ms, CPU time fell from 1.11 to 0.52 s (demand alone: 0.27 s), and
-fetched blocks from 3,017 to 1,980 (1,917).
+fetched blocks from 3,017 to 1,980 (1,917). Over loopback, the medians of three runs are now 2.64 s against 2.47 s.
+
+## The mixes, and one regression
+
+Measured over the emulated `wan` link, before and after all these changes, both builds at once on a shared host. The layout mix's
+total went from 2.13 to 2.10 times local. Six runs are at most 5% slower. `trial_groups` went from 5.6 to 7.2 s: it fetches 475 MB
+instead of 800, and stalls 3.7 s instead of 2.4. An earlier pass agreed. The suspected cause, not confirmed, is the low price that
+density gives a miss of one page, which keeps 200 random reads of 4 KiB at 19 MiB.
 
 ## What failed
 
