@@ -184,7 +184,7 @@ def test_faulty_peer_costs_only_time(cluster, herd, tmp_path, fault):
 def test_another_node_caches_a_hot_chunk_for_authorized_readers(cluster, herd, tmp_path):
     capability = herd.runs[0].capability
     [cache] = {node.address for node in herd.runs[0].cluster_map.nodes} - set(herd.replicas)
-    request = herd.request._replace(sharing=IS_REDIRECTED)
+    request = herd.request._replace(sharing=IS_REDIRECTED, chunk_size=CHUNK.size)
     assert send_range_request(cache, request, capability) in ((425, b""), (200, RESPONSE))
     wait_until(lambda: send_range_request(cache, request, capability) == (200, RESPONSE), "the cached chunk")
     small = request._replace(first_block=14, block_count=2)
@@ -194,7 +194,7 @@ def test_another_node_caches_a_hot_chunk_for_authorized_readers(cluster, herd, t
     assert send_range_request(cache, request._replace(dataset_id="0" * 32), capability)[0] == 403
     absent = request._replace(digest_hex="1" * 64)
     wait_until(
-        lambda: send_range_request(cache, absent, capability)[0] == 404, "the answer for an absent chunk"
+        lambda: send_range_request(cache, absent, capability)[0] == 502, "the answer for an absent chunk"
     )
     assert cluster.find_chunk_files(request.dataset_id, CHUNK.digest).keys() == {
         node.name for node in cluster.nodes if node.address in herd.replicas

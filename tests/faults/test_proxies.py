@@ -9,7 +9,7 @@ import msgspec
 import pytest
 
 from pinch.common.transport.addresses import parse_address
-from pinch.model.chunk_request import ACCEPTS_PEERS, IS_WHOLE_CHUNK, RangeRequest, Redirect
+from pinch.model.chunk_request import ACCEPTS_PEERS, RangeRequest, Redirect
 from pinch.model.digest import BLOCK_BYTES, create_chunk_reference, hash_blocks
 from pinch.server.storage.hot_chunks import HOT_RUN_COUNT
 from tests.support import runs
@@ -20,9 +20,9 @@ from tests.support.wire import Run, read_response, send_request
 
 DISTANT_WORKER_COMMAND = """
 import runpy
-from pinch.worker.fetch import proxies
-proxies.MAX_EAGER_CONNECTION_COUNT = proxies.DEFAULT_PROXY_COUNT = 2
-proxies.MIN_ROUND_TRIP_SECONDS = 0
+from pinch.policy.routing import tier
+tier.MAX_CONNECTION_COUNT = tier.PARTITION_COUNT = 2
+tier.NEAR_ROUND_TRIP_SECONDS = 0
 runpy.run_module("pinch", run_name="__main__")
 """
 FILES = create_random_files(80, 150_000, 0)
@@ -124,8 +124,8 @@ def test_proxy_refuses_invalid_requests_and_other_datasets_tokens(cluster):
     with Run(cluster.config, labels[0]) as run, Run(cluster.config, labels[1]) as other_run:
         assert request_through_proxy(run, 0, 0, 1, token=other_run.capability)[0] == 403
         assert request_through_proxy(run, 0, 0, 17)[0] == 400
-        assert request_through_proxy(run, 0, 0, 1, IS_WHOLE_CHUNK)[0] == 400
-        assert request_through_proxy(run, 9, 0, 1) == (502, b"the chunk has no replica 9")
+        assert request_through_proxy(run, 0, 0, 1, 8)[0] == 400
+        assert request_through_proxy(run, 0, 40, 1)[0] == 502
 
 
 def test_replica_detects_a_hot_chunk_behind_one_proxy(cluster):
@@ -163,12 +163,12 @@ def test_corrupt_bytes_from_a_proxy_are_fetched_again_and_a_lost_chunk_is_named(
     assert chunk.digest.hex() in start_reader(version.label, "--stall-timeout", "5").finish(69).stderr
 
 
-def test_proxy_names_a_silent_replica(cluster):
+def test_proxy_fails_over_from_a_silent_replica(cluster):
     with Run(cluster.config, cluster.publish_files({"file": CONTENT}).label) as run:
         name = run.cluster_map.get_read_nodes(CHUNK.digest)[0].name
         cluster.pause_node(name)
         try:
-            assert request_through_proxy(run, 0, 0, 1) == (502, f"{name}: timed out".encode())
+            assert request_through_proxy(run, 0, 0, 1) == (200, hash_blocks(CONTENT) + CONTENT[:BLOCK_BYTES])
         finally:
             cluster.resume_node(name)
         assert wait_for_forwarding(run, 0, 0, 1)[0] == 200

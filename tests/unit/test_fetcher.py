@@ -5,7 +5,8 @@ from types import SimpleNamespace
 
 from pinch.model.digest import create_chunk_reference
 from pinch.model.placement import OWNER_PAIR, ClusterMap, StorageNode
-from pinch.worker.fetch.fetcher import MAX_LATENCY_SECONDS, Fetcher
+from pinch.policy.routing.hedging import MAX_LATENCY_SECONDS
+from pinch.worker.fetch.fetcher import Fetcher
 from pinch.worker.fetch.transfer import Transfer
 
 
@@ -22,7 +23,7 @@ def test_every_replica_is_asked_before_the_stall_timeout_despite_a_high_latency_
             report_stall=lambda errors, is_final: final_errors.set_result(errors),
         )
         fetcher = Fetcher(ssl.create_default_context(), 1, 16, None)
-        fetcher._latency_seconds = MAX_LATENCY_SECONDS
+        fetcher._hedging.latency_seconds = MAX_LATENCY_SECONDS
         fetcher.start_transfer(Transfer(origin, create_chunk_reference(b"x"), {0}, receiver, True))
         return await final_errors
 

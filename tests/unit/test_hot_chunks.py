@@ -1,6 +1,5 @@
 import random
 from collections import Counter
-from types import SimpleNamespace
 
 import pytest
 from hypothesis import given, settings
@@ -15,13 +14,10 @@ from pinch.model.chunk_request import (
     RangeRequest,
     parse_request_line,
 )
-from pinch.model.digest import create_chunk_reference
 from pinch.model.placement import OWNER_PAIR, ClusterMap, StorageNode
-from pinch.model.relays import CHILD_GROUP_COUNT, GROUP_SIZE, find_parent
 from pinch.server.storage import hot_chunks
 from pinch.server.storage.hot_chunks import HOT_RUN_COUNT, IDLE_SECONDS, HotChunks
 from pinch.worker.fetch.sharing import Sharing
-from pinch.worker.fetch.transfer import Transfer
 
 NODES = [StorageNode(f"storage-{index}", f"host-{index}:1") for index in range(1000)]
 CLUSTER_MAP = ClusterMap(1, NODES, OWNER_PAIR.pack(0, 1))
@@ -104,29 +100,11 @@ def test_caches_spread_a_herd_over_the_nodes():
     assert max(copies.values()) <= 48
 
 
-def test_a_crowded_run_sends_small_requests_through_one_group_of_nodes(monkeypatch):
-    monkeypatch.setattr("random.getrandbits", lambda _: 1)  # Group 0 contains the replicas.
-    sharing, origin = Sharing(100), SimpleNamespace(dataset_id="d" * 32, cluster_map=CLUSTER_MAP)
-
-    def list_relays(block_indexes, now):
-        chunks = (create_chunk_reference(b"%d" % index) for index in range(300))
-        transfers = (Transfer(origin, chunk, block_indexes, None, True, start_time=now) for chunk in chunks)
-        return {holder for transfer in transfers for holder in sharing.choose_relays(transfer)}
-
-    assert not list_relays({0}, 100)
-    sharing.start_relaying(100)
-    assert len(list_relays({0}, 101)) == GROUP_SIZE
-    assert not list_relays({0, 1, 2}, 101)
-    assert not list_relays({0}, 200)
-
-
-def test_relays_form_a_shallow_tree():
-    cluster_map = ClusterMap(1, NODES, OWNER_PAIR.pack(998, 999))
-    holders = {node.address: find_parent(cluster_map, node.name, bytes(32)) for node in NODES}
-    parents = {address: holder.address for address, holder in holders.items() if holder}
-    assert len(NODES) - len(parents) == GROUP_SIZE
-    assert max(Counter(parents.values()).values()) == CHILD_GROUP_COUNT
-    assert not any(parents.get(parent) in parents for parent in parents.values())
+def test_demand_reads_of_a_few_runs_are_never_redirected():
+    router, request = HotChunks(lambda: CLUSTER_MAP), create_request()
+    assert not any(router.route_request(request, f"run-{index % 12}", None, 100) for index in range(1000))
+    request = request._replace(is_prefetch=True)
+    assert any(router.route_request(request, f"run-{index % 12}", None, 100) for index in range(1000))
 
 
 def test_no_replica_and_no_dead_node_is_a_cache():

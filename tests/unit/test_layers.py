@@ -10,11 +10,11 @@ SOURCE_DIRECTORY = Path(pinch.__file__).parent
 LAYERS = [
     "common.errors",
     "model",
-    *(f"policy.{name}" for name in ("scheduler", "inference", "predictors", "simulator")),
+    *(f"policy.{name}" for name in ("routing", "scheduler", "inference", "predictors", "simulator")),
     *(f"common.{name}" for name in ("config", "system", "transport")),
     *(f"worker.{name}" for name in ("ipc", "reports", "fetch", "lookahead", "agent", "shared_agent")),
     *(f"worker.{name}" for name in ("client", "exit_hook", "mount", "run")),
-    *(f"server.{name}" for name in ("node", "storage", "metadata")),
+    *(f"server.{name}" for name in ("node", "storage", "cache", "metadata")),
     *(f"tools.{name}" for name in ("iteration", "process_pool", "cluster")),
     "tools",  # `publisher` and `datasets` use each other's modules.
     *(f"tools.{name}" for name in ("planning", "doctor", "demo")),

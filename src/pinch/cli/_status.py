@@ -7,7 +7,7 @@ from collections import Counter
 import click
 
 from pinch.cli._output import print_table, quote_path
-from pinch.model.messages import AuditReport, ClusterStatus, NodeStatus
+from pinch.model.messages import AuditReport, CacheStatus, ClusterStatus, NodeStatus
 from pinch.model.names import format_size
 
 MAX_NODE_ROW_COUNT = 20
@@ -47,6 +47,11 @@ def print_cluster_status(status: ClusterStatus, show_all: bool) -> None:
     _print_audit(status.audit, show_all)
     click.echo()
     print_replicas(status)
+    if status.cache_nodes:
+        click.echo()
+        print_table(
+            ("CACHE", "ADDRESS", "SITE", "STATE", "USED", "SIZE"), map(_format_cache, status.cache_nodes)
+        )
     if len(nodes) > MAX_NODE_ROW_COUNT and not show_all:
         nodes = sorted(
             (node for node in nodes if node.state != "live" or node.quarantined_chunk_count or node.error),
@@ -106,6 +111,18 @@ def _print_audit(audit: AuditReport | None, show_all: bool) -> None:
             "no node that answers has the lost chunks: bring the other nodes back, "
             "publish the source to the same dataset again, or delete the versions"
         )
+
+
+def _format_cache(node: CacheStatus) -> tuple[object, ...]:
+    state = "live" if node.is_live else "unreachable"
+    return (
+        node.name,
+        node.address,
+        node.site,
+        state,
+        format_size(node.used_bytes),
+        format_size(node.size_bytes),
+    )
 
 
 def _format_node(node: NodeStatus) -> tuple[object, ...]:

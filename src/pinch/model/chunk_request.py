@@ -23,11 +23,11 @@ OFFER_HEADER = "pinch-offer"
 ACCEPTS_PEERS = 1
 ACCEPTS_CACHES = 2
 IS_REDIRECTED = 4
-IS_WHOLE_CHUNK = 8  # From a cache, which does not know the size. `first` and `count` are ignored.
 
 _REQUEST_LINE = re.compile(
     rb"GET /v1/chunks/([0-9a-f]{32})/([0-9a-f]{64})\?first=(\d{1,2})&count=(\d{1,2})&epoch=(\d{1,18})"
-    rb"(&prefetch=1)?(?:&share=(\d)&hold=(\d{1,6}))?(?:&replica=(\d{1,2}))? HTTP/1\.1\r\n"
+    rb"(&prefetch=1)?(?:&share=(\d)&hold=(\d{1,6}))?(?:&replica=(\d{1,2}))?"
+    rb"(?:&size=(\d{1,7}))? HTTP/1\.1\r\n"
 )
 
 
@@ -40,7 +40,12 @@ class RangeRequest(NamedTuple):
     is_prefetch: bool
     sharing: int = 0
     hold_milliseconds: int = 0  # How long the worker expects to keep the blocks in memory.
-    replica_index: int | None = None  # For a proxy: which of the chunk's read nodes it is to ask.
+    replica_index: int | None = None  # For a cache: which of the chunk's read nodes it is to ask first.
+    chunk_size: int = 0  # For a cache that is to verify and keep the blocks.
+
+    @property
+    def is_for_cache(self) -> bool:
+        return self.replica_index is not None or self.sharing == IS_REDIRECTED
 
     @property
     def is_small(self) -> bool:
@@ -57,6 +62,7 @@ class RangeRequest(NamedTuple):
             f"&epoch={self.epoch}{'&prefetch=1' if self.is_prefetch else ''}"
             f"{f'&share={self.sharing}&hold={self.hold_milliseconds}' if self.sharing else ''}"
             f"{'' if self.replica_index is None else f'&replica={self.replica_index}'}"
+            f"{f'&size={self.chunk_size}' if self.chunk_size else ''}"
         )
 
 
@@ -64,7 +70,7 @@ def parse_request_line(data: bytes | bytearray) -> tuple[RangeRequest, int] | No
     """Return the request at the start of `data` and the offset of its headers, if it is in canonical form."""
     if not (match := _REQUEST_LINE.match(data)):
         return None
-    dataset_id, digest_hex, first, count, epoch, prefetch, sharing, hold, replica = match.groups(b"")
+    dataset_id, digest_hex, first, count, epoch, prefetch, sharing, hold, replica, size = match.groups(b"")
     request = RangeRequest(
         dataset_id.decode(),
         digest_hex.decode(),
@@ -75,6 +81,7 @@ def parse_request_line(data: bytes | bytearray) -> tuple[RangeRequest, int] | No
         int(sharing or 0),
         int(hold or 0),
         int(replica) if replica else None,
+        int(size or 0),
     )
     return request, match.end()
 

@@ -6,7 +6,7 @@ import msgspec
 
 from pinch.model.digest import CHUNK_BYTES, ChunkReference
 from pinch.model.manifest import PageReference
-from pinch.model.ownership import MAX_GROUP_COUNT, Name, Placement
+from pinch.model.ownership import MAX_GROUP_COUNT, Address, Name, Placement
 from pinch.model.protocol import Count, Identifier, Provenance, TraceSummary, Version
 
 MAX_BATCH_BYTES = 2 * CHUNK_BYTES
@@ -92,6 +92,15 @@ class NodeStatus(msgspec.Struct, frozen=True):
     device_number: int | None = None
 
 
+class CacheStatus(msgspec.Struct, frozen=True):
+    name: Name
+    address: Address
+    site: Name
+    size_bytes: Count
+    used_bytes: Count = 0
+    is_live: bool = True
+
+
 class ChunkDamage(msgspec.Struct, frozen=True):
     chunk_count: int = 0  # A chunk counts once for each use. Includes manifest pages.
     paths: list[str] = []  # Up to MAX_DAMAGED_PATH_COUNT of the files.
@@ -137,6 +146,7 @@ class ClusterStatus(msgspec.Struct, frozen=True):
     storage_nodes: list[NodeStatus]
     warnings: list[str] = []  # Weaknesses of the layout, which do not affect is_healthy.
     audit: AuditReport | None = None  # None until the replica has finished its first.
+    cache_nodes: list[CacheStatus] = []
 
 
 class PublishRegistration(msgspec.Struct, frozen=True):

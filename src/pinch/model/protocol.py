@@ -13,9 +13,9 @@ Storage nodes, and metadata replicas for manifest pages; the token is a capabili
         serves it whatever the epoch. PADDING_DIGEST_HEX gives that many blocks of zeros, without a table.
         With &share=BITS&hold=MILLISECONDS, and any Offer in a Pinch-Offer header, a storage node may
         answer 307 with a Redirect (see `chunk_request`). Its holders take the same request with
-        share=IS_REDIRECTED, and answer 425 until they have the blocks. A peer's token is the ticket.
-        With &replica=INDEX, a storage node forwards the request to that one of the chunk's read nodes. It
-        answers 502 if that node fails, and 503 if it is itself too busy.
+        share=IS_REDIRECTED. A peer's token is the ticket, and it answers 425 until it has the blocks.
+        With &replica=INDEX, a storage or cache node fetches the blocks from the chunk's read nodes, that one
+        first, and answers 502 if all fail. With &size=CHUNK_BYTES too, it verifies and caches them.
     POST /v1/chunks/DATASET_ID/verify                   list[ChunkReference] -> messages.VerificationResult
         The node hashes its own copies, and repairs those that fail.
 
@@ -24,6 +24,7 @@ Metadata replicas; the token is the user's for admission and the capability for 
     POST /v1/runs                                       AdmissionRequest -> Admission
     POST /v1/runs/DATASET_ID/RUN_ID/renew               -> Renewal, every RENEWAL_INTERVAL_SECONDS
     DELETE /v1/runs/DATASET_ID/RUN_ID                   the run has ended
+    GET /v1/caches                                      -> the live cache nodes' addresses, by site
     GET /v1/map                                         -> ClusterMap
     PUT /v1/traces/DATASET_ID/RUN_ID                    TraceUpload -> whether to continue uploading
     POST /v1/traces/DATASET_ID/RUN_ID/live              LiveRequest -> LiveReply, see live_trace.py
@@ -121,7 +122,7 @@ class Admission(msgspec.Struct, frozen=True):
     cluster_map: ClusterMap
     root_page: bytes
     traces: list[TraceSummary]  # Best match first; among equal matches, complete traces first.
-    is_crowded: bool = False  # Many runs of this command are starting on this dataset.
+    cache_addresses: dict[str, list[str]] = {}  # Of the live cache nodes, by site.
 
 
 class Renewal(msgspec.Struct, frozen=True):

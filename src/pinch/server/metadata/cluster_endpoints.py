@@ -7,6 +7,7 @@ from collections.abc import Callable
 from functools import partial
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from pinch.common.transport.client import HttpClient
 from pinch.common.transport.server import (
@@ -22,6 +23,7 @@ from pinch.model.membership import add_nodes, remove_node, set_draining
 from pinch.model.messages import ChunkDamage, ReplicaStatus, ReplicationStatus
 from pinch.model.ownership import Member, Placement
 from pinch.server.metadata.auditor import Auditor
+from pinch.server.metadata.cache_endpoints import CacheEndpoints
 from pinch.server.metadata.catalog import Catalog
 from pinch.server.metadata.client import probe_replica
 from pinch.server.metadata.health import count_under_replicated_groups, create_cluster_status
@@ -47,7 +49,9 @@ class ClusterEndpoints:
         monitor: Monitor,
         auditor: Auditor,
         http: HttpClient,
+        caches: CacheEndpoints,
     ) -> None:
+        self._caches = caches
         self._settings = settings
         self._store = store
         self._catalog = catalog
@@ -87,9 +91,8 @@ class ClusterEndpoints:
             ),
             self._auditor.fetch_report(AUDIT_TIMEOUT_SECONDS),
         )
-        return create_response(
-            create_cluster_status(placement, heartbeats, self._monitor.disk_failures, replicas, audit)
-        )
+        status = create_cluster_status(placement, heartbeats, self._monitor.disk_failures, replicas, audit)
+        return create_response(replace(status, cache_nodes=self._caches.list_nodes()))
 
     async def _get_replication(self, request: web.Request) -> web.Response:
         get_claims(request).require_dataset_name("publish", name := request.match_info["name"])

@@ -2,8 +2,6 @@
 
 import asyncio
 import contextlib
-import time
-from collections import deque
 
 from aiohttp import web
 
@@ -13,16 +11,13 @@ from pinch.common.transport.tokens import Claims, TokenSigner
 from pinch.model.names import parse_reference
 from pinch.model.protocol import Admission, AdmissionRequest, Renewal
 from pinch.server.metadata.admission_queue import AdmissionQueue
+from pinch.server.metadata.cache_endpoints import CacheEndpoints
 from pinch.server.metadata.manifests import ManifestStore
 from pinch.server.metadata.run_registry import RunRegistry
 from pinch.server.metadata.trace_store import TraceStore
 from pinch.server.storage.epoch import EpochFence
 
 TRACE_SEARCH_TIMEOUT_SECONDS = 2
-# A crowd is this many runs of one command on one dataset, admitted by this replica within the time. Runs with
-# other arguments may share no blocks, and relays would then only delay them (journal/hot-chunks.md).
-CROWD_RUN_COUNT = 16
-CROWD_SECONDS = 5
 
 
 class RunEndpoints:
@@ -33,6 +28,7 @@ class RunEndpoints:
         manifests: ManifestStore,
         traces: TraceStore,
         signer: TokenSigner,
+        caches: CacheEndpoints,
     ) -> None:
         self._registry = registry
         self._fence = fence
@@ -40,7 +36,7 @@ class RunEndpoints:
         self._traces = traces
         self._signer = signer
         self._queue = AdmissionQueue()
-        self._recent_runs: deque[tuple[tuple[str, bytes], float]] = deque(maxlen=8 * CROWD_RUN_COUNT)
+        self._caches = caches
 
     def get_routes(self) -> list[web.RouteDef]:
         return [
@@ -70,15 +66,9 @@ class RunEndpoints:
                     traces = await self._traces.search_traces(dataset_id, admission.trace_query)
         capability = self._signer.create_capability("read", dataset_id, admission.run_id, holder=claims)
         cluster_map = self._fence.placement.cluster_map
-        query = admission.trace_query
-        is_crowded = query is not None and self._detect_crowd((dataset_id, query.command_key))
-        return Admission(record.version, capability, cluster_map, root_page, traces, is_crowded)
-
-    def _detect_crowd(self, key: tuple[str, bytes]) -> bool:
-        now = time.monotonic()
-        self._recent_runs.append((key, now))
-        run_count = sum(other == key and now - start < CROWD_SECONDS for other, start in self._recent_runs)
-        return run_count >= CROWD_RUN_COUNT
+        return Admission(
+            record.version, capability, cluster_map, root_page, traces, self._caches.group_live_addresses()
+        )
 
     async def _renew_run(self, request: web.Request) -> web.Response:
         dataset_id, run_id = _authorize_run(request)

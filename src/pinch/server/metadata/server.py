@@ -15,6 +15,7 @@ from pinch.common.transport.tokens import TokenSigner, TokenVerifier
 from pinch.model.chunk_request import RangeRequest
 from pinch.server.metadata.auditor import Auditor
 from pinch.server.metadata.backup_endpoints import BackupEndpoints
+from pinch.server.metadata.cache_endpoints import CacheEndpoints
 from pinch.server.metadata.catalog import PLACEMENT_KEY, Catalog
 from pinch.server.metadata.cluster_endpoints import ClusterEndpoints
 from pinch.server.metadata.dataset_endpoints import DatasetEndpoints
@@ -132,14 +133,16 @@ async def serve_metadata(settings: NodeSettings, bootstrap: bool, disk: DiskMoni
         checkpoints = CheckpointFile(data_directory, fence, verifier)
         tokens = TokenEndpoints(settings, store, catalog, signer, verifier)
         live_trace_endpoints = LiveTraceEndpoints(http, peer_addresses)
+        caches = CacheEndpoints(settings, signer)
         routes = [
-            *RunEndpoints(registry, fence, manifests, traces, signer).get_routes(),
+            *caches.get_routes(),
+            *RunEndpoints(registry, fence, manifests, traces, signer, caches).get_routes(),
             *PlacementEndpoints(fence).get_routes(),
             *trace_endpoints.get_routes(),
             *live_trace_endpoints.get_routes(),
             *ChunkEndpoints(pages, reader, fence).get_routes(),
             *DatasetEndpoints(catalog, manifests, signer, http, metadata.addresses).get_routes(),
-            *ClusterEndpoints(settings, store, catalog, fence, monitor, auditor, http).get_routes(),
+            *ClusterEndpoints(settings, store, catalog, fence, monitor, auditor, http, caches).get_routes(),
             *BackupEndpoints(store, settings.cluster_id).get_routes(),
             *tokens.get_routes(),
         ]

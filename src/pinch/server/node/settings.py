@@ -8,11 +8,13 @@ import msgspec
 from pinch.common.config import ClientConfig, read_configuration_file
 from pinch.common.errors import UsageError
 from pinch.common.system.machine import read_machine_id
+from pinch.common.transport.certificates import Credentials
 from pinch.model.ownership import Address, Name
 
 SETTINGS_FILE_NAME = "node.toml"
+MIN_CACHE_BYTES = 1 << 20
 
-NodeRole = Literal["storage", "metadata"]
+NodeRole = Literal["storage", "metadata", "cache"]
 Positive = Annotated[float, msgspec.Meta(gt=0)]
 HexKey = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{64}$")]
 
@@ -50,6 +52,8 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     token: str
     replicas: list[Replica]
     tuning: Tuning = Tuning()
+    site: Name | None = None  # Cache nodes only, like cache_bytes.
+    cache_bytes: Annotated[int, msgspec.Meta(ge=MIN_CACHE_BYTES)] | None = None
     directory: str = ""  # Set on loading.
 
     @property
@@ -59,6 +63,11 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     @property
     def ca_certificate_file(self) -> Path:
         return Path(self.directory, "ca.pem")
+
+    @property
+    def ca_key_file(self) -> Path:
+        """Only metadata replicas have it, to enroll cache nodes."""
+        return Path(self.directory, "ca-key.pem")
 
     @property
     def certificate_file(self) -> Path:
@@ -74,6 +83,14 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
     def create_client_config(self) -> ClientConfig:
         addresses = [replica.address for replica in self.replicas]
         return ClientConfig(addresses, self.token, read_configuration_file(self.ca_certificate_file))
+
+
+class Enrollment(msgspec.Struct, frozen=True):
+    """The content of a node's configuration directory."""
+
+    settings: NodeSettings
+    ca_certificate: str
+    credentials: Credentials
 
 
 def load_node_settings(directory: Path, role: NodeRole | None = None) -> NodeSettings:

@@ -25,12 +25,13 @@ from pinch.server.storage.holders import HolderTable
 IDLE_SECONDS = 5  # A chunk that nobody has requested for this long is forgotten.
 MAX_CHUNK_COUNT = 8192
 MAX_TOTAL_HOLDER_COUNT = 100_000
-# A chunk is popular from this many runs on, and a node sends popular chunks only at the rate below.
+# A chunk is popular from this many runs on, and a node sends its prefetch only at the rate below.
+# A demand read is not redirected yet: that would add a round trip and a new connection to a stall.
 POPULAR_RUN_COUNT = 3
 POPULAR_BURST_BLOCKS = 512
 POPULAR_BLOCKS_PER_SECOND = 256
 # From this many runs on, it redirects even below that rate, unless serving costs little more.
-HOT_RUN_COUNT = 8
+HOT_RUN_COUNT = 24
 COPIES_PER_CACHE = 16
 
 
@@ -65,6 +66,8 @@ class HotChunks:
             demand.runs.add(hash(authorization))
         is_hot = (len(demand.runs) == HOT_RUN_COUNT and not request.is_small) or (
             len(demand.runs) >= POPULAR_RUN_COUNT
+            and request.is_prefetch
+            and not request.is_small
             and not self._popular_blocks.take_tokens(request.block_count, now)
         )
         if request.sharing & ACCEPTS_PEERS:

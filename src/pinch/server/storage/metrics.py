@@ -29,6 +29,11 @@ def collect_node_metrics(
     for name, value in msgspec.structs.asdict(reader.statistics).items():
         suffix = name.replace("_count", "s")
         yield CounterFamily(f"pinch_read_{suffix}", f"Chunk reads: {suffix.replace('_', ' ')}.", value)
+    if cache := reader.remote_cache:
+        yield CounterFamily("pinch_read_cached_bytes", "Bytes served without a fill.", cache.hit_bytes)
+        yield CounterFamily("pinch_read_forwarded_bytes", "Bytes fetched from replicas.", cache.filled_bytes)
+        yield CounterFamily("pinch_cache_slot_errors", "Corrupt or failed slots.", cache.store.error_count)
+        yield Gauge("pinch_cache_used_bytes", "The slots that hold a block.", cache.store.used_bytes)
 
 
 def collect_storage_metrics(heartbeat: Heartbeat) -> Iterator[Metric]:

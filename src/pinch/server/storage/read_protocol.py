@@ -9,28 +9,24 @@ import contextlib
 import socket
 import time
 from functools import partial
-from typing import Any, cast
+from typing import cast
 
 import msgspec
 
-from pinch.common.errors import PinchError, UsageError
+from pinch.common.errors import PinchError
 from pinch.common.system.linux import TCP_NOTSENT_LOWAT
 from pinch.common.transport.server import ProtocolFactory
 from pinch.common.transport.status import get_error_status
 from pinch.model.chunk_request import (
     ACCEPTS_CACHES,
     ACCEPTS_PEERS,
-    IS_REDIRECTED,
-    MAX_PEER_REQUEST_BLOCKS,
     REDIRECT_STATUS,
-    TOO_EARLY_STATUS,
     RangeRequest,
     format_response_head,
 )
-from pinch.server.storage.forwarder import Forwarder
-from pinch.server.storage.reader import BlockRange, ChunkReader, FileIO, MemoryRange
+from pinch.server.storage.reader import BlockRange, ChunkReader, FileIO
 from pinch.server.storage.remote_cache import RemoteCache
-from pinch.server.storage.request_queue import QueuedRequest, RequestQueue
+from pinch.server.storage.request_queue import QueuedRequest, RequestQueue, Response
 
 MAX_QUEUED_REQUEST_BYTES = 256 << 10
 WRITE_BYTES = 256 << 10
@@ -38,7 +34,6 @@ BYTES_PER_TURN = 1 << 20
 MESSAGE_COST_BYTES = 32 << 10  # The share of a turn that a response without blocks uses.
 # More in the kernel would hide a congested link from load shedding, and let greedy clients fill its queue.
 MAX_UNSENT_BYTES = 512 << 10
-MAX_FILL_WAIT_SECONDS = 0.25  # Below the silence after which a worker gives up on a cache.
 FIRST_REQUEST_TIMEOUT_SECONDS = 3600
 STALLED_CLIENT_TIMEOUT_MILLISECONDS = 120_000
 
@@ -55,7 +50,6 @@ class ReadProtocol(asyncio.Protocol):
         self._queue = RequestQueue()
         self._request: RangeRequest | None = None  # The request being answered.
         self._range: BlockRange | None = None  # Set once the response's head has been read.
-        self._fill_wait: asyncio.Task[None] | None = None
         self._is_fetching = False  # The request waits for the disk or for another node.
         self._is_counted = False
         self._is_waiting = False  # While it is fetching, or for the next turn of the event loop.
@@ -134,17 +128,13 @@ class ReadProtocol(asyncio.Protocol):
         reader, request = self._reader, entry.request
         reader.admit_request(entry.authorization, request)
         self._first_request_timer.cancel()
-        if request.replica_index is not None and reader.forwarder is not None:
-            task = entry.forwarding or self._start_forwarding(reader.forwarder, entry)
-            self._is_waiting = self._is_fetching = True
-            task.add_done_callback(self._finish_forwarding)
-            return False
-        if request.sharing == IS_REDIRECTED and reader.remote_cache is not None:
-            reader.admit_response(request)
-            if (fill := reader.request_fill(reader.remote_cache, entry.authorization, request)).done():
-                return self._start_cached_response(reader.remote_cache, request)
-            self._is_waiting = self._is_fetching = True
-            self._fill_wait = asyncio.create_task(self._wait_for_fill(reader.remote_cache, request, fill))
+        if request.is_for_cache and reader.remote_cache is not None:
+            task = entry.cache_response or self._start_cache_response(reader.remote_cache, entry)
+            if task.done():
+                self._send_cache_response(task)
+            else:
+                self._is_waiting = self._is_fetching = True
+                task.add_done_callback(self._finish_cache_response)
             return False
         hot_chunks = reader.hot_chunks if request.sharing & (ACCEPTS_PEERS | ACCEPTS_CACHES) else None
         if hot_chunks and (
@@ -156,27 +146,6 @@ class ReadProtocol(asyncio.Protocol):
         reader.admit_response(request)
         return True
 
-    def _start_cached_response(self, cache: RemoteCache, request: RangeRequest) -> bool:
-        if (blocks := cache.get_blocks(request)) is None:
-            self._send_message(TOO_EARLY_STATUS, b"")
-            return False
-        self._range = MemoryRange(*blocks)
-        self._reader.statistics.cached_bytes += self._range.remaining_bytes
-        self._transport.write(format_prefix(self._range))
-        return True
-
-    async def _wait_for_fill(
-        self, cache: RemoteCache, request: RangeRequest, fill: "asyncio.Task[Any]"
-    ) -> None:
-        await asyncio.wait([fill], timeout=MAX_FILL_WAIT_SECONDS)
-        self._fill_wait = None
-        if not self._transport.is_closing():
-            try:
-                self._start_cached_response(cache, request)
-            except PinchError as error:
-                self._send_error(error)
-            self._resume_serving()
-
     def _prepare_queued_requests(self) -> None:
         """Overlap their waits for disks and other nodes. Each request meets its errors in its own turn."""
         reader = self._reader
@@ -184,21 +153,14 @@ class ReadProtocol(asyncio.Protocol):
             request = entry.request
             with contextlib.suppress(PinchError):
                 reader.authorize_request(entry.authorization, request)
-                if request.replica_index is not None and reader.forwarder is not None:
-                    entry.forwarding = self._start_forwarding(reader.forwarder, entry)
-                elif request.sharing == IS_REDIRECTED and reader.remote_cache is not None:
-                    reader.request_fill(reader.remote_cache, entry.authorization, request)
+                if request.is_for_cache and reader.remote_cache is not None:
+                    entry.cache_response = self._start_cache_response(reader.remote_cache, entry)
                 else:
                     reader.read_ahead(request)
 
-    def _start_forwarding(
-        self, forwarder: Forwarder, entry: QueuedRequest
-    ) -> "asyncio.Task[tuple[int, bytes]]":
-        request = entry.request
-        if request.block_count > MAX_PEER_REQUEST_BLOCKS or request.sharing >= IS_REDIRECTED:
-            raise UsageError(f"a proxy forwards only up to {MAX_PEER_REQUEST_BLOCKS} blocks to a replica")
-        self._reader.admit_response(request)
-        return asyncio.create_task(forwarder.forward_request(request, entry.authorization, entry.offer))
+    def _start_cache_response(self, cache: RemoteCache, entry: QueuedRequest) -> "asyncio.Task[Response]":
+        self._reader.admit_response(entry.request)
+        return cache.start_response(entry)
 
     def _read_data(
         self, io: FileIO, request: RangeRequest, block_range: BlockRange | None
@@ -241,15 +203,18 @@ class ReadProtocol(asyncio.Protocol):
             self._send_data(*future.result())
         self._resume_serving()
 
-    def _finish_forwarding(self, task: "asyncio.Task[tuple[int, bytes]]") -> None:
-        if task.cancelled() or self._transport.is_closing():
-            return
-        status, body = task.result()
+    def _finish_cache_response(self, task: "asyncio.Task[Response]") -> None:
+        if not (task.cancelled() or self._transport.is_closing()):
+            self._send_cache_response(task)
+            self._resume_serving()
+
+    def _send_cache_response(self, task: "asyncio.Task[Response]") -> None:
+        status, parts = task.result()
+        length = sum(map(len, parts))
         if status == 200:
-            self._reader.statistics.sent_bytes += len(body)
-            self._reader.statistics.forwarded_bytes += len(body)
-        self._send_message(status, body)
-        self._resume_serving()
+            self._reader.statistics.sent_bytes += length
+        self._request = None
+        self._transport.write(b"".join([format_response_head(status, length), *parts]))
 
     def _yield_turn(self) -> None:
         self._is_waiting = True

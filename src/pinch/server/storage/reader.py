@@ -14,24 +14,22 @@ import msgspec
 
 from pinch.common.errors import PinchError, UnavailableError, UsageError
 from pinch.common.transport.tokens import TokenVerifier
-from pinch.model.chunk_request import IS_WHOLE_CHUNK, RangeRequest
+from pinch.model.chunk_request import RangeRequest
 from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES, count_blocks
 from pinch.model.protocol import PADDING_DIGEST_HEX
 from pinch.model.token_bucket import TokenBucket
 from pinch.server.node.disk import is_disk_fault
 from pinch.server.storage.cached_io import BlockingIO, CachedIO
 from pinch.server.storage.chunk_store import HEADER, MAGIC, ChunkStore, get_data_size, get_file_size
-from pinch.server.storage.forwarder import Forwarder
 from pinch.server.storage.hot_chunks import HotChunks
-from pinch.server.storage.remote_cache import CachedChunk, RemoteCache
+from pinch.server.storage.remote_cache import RemoteCache
 
 READ_THREAD_COUNT = 32
 MAX_READAHEAD_CALL_COUNT = 24
 MAX_ACTIVE_RESPONSES = 1024
 MAX_ACTIVE_RESPONSES_FOR_PREFETCH = 256
-MAX_ACTIVE_RESPONSES_FOR_FORWARDING = 16
 # Zeros, with which a worker opens a new connection's congestion window. A herd gets little of them.
-PADDING = CachedChunk(b"", memoryview(bytes(CHUNK_BYTES)))
+PADDING = memoryview(bytes(CHUNK_BYTES))
 PADDING_BURST_BLOCKS = 256
 PADDING_BLOCKS_PER_SECOND = 32
 
@@ -44,16 +42,12 @@ class ReadStatistics(msgspec.Struct):
 
     request_count: int = 0
     sent_bytes: int = 0
-    cached_bytes: int = 0  # The part of sent_bytes that came from copies of other nodes' hot chunks.
-    forwarded_bytes: int = 0  # The part of sent_bytes that this node fetched as a proxy.
     redirect_count: int = 0
     shed_request_count: int = 0
 
 
 def locate_blocks(request: RangeRequest, chunk_size: int) -> range:
     """Return the offsets in the chunk that the request covers."""
-    if request.sharing == IS_WHOLE_CHUNK:
-        return range(chunk_size)
     stop_block = request.first_block + request.block_count
     if request.block_count < 1 or stop_block > count_blocks(chunk_size):
         raise UsageError(
@@ -109,19 +103,16 @@ class BlockRange:
         return buffer
 
 
-class MemoryRange(BlockRange):
-    """Blocks of a cached chunk, or of padding."""
-
-    def __init__(self, chunk: CachedChunk, request: RangeRequest) -> None:
-        self.descriptor = -1
-        self.block_table, self._data = chunk
-        offsets = locate_blocks(request, len(chunk.data))
+class PaddingRange(BlockRange):
+    def __init__(self, request: RangeRequest) -> None:
+        self.descriptor, self.block_table = -1, b""
+        offsets = locate_blocks(request, len(PADDING))
         self.offset, self.remaining_bytes = offsets.start, len(offsets)
 
     def read_data(self, io: FileIO, prefix: bytes, max_bytes: int) -> bytearray:
         size = min(self.remaining_bytes, max_bytes)
         buffer = bytearray(prefix)
-        buffer += self._data[self.offset : self.offset + size]
+        buffer += PADDING[self.offset : self.offset + size]
         self.offset += size
         self.remaining_bytes -= size
         return buffer
@@ -137,11 +128,9 @@ class ChunkReader:
         create_missing_error: Callable[[RangeRequest], PinchError],
         hot_chunks: HotChunks | None = None,
         remote_cache: RemoteCache | None = None,
-        forwarder: Forwarder | None = None,
     ) -> None:
         self.hot_chunks = hot_chunks
         self.remote_cache = remote_cache
-        self.forwarder = forwarder
         self.statistics = ReadStatistics()
         self._padding_blocks = TokenBucket(PADDING_BURST_BLOCKS, PADDING_BLOCKS_PER_SECOND)
         self.cached_io = CachedIO(store.data_directory)
@@ -157,20 +146,13 @@ class ChunkReader:
     def authorize_request(self, authorization: str, request: RangeRequest) -> None:
         self._verifier.verify_header(authorization).require_dataset_id("read", request.dataset_id)
 
-    def request_fill(
-        self, cache: RemoteCache, authorization: str, request: RangeRequest
-    ) -> "asyncio.Task[CachedChunk | None]":
-        return cache.request_fill(request, self._verifier.verify_header(authorization).role == "node")
-
     def admit_request(self, authorization: str, request: RangeRequest) -> None:
         self.authorize_request(authorization, request)
         self.statistics.request_count += 1
 
     def admit_response(self, request: RangeRequest) -> None:
-        """Shed padding and forwarding first, then prefetch. A redirect costs less than a refusal."""
+        """Shed padding first, then prefetch. A redirect costs less than a refusal."""
         limit = MAX_ACTIVE_RESPONSES_FOR_PREFETCH if request.is_prefetch else MAX_ACTIVE_RESPONSES
-        if request.replica_index is not None:
-            limit = MAX_ACTIVE_RESPONSES_FOR_FORWARDING
         if self.active_response_count >= limit or (
             request.digest_hex == PADDING_DIGEST_HEX
             and not self._padding_blocks.take_tokens(request.block_count, time.monotonic())
@@ -180,7 +162,7 @@ class ChunkReader:
 
     def open_range(self, io: FileIO, request: RangeRequest) -> BlockRange:
         if request.digest_hex == PADDING_DIGEST_HEX:
-            return MemoryRange(PADDING, request)
+            return PaddingRange(request)
         return BlockRange(io, self._store.get_path(request.dataset_id, request.digest_hex), request)
 
     def read_ahead(self, request: RangeRequest) -> None:

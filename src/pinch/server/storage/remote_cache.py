@@ -1,185 +1,180 @@
-"""Verified copies of other nodes' hot chunks, in memory. They never count as replicas."""
+"""A member of the cache tier: serves other nodes' blocks, and coalesces their fills (journal/cache-tier.md).
+
+A fill carries the worker's own capability and offer, so the replica authorizes and redirects it as usual.
+"""
 
 import asyncio
-import contextlib
-import random
+import ssl
 import time
-from collections import OrderedDict
 from collections.abc import Callable
-from typing import NamedTuple
 
-import msgspec
-
-from pinch.common.config import ClientConfig
-from pinch.common.errors import NotFoundError, UnavailableError
-from pinch.common.transport.connection import BufferedResponse, Connection, ResponseError
-from pinch.common.transport.sources import SourcePool
-from pinch.common.transport.tls import create_client_context
-from pinch.model.chunk_request import IS_REDIRECTED, IS_WHOLE_CHUNK, TOO_EARLY_STATUS, RangeRequest
-from pinch.model.digest import (
-    BLOCK_BYTES,
-    BLOCKS_PER_CHUNK,
-    CHUNK_BYTES,
-    DIGEST_BYTES,
-    ChunkReference,
-    count_blocks,
-    hash_block_table,
-    hash_blocks,
+from pinch.common.errors import UsageError
+from pinch.common.transport.connection import BufferedResponse, ResponseError
+from pinch.common.transport.corruption import CorruptionReporter
+from pinch.common.transport.sources import Source, SourcePool
+from pinch.model.chunk_request import (
+    BAD_GATEWAY_STATUS,
+    IS_REDIRECTED,
+    MAX_PEER_REQUEST_BLOCKS,
+    REDIRECT_STATUS,
+    RangeRequest,
 )
+from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES, DIGEST_BYTES, Buffer, ChunkReference, count_blocks
 from pinch.model.placement import ClusterMap
-from pinch.model.relays import find_parent
-from pinch.model.token_bucket import TokenBucket
-from pinch.server.storage.chunk_store import HEADER, get_data_size, get_file_size
+from pinch.server.storage.block_store import KEY, Block, BlockStore, is_valid_block
+from pinch.server.storage.request_queue import QueuedRequest, Response
 
-MAX_CACHED_BLOCKS = 1024
-MAX_FILLING_BLOCKS = 512
-LIFETIME_SECONDS = 30
-FILL_TIMEOUT_SECONDS = 5
-FAILURE_LIFETIME_SECONDS = 2
-# Runs that share no blocks would otherwise send all of their reads through the root of the relay tree.
-TREE_BURST_FILLS = 128
-TREE_FILLS_PER_SECOND = 2
-
-
-class CachedChunk(NamedTuple):
-    block_table: bytes
-    data: memoryview
-
-
-def _widen_request(request: RangeRequest) -> RangeRequest:
-    return RangeRequest(request.dataset_id, request.digest_hex, 0, BLOCKS_PER_CHUNK, 0, False, IS_WHOLE_CHUNK)
-
-
-def _split_response(request: RangeRequest, body: bytes) -> CachedChunk:
-    if request.is_small:  # Its blocks are full, unless the last one ends the chunk and so the table.
-        stop_block = request.first_block + request.block_count
-        table_bytes = max(len(body) - request.block_count * BLOCK_BYTES, stop_block * DIGEST_BYTES)
-    else:
-        table_bytes = len(body) - get_data_size(HEADER.size + len(body))
-    return CachedChunk(body[:table_bytes], memoryview(body)[table_bytes:])
+# A worker's later requests wait behind a fill, so it soon leaves a silent replica if another remains.
+FAILOVER_SILENCE_SECONDS = 0.3
+MAX_SILENCE_SECONDS = 3
+MAX_RESPONSE_BYTES = (MAX_PEER_REQUEST_BLOCKS + 1) * BLOCK_BYTES  # With the block table.
+MAX_UNWRITTEN_BLOCKS = 2048  # Further fills are served without being stored.
 
 
 class RemoteCache:
     def __init__(
-        self, node_name: str, config: ClientConfig, get_cluster_map: Callable[[], ClusterMap]
+        self, store: BlockStore, tls_context: ssl.SSLContext, get_cluster_map: Callable[[], ClusterMap]
     ) -> None:
-        self._node_name = node_name
-        self._token = config.token
-        self._tls_context = create_client_context(config.ca_certificate)
+        self.store = store
+        self.hit_bytes = self.filled_bytes = 0
+        self._sources = SourcePool(tls_context)
+        self._corruption_reporter = CorruptionReporter(tls_context)
         self._get_cluster_map = get_cluster_map
-        self._parents = SourcePool(self._tls_context)
-        self._tree_fills = TokenBucket(TREE_BURST_FILLS, TREE_FILLS_PER_SECOND)
-        self._fills: OrderedDict[RangeRequest, asyncio.Task[CachedChunk | None]] = OrderedDict()
+        self._fills: dict[bytes, asyncio.Future[dict[bytes, Block]]] = {}  # Until the block is stored.
+        self._writes: set[asyncio.Task[None]] = set()
+        self._unwritten_blocks = 0
 
-    def request_fill(
-        self, request: RangeRequest, is_from_child: bool = False
-    ) -> "asyncio.Task[CachedChunk | None]":
-        """Return the one fill that all readers of these blocks share.
-
-        A small request is cached by itself, as its whole response. Any other caches the whole chunk.
-        """
-        key = RangeRequest(*request[:4], 0, False) if request.is_small else _widen_request(request)
-        if key not in self._fills:
-            self._start_fill(key, is_from_child)
-        self._fills.move_to_end(key)
-        return self._fills[key]
-
-    def get_blocks(self, request: RangeRequest) -> tuple[CachedChunk, RangeRequest] | None:
-        """Return cached data and the range of it to send, or None until the fill has ended."""
-        if not (fill := self.request_fill(request)).done():
-            return None
-        if (chunk := fill.result()) is None:
-            raise NotFoundError(f"no replica sent chunk {request.digest_hex} to this cache")
-        return chunk, _widen_request(request) if request.is_small else request
-
-    def _start_fill(self, key: RangeRequest, is_from_child: bool) -> None:
-        # A fill also holds a connection, so it counts as more than a small range.
-        filling_blocks = sum(
-            max(other.block_count, 4) for other, fill in self._fills.items() if not fill.done()
+    def start_response(self, entry: QueuedRequest) -> "asyncio.Task[Response]":
+        """A request that states no chunk size cannot be verified, and is only forwarded."""
+        request = entry.request
+        size = request.chunk_size or CHUNK_BYTES
+        max_count = min(MAX_PEER_REQUEST_BLOCKS, count_blocks(size) - request.first_block)
+        if size > CHUNK_BYTES or not 1 <= request.block_count <= max_count or request.sharing > IS_REDIRECTED:
+            raise UsageError(f"a cache serves 1 to {MAX_PEER_REQUEST_BLOCKS} blocks inside one chunk")
+        return asyncio.create_task(
+            self._read_blocks(entry) if request.chunk_size else self._fetch_range(entry, request, {})
         )
-        if filling_blocks >= MAX_FILLING_BLOCKS:
-            raise UnavailableError(f"the node is busy: it is fetching {filling_blocks} blocks to cache")
-        uses_tree = key.is_small and self._tree_fills.take_tokens(1, time.monotonic())
-        if is_from_child and not uses_tree:
-            raise UnavailableError("the node is busy: it misses too often to fill other caches")
-        self._fills[key] = asyncio.create_task(self._fill_cache(key, uses_tree))
-        cached_blocks = sum(max(other.block_count, 1) for other in self._fills)
-        while cached_blocks > MAX_CACHED_BLOCKS:
-            oldest, fill = self._fills.popitem(last=False)
-            cached_blocks -= max(oldest.block_count, 1)
-            fill.cancel()
 
-    async def _fill_cache(self, key: RangeRequest, uses_tree: bool) -> CachedChunk | None:
-        cluster_map = self._get_cluster_map()
-        request = key._replace(epoch=cluster_map.epoch)
-        chunk = await self._fetch_from_parent(cluster_map, request) if uses_tree else None
-        chunk = chunk or await self._fetch_from_replicas(cluster_map, request)
-        lifetime_seconds = LIFETIME_SECONDS if chunk else FAILURE_LIFETIME_SECONDS
-        asyncio.get_running_loop().call_later(lifetime_seconds, self._expire_fill, key)
-        return chunk
+    async def _read_blocks(self, entry: QueuedRequest) -> Response:
+        keys = _list_keys(entry.request)
+        blocks: dict[bytes, Block] = {}
+        filled_bytes = 0
+        while missing := [key for key in keys if key not in blocks]:
+            if missing[0] in self._fills:
+                if not (filled := await self._fills[missing[0]]):
+                    return BAD_GATEWAY_STATUS, [b"another request's fill of these blocks has failed"]
+                blocks |= filled
+            elif missing[0] in self.store:
+                blocks |= await self.store.read_blocks(missing)
+            else:
+                start = stop = keys.index(missing[0])
+                while stop < len(keys) and not (keys[stop] in self._fills or keys[stop] in self.store):
+                    stop += 1
+                status, parts = await self._fill_blocks(entry, keys[start:stop], blocks)
+                if status != 200:
+                    return status, parts
+                filled_bytes += sum(len(blocks[key][1]) for key in keys[start:stop] if key in missing)
+        data = [blocks[key][1] for key in keys]
+        self.hit_bytes += sum(map(len, data)) - filled_bytes
+        return 200, [blocks[keys[0]][0], *data]
 
-    async def _fetch_from_replicas(
-        self, cluster_map: ClusterMap, request: RangeRequest
-    ) -> CachedChunk | None:
-        nodes = cluster_map.get_read_nodes(bytes.fromhex(request.digest_hex))[:2] if cluster_map.nodes else []
-        for node in random.sample(nodes, len(nodes)):
-            connection = Connection(node.address, self._tls_context)
-            try:
-                with contextlib.suppress(ResponseError, TimeoutError):
-                    if chunk := await self._fetch_blocks(connection, request):
-                        return chunk
-            finally:
-                connection.close("closed")
-        return None
+    async def _fill_blocks(
+        self, entry: QueuedRequest, keys: list[bytes], blocks: dict[bytes, Block]
+    ) -> Response:
+        fill = asyncio.get_running_loop().create_future()
+        self._fills |= dict.fromkeys(keys, fill)
+        request = entry.request._replace(first_block=KEY.unpack(keys[0])[3], block_count=len(keys), sharing=0)
+        filled: dict[bytes, Block] = {}
+        response = await self._fetch_range(entry, request, filled)
+        fill.set_result(filled)
+        blocks |= filled
+        self._unwritten_blocks += len(keys)
 
-    async def _fetch_from_parent(self, cluster_map: ClusterMap, request: RangeRequest) -> CachedChunk | None:
-        if not (holder := find_parent(cluster_map, self._node_name, bytes.fromhex(request.digest_hex))):
-            return None
-        if (parent := self._parents.get_source(holder.address)).is_avoided(time.monotonic()):
-            return None
-        connection = self._parents.get_connection(parent)
-        try:
-            chunk = await self._fetch_blocks(connection, request._replace(sharing=IS_REDIRECTED))
-        except (ResponseError, TimeoutError):
-            parent.record_failure(time.monotonic())
-            if time.monotonic() - connection.last_activity > FILL_TIMEOUT_SECONDS / 2:
-                connection.close("timed out")
-            return None
-        parent.failure_count = 0
-        return chunk
+        def end_fill(_: object = None) -> None:
+            self._unwritten_blocks -= len(keys)
+            for key in keys:
+                del self._fills[key]
 
-    async def _fetch_blocks(self, connection: Connection, request: RangeRequest) -> CachedChunk | None:
-        """Return None if the node's copy is damaged, having asked it to verify that copy."""
+        if filled and self._unwritten_blocks <= MAX_UNWRITTEN_BLOCKS:
+            self._writes.add(write := asyncio.create_task(self.store.write_blocks(filled)))
+            write.add_done_callback(self._writes.remove)
+            write.add_done_callback(end_fill)
+        else:
+            end_fill()
+        return response
 
-        async def send_request(method: str, target: str, message: bytes | None = None) -> bytes:
-            status = TOO_EARLY_STATUS
-            async with asyncio.timeout(FILL_TIMEOUT_SECONDS):
-                while status == TOO_EARLY_STATUS and not connection.is_closed:  # A parent has already waited.
-                    response = BufferedResponse(get_file_size(CHUNK_BYTES))
-                    connection.send(method, target, self._token, message, response)
-                    status, body = await response.future
-            if status != 200:
-                raise ResponseError(f"status {status}")
-            return body
-
-        body = await send_request("GET", request.format_target())
-        table, data = chunk = _split_response(request, body)
-        digest, block_count = bytes.fromhex(request.digest_hex), len(table) // DIGEST_BYTES
-        size = request.first_block * BLOCK_BYTES + len(data)
-        # The digest covers the chunk's size, which only its last block reveals. Most are full.
-        if count_blocks(size) < block_count:
-            size = block_count * BLOCK_BYTES
-            if hash_block_table(size, table) != digest:
-                last = request._replace(first_block=block_count - 1, block_count=1)
-                size += len(await send_request("GET", last.format_target())) - len(table) - BLOCK_BYTES
-        if hash_block_table(size, table) == digest and table.startswith(
-            hash_blocks(data), request.first_block * DIGEST_BYTES
+    async def _fetch_range(
+        self, entry: QueuedRequest, request: RangeRequest, blocks: dict[bytes, Block]
+    ) -> Response:
+        """Try each replica, the requested one first. With a chunk size, add verified blocks to `blocks`."""
+        cluster_map, digest, now = (
+            self._get_cluster_map(),
+            bytes.fromhex(request.digest_hex),
+            time.monotonic(),
+        )
+        nodes = cluster_map.get_read_nodes(digest) if cluster_map.owners else []
+        sources = [self._sources.get_source(node.address) for node in nodes]
+        errors: list[str] = []
+        for index in sorted(
+            range(len(nodes)),
+            key=lambda index: (sources[index].is_avoided(now), index != request.replica_index),
         ):
-            return CachedChunk(b"", memoryview(body)) if request.is_small else chunk
-        message = msgspec.msgpack.encode([ChunkReference(digest, size)])
-        await send_request("POST", f"/v1/chunks/{request.dataset_id}/verify", message)
-        return None
+            try:
+                status, body = await self._send_request(
+                    sources[index], entry, request, is_last=len(errors) == len(nodes) - 1
+                )
+                if status == 200 and request.chunk_size:
+                    if not (verified := _verify_blocks(request, body)):
+                        chunk = ChunkReference(digest, request.chunk_size)
+                        self._corruption_reporter.report_chunk(
+                            nodes[index].address, request.dataset_id, chunk, entry.token
+                        )
+                        raise ResponseError("the blocks do not match the chunk digest")
+                    blocks |= verified
+                if status == 200 or (status == REDIRECT_STATUS and not request.chunk_size):
+                    self.filled_bytes += len(body)
+                    return status, [body]
+                raise ResponseError(f"status {status}")
+            except ResponseError as error:
+                errors.append(f"{nodes[index].name}: {error}")
+        return BAD_GATEWAY_STATUS, [("; ".join(errors) or "the node has no cluster map").encode()]
 
-    def _expire_fill(self, key: RangeRequest) -> None:
-        if key in self._fills and self._fills[key].done():
-            del self._fills[key]
+    async def _send_request(
+        self, source: Source, entry: QueuedRequest, request: RangeRequest, is_last: bool
+    ) -> tuple[int, bytes]:
+        request = request._replace(sharing=request.sharing & ~IS_REDIRECTED, replica_index=None, chunk_size=0)
+        connection, response = self._sources.get_connection(source), BufferedResponse(MAX_RESPONSE_BYTES)
+        headers = entry.offer.format_header() if entry.offer else ""
+        connection.send("GET", request.format_target(), entry.token, None, response, headers)
+        connection.flush()
+        source.queued_blocks += request.block_count
+        try:
+            while not response.future.done():
+                await asyncio.wait([response.future], timeout=FAILOVER_SILENCE_SECONDS / 3)
+                silence_seconds = 0 if response.future.done() else time.monotonic() - connection.last_activity
+                if silence_seconds > MAX_SILENCE_SECONDS:
+                    connection.close("timed out")
+                elif silence_seconds > FAILOVER_SILENCE_SECONDS and not is_last:
+                    response.fail("timed out")
+            if response.future.exception():
+                source.record_failure(time.monotonic())
+            else:
+                source.failure_count = 0
+            return response.future.result()
+        finally:
+            source.queued_blocks -= request.block_count
+
+
+def _list_keys(request: RangeRequest) -> list[bytes]:
+    chunk = bytes.fromhex(request.dataset_id), bytes.fromhex(request.digest_hex), request.chunk_size
+    return [KEY.pack(*chunk, request.first_block + offset) for offset in range(request.block_count)]
+
+
+def _verify_blocks(request: RangeRequest, body: Buffer) -> dict[bytes, Block]:
+    """Return all blocks of a response, or none if one is invalid."""
+    view, table_bytes = memoryview(body), count_blocks(request.chunk_size) * DIGEST_BYTES
+    blocks: dict[bytes, Block] = {
+        key: (view[:table_bytes], view[table_bytes + offset * BLOCK_BYTES :][:BLOCK_BYTES])
+        for offset, key in enumerate(_list_keys(request))
+    }
+    return blocks if all(is_valid_block(key, *block) for key, block in blocks.items()) else {}

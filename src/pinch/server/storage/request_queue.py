@@ -10,11 +10,14 @@ from functools import lru_cache
 import msgspec
 
 from pinch.model.chunk_request import OFFER_HEADER, Offer, RangeRequest, parse_request_line
+from pinch.model.digest import Buffer
 
 MAX_HEAD_BYTES = 16 << 10
-LOOKAHEAD_BLOCKS = 64  # A proxy holds this much for each connection.
+LOOKAHEAD_BLOCKS = 64  # A cache holds this much for each connection.
 
 _SIMPLE_HEADERS = {"accept", "accept-encoding", "authorization", "host", "user-agent", OFFER_HEADER}
+
+Response = tuple[int, list[Buffer]]  # The status, and the parts of the body.
 
 
 @dataclass(slots=True)
@@ -23,7 +26,11 @@ class QueuedRequest:
     authorization: str
     offer: Offer | None
     is_previewed: bool = False
-    forwarding: "asyncio.Task[tuple[int, bytes]] | None" = None
+    cache_response: "asyncio.Task[Response] | None" = None
+
+    @property
+    def token(self) -> str:
+        return self.authorization.partition(" ")[2]
 
 
 class RequestQueue:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import os
 import random
 from collections.abc import Awaitable, Callable
 from functools import partial
@@ -10,6 +11,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from pinch.common.errors import UnavailableError
+from pinch.common.system.linux import create_memory_file
 from pinch.common.transport.client import MetadataClient, connect_cluster
 from pinch.common.transport.metrics import MetricSource
 from pinch.common.transport.revocations import RevocationFollower
@@ -21,11 +23,11 @@ from pinch.server.node.disk import DiskMonitor
 from pinch.server.node.server import serve_routes
 from pinch.server.node.settings import NodeSettings
 from pinch.server.storage.audit_endpoints import AuditEndpoints
+from pinch.server.storage.block_store import BlockStore
 from pinch.server.storage.checkpoint import Checkpoint, CheckpointFile
 from pinch.server.storage.chunk_store import ChunkStore
 from pinch.server.storage.endpoints import ChunkEndpoints
 from pinch.server.storage.epoch import EpochFence
-from pinch.server.storage.forwarder import Forwarder
 from pinch.server.storage.hot_chunks import HotChunks
 from pinch.server.storage.metrics import collect_node_metrics, collect_storage_metrics
 from pinch.server.storage.placement_follower import PlacementFollower
@@ -35,6 +37,7 @@ from pinch.server.storage.reconciler import Reconciler
 from pinch.server.storage.remote_cache import RemoteCache
 from pinch.server.storage.scrubber import run_scrub_pass
 
+CACHE_BYTES = 64 << 20  # Of memory, for other nodes' blocks.
 QUARANTINE_INTERVAL_SECONDS = 5
 PLACEMENT_INTERVAL_SECONDS = 600  # For a node that was removed. Probes tell the others about new epochs.
 # Retries at a rate that is fixed for each node would keep the replicas of a large cluster too
@@ -61,13 +64,18 @@ async def serve_storage(settings: NodeSettings, disk: DiskMonitor) -> None:
         metadata = MetadataClient(cluster.http, addresses, draw_backoff_seconds)
         fence = EpochFence(PlacementFollower(metadata).fetch_placement)
         reconciler = Reconciler(settings, store, fence, metadata.http)
+        cache_descriptor = create_memory_file("pinch-cache")
+        disk.resources.callback(os.close, cache_descriptor)
         reader = ChunkReader(
             store,
             verifier,
             reconciler.create_missing_error,
             HotChunks(lambda: fence.placement.cluster_map),
-            RemoteCache(settings.name, settings.create_client_config(), lambda: fence.placement.cluster_map),
-            Forwarder(metadata.http.tls_context, lambda: fence.placement.cluster_map),
+            RemoteCache(
+                BlockStore(cache_descriptor, CACHE_BYTES),
+                metadata.http.tls_context,
+                lambda: fence.placement.cluster_map,
+            ),
         )
         endpoints = ChunkEndpoints(store, reader, fence, reconciler.describe_group)
         checkpoints = CheckpointFile(data_directory, fence, verifier)

@@ -26,6 +26,7 @@ from pinch.common.transport.tokens import Claims, TokenSigner, create_claims, cr
 from pinch.model.ownership import Member
 from pinch.server.node.settings import (
     SETTINGS_FILE_NAME,
+    Enrollment,
     NodeRole,
     NodeSettings,
     Replica,
@@ -98,7 +99,7 @@ def move_replica(directory: Path, name: str, address: str) -> list[Replica]:
     credentials = replace(credentials, replicas=replicas)
     tuning = credentials.tuning
     for settings in _load_nodes(directory):
-        _save_settings(replace(settings, replicas=replicas))
+        save_settings(replace(settings, replicas=replicas))
         if settings.name == name:
             tuning = settings.tuning
     write_node_directory(directory, credentials, name, "metadata", moved.address, tuning)
@@ -134,6 +135,9 @@ def rotate_keys(directory: Path) -> list[Path]:
         ),
         nodes,
     )
+    for node, path in zip(nodes, node_directories, strict=True):
+        if node.role == "cache":
+            save_settings(replace(load_node_settings(path), site=node.site, cache_bytes=node.cache_bytes))
     _save_credentials(directory, credentials, credentials.create_admin_config())
     return node_directories
 
@@ -184,12 +188,19 @@ def write_node_directory(
         tuning=tuning or credentials.tuning,
         directory=str(node_directory),
     )
-    node_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    write_private_file(settings.ca_certificate_file, credentials.authority.certificate_pem.encode())
-    write_private_file(settings.certificate_file, certificate.certificate_pem.encode())
-    write_private_file(settings.key_file, certificate.key_pem.encode())
-    _save_settings(settings)
+    save_enrollment(node_directory, Enrollment(settings, credentials.authority.certificate_pem, certificate))
+    if role == "metadata":
+        write_private_file(settings.ca_key_file, credentials.authority.key_pem.encode())
     return node_directory
+
+
+def save_enrollment(node_directory: Path, enrollment: Enrollment) -> None:
+    settings = replace(enrollment.settings, directory=str(node_directory))
+    node_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    write_private_file(settings.ca_certificate_file, enrollment.ca_certificate.encode())
+    write_private_file(settings.certificate_file, enrollment.credentials.certificate_pem.encode())
+    write_private_file(settings.key_file, enrollment.credentials.key_pem.encode())
+    save_settings(settings)
 
 
 def _load_nodes(directory: Path) -> list[NodeSettings]:
@@ -198,7 +209,7 @@ def _load_nodes(directory: Path) -> list[NodeSettings]:
     ]
 
 
-def _save_settings(settings: NodeSettings) -> None:
+def save_settings(settings: NodeSettings) -> None:
     content = msgspec.toml.encode(replace(settings, directory=""))
     write_private_file(Path(settings.directory, SETTINGS_FILE_NAME), content)
 

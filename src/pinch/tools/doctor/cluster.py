@@ -12,9 +12,9 @@ from pinch.common.transport.tasks import run_for_each
 from pinch.model.placement import OWNER_PAIR, ClusterMap
 from pinch.tools.cluster.administration import call_cluster, fetch_datasets
 from pinch.tools.doctor.finding import Finding
-from pinch.worker.fetch.proxies import read_proxy_count
 from pinch.worker.fetch.scaling import read_fixed_count
 from pinch.worker.fetch.sharing import read_mode, read_ports
+from pinch.worker.fetch.tier_settings import create_tier
 from pinch.worker.reports.formatting import format_time
 
 TIMEOUT_SECONDS = 5
@@ -37,7 +37,7 @@ def check_cluster(dataset_name: str | None) -> list[Finding]:
     try:
         read_mode()
         read_ports()
-        read_proxy_count()
+        create_tier()
         read_fixed_count()
     except PinchError as error:
         return [Finding("Configuration", "failed", str(error))]

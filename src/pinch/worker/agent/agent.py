@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import functools
 import socket
-import time
 from collections.abc import Coroutine
 from typing import TYPE_CHECKING
 
@@ -291,9 +290,8 @@ class Agent:
         self._sessions.append(session)
         for alias in (version, "", str(session.version.number)):
             self._pinned_references[name, alias] = session
-        if admission.is_crowded:
-            services.fetcher.sharing.start_relaying(time.monotonic())
-        services.fetcher.proxies.round_trip_seconds = services.metadata.get_round_trip_seconds()
+        services.fetcher.set_cache_nodes(admission.cache_addresses)
+        services.fetcher.tier.round_trip_seconds = services.metadata.get_round_trip_seconds()
         # The reply and the TCP handshakes precede the predictors' imports.
         connections = services.fetcher.open_connections(session.cluster_map)
         self._loop.call_soon(self._start_session, session, admission, connections)

@@ -35,6 +35,7 @@ DIRECTORY_CACHE_SIZE = 64
 MAP_REFRESH_SECONDS = 2
 MAP_POLL_SECONDS = 60
 MAP_TIMEOUT_SECONDS = 4
+CACHE_POLL_SECONDS = 10
 
 
 @dataclass
@@ -128,6 +129,8 @@ class Session:
         )
         services.record.stall_callbacks.append(self.registration.request_renewal)
         services.start_task(self._follow_map())
+        if services.fetcher.site:
+            services.start_task(self._follow_cache_nodes())
         if not services.settings.is_prefetch_enabled:
             return
         is_same_command = False
@@ -190,6 +193,21 @@ class Session:
                     if cluster_map is not None and cluster_map.epoch >= self.cluster_map.epoch:
                         self.cluster_map = cluster_map
                     return
+
+    async def _follow_cache_nodes(self) -> None:
+        fetcher = self._services.fetcher
+        if not fetcher.tier.site_addresses:
+            print_notice(
+                f"PINCH_SITE is {fetcher.site!r}, which has no live cache node: reading from storage"
+            )
+        while True:
+            await asyncio.sleep(CACHE_POLL_SECONDS * random.uniform(0.5, 1.5))
+            with contextlib.suppress(PinchError):
+                fetcher.set_cache_nodes(
+                    await self._services.metadata.call(
+                        "GET", "/v1/caches", self.capability, None, dict[str, list[str]], MAP_TIMEOUT_SECONDS
+                    )
+                )
 
     async def _follow_map(self) -> None:
         """No error announces a node that has joined or returned."""

@@ -1,4 +1,4 @@
-"""Brings the connections to a small cluster, or to proxies, up to speed with padding (journal/transport.md).
+"""Brings the connections to a small cluster, or to caches, up to speed with padding (journal/transport.md).
 
 A new connection needs about eight round trips to open its congestion window. Misses would pay for that one
 node at a time; padding pays for all nodes at once, while the analysis is still starting. A sender also paces

@@ -3,13 +3,13 @@
 import asyncio
 import functools
 import math
-import random
 import ssl
 import time
 from collections.abc import Callable
 from typing import TYPE_CHECKING
 
 from pinch.common.transport.connection import Connection
+from pinch.common.transport.corruption import CorruptionReporter
 from pinch.common.transport.retries import (
     FINAL_ERROR_GRACE_SECONDS,
     MAX_BACKOFF_SECONDS,
@@ -20,34 +20,26 @@ from pinch.model.chunk_request import (
     ACCEPTS_PEERS,
     BAD_GATEWAY_STATUS,
     IS_REDIRECTED,
+    MAX_PEER_REQUEST_BLOCKS,
+    SMALL_REQUEST_BLOCKS,
     TOO_EARLY_STATUS,
 )
 from pinch.model.placement import ClusterMap
-from pinch.model.token_bucket import TokenBucket
-from pinch.worker.fetch.corruption import CorruptionReporter
+from pinch.policy.routing.hedging import HedgePolicy
+from pinch.policy.routing.router import COLD_CONNECTION_BLOCKS, Route, Router
 from pinch.worker.fetch.pool import ProcessPool
-from pinch.worker.fetch.proxies import MAX_EAGER_CONNECTION_COUNT, ProxyGroup
 from pinch.worker.fetch.response import Destination, Outcome
 from pinch.worker.fetch.sharing import Sharing
-from pinch.worker.fetch.transfer import Attempt, Route, Transfer
+from pinch.worker.fetch.tier_settings import create_tier, read_site
+from pinch.worker.fetch.transfer import Attempt, Transfer
 
 if TYPE_CHECKING:
     from pinch.worker.fetch.remote import RemoteDestination
 
 CHECK_INTERVAL_SECONDS = 0.025
-MIN_SILENCE_SECONDS = 0.1  # Below the 0.2 s that TCP takes to retransmit a lost last packet.
 CONNECTION_TIMEOUT_SECONDS = 5
-MAX_LATENCY_SECONDS = 4
-HEDGE_BACKOFF = 1.25
 STALL_NOTICE_SECONDS = 5
 MIN_SUSPENSION_SECONDS = 0.25
-# A new connection costs as much time as this many queued blocks.
-COLD_CONNECTION_BLOCKS = 32
-MAX_RETRY_BLOCKS = 256
-RETRY_BLOCKS_PER_SECOND = 32
-RETRY_BLOCKS_PER_FETCHED_BLOCK = 0.1
-# A herd that timed out on its holders as soon as on a replica would all return to the replica.
-MIN_HOLDER_SILENCE_SECONDS = 0.4
 MIN_POLL_SECONDS = 0.01
 MAX_POLL_SECONDS = 0.2
 HOLDER_TIMEOUT_SECONDS = 10
@@ -57,8 +49,8 @@ HOLDER_AVOIDANCE_SECONDS = 30
 class Fetcher:
     """A round tries each source of a chunk once. Hedges and further rounds share one token bucket.
 
-    A replica may redirect a transfer to holders, once. If they all fail, the replicas serve it. Only the
-    first attempt may go through a proxy, so every error that ends a transfer is a replica's own.
+    A replica may redirect a transfer to holders, once. If they all fail, the replicas serve it. Caches
+    are tried before replicas, so every error that ends a transfer is a replica's own.
     """
 
     def __init__(
@@ -73,28 +65,29 @@ class Fetcher:
         self.sharing = Sharing(memory_slot_count)
         self.on_stall: Callable[[], None] = lambda: None  # It may stop awaiting transfers.
         self._sources = SourcePool(tls_context)
-        self.proxies = ProxyGroup(self._sources)
+        self.site = read_site()
+        self.tier = create_tier()
+        self._router = Router(self.tier, self._sources.get_source)
         self._corruption_reporter = CorruptionReporter(tls_context)
         self._stall_timeout = stall_timeout
         self._on_transfer = on_transfer
         self._loop = asyncio.get_running_loop()
         self._transfers: dict[Transfer, None] = {}
         self._retry_times: dict[Transfer, float] = {}
-        self._retry_budget = TokenBucket(MAX_RETRY_BLOCKS, RETRY_BLOCKS_PER_SECOND)
-        self._latency_seconds = 0.05
+        self._hedging = HedgePolicy()
         self._check_time: float | None = None
 
     def open_connections(self, cluster_map: ClusterMap) -> list[Connection]:
-        """Connect to every node of a small cluster, or to the proxies, while the analysis starts."""
-        nodes = cluster_map.nodes
-        if len(nodes) > MAX_EAGER_CONNECTION_COUNT:
-            nodes = [] if self.sharing.is_crowded(time.monotonic()) else self.proxies.list_nodes(cluster_map)
-        return [self._sources.get_connection(self._sources.get_source(node.address)) for node in nodes]
+        """Connect to the caches, or to every node of a small cluster, while the analysis starts."""
+        sources = map(self._sources.get_source, self.tier.list_warm_addresses(cluster_map))
+        return list(map(self._sources.get_connection, sources))
+
+    def set_cache_nodes(self, addresses_by_site: dict[str, list[str]]) -> None:
+        self.tier.site_addresses = addresses_by_site.get(self.site, [])
 
     def start_transfer(self, transfer: Transfer) -> None:
         self._transfers[transfer] = None
         self.sharing.record_fetch(len(transfer.missing_indexes), transfer.start_time)
-        transfer.holders = self.sharing.choose_relays(transfer)
         self._start_attempt(transfer)
         if self._check_time is None:
             self._schedule_check(time.monotonic())
@@ -105,7 +98,7 @@ class Fetcher:
             if transfer.is_awaited:
                 transfer.awaited_since = time.monotonic() + delay_seconds - self._stall_timeout
 
-    def _choose_route(self, transfer: Transfer, now: float) -> Route | None:
+    def _choose_route(self, transfer: Transfer, now: float) -> Route[Source] | None:
         for holder in transfer.holders:
             source = self._sources.get_source(holder.address, holder.fingerprint)
             is_paused = holder.fingerprint and self.sharing.are_peers_paused(now)
@@ -113,29 +106,19 @@ class Fetcher:
             is_last_cache = holder is transfer.holders[-1] and not holder.fingerprint
             is_avoided = source.avoid_until > now and not is_last_cache
             if not (source in transfer.tried_sources or is_avoided or is_paused):
-                return Route(source, None, holder.ticket or transfer.origin.capability)
-        nodes = transfer.origin.cluster_map.get_read_nodes(transfer.chunk.digest)
-        names = {node.address: node.name for node in nodes} | {
-            address: address for address in transfer.extra_addresses
-        }
-        # In a herd, one replica is asked for the whole chunk, so that it knows every holder.
-        preferred_count = min(1 if transfer.may_redirect and self.sharing.is_active(now) else 2, len(nodes))
-        may_forward = not (transfer.tried_sources or transfer.round_count or self.sharing.is_crowded(now))
-        best, best_cost = None, (True, len(names), 0.0)
-        for index, (address, name) in enumerate(names.items()):
-            source = self._sources.get_source(address)
-            if source in transfer.tried_sources or source in transfer.active_sources:
-                continue
-            route = Route(source, name, transfer.origin.capability)
-            if may_forward and index < len(nodes) and not source.failure_count:
-                proxy = self.proxies.choose_proxy(transfer.origin.cluster_map, nodes[index], now)
-                if proxy is not None and proxy.address not in names:
-                    route, source = Route(proxy, None, route.token, (source, index)), proxy
-            load = source.queued_blocks + (0 if source.is_warm else COLD_CONNECTION_BLOCKS) + random.random()
-            cost = (source.is_avoided(now), 0 if index < preferred_count else index, load)
-            if cost < best_cost:
-                best, best_cost = route, cost
-        return best
+                return Route(source, is_cached=not holder.fingerprint, ticket=holder.ticket)
+        block_count = max(transfer.missing_indexes) - min(transfer.missing_indexes) + 1
+        return self._router.choose_route(
+            transfer.origin.cluster_map,
+            transfer.chunk.digest,
+            now,
+            is_small=block_count <= SMALL_REQUEST_BLOCKS,
+            excluded=transfer.tried_sources | transfer.active_sources,
+            may_use_caches=transfer.may_use_caches and block_count <= MAX_PEER_REQUEST_BLOCKS,
+            # In a herd, one replica is asked for the whole chunk, so that it knows every holder.
+            preferred_count=1 if transfer.may_redirect and self.sharing.is_active(now) else 2,
+            extra_addresses=transfer.extra_addresses,
+        )
 
     def _start_attempt(self, transfer: Transfer) -> bool:
         now = time.monotonic()
@@ -146,17 +129,22 @@ class Fetcher:
         transfer.active_sources.add(route.source)
         if route.replica_name is not None:
             transfer.errors.setdefault(route.replica_name, "no answer")
+            if not route.source.is_warm:
+                self.tier.record_direct_connection()
         transfer.last_send_time = now
         self._send_request(transfer, route, now)
         return True
 
-    def _send_request(self, transfer: Transfer, route: Route, now: float) -> None:
+    def _send_request(self, transfer: Transfer, route: Route[Source], now: float) -> None:
         request, headers = transfer.create_request(), ""
-        if route.forwarded is not None:
-            request = request._replace(replica_index=route.forwarded[1])
-        if route.replica_name is None and route.forwarded is None:
-            request = request._replace(sharing=IS_REDIRECTED)
-        elif transfer.may_redirect:
+        if route.replica_name is None:
+            request = request._replace(
+                sharing=IS_REDIRECTED if route.replica_index is None else 0,
+                replica_index=route.replica_index,
+                chunk_size=transfer.chunk.size if route.is_cached else 0,
+            )
+        token = route.ticket or transfer.origin.capability
+        if transfer.may_redirect and not (route.is_cached or request.sharing):
             request = self.sharing.add_offer(transfer, request, now)
             headers = self.sharing.offer_header if request.sharing & ACCEPTS_PEERS else ""
         route.source.queued_blocks += request.block_count
@@ -167,9 +155,9 @@ class Fetcher:
         transfer.request_count += 1
         if isinstance(transfer.destination, Destination):
             connection = self._sources.get_connection(route.source)
-            transfer.destination.send_request(connection, request, route.token, headers, on_outcome)
+            transfer.destination.send_request(connection, request, token, headers, on_outcome)
         else:
-            transfer.destination.send_request(route.source, request, route.token, headers, on_outcome)
+            transfer.destination.send_request(route.source, request, token, headers, on_outcome)
 
     def _create_destination(self, transfer: Transfer, source: Source) -> "Destination | RemoteDestination":
         if transfer.slots and self._processes and (process := self._processes.choose_process(source)):
@@ -201,8 +189,8 @@ class Fetcher:
 
     def _record_outcome(self, attempt: Attempt, outcome: Outcome) -> None:
         transfer, route, now = attempt.transfer, attempt.route, time.monotonic()
-        if route.forwarded is not None:
-            self._record_proxy_outcome(attempt, outcome, route.forwarded[0], now)
+        if route.replica_index is not None:
+            self._record_cache_outcome(attempt, outcome, now)
         elif route.replica_name is None:
             self._record_holder_outcome(route.source, outcome, now)
             waited_seconds = now - transfer.last_send_time
@@ -237,17 +225,13 @@ class Fetcher:
         if not self._start_attempt(transfer) and not transfer.active_sources:
             self._end_round(transfer)
 
-    def _poll_holder(self, transfer: Transfer, route: Route) -> None:
+    def _poll_holder(self, transfer: Transfer, route: Route[Source]) -> None:
         if transfer.missing_indexes:
             self._send_request(transfer, route, time.monotonic())
 
     def _record_success(self, attempt: Attempt, outcome: Outcome, now: float) -> None:
         transfer, block_count = attempt.transfer, attempt.block_count
-        self._retry_budget.add_tokens(RETRY_BLOCKS_PER_FETCHED_BLOCK * block_count)
-        # Hedged attempts count too: without them, the estimate would stay low under overload.
-        self._latency_seconds += (
-            min(now - attempt.start_time, MAX_LATENCY_SECONDS) - self._latency_seconds
-        ) / 16
+        self._hedging.record_success(block_count, now - attempt.start_time)
         if not transfer.round_count and len(transfer.tried_sources) == 1:
             self._on_transfer(block_count, transfer.start_time, now)
         if outcome.delivered_bytes:
@@ -263,14 +247,23 @@ class Fetcher:
         if outcome.is_transient:
             source.record_failure(now)
         elif outcome.status == 200:
-            self._corruption_reporter.report_chunk(source.address, transfer)
+            self._corruption_reporter.report_chunk(
+                source.address, transfer.origin.dataset_id, transfer.chunk, transfer.origin.capability
+            )
 
-    def _record_proxy_outcome(self, attempt: Attempt, outcome: Outcome, replica: Source, now: float) -> None:
+    def _record_cache_outcome(self, attempt: Attempt, outcome: Outcome, now: float) -> None:
+        if attempt.route.is_cached:
+            self.sharing.bytes_from_caches += outcome.delivered_bytes
+        elif outcome.delivered_bytes:
+            self.tier.record_forwarding(attempt.block_count)
         if outcome.error is None:
-            self.proxies.record_response(attempt.route.source, now - attempt.start_time, now)
+            attempt.route.source.failure_count = 0
+            return
+        attempt.transfer.origin.refresh_map()
+        if outcome.status == BAD_GATEWAY_STATUS:
+            attempt.transfer.may_use_caches = False
         else:
-            (replica if outcome.status == BAD_GATEWAY_STATUS else attempt.route.source).record_failure(now)
-            attempt.transfer.origin.refresh_map()
+            attempt.route.source.record_failure(now)
 
     def _record_holder_outcome(self, source: Source, outcome: Outcome, now: float) -> None:
         has_failed = outcome.error is not None and outcome.status not in (404, 503, TOO_EARLY_STATUS)
@@ -337,15 +330,12 @@ class Fetcher:
         lag_seconds = max(now - (self._check_time or now), 0)
         if lag_seconds > MIN_SUSPENSION_SECONDS:
             self._extend_stall_timeouts(lag_seconds)
-        silence_limit = max(MIN_SILENCE_SECONDS, 3 * self._latency_seconds) + lag_seconds
-        if any(transfer.holders and not transfer.holders[0].fingerprint for transfer in self._transfers):
-            silence_limit = max(
-                silence_limit, MIN_HOLDER_SILENCE_SECONDS + lag_seconds
-            )  # Caches wait for fills.
         silent_sources = set()
         for source, silence, close_connection in self._list_silences():
+            is_holder = bool(source.fingerprint) or self.tier.is_cache(source.address)
+            silence_limit = self._hedging.get_silence_limit(is_holder) + lag_seconds
             if source.fingerprint:
-                if silence > max(silence_limit, MIN_HOLDER_SILENCE_SECONDS + lag_seconds):
+                if silence > silence_limit:
                     close_connection("timed out")
             elif silence > CONNECTION_TIMEOUT_SECONDS + 4 * silence_limit:
                 close_connection("timed out")
@@ -353,7 +343,7 @@ class Fetcher:
                 silent_sources.add(source)
                 source.record_failure(now)
         for transfer in sorted(self._transfers, key=lambda transfer: not transfer.is_awaited):
-            self._check_transfer(transfer, now, silence_limit, silent_sources)
+            self._check_transfer(transfer, now, lag_seconds, silent_sources)
         self._check_time = None
         if self._transfers:
             self._schedule_check(now)  # A suspension during this check counts as the next one's lag.
@@ -376,7 +366,7 @@ class Fetcher:
                 transfer.awaited_since += suspended_seconds
 
     def _check_transfer(
-        self, transfer: Transfer, now: float, silence_limit: float, silent: set[Source]
+        self, transfer: Transfer, now: float, lag_seconds: float, silent: set[Source]
     ) -> None:
         is_awaited = transfer.is_awaited
         if is_awaited:
@@ -390,20 +380,23 @@ class Fetcher:
                 return
             # However slow or costly hedging is, a run does not fail before every replica has been asked.
             is_expiring = now - transfer.awaited_since > self._stall_timeout / 2
+            transfer.may_use_caches &= not is_expiring
             if is_expiring and not transfer.round_count and self._start_attempt(transfer):
                 return
         block_count = len(transfer.missing_indexes)
         if transfer in self._retry_times:
-            if self._retry_times[transfer] <= now and self._retry_budget.take_tokens(block_count, now):
+            if self._retry_times[transfer] <= now and self._hedging.admit_retry(block_count, now):
                 del self._retry_times[transfer]
                 transfer.tried_sources.clear()
-                transfer.holders = []
+                transfer.holders, transfer.may_use_caches = [], False
                 transfer.has_transient_error = False
                 self._start_attempt(transfer)
             return
-        if transfer.holders:
-            silence_limit = max(silence_limit, MIN_HOLDER_SILENCE_SECONDS)
-        is_late = is_awaited and now - transfer.last_send_time > 2 * silence_limit
+        is_holder = bool(transfer.holders) or any(
+            self.tier.is_cache(item.address) for item in transfer.active_sources
+        )
+        hedge_delay = self._hedging.get_hedge_delay(is_holder) + 2 * lag_seconds
+        is_late = is_awaited and now - transfer.last_send_time > hedge_delay
         is_abandoned = all(
             source in silent or (source.fingerprint and source.avoid_until > now)
             for source in transfer.active_sources
@@ -420,7 +413,8 @@ class Fetcher:
             return
         if transfer.holders and not (route.source.is_warm or route.source.fingerprint):
             block_count += COLD_CONNECTION_BLOCKS  # A herd's handshakes would overload the nodes further.
-        if self._retry_budget.take_tokens(block_count, now):
+        is_overdue = is_abandoned or now - transfer.last_send_time > 4 * hedge_delay
+        if route.replica_name and not (route.source.is_warm or is_overdue or self.tier.may_connect_directly):
+            return
+        if (self._hedging.admit_retry if is_abandoned else self._hedging.admit_hedge)(block_count, now):
             self._start_attempt(transfer)
-            if not is_abandoned:  # When everything is late, nothing completes to raise the estimate.
-                self._latency_seconds = min(self._latency_seconds * HEDGE_BACKOFF, MAX_LATENCY_SECONDS)

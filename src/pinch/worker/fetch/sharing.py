@@ -5,7 +5,6 @@ It listens on no port until a storage node invites it, which happens only when m
 
 import math
 import os
-import random
 import re
 import time
 from typing import TYPE_CHECKING
@@ -14,11 +13,9 @@ from pinch.common.errors import UsageError
 from pinch.model.chunk_request import (
     ACCEPTS_CACHES,
     ACCEPTS_PEERS,
-    Holder,
     RangeRequest,
     Redirect,
 )
-from pinch.model.relays import list_relays
 from pinch.worker.fetch.transfer import Transfer
 
 if TYPE_CHECKING:
@@ -35,8 +32,6 @@ RATE_WINDOW_SECONDS = 1
 MIN_HOLD_LIMIT_SECONDS = 2
 MAX_HOLD_SECONDS = 60
 HOLD_SHARE = 0.5  # Of the time that the worker's fetches take to replace its memory tier.
-MIN_NODE_COUNT_FOR_RELAYS = 96
-RELAY_SECONDS = 60
 
 
 def read_mode() -> int:
@@ -65,8 +60,6 @@ class Sharing:
         self._start_time = self._rate_time = time.monotonic()
         self._recent_blocks = 0.0
         self._active_until = 0.0
-        self._relay_until = 0.0
-        self._relay_group = random.getrandbits(32)
         self._unreachable_count = 0
         self._paused_until = 0.0
         self._pause_seconds = MIN_PAUSE_SECONDS
@@ -74,25 +67,6 @@ class Sharing:
     def is_active(self, now: float) -> bool:
         """Whether a storage node has redirected this worker recently."""
         return now < self._active_until
-
-    def is_crowded(self, now: float) -> bool:
-        """Whether other runs probably read the same chunks."""
-        return self.is_active(now) or now < self._relay_until
-
-    def start_relaying(self, now: float) -> None:
-        if self._mode & ACCEPTS_CACHES:
-            self._relay_until = now + RELAY_SECONDS
-
-    def choose_relays(self, transfer: Transfer) -> list[Holder]:
-        """Return the holders to ask before any replica."""
-        nodes = transfer.origin.cluster_map.nodes
-        if (
-            transfer.start_time > self._relay_until
-            or len(nodes) < MIN_NODE_COUNT_FOR_RELAYS
-            or not transfer.create_request().is_small
-        ):
-            return []
-        return list_relays(transfer.origin.cluster_map, self._relay_group, transfer.chunk.digest)
 
     def record_fetch(self, block_count: int, now: float) -> None:
         decay = math.exp((self._rate_time - now) / RATE_WINDOW_SECONDS)

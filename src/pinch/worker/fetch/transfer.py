@@ -9,6 +9,7 @@ from pinch.common.transport.sources import Source
 from pinch.model.chunk_request import Holder, RangeRequest
 from pinch.model.digest import ChunkReference
 from pinch.model.placement import ClusterMap
+from pinch.policy.routing.router import Route
 from pinch.worker.fetch.response import Destination
 
 if TYPE_CHECKING:
@@ -65,6 +66,7 @@ class Transfer:
     tried_sources: set[Source] = field(default_factory=set)  # In this round.
     holders: list[Holder] = field(default_factory=list)
     redirect_count: int = 0
+    may_use_caches: bool = True  # Until a cache has found no replica, or a round has failed.
     errors: dict[str, str] = field(default_factory=dict)  # By replica.
     round_count: int = 0
     has_transient_error: bool = False  # In this round.
@@ -92,18 +94,10 @@ class Transfer:
         )
 
 
-class Route(NamedTuple):
-    source: Source
-    replica_name: str | None  # None for a proxy, or a holder that a replica has redirected to.
-    token: str
-    # If `source` is a proxy: the replica that it is to ask, and its index among the chunk's read nodes.
-    forwarded: tuple[Source, int] | None = None
-
-
 class Attempt(NamedTuple):
     """One request for a transfer's missing blocks."""
 
     transfer: Transfer
-    route: Route
+    route: Route[Source]
     block_count: int
     start_time: float

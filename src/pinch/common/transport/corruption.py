@@ -6,9 +6,9 @@ import ssl
 import msgspec
 
 from pinch.common.transport.connection import BufferedResponse, Connection
-from pinch.worker.fetch.response import MAX_ERROR_BYTES
-from pinch.worker.fetch.transfer import Transfer
+from pinch.model.digest import ChunkReference
 
+MAX_RESPONSE_BYTES = 4096
 MAX_REPORT_COUNT = 4
 REPORT_TIMEOUT_SECONDS = 30
 
@@ -20,8 +20,8 @@ class CorruptionReporter:
         self._tls_context = tls_context
         self._reports: dict[tuple[str, bytes], Connection] = {}
 
-    def report_chunk(self, address: str, transfer: Transfer) -> None:
-        key = (address, transfer.chunk.digest)
+    def report_chunk(self, address: str, dataset_id: str, chunk: ChunkReference, token: str) -> None:
+        key = (address, chunk.digest)
         if key in self._reports or len(self._reports) >= MAX_REPORT_COUNT:
             return
         # On the read connection, the request would delay the pipelined reads behind it.
@@ -33,8 +33,7 @@ class CorruptionReporter:
             timer.cancel()
             self._reports.pop(key).close("closed")
 
-        response = BufferedResponse(MAX_ERROR_BYTES)
+        response = BufferedResponse(MAX_RESPONSE_BYTES)
         response.future.add_done_callback(end_report)
-        origin = transfer.origin
-        body = msgspec.msgpack.encode([transfer.chunk])
-        connection.send("POST", f"/v1/chunks/{origin.dataset_id}/verify", origin.capability, body, response)
+        body = msgspec.msgpack.encode([chunk])
+        connection.send("POST", f"/v1/chunks/{dataset_id}/verify", token, body, response)

@@ -1,0 +1,81 @@
+"""Chooses among a chunk's caches and replicas."""
+
+import random
+from collections.abc import Callable, Container, Sequence
+from typing import Generic, NamedTuple, Protocol, TypeVar
+
+from pinch.model.placement import ClusterMap
+from pinch.policy.routing.tier import CacheTier
+
+COLD_CONNECTION_BLOCKS = 32  # A new connection costs as much time as this many queued blocks.
+
+
+class SourceState(Protocol):
+    @property
+    def queued_blocks(self) -> float: ...
+
+    @property
+    def is_warm(self) -> bool: ...
+
+    def is_avoided(self, now: float) -> bool: ...
+
+
+S = TypeVar("S", bound=SourceState)
+
+
+class Route(NamedTuple, Generic[S]):
+    source: S
+    replica_name: str | None = None  # None for a cache or a peer.
+    replica_index: int | None = None  # For a cache of the tier: which of the chunk's read nodes it asks.
+    is_cached: bool = False  # Otherwise a cache only forwards, so that the replica can redirect to peers.
+    ticket: str = ""  # For a peer.
+
+
+class Router(Generic[S]):
+    def __init__(self, tier: CacheTier, get_source: Callable[[str], S], seed: int | None = None) -> None:
+        self.tier = tier
+        self._get_source = get_source
+        self._random = random.Random(seed)
+
+    def choose_route(
+        self,
+        cluster_map: ClusterMap,
+        digest: bytes,
+        now: float,
+        *,
+        is_small: bool = False,
+        excluded: Container[S] = (),
+        may_use_caches: bool = True,
+        preferred_count: int = 2,
+        extra_addresses: Sequence[str] = (),
+    ) -> Route[S] | None:
+        """Prefer the site's cache node, then the least loaded way to the first preferred_count replicas."""
+
+        def find_cache(addresses: list[str]) -> S | None:
+            sources = map(self._get_source, addresses if may_use_caches else ())
+            return next((item for item in sources if not (item in excluded or item.is_avoided(now))), None)
+
+        if (cache := find_cache(self.tier.choose_site_caches(digest))) is not None:
+            return Route(cache, None, self._random.randrange(2), True)
+        nodes = cluster_map.get_read_nodes(digest)
+        names = {node.address: node.name for node in nodes} | {item: item for item in extra_addresses}
+        best, best_cost = None, (True, len(names), 0.0)
+        for index, (address, name) in enumerate(names.items()):
+            if (source := self._get_source(address)) in excluded:
+                continue
+            route, is_avoided = Route(source, name), source.is_avoided(now)
+            if index < len(nodes) and not self.tier.prefers_replica(source.is_warm, is_small):
+                addresses = self.tier.choose_storage_caches(cluster_map, nodes[index])
+                if address not in addresses[:1] and (
+                    cache := find_cache([item for item in addresses if item not in names])
+                ):
+                    route, source = Route(cache, None, index, is_small), cache
+            load = (
+                source.queued_blocks + COLD_CONNECTION_BLOCKS * (not source.is_warm) + self._random.random()
+            )
+            # All readers of a small range ask the same partition, whose cache then has it.
+            is_preferred = index < min(1 if route.is_cached else preferred_count, len(nodes))
+            cost = (is_avoided, 0 if is_preferred else index, load)
+            if cost < best_cost:
+                best, best_cost = route, cost
+        return best

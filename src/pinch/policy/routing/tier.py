@@ -1,0 +1,89 @@
+"""A worker's caches: its site's cache nodes, or some storage nodes (journal/cache-tier.md).
+
+A new connection takes about seven round trips to deliver a read, and among hundreds of nodes nearly every
+chunk would need one. All workers therefore divide the storage nodes into the same partitions, and a worker
+uses one node of each as its cache for the chunks of that partition.
+"""
+
+from blake3 import blake3
+
+from pinch.model.placement import ClusterMap, StorageNode
+
+MAX_CONNECTION_COUNT = 32  # A worker connects to every node of a cluster up to this size.
+PARTITION_COUNT = 16
+CACHES_PER_CHUNK = 2  # The second is for when the first fails.
+NEAR_ROUND_TRIP_SECONDS = 0.008  # Above this, a new connection costs more than a cache's extra hop.
+# Connections to replicas that only save time. The rest of MAX_CONNECTION_COUNT is left for failover.
+INITIAL_DIRECT_CONNECTIONS = 8
+# Blocks that pass through a storage node are sent twice, so a long run earns further connections.
+BLOCKS_PER_DIRECT_CONNECTION = 4096
+
+
+class CacheTier:
+    def __init__(self, machine_key: bytes, partition_count: int = PARTITION_COUNT) -> None:
+        """Runs with one machine_key get the same caches, whose connections and blocks they then share."""
+        self.site_addresses: list[str] = []
+        self.round_trip_seconds = 0.0  # To the cluster.
+        self._machine_key = machine_key
+        self._partition_count = partition_count
+        self._connection_credit: float = INITIAL_DIRECT_CONNECTIONS
+        self._addresses: list[str] = []
+        self._partition_indexes: dict[StorageNode, int] = {}
+        self._epoch = -1
+
+    def list_storage_caches(self, cluster_map: ClusterMap) -> list[str]:
+        if cluster_map.epoch > self._epoch:
+            self._epoch, nodes = cluster_map.epoch, cluster_map.nodes
+            partitions: dict[int, list[StorageNode]] = {}
+            is_needed = self._partition_count and len(nodes) > MAX_CONNECTION_COUNT
+            for index, node in enumerate(nodes if is_needed else ()):
+                if index not in cluster_map.dead_indexes:
+                    partitions.setdefault(index % self._partition_count, []).append(node)
+            self._addresses = [
+                rank_addresses([node.address for node in partition], self._machine_key)[0]
+                for partition in partitions.values()
+            ]
+            self._partition_indexes = {
+                node: index for index, partition in enumerate(partitions.values()) for node in partition
+            }
+        return self._addresses
+
+    def list_warm_addresses(self, cluster_map: ClusterMap) -> list[str]:
+        """Return the nodes to connect to before the first read."""
+        if len(cluster_map.nodes) <= MAX_CONNECTION_COUNT:
+            storage_addresses = [node.address for node in cluster_map.nodes]
+        else:
+            storage_addresses = self.list_storage_caches(cluster_map)
+        return self.site_addresses[:MAX_CONNECTION_COUNT] or storage_addresses
+
+    def is_cache(self, address: str) -> bool:
+        return address in self.site_addresses or address in self._addresses
+
+    def choose_site_caches(self, digest: bytes) -> list[str]:
+        return rank_addresses(self.site_addresses, digest)[:CACHES_PER_CHUNK]
+
+    def choose_storage_caches(self, cluster_map: ClusterMap, replica: StorageNode) -> list[str]:
+        addresses = self.list_storage_caches(cluster_map)
+        if (index := self._partition_indexes.get(replica)) is None:
+            return []
+        return [addresses[index - offset] for offset in range(min(CACHES_PER_CHUNK, len(addresses)))]
+
+    @property
+    def may_connect_directly(self) -> bool:
+        return self._connection_credit >= 1 or not self._addresses
+
+    def prefers_replica(self, is_warm: bool, is_small: bool) -> bool:
+        """Whether a request should bypass the storage nodes that act as caches."""
+        is_near = self.round_trip_seconds < NEAR_ROUND_TRIP_SECONDS
+        return is_near and not is_small and (is_warm or self.may_connect_directly)
+
+    def record_forwarding(self, block_count: int) -> None:
+        self._connection_credit += block_count / BLOCKS_PER_DIRECT_CONNECTION
+
+    def record_direct_connection(self) -> None:
+        self._connection_credit = max(self._connection_credit - 1, 0)
+
+
+def rank_addresses(addresses: list[str], key: bytes) -> list[str]:
+    """Rendezvous hashing: a node that joins or leaves moves only its own share of the keys."""
+    return sorted(addresses, key=lambda address: blake3(key + address.encode()).digest())

@@ -1,0 +1,1 @@
+"""A cache node: soft copies of blocks, near the workers of one site."""

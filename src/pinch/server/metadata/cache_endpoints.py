@@ -1,0 +1,78 @@
+"""Enrolls cache nodes, and lists those that have announced themselves. The list is soft state."""
+
+import time
+
+from aiohttp import web
+from msgspec.structs import replace
+
+from pinch.common.config import read_configuration_file
+from pinch.common.errors import UsageError
+from pinch.common.transport.addresses import parse_address
+from pinch.common.transport.certificates import Credentials, issue_node_certificate
+from pinch.common.transport.server import create_response, read_message, require_role
+from pinch.common.transport.tokens import TokenSigner, create_claims
+from pinch.model.messages import CacheStatus
+from pinch.server.node.settings import Enrollment, NodeSettings
+
+LIVE_SECONDS = 5
+LISTED_SECONDS = 3600
+
+
+class CacheEndpoints:
+    def __init__(self, settings: NodeSettings, signer: TokenSigner) -> None:
+        self._settings = settings
+        self._signer = signer
+        self._announcements: dict[str, tuple[CacheStatus, float]] = {}  # By address.
+
+    def get_routes(self) -> list[web.RouteDef]:
+        return [
+            web.get("/v1/caches", self._get_addresses),
+            *require_role("node", web.put("/v1/caches", self._record_announcement)),
+            *require_role("admin", web.post("/v1/caches", self._enroll_node)),
+        ]
+
+    def list_nodes(self) -> list[CacheStatus]:
+        now = time.monotonic()
+        self._announcements = {
+            address: item for address, item in self._announcements.items() if now - item[1] < LISTED_SECONDS
+        }
+        return [replace(node, is_live=now - at < LIVE_SECONDS) for node, at in self._announcements.values()]
+
+    def group_live_addresses(self) -> dict[str, list[str]]:
+        sites: dict[str, list[str]] = {}
+        for node in self.list_nodes():
+            if node.is_live:
+                sites.setdefault(node.site, []).append(node.address)
+        return sites
+
+    async def _get_addresses(self, request: web.Request) -> web.Response:
+        return create_response(self.group_live_addresses())
+
+    async def _record_announcement(self, request: web.Request) -> web.Response:
+        node = await read_message(request, CacheStatus)
+        self._announcements[node.address] = node, time.monotonic()
+        return create_response()
+
+    async def _enroll_node(self, request: web.Request) -> web.Response:
+        node, own = await read_message(request, CacheStatus), self._settings
+        if not own.ca_key_file.exists():
+            raise UsageError(
+                f"{own.name} has no {own.ca_key_file.name}, so it cannot issue a certificate: "
+                "create the node's directory with `pinch cache add`"
+            )
+        authority = Credentials(*map(read_configuration_file, (own.ca_certificate_file, own.ca_key_file)))
+        settings = NodeSettings(
+            format_version=1,
+            name=node.name,
+            role="cache",
+            address=node.address,
+            public_key=own.public_key,
+            first_public_key=own.first_public_key,
+            token=self._signer.sign_claims(create_claims("node", node.name)),
+            replicas=own.replicas,
+            tuning=own.tuning,
+            site=node.site,
+            cache_bytes=node.size_bytes,
+        )
+        credentials = issue_node_certificate(authority, parse_address(node.address)[0], "cache")
+        return create_response(Enrollment(settings, authority.certificate_pem, credentials))
