@@ -34,7 +34,7 @@ def run_herd(load: Load, generator: random.Random) -> None:
         )
         for fault in faults
     ]
-    if period_index % 2:  # Among 96 nodes or more, relays serve the small reads of many runs of one command.
+    if period_index % 2:  # Among more than 32 nodes, the cache tier serves small reads.
         interface = INTERFACES[period_index // 6 % len(INTERFACES)]
         command = {"pattern": "strided", "interface": interface, "swallows_errors": True}
         plans = [other if other.fault else replace(other, **command) for other in plans]

@@ -44,6 +44,7 @@ class Router(Generic[S]):
         now: float,
         *,
         is_small: bool = False,
+        is_prefetch: bool = False,
         excluded: Container[S] = (),
         may_use_caches: bool = True,
         preferred_count: int = 2,
@@ -51,11 +52,19 @@ class Router(Generic[S]):
     ) -> Route[S] | None:
         """Prefer the site's cache node, then the least loaded way to the first preferred_count replicas."""
 
-        def find_cache(addresses: list[str]) -> S | None:
-            sources = map(self._get_source, addresses if may_use_caches else ())
-            return next((item for item in sources if not (item in excluded or item.is_avoided(now))), None)
+        def find_cache(addresses: list[str], accepts_avoided: bool = False) -> S | None:
+            sources = [
+                item for item in map(self._get_source, addresses) if may_use_caches and item not in excluded
+            ]
+            fallback = sources[0] if sources and accepts_avoided else None
+            return next((item for item in sources if not item.is_avoided(now)), fallback)
 
-        if (cache := find_cache(self.tier.choose_site_caches(digest))) is not None:
+        addresses = self.tier.choose_site_caches(digest)
+        is_bypassed = is_prefetch and any(
+            self.tier.is_congested(address, self._get_source(address).queued_blocks, now)
+            for address in addresses[:1]
+        )
+        if not is_bypassed and (cache := find_cache(addresses)) is not None:
             return Route(cache, None, self._random.randrange(2), True)
         nodes = cluster_map.get_read_nodes(digest)
         names = {node.address: node.name for node in nodes} | {item: item for item in extra_addresses}
@@ -66,8 +75,10 @@ class Router(Generic[S]):
             route, is_avoided = Route(source, name), source.is_avoided(now)
             if index < len(nodes) and not self.tier.prefers_replica(source.is_warm, is_small):
                 addresses = self.tier.choose_storage_caches(cluster_map, nodes[index])
+                # A herd that left its slow caches would overload the replicas with handshakes.
+                needs_cache = not (source.is_warm or self.tier.may_connect_directly)
                 if address not in addresses[:1] and (
-                    cache := find_cache([item for item in addresses if item not in names])
+                    cache := find_cache([item for item in addresses if item not in names], needs_cache)
                 ):
                     route, source = Route(cache, None, index, is_small), cache
             load = (

@@ -17,6 +17,11 @@ NEAR_ROUND_TRIP_SECONDS = 0.008  # Above this, a new connection costs more than 
 INITIAL_DIRECT_CONNECTIONS = 8
 # Blocks that pass through a storage node are sent twice, so a long run earns further connections.
 BLOCKS_PER_DIRECT_CONNECTION = 4096
+# Prefetch bypasses a cache node whose response took longer than a fill does, so that demand reads find no queue.
+SLOW_RESPONSE_ROUND_TRIPS = 2
+BYPASS_RESPONSE_TIMES = 16
+MAX_BYPASS_SECONDS = 5
+MAX_QUEUED_CACHE_BLOCKS = 64
 
 
 class CacheTier:
@@ -30,6 +35,7 @@ class CacheTier:
         self._addresses: list[str] = []
         self._partition_indexes: dict[StorageNode, int] = {}
         self._epoch = -1
+        self._bypass_deadlines: dict[str, float] = {}
 
     def list_storage_caches(self, cluster_map: ClusterMap) -> list[str]:
         if cluster_map.epoch > self._epoch:
@@ -54,13 +60,24 @@ class CacheTier:
             storage_addresses = [node.address for node in cluster_map.nodes]
         else:
             storage_addresses = self.list_storage_caches(cluster_map)
-        return self.site_addresses[:MAX_CONNECTION_COUNT] or storage_addresses
+        return [*self.site_addresses, *storage_addresses][:MAX_CONNECTION_COUNT]
 
     def is_cache(self, address: str) -> bool:
         return address in self.site_addresses or address in self._addresses
 
     def choose_site_caches(self, digest: bytes) -> list[str]:
         return rank_addresses(self.site_addresses, digest)[:CACHES_PER_CHUNK]
+
+    def record_response(self, address: str, elapsed_seconds: float, now: float) -> None:
+        if elapsed_seconds > SLOW_RESPONSE_ROUND_TRIPS * max(
+            self.round_trip_seconds, NEAR_ROUND_TRIP_SECONDS
+        ):
+            self._bypass_deadlines[address] = now + min(
+                BYPASS_RESPONSE_TIMES * elapsed_seconds, MAX_BYPASS_SECONDS
+            )
+
+    def is_congested(self, address: str, queued_blocks: float, now: float) -> bool:
+        return queued_blocks >= MAX_QUEUED_CACHE_BLOCKS or now < self._bypass_deadlines.get(address, 0)
 
     def choose_storage_caches(self, cluster_map: ClusterMap, replica: StorageNode) -> list[str]:
         addresses = self.list_storage_caches(cluster_map)

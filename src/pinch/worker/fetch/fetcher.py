@@ -113,6 +113,7 @@ class Fetcher:
             transfer.chunk.digest,
             now,
             is_small=block_count <= SMALL_REQUEST_BLOCKS,
+            is_prefetch=not transfer.is_demand,
             excluded=transfer.tried_sources | transfer.active_sources,
             may_use_caches=transfer.may_use_caches and block_count <= MAX_PEER_REQUEST_BLOCKS,
             # In a herd, one replica is asked for the whole chunk, so that it knows every holder.
@@ -258,6 +259,7 @@ class Fetcher:
             self.tier.record_forwarding(attempt.block_count)
         if outcome.error is None:
             attempt.route.source.failure_count = 0
+            self.tier.record_response(attempt.route.source.address, now - attempt.start_time, now)
             return
         attempt.transfer.origin.refresh_map()
         if outcome.status == BAD_GATEWAY_STATUS:
