@@ -17,7 +17,7 @@ NEAR_ROUND_TRIP_SECONDS = 0.008  # Above this, a new connection costs more than 
 INITIAL_DIRECT_CONNECTIONS = 8
 # Blocks that pass through a storage node are sent twice, so a long run earns further connections.
 BLOCKS_PER_DIRECT_CONNECTION = 4096
-# Prefetch bypasses a cache node whose response took longer than a fill does, so that demand reads find no queue.
+# Prefetch bypasses a cache node whose response took longer than a fill, so that demand reads find no queue.
 SLOW_RESPONSE_ROUND_TRIPS = 2
 BYPASS_RESPONSE_TIMES = 16
 MAX_BYPASS_SECONDS = 5
