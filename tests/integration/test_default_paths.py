@@ -3,17 +3,15 @@
 import os
 import shlex
 import subprocess
-import sys
 from pathlib import Path
 
 import pytest
 
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.runs import Analysis
-from tests.support.users import NOBODY_ID
+from tests.support.users import USER_ID, create_user_prefix
 from tests.support.waiting import TIMEOUT_SECONDS
 
-USER_ID = 54321  # It has no passwd entry, as in a container.
 READ_TWICE = 'realpath "$PINCH_DATA"; read line; cat {data}/value; ls {data}'
 
 
@@ -21,22 +19,6 @@ def publish_value(cluster, directory, content, *arguments):
     directory.mkdir(exist_ok=True)
     (directory / "value").write_bytes(content)
     return cluster.publish_directory(directory, *arguments).label
-
-
-def create_user_prefix(has_user_namespaces):
-    """Drop all privileges, in a mount namespace in which any user can reach the interpreter and checkout."""
-    paths = [Path(path).resolve() for path in (sys.executable, sys.prefix, __file__)]
-    closed_directories = {item for path in paths for item in path.parents if not item.stat().st_mode & 1}
-    lines = ["set -e", "mount -t tmpfs none /mnt"]
-    for index, directory in enumerate(map(shlex.quote, map(str, sorted(closed_directories)))):
-        lines.append(f"mkdir -m 755 /mnt/{index}")
-        lines.append(f"mount -t overlay -o lowerdir=/mnt/{index}:{directory} none {directory}")
-    user_id = USER_ID if has_user_namespaces else NOBODY_ID  # fusermount3 needs a passwd entry.
-    command = f'setpriv --reuid={user_id} --regid={user_id} --clear-groups "$@"'
-    if not has_user_namespaces:  # The kernel refuses them in a chroot.
-        lines += ["mkdir /mnt/root", "mount --rbind / /mnt/root"]
-        command = f'unshare --root=/mnt/root --wd="$PWD" {command}'
-    return ["unshare", "--mount", "sh", "-c", "\n".join([*lines, f"exec {command}"]), "sh"]
 
 
 @pytest.fixture
@@ -100,6 +82,17 @@ def test_occupied_visible_path_is_not_shared(cluster, tmp_path, start_run):
     assert second_path != first_path and f"another run is using {first_path}" in second.stderr.readline()
     assert finish_run(first) == ["one", "value", "written"]
     assert finish_run(second) == ["one", "value"]
+
+
+def test_run_that_follows_a_stored_path_into_another_run_fails(cluster, tmp_path, start_run):
+    label = publish_value(cluster, tmp_path / "source", b"one\n")
+    prefix = ["env", "PINCH_MOUNT_NAMESPACE=off"]
+    nested = f'{shlex.join(PINCH_COMMAND)} run {label} -- cat "$PINCH_DATA/value"'
+    first, first_path = start_run(prefix, label, f"{READ_TWICE}; {nested}")
+    second, _ = start_run(prefix, label, f"echo; read line; cat {first_path}/value || true")
+    stdout, stderr = second.communicate("\n", timeout=TIMEOUT_SECONDS)
+    assert finish_run(first) == ["one", "value", "one"]
+    assert (second.returncode, stdout) == (69, "") and f"{first_path}, the mount of another run" in stderr
 
 
 def test_several_datasets_have_one_budget(cluster, tmp_path):

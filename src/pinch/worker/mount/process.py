@@ -182,6 +182,7 @@ class Mount:
                 not os.environ.get(BUFFERED_MOUNT_VARIABLE),
                 self._settings,
                 AgentHandle(self._agent_connection) if self._agent_connection else None,
+                has_default_path=self._mount_path is None,
             )
         except (PinchError, OperationError):  # The run has ended already, or its failure is recorded.
             os.close(self._descriptor)

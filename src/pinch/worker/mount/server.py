@@ -14,6 +14,7 @@ from collections.abc import Callable
 
 from pinch.common.errors import PinchError
 from pinch.common.system.notices import print_notice
+from pinch.common.system.procfs import iterate_ancestor_pids
 from pinch.worker.client.reader import AgentClient, VersionReader
 from pinch.worker.ipc.launch import AgentHandle
 from pinch.worker.ipc.settings import AgentSettings
@@ -22,6 +23,7 @@ from pinch.worker.mount.interrupts import explain_interrupt, explain_wait
 from pinch.worker.mount.kernel import Opcode, OperationError
 from pinch.worker.mount.mountpoint import IDLE_BLOCK_BYTES, libc
 from pinch.worker.mount.operations import MAX_WRITE_BYTES, Operations
+from pinch.worker.mount.other_runs import fail_run_of_thread
 from pinch.worker.mount.output import OutputDirectory
 from pinch.worker.mount.overlay import Overlay
 from pinch.worker.mount.persistence import close_overlay, restore_overlay, save_changes
@@ -59,6 +61,7 @@ class FuseServer:
         allows_direct_io: bool,
         settings: AgentSettings,
         standalone_agent: AgentHandle | None,
+        has_default_path: bool,
     ) -> None:
         """`standalone_agent` is the agent of `pinch mount`, or None under a launcher."""
         # With one heap for all threads, the replies' buffers are reused and memory does not grow with them.
@@ -70,6 +73,7 @@ class FuseServer:
         self._is_standalone = standalone_agent is not None
         # True while no exit status could report a failed request, which Zarr takes for an absent file.
         self.retries_failures = self._is_standalone
+        self._private_directory = directory if has_default_path else None
         self.readers = ProcessSet()
         # Whether a process that the analysis has left is running. It may not have read yet.
         self.has_descendants: Callable[[], bool] = lambda: True
@@ -147,6 +151,8 @@ class FuseServer:
                     and opcode in READER_OPCODES
                     and thread_id not in self.threads.thread_ids
                 ):
+                    if self._private_directory and opcode != Opcode.READ and not self.retries_failures:
+                        self._refuse_other_run(thread_id, self._private_directory)
                     self.readers.add_thread(thread_id)
                 reply, error_number = operation(node_id, buffer[IN_HEADER_BYTES:length], thread_id), 0
             except OperationError as error:
@@ -160,6 +166,12 @@ class FuseServer:
             except OSError as error:
                 if error.errno not in (errno.ENOENT, errno.ENODEV):  # Withdrawn, or unmounted.
                     raise
+
+    def _refuse_other_run(self, thread_id: int, directory: str) -> None:
+        if os.getppid() not in iterate_ancestor_pids(thread_id):  # This process's parent is the launcher.
+            self.threads.pass_lead()  # Reading `environ` can wait for a page fault on this mount.
+            if fail_run_of_thread(thread_id, directory):
+                raise OperationError(errno.EACCES)
 
     def _retry_request(
         self, request: memoryview, client: AgentClient, error: Exception
