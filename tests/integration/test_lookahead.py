@@ -21,7 +21,7 @@ from pinch.model.digest import BLOCK_BYTES
 from pinch.model.timeline import decode_timeline
 from pinch.worker.reports.history import load_run
 from tests.support.cluster import PINCH_COMMAND, create_dataset_name
-from tests.support.users import AS_NOBODY, NOBODY_ID
+from tests.support.users import AS_NOBODY, NOBODY_ID, USER_ID, create_user_prefix
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
 SIGNAL = np.random.default_rng(0).bytes(96 << 20)
@@ -29,8 +29,8 @@ READ_BYTES = 4096
 # In distinct blocks that are far apart, so that no other predictor fetches one of them.
 OFFSETS = (np.random.default_rng(1).permutation(380) * 4 * BLOCK_BYTES + 8 * READ_BYTES).tolist()
 DIGEST = hashlib.sha256(b"".join(SIGNAL[offset : offset + READ_BYTES] for offset in OFFSETS)).hexdigest()
-# The number is aligned like the offsets, so lookahead takes it for one.
-SECRET_NUMBER, SECRET_TEXT = 382 * 4 * BLOCK_BYTES + 8 * READ_BYTES, "hunter2-swordfish"
+# The first number is aligned like the offsets, so lookahead takes it for one. It rejects the second.
+SECRET_NUMBERS, SECRET_TEXT = (382 * 4 * BLOCK_BYTES + 8 * READ_BYTES, 73_519_487), "hunter2-swordfish"
 # Lookahead searches only after misses, so `follow` reads on, slowly, until five steps in a row are cached.
 PROLOGUE = """
 import ctypes, hashlib, mmap, os, sys, time
@@ -161,6 +161,40 @@ def test_computed_order_is_prefetched_without_root(job, as_nobody, mode, has_lau
     assert count_used_blocks(report) and get_state(report) == "searched"
 
 
+@pytest.mark.parametrize(
+    ("mode", "workers"), [("read", "none"), ("mmap", "none"), ("read", "fork"), ("read", "exec")]
+)
+def test_computed_order_is_prefetched_in_a_user_namespace(job, on_node, mode, workers):
+    """The user has no capabilities, and the agent is outside the analysis's namespace."""
+    job.directory.chmod(0o777)
+    config = job.directory / "client.toml"
+    config.write_bytes(Path(job.environment["PINCH_CONFIG"]).read_bytes())
+    code = f"""
+        import multiprocessing, subprocess
+        assert open("/proc/self/uid_map").read().split() == ["{USER_ID}", "{USER_ID}", "1"]
+        def follow_half(index):
+            return follow(offsets[190 * index : 190 * (index + 1)])
+        if sys.argv[3:]:
+            print(follow_half(int(sys.argv[3])))
+        elif {workers == "exec"}:
+            commands = [[*sys.orig_argv, index] for index in "01"]
+            children = [subprocess.Popen(command, stdout=subprocess.PIPE, text=True) for command in commands]
+            print(*(child.communicate()[0].strip() for child in children))
+        elif {workers == "fork"}:
+            with multiprocessing.get_context("fork").Pool(2) as pool:
+                print(*pool.map(follow_half, range(2)))
+        else:
+            print(*map(follow_half, range(2)))
+    """
+    expected_digests = [
+        hashlib.sha256(b"".join(SIGNAL[offset : offset + READ_BYTES] for offset in half)).hexdigest()
+        for half in (OFFSETS[:190], OFFSETS[190:])
+    ]
+    prefix = [*on_node, "env", "-C", job.directory, *create_user_prefix(has_user_namespaces=True)]
+    report = job.start(code, mode, prefix=prefix, PINCH_CONFIG=str(config)).finish(" ".join(expected_digests))
+    assert count_used_blocks(report) and get_state(report) == "searched"
+
+
 @pytest.mark.parametrize("has_launcher", [True, False])
 def test_owner_opens_the_memory_for_a_shared_agent_that_cannot(job, as_nobody, has_launcher):
     """Every open of a `mem` file fails in the agent and its children, as it does under Yama."""
@@ -237,8 +271,9 @@ def test_secrets_stay_in_the_process_and_the_analysis_is_left_alone(cluster, job
     files = {f"images/{name}": SIGNAL[index << 17 :][:70_000] for index, name in enumerate(names)}
     job = Job(cluster, cluster.publish_files(files | {"signal.bin": SIGNAL}).label, job_directory)
     code = f"""
-        number, text = {SECRET_NUMBER - 1} + len(sys.argv[:1]), {SECRET_TEXT[::-1]!r}[::-1]
-        values = np.concatenate([[number], offsets[:200], [number], offsets[200:], [number]])
+        number, unaligned = (value + len(sys.argv[:1]) for value in {[value - 1 for value in SECRET_NUMBERS]})
+        text = {SECRET_TEXT[::-1]!r}[::-1]
+        values = np.concatenate([[number], offsets[:200], [number], offsets[200:], [number], [unaligned] * 8])
         offsets[:] = 0
         digest = follow(values[index] for index in range(1, 382) if index != 201)
         names = [hashlib.md5(bytes([index])).hexdigest()[:8] + ".png" for index in range(200)]
@@ -263,8 +298,10 @@ def test_secrets_stay_in_the_process_and_the_analysis_is_left_alone(cluster, job
         rf"(?m)^\d+ +(ptrace|process_vm_writev|pidfd_send_signal|(tg)?kill\({pid},)|^{pid} +---", log
     )
     assert set(re.findall(r'"mem", (O_[A-Z]+)', log)) == {"O_RDONLY"}
-    secrets = [SECRET_TEXT.encode(), b"%d" % SECRET_NUMBER, msgspec.msgpack.encode(SECRET_NUMBER)]
-    secrets += [struct.pack(code, SECRET_NUMBER) for code in ("<q", "<d")]
+    secrets = [SECRET_TEXT.encode()]
+    for number in SECRET_NUMBERS:
+        secrets += [b"%d" % number, msgspec.msgpack.encode(number)]
+        secrets += [struct.pack(code, number) for code in ("<q", "<d")]
     paths = [*job.directory.rglob("*"), *(cluster.directory / "logs").iterdir()]
     paths += [path for path in (cluster.directory / "data").rglob("*") if "trace" in str(path)]
     contents = [log.encode(), job.stderr.encode(), msgspec.msgpack.encode(decode_timeline(report.timeline))]
