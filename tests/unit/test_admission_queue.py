@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import uuid
+from unittest import mock
 
 import pytest
 from aiohttp import web
@@ -45,3 +46,18 @@ async def test_concurrent_runs_share_transactions_despite_retries_and_a_stale_ca
     assert len(await store.get_range("runs/")) == 200
     await asyncio.gather(*(registry.end_run(dataset_id, request.run_id) for request in requests))
     assert await store.get_range("runs/") == []
+
+
+async def test_hedged_admissions_do_not_bisect_a_batch(store, monkeypatch):  # noqa: F811
+    catalog = Catalog(store)
+    version = await publish_version(catalog, "first")
+    requests = [AdmissionRequest("study", "", f"{index:032x}", None) for index in range(64)]
+    first_replica, second_replica = RunRegistry(store, catalog), RunRegistry(store, catalog)
+    await second_replica.admit_run(requests.pop(), "user")
+    for request in requests[::4]:
+        await first_replica.admit_run(request, "user")
+    monkeypatch.setattr(store, "commit", mock.AsyncMock(wraps=store.commit))
+    records = await asyncio.gather(*(second_replica.admit_run(request, "user") for request in requests))
+    assert all(record.version == version for record in records)
+    assert store.commit.await_count == 2
+    assert len(await store.get_range("runs/")) == 64

@@ -58,6 +58,8 @@ class RunRegistry:
                     run = decode_record(existing, RunRecord)
                     if run.subject != subject:
                         raise ForbiddenError(f"the run {request.run_id} belongs to another user")
+                    if run.version_number == record.version.number:
+                        return record
                     return (await self._catalog.load_dataset(name)).find_version(str(run.version_number))
             dataset, is_current = await self._catalog.load_dataset(name), True
 
@@ -86,7 +88,11 @@ class RunRegistry:
                 await self._store.commit({key: revision}, deletes=[key])
 
     async def _commit_registrations(self, batch: list[Registration]) -> list[bool | PinchError]:
-        """Return for each registration whether it was committed. A batch with a conflict is bisected."""
+        """Return for each registration whether it was committed.
+
+        After a conflict, one read removes the runs that are already registered. Under load, hedged requests
+        make those common, and bisecting for each would cause more hedging. Other conflicts are bisected.
+        """
         expected_revisions: dict[str, int] = {}
         puts = {}
         is_consistent = True
@@ -100,6 +106,12 @@ class RunRegistry:
             return [True] * len(batch)
         if len(batch) == 1:
             return [False]
+        prefixes = {f"runs/{item.dataset.record.dataset_id}/" for item in batch}
+        keys = {record.key for prefix in prefixes for record in await self._store.get_range(prefix)}
+        remaining = [item for item in batch if item.run_key not in keys]
+        if len(remaining) < len(batch):
+            results = iter(await self._commit_registrations(remaining) if remaining else ())
+            return [item.run_key not in keys and next(results) for item in batch]
         halves = batch[: len(batch) // 2], batch[len(batch) // 2 :]
         first, second = await gather_all(map(self._commit_registrations, halves))
         return first + second
