@@ -18,7 +18,7 @@
 | 84c3f0a | 43 | 2.25 (reruns) | 2.8 | 2.78 | 8.3 |
 | e37ded1 | 43 | 1.87 (reruns) | 1.6 | 2.25 | 7.6 |
 | 84c3f0a | 56 | 2.13 (reruns) | 2.1 | 2.66 | 8.2 |
-| 16435cf and the draft of the cache tier | 55 or 56 | 2.10, 2.00, 2.01 | 1.7, 1.4, 1.4 | 2.23, 2.08, 1.94 | 8.0, 7.8, 7.5 |
+| 58e1645 and the draft of the cache tier | 55 or 56 | 2.10, 2.00, 2.01 | 1.7, 1.4, 1.4 | 2.23, 2.08, 1.94 | 8.0, 7.8, 7.5 |
 
 The guess was that storage sets the slowdown. It adds only a tenth: 7 workers get 1.86. A job of 3.1 s takes 6.8 s: 0.17 for the launch, 1.4
 of stalls, 3.6 of the analysis's CPU time, and the rest in the mount or waiting for a core. Pinch uses 3.4 CPU s beside it, on two cores. An
