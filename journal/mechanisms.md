@@ -97,3 +97,9 @@ Index inference prefetched 781 of the 1,180 MiB of `spikeinterface_analyzer`, wh
 lookahead needs its HDF5 and Zarr layouts. It and the table predictor also work where memory cannot be read. Both stay, so the
 prediction code has not become smaller. Inference starts no search for a target whose last 32 visits had no miss; the CPU time
 that this saves was not measured.
+
+## The regression of `trial_groups`
+
+It stalls 4.3 s with 394 misses, against 2.4 s with 96 at 585ef15, which fetched 784 MB instead of 491. Single runs on `wan`, with
+one restriction of density removed: the lower price of page-sized reads, 4.0 s; the backoff of searches, 4.0 s; ignoring misses inside a
+run, 3.6 s; no streams for random readers, with the first, 3.7 s; all of them, 3.7 s. None is the cause, so none was kept.

@@ -31,7 +31,9 @@ class DigestCache:
         self._is_empty = True
         with contextlib.suppress(OSError, sqlite3.Error):
             os.makedirs(directory := get_cache_directory(), 0o700, exist_ok=True)
-            self._database = sqlite3.connect(path := f"{directory}/{name}-1.sqlite", LOCK_TIMEOUT_SECONDS)
+            self._database = sqlite3.connect(
+                path := f"{directory}/{name}-1.sqlite", timeout=LOCK_TIMEOUT_SECONDS
+            )
             self._database.executescript(
                 "PRAGMA synchronous = OFF; CREATE TABLE IF NOT EXISTS digests (key BLOB, chunk_index INTEGER,"
                 " digest BLOB, checksum BLOB, PRIMARY KEY (key, chunk_index)) WITHOUT ROWID"
