@@ -39,6 +39,7 @@ class RunPlan:
     phase: str = "load"
     client: str = "reader"
     sharing: str = "all"
+    site: str = ""
     fetch_process_count: int | None = None  # None leaves it to the load.
     output_directory: str | None = None
 
@@ -73,7 +74,7 @@ def execute_run(
     cache_directory = directory / "cache"
     cache_directory.mkdir()
     environment = {"CHECKER_LOG": str(log_path), "PINCH_CACHE_DIR": str(cache_directory)}
-    environment |= {"PINCH_SHARING": plan.sharing, "XDG_STATE_HOME": str(directory)}
+    environment |= {"PINCH_SHARING": plan.sharing, "PINCH_SITE": plan.site, "XDG_STATE_HOME": str(directory)}
     if shared_agent:
         environment |= shared_agent.pinch.environment
     if plan.fetch_process_count is not None:

@@ -4,6 +4,7 @@ from checker.clients import (
     analyses,
     appends,
     background,
+    caches,
     computed,
     deletions,
     exports,
@@ -22,6 +23,7 @@ from checker.workflows import create_client
 
 CLIENTS = {
     "herd": herd.run_herd,
+    "caches": caches.read_through_cache_node,
     "shared-agent": shared_agent.run_shared_agent,
     "overlay": overlay.run_overlay_sessions,
     "patterns": patterns.run_patterns,
