@@ -11,6 +11,8 @@ Proxies, relays and caching nodes were three mechanisms, and none kept blocks ne
 - Large ranges are only forwarded by storage nodes, so that the replica still sees each reader and can redirect it to peers.
 - The block file has no log and no fsync. Each slot has its chunk's block table, and each hit is verified, which costs one hash.
 - The list of cache nodes is soft state on each replica. In the placement, every cache failure would be a new epoch for publishers.
+- Replicas first had the CA's key, to issue a new cache node's certificate. That broke the rule that no node has it. The certificate
+  is now self-signed, and the replicas pass on its fingerprint.
 - Demand reads are redirected to peers from 24 runs on, not from 3 or 8: a redirect adds a round trip and a handshake to a stall.
   The gain of this change was not measured.
 

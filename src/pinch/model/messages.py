@@ -98,6 +98,7 @@ class CacheStatus(msgspec.Struct, frozen=True):
     site: Name
     size_bytes: Count
     used_bytes: Count = 0
+    fingerprint: bytes = b""  # The SHA-256 of a self-signed certificate that is in use.
     is_live: bool = True
 
 

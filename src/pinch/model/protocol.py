@@ -122,7 +122,7 @@ class Admission(msgspec.Struct, frozen=True):
     cluster_map: ClusterMap
     root_page: bytes
     traces: list[TraceSummary]  # Best match first; among equal matches, complete traces first.
-    cache_addresses: dict[str, list[str]] = {}  # Of the live cache nodes, by site.
+    cache_addresses: dict[str, list[str]] = {}  # HOST:PORT#FINGERPRINT of live cache nodes, by site.
 
 
 class Renewal(msgspec.Struct, frozen=True):

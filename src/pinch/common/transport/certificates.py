@@ -36,8 +36,14 @@ def create_certificate_authority() -> Credentials:
 
 
 def create_peer_certificate() -> Credentials:
-    """Create a worker's certificate, which no CA signs: its peers are told the fingerprint."""
+    """Create a worker's or cache node's certificate, which no CA signs: clients are told the fingerprint."""
     return _create_self_signed_certificate("worker", is_authority=False)
+
+
+def get_self_signed_fingerprint(certificate_pem: bytes) -> bytes:
+    """Return the certificate's SHA-256, or nothing if a CA has signed it."""
+    certificate = x509.load_pem_x509_certificate(certificate_pem)
+    return certificate.fingerprint(hashes.SHA256()) if certificate.issuer == certificate.subject else b""
 
 
 def _create_self_signed_certificate(role: str, is_authority: bool) -> Credentials:

@@ -86,9 +86,11 @@ class Connection:
     ) -> None:
         """With `fingerprint`, TLS is always on, and the server's certificate must have that SHA-256.
 
+        `address` may state the fingerprint instead, as HOST:PORT#HEX.
         `get_socket` is called in a thread, and returns a socket whose handshakes are complete.
         """
-        self.address = address
+        self.address, _, fingerprint_hex = address.partition("#")
+        fingerprint = fingerprint or bytes.fromhex(fingerprint_hex)
         self.local_host = ""
         self.handlers: deque[ResponseHandler] = deque()
         self.is_closed = False

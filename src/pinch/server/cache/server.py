@@ -6,9 +6,12 @@ import os
 from functools import partial
 
 from pinch.common.errors import NotFoundError, UnavailableError, UsageError
+from pinch.common.transport.addresses import parse_address
+from pinch.common.transport.certificates import get_self_signed_fingerprint
 from pinch.common.transport.client import connect_cluster
 from pinch.common.transport.revocations import RevocationFollower
 from pinch.common.transport.tasks import capture_error, repeat_forever
+from pinch.common.transport.tls import requires_tls
 from pinch.common.transport.tokens import TokenVerifier
 from pinch.model.messages import CacheStatus
 from pinch.server.node.disk import DiskMonitor
@@ -50,6 +53,8 @@ async def serve_cache(settings: NodeSettings, disk: DiskMonitor) -> None:
         raise UsageError(f"the configuration of {settings.name} needs site and cache_bytes")
     site, size_bytes = settings.site, settings.cache_bytes
     store, verifier = open_block_store(disk, size_bytes), TokenVerifier(settings.public_key)
+    uses_tls = requires_tls(parse_address(settings.address)[0])
+    fingerprint = get_self_signed_fingerprint(settings.certificate_file.read_bytes()) if uses_tls else b""
     async with connect_cluster(settings.create_client_config()) as metadata:
         fence = EpochFence(PlacementFollower(metadata).fetch_placement)
         revocations = RevocationFollower(metadata, verifier)
@@ -68,7 +73,9 @@ async def serve_cache(settings: NodeSettings, disk: DiskMonitor) -> None:
         )
 
         async def announce_node(address: str) -> None:
-            status = CacheStatus(settings.name, settings.address, site, size_bytes, store.used_bytes)
+            status = CacheStatus(
+                settings.name, settings.address, site, size_bytes, store.used_bytes, fingerprint
+            )
             await metadata.http.send_request(
                 address, "PUT", "/v1/caches", status, timeout_seconds=ANNOUNCEMENT_TIMEOUT_SECONDS
             )

@@ -6,9 +6,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from pinch.common.config import read_configuration_file
-from pinch.common.errors import UsageError
-from pinch.common.transport.addresses import parse_address
-from pinch.common.transport.certificates import Credentials, issue_node_certificate
+from pinch.common.transport.certificates import create_peer_certificate
 from pinch.common.transport.server import create_response, read_message, require_role
 from pinch.common.transport.tokens import TokenSigner, create_claims
 from pinch.model.messages import CacheStatus
@@ -42,7 +40,7 @@ class CacheEndpoints:
         sites: dict[str, list[str]] = {}
         for node in self.list_nodes():
             if node.is_live:
-                sites.setdefault(node.site, []).append(node.address)
+                sites.setdefault(node.site, []).append(f"{node.address}#{node.fingerprint.hex()}")
         return sites
 
     async def _get_addresses(self, request: web.Request) -> web.Response:
@@ -55,12 +53,6 @@ class CacheEndpoints:
 
     async def _enroll_node(self, request: web.Request) -> web.Response:
         node, own = await read_message(request, CacheStatus), self._settings
-        if not own.ca_key_file.exists():
-            raise UsageError(
-                f"{own.name} has no {own.ca_key_file.name}, so it cannot issue a certificate: "
-                "create the node's directory with `pinch cache add`"
-            )
-        authority = Credentials(*map(read_configuration_file, (own.ca_certificate_file, own.ca_key_file)))
         settings = NodeSettings(
             format_version=1,
             name=node.name,
@@ -74,5 +66,6 @@ class CacheEndpoints:
             site=node.site,
             cache_bytes=node.size_bytes,
         )
-        credentials = issue_node_certificate(authority, parse_address(node.address)[0], "cache")
-        return create_response(Enrollment(settings, authority.certificate_pem, credentials))
+        ca_certificate = read_configuration_file(own.ca_certificate_file)
+        # No node has the CA's key, so workers are told the certificate's fingerprint.
+        return create_response(Enrollment(settings, ca_certificate, create_peer_certificate()))

@@ -65,11 +65,6 @@ class NodeSettings(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True
         return Path(self.directory, "ca.pem")
 
     @property
-    def ca_key_file(self) -> Path:
-        """Only metadata replicas have it, to enroll cache nodes."""
-        return Path(self.directory, "ca-key.pem")
-
-    @property
     def certificate_file(self) -> Path:
         return Path(self.directory, "certificate.pem")
 

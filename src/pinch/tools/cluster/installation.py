@@ -136,8 +136,6 @@ def install_node(settings: NodeSettings, data_directory: Path, user: str, bootst
     settings_file = Path(settings.directory, SETTINGS_FILE_NAME)
     for source in (settings.ca_certificate_file, settings.certificate_file, settings.key_file, settings_file):
         write_private_file(node_directory / source.name, source.read_bytes())
-    if settings.ca_key_file.exists():
-        write_private_file(node_directory / settings.ca_key_file.name, settings.ca_key_file.read_bytes())
     for directory in (data_directory, node_directory):
         directory.chmod(0o700)
         for path in (directory, *directory.iterdir()):

@@ -19,7 +19,11 @@ async def write_prometheus_files(metadata: MetadataClient, ca_certificate: str, 
     targets = [
         *(_create_target(item.name, item.address, "metadata") for item in status.metadata_replicas),
         *(_create_target(item.name, item.address, "storage") for item in status.storage_nodes),
-        *(_create_target(item.name, item.address, "cache") for item in status.cache_nodes),
+        *(
+            _create_target(item.name, item.address, "cache")
+            for item in status.cache_nodes
+            if not item.fingerprint
+        ),
     ]
     directory.mkdir(parents=True, exist_ok=True)
     templates = files(__package__) / "templates"

@@ -189,8 +189,6 @@ def write_node_directory(
         directory=str(node_directory),
     )
     save_enrollment(node_directory, Enrollment(settings, credentials.authority.certificate_pem, certificate))
-    if role == "metadata":
-        write_private_file(settings.ca_key_file, credentials.authority.key_pem.encode())
     return node_directory
 
 
