@@ -72,7 +72,8 @@ def has_exited(process):
 
 
 @pytest.mark.parametrize("options", [(), ("--no-mount",)], ids=["mmap", "handles"])
-def test_first_run_is_predicted(cluster, study, tmp_path, options):
+def test_first_run_is_predicted(cluster, study, tmp_path, options, monkeypatch):
+    monkeypatch.setenv("PINCH_LOOKAHEAD", "off")  # It may forecast the same reads first.
     files, expected = study
     analysis, get_children = start_analysis(cluster, cluster.publish_files(files).label, tmp_path, *options)
     wait_until(get_children)
