@@ -407,6 +407,27 @@ six storage machines. Reports do not separate the bytes of relays from those of 
 | `test_small_reads_of_a_crowd_are_relayed` | Stricter: a crowd of another command must cause no relaying |
 | The others | Added tests or moved helpers. The tests of the two removed features left with them |
 
+## The sixth check
+
+One run of 422bcc8 on one machine, with fetch processes and appends: `python -m checker run DIRECTORY --seed 901 --seconds 200 --isolate
+--memory-cgroup CGROUP --disk-faults also --storage-nodes 5 --machines 3`. It had 9 node faults (a metadata outage, a restore, three of damaged
+files, and two unmounted, one hung and one failed disk), 2,132 runs, 179 successful publishes and 916,960 operations. No partition was drawn.
+No byte was wrong, no version was lost, no budget was exceeded, and all 206 audit runs were whole.
+
+| | Finding | Outcome |
+| --- | --- | --- |
+| 25 | Without a mount namespace, a run that followed a stored path into another run's mount could swallow a failed read and exit 0 | 40b70c0: it is refused and exits 69. A `--mount-path` keeps this limit |
+| 26 | Three runs lost their agent or mount server and exited 69, which gave 8 violations. The kernel logged OOM kills in the checker's 96 MiB cgroup, which is lifted only after the analysis starts. All three had `PINCH_FETCH_PROCESSES=2` | Open. The run was not repeated |
+
+Not covered: real machines, power loss, partitions, and every later commit, including the cache tier, cache nodes and 40b70c0.
+
+| Test changed between 20ad9d5 and 422bcc8 | Verdict |
+| --- | --- |
+| `test_secrets_stay_in_the_process_and_the_analysis_is_left_alone` | It gained an aligned secret and lost the unaligned one. It now has both |
+| `test_daemon_keeps_only_the_mount_path_in_use` | As strict: it exempts only the marker mapping of one byte |
+| `test_predictors.py` | The same workloads and thresholds. A case that ran one predictor alone now runs its whole mechanism |
+| The others | Added cases, renamed functions or moved helpers |
+
 ## Losing a node under 200 readers
 
 Real machines, TLS: 3 replicas and 6 storage nodes on 2-core virtual machines, and 200 mount readers on 11 8-core ones. The
