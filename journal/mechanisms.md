@@ -103,3 +103,9 @@ that this saves was not measured.
 It stalls 4.3 s with 394 misses, against 2.4 s with 96 at 585ef15, which fetched 784 MB instead of 491. Single runs on `wan`, with
 one restriction of density removed: the lower price of page-sized reads, 4.0 s; the backoff of searches, 4.0 s; ignoring misses inside a
 run, 3.6 s; no streams for random readers, with the first, 3.7 s; all of them, 3.7 s. None is the cause, so none was kept.
+
+## Whole chunks for a random reader of a small file
+
+The scratch-disk fault test failed under load, with up to 705 MB fetched. The disk was not the cause. Density counted all past runs of a
+chunk as future ones, although the cache held few chunks, and load raised the round trip's price. Expected runs are now bounded by a
+chunk's time in the cache. Twelve loaded runs fetched 97 to 215 MiB, against 96 to 705 before. Several random readers are not covered.

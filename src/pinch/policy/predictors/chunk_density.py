@@ -124,6 +124,10 @@ class ChunkDensityPredictor:
         run_count = sum(other.run_count for other in self._recent_chunks.values()) / (
             len(self._recent_chunks) + 2
         )
+        absent_count = len(self._recent_chunks) - history.max_retained_chunk_count
+        if self._locality < MAX_RANDOM_LOCALITY and history.stream_count == 1 and absent_count > 0:
+            # A random reader's later runs find the chunk only until other misses have evicted it.
+            run_count = min(run_count, len(self._recent_chunks) / absent_count)
         blocks = min(count_blocks(file.entry.size - chunk[1] * CHUNK_BYTES), BLOCKS_PER_CHUNK)
         if max(activity.miss_count * (activity.miss_count > 1), run_count - 1) * value >= blocks:
             extents = iter([(file, chunk[1] * CHUNK_BYTES, CHUNK_BYTES)])
