@@ -17,6 +17,9 @@ pytest.register_assert_rewrite("tests.support")
 from tests.support.cluster import Cluster  # noqa: E402
 from tests.support.users import NOBODY_ID  # noqa: E402
 
+# pynwb's first import writes a pickle to a shared cache, which a concurrent import would read half written.
+os.environ["PYNWB_NO_CACHE_DIR"] = "1"
+
 # Seeded examples, and no limit on the wall time of an example or of its generation.
 hypothesis.settings.load_profile("ci")
 
