@@ -62,6 +62,18 @@ def read_status_numbers(thread_id: int, name: bytes) -> list[int]:
     return list(map(int, line.split()))
 
 
+def read_initial_environment(pid: int) -> list[bytes]:
+    """Return the NAME=VALUE entries of the last exec, or none if they are unreadable or overwritten.
+
+    A process title overwrites the arguments and the environment that follows them. Its padding leaves entries
+    without "=". Without padding, the kernel extends `cmdline` beyond arg_end, field 49 of `stat`.
+    """
+    entries = read_process_file(pid, "environ").removesuffix(b"\0").split(b"\0")
+    argument_bytes = len(read_process_file(pid, "cmdline"))
+    start, end = map(int, read_process_file(pid, "stat").rpartition(b")")[2].split()[45:47] or (0, 0))
+    return entries if argument_bytes == end - start and all(b"=" in entry for entry in entries) else []
+
+
 def has_same_image(pid: int, parent_pid: int) -> bool:
     """A fork has its parent's auxiliary vector. A Python program that has adopted an orphan has another."""
     return read_process_file(pid, "auxv") == read_process_file(parent_pid, "auxv")

@@ -20,6 +20,7 @@ from pinch.common.system.linux import create_memory_file
 from pinch.common.system.os_errors import suppress_system_errors
 from pinch.common.system.procfs import (
     iterate_ancestor_pids,
+    read_initial_environment,
     read_process_file,
     read_process_status,
     read_status_numbers,
@@ -80,11 +81,18 @@ def is_infrastructure(pid: int) -> bool:
     return f"/memfd:{MARKER_NAME} ".encode() in read_process_file(pid, "maps")
 
 
+def has_started_with_lookahead(pid: int) -> bool:
+    """Only an intact environment proves that the process has not opted out."""
+    prefix, entries = f"{LOOKAHEAD_VARIABLE}=".encode(), read_initial_environment(pid)
+    values = {entry.removeprefix(prefix) for entry in entries if entry.startswith(prefix)}
+    return bool(entries) and values <= {b"", b"on"}
+
+
 def is_searchable(pid: int) -> bool:
     return (
         set(read_status_numbers(pid, b"Uid")) == {os.geteuid()}
         and not is_infrastructure(pid)
-        and f"{LOOKAHEAD_VARIABLE}=off".encode() not in read_process_file(pid, "environ").split(b"\0")
+        and has_started_with_lookahead(pid)
     )
 
 

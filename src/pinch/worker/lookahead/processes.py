@@ -118,7 +118,8 @@ class RunProcesses:
             self.is_readable = bool(self.is_readable)
             memory = ProcessMemory(pid, directory, lambda: self._open_descriptor(pid, directory))
         self.is_readable = True
-        return memory if memory.is_alive else None
+        # An exec between the first check and the open may have changed the environment.
+        return memory if is_searchable(pid) and memory.is_alive else None
 
     def _open_descriptor(self, pid: int, directory: int) -> int:
         if pid in self._offered_descriptors:
