@@ -20,7 +20,7 @@ from pinch.worker.ipc.memory_access import create_memory_scope, mark_as_infrastr
 from pinch.worker.ipc.messages import OpenedVersion, OpenVersion, Report
 from pinch.worker.ipc.settings import AgentSettings
 from pinch.worker.mount.process import Mount
-from pinch.worker.reports.history import record_run
+from pinch.worker.reports.history import create_run_id, record_run
 from pinch.worker.run.agents import start_agent
 
 POLL_SECONDS = 0.2
@@ -50,7 +50,7 @@ def command(
     Prints the version once it is mounted. A read of unavailable data waits, and its chunk is logged.
     The mount stays until the processes that have opened its files exit.
     """
-    started_at = time.time()
+    started_at, run_id = time.time(), create_run_id()
     parse_reference(reference)
     resolve_max_fetch(max_fetch, 0, 0)
     budget_bytes = None if cache_budget is None else parse_size(cache_budget)
@@ -70,7 +70,7 @@ def command(
     with contextlib.ExitStack() as stack:
         agent, address = start_agent(settings, reference)
         stack.callback(agent.stop)
-        mount = Mount(address, settings, directory, output_directory, agent)
+        mount = Mount(address, settings, directory, output_directory, agent, run_id)
         stack.callback(mount.close)
         channel = Channel(address)
         channel.close_descriptors()
@@ -88,7 +88,7 @@ def command(
     if report.cache_budget_bytes or report.failure:
         with contextlib.suppress(OSError):  # The terminal has hung up.
             click.echo(report.format_summary(), err=True)
-    record_run(report, words, started_at)
+    record_run(report, words, started_at, run_id)
     sys.exit(report.exit_status)
 
 

@@ -20,7 +20,7 @@ from pinch.worker.ipc.enclosing_run import find_enclosing_run
 from pinch.worker.ipc.memory_access import create_memory_scope
 from pinch.worker.ipc.messages import Failure, Report
 from pinch.worker.ipc.settings import DEFAULT_STALL_TIMEOUT_SECONDS, AgentSettings
-from pinch.worker.reports.history import record_run
+from pinch.worker.reports.history import create_run_id, record_run
 from pinch.worker.run.datasets import check_references
 from pinch.worker.run.placeholder import DATA_PLACEHOLDER, has_placeholder, split_command
 from pinch.worker.run.run import launch_run
@@ -95,7 +95,7 @@ def command(
     mounted version. The exit status is COMMAND's own, 69 if data was unavailable, or 75 if the run was
     refused.
     """
-    started_at = time.time()
+    started_at, run_id = time.time(), create_run_id()
     try:
         check_references([reference, *other_references])
         resolve_max_fetch(max_fetch, 0, 0)
@@ -122,16 +122,16 @@ def command(
             memory_scope=create_memory_scope("launcher", os.getpid()),
         )
         report = launch_run(
-            settings, reference, words, not no_mount, mount_path, output_directory, other_references
+            settings, reference, words, not no_mount, mount_path, output_directory, other_references, run_id
         )
     except PinchError as error:
         report = Report(exit_status=error.exit_status, failure=Failure.from_error(error).text)
-        write_report(record_run(report, analysis, started_at), report_file)
+        write_report(record_run(report, analysis, started_at, run_id), report_file)
         raise
     click.echo(report.format_summary(), err=True)
     if report.status == "unavailable":
         fail_enclosing_run(UnavailableError(f"a nested run has failed: {report.failure}"))
-    is_written = write_report(record_run(report, analysis, started_at), report_file)
+    is_written = write_report(record_run(report, analysis, started_at, run_id), report_file)
     # Finalizing the interpreter would add to every run's time.
     os._exit(report.exit_status or (0 if is_written else os.EX_IOERR))
 

@@ -10,6 +10,7 @@ class Serve(Message):
     directory: bytes
     device: str | None
     keeps_directory: bool
+    input_versions: dict[str, str]
 
 
 class Stop(Message):

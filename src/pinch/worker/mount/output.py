@@ -33,20 +33,28 @@ class Change(msgspec.Struct, omit_defaults=True):
     has_patch: bool = False
 
 
-class State(msgspec.Struct):
+class State(msgspec.Struct, omit_defaults=True):
+    """Earlier releases ignore the fields that have defaults, and drop them when they rewrite the state."""
+
     format_version: int
     version: str
     manifest_digest: str
     changes: list[Change]
+    writer_run_id: str = ""  # Of the last run or `pinch mount` that has changed anything.
+    input_versions: dict[str, str] = {}  # The manifest digest by label, for each dataset of any writer.
 
 
 class OutputDirectory:
-    def __init__(self, path: str | None, mount_directory: str | None, is_standalone: bool) -> None:
+    def __init__(
+        self, path: str | None, mount_directory: str | None, is_standalone: bool, run_id: str = ""
+    ) -> None:
         """Without `path`, the directory is a new one in the working directory, created by the first write.
 
         No read of a standalone mount fails, so its writes are valid, even after a crash, unless one fails.
         """
         self._is_standalone = is_standalone
+        self._run_id = run_id
+        self.input_versions: dict[str, str] = {}  # As in State, with those of this mount's run.
         self._has_snapshot = False
         self._is_default = path is None
         if path is None:
@@ -96,6 +104,32 @@ class OutputDirectory:
                 f"the output directory {self.path} holds changes to {state.version}, "
                 f"whose content differs from that of {version.label}"
             )
+        else:
+            self.input_versions = state.input_versions
+
+    def add_inputs(self, input_versions: dict[str, str]) -> None:
+        """Raise UsageError if an earlier writer has read other content of a dataset in `input_versions`."""
+        earlier_labels = {label.partition("@")[0]: label for label in self.input_versions}
+        for label, digest in input_versions.items():
+            earlier_label = earlier_labels.get(label.partition("@")[0])
+            if earlier_label is None:
+                self.input_versions[label] = digest
+            elif self.input_versions[earlier_label] != digest:
+                raise UsageError(
+                    f"the output directory {self.path} holds results from {earlier_label}, whose content "
+                    f"differs from that of {label}: open {earlier_label}, or use a new --output-directory"
+                )
+
+    def save_inputs(self) -> None:
+        """Record the versions that the run has opened since its start, if it is the last writer."""
+        state = self.load_state()
+        if state and state.writer_run_id == self._run_id and state.input_versions != self.input_versions:
+            self._write_state(state)
+
+    def is_last_writer(self) -> bool:
+        with contextlib.suppress(OSError, msgspec.DecodeError):
+            return bool((state := self.load_state()) and state.writer_run_id == self._run_id)
+        return False
 
     def _lock_directory(self) -> None:
         deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
@@ -181,7 +215,15 @@ class OutputDirectory:
             return msgspec.json.decode(file.read(), type=State)
 
     def save_state(self, version: Version, changes: list[Change]) -> None:
-        state = State(FORMAT_VERSION, version.label, version.manifest_digest, changes)
+        self._write_state(State(FORMAT_VERSION, version.label, version.manifest_digest, changes))
+
+    def record_writer(self, version: Version) -> None:
+        """Call this after `begin_writes`, so that a rollback restores the earlier writer."""
+        empty_state = State(FORMAT_VERSION, version.label, version.manifest_digest, [])
+        self._write_state(self.load_state() or empty_state)
+
+    def _write_state(self, state: State) -> None:
+        state.writer_run_id, state.input_versions = self._run_id, self.input_versions
         with open(f"{self._state_path}.new", "wb") as file:
             file.write(msgspec.json.encode(state) + b"\n")
             file.flush()

@@ -32,6 +32,7 @@ class Overlay:
         self.has_state = output.has_state
         self.has_changes = False  # By this mount.
         self.has_unsaved_changes = False
+        self.has_outdated_state = False  # A killed server left it. A mount that only reads leaves it too.
         self.unsynced_patches: set[Node] = set()
         self._node_ids = itertools.count(FIRST_CREATED_NODE_ID)
 
@@ -198,8 +199,8 @@ class Overlay:
         if not self.has_changes:
             self._pass_lead()
             self.output.begin_writes()
-            if not self.has_state:
-                self.output.save_state(self.version, [])
+            self.output.record_writer(self.version)
+            self.has_unsaved_changes |= self.has_outdated_state
             self.has_changes = self.has_state = True
         self.has_unsaved_changes |= bool(node and node.source)
 

@@ -131,7 +131,7 @@ def restore_change(overlay: Overlay, parent: Node, name: bytes, change: Change) 
     if node.has_patch and not os.path.lexists(overlay.get_stored_path(node)):
         node.has_patch = False
         parent.detach_child(name)
-        overlay.has_unsaved_changes = True
+        overlay.has_outdated_state = True
 
 
 def walk_tree(root: bytes, directory: bytes) -> Iterator[tuple[bytes, os.stat_result]]:

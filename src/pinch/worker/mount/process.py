@@ -9,7 +9,7 @@ import socket
 
 import msgspec
 
-from pinch.common.errors import PinchError
+from pinch.common.errors import PinchError, UsageError
 from pinch.common.system.child import Child
 from pinch.common.system.notices import print_notice
 from pinch.common.system.procfs import has_single_user_namespace
@@ -48,6 +48,7 @@ class Mount:
         mount_path: str | None = None,
         output_directory: str | None = None,
         standalone_agent: AgentHandle | None = None,
+        run_id: str = "",
     ) -> None:
         mount_path = None if mount_path is None else os.path.realpath(mount_path)
         self._agent_address = agent_address
@@ -55,7 +56,7 @@ class Mount:
         self._agent_connection = standalone_agent and standalone_agent.connection
         self._is_serving = False
         self._is_detached: bool | None = None  # Whether the server outlives `detach`. None before that.
-        self._output = OutputDirectory(output_directory, mount_path, standalone_agent is not None)
+        self._output = OutputDirectory(output_directory, mount_path, standalone_agent is not None, run_id)
         self._mount_path = mount_path
         self._write_failure = mmap.mmap(-1, MAX_FAILURE_BYTES)  # Shared with the server.
         self._exit_status: int | None = None
@@ -67,16 +68,26 @@ class Mount:
         return self.point.directory
 
     def serve(
-        self, version: Version, default_paths: DefaultPaths | None = None, is_read_only: bool = False
+        self,
+        version: Version,
+        default_paths: DefaultPaths | None = None,
+        is_read_only: bool = False,
+        input_versions: dict[str, str] | None = None,
     ) -> None:
-        """Mount on one of `default_paths`, or else on `mount_path`."""
+        """Mount on one of `default_paths`, or else on `mount_path`.
+
+        `input_versions` has the manifest digest, by label, of the run's other datasets.
+        """
         self._output.acquire(version)
+        self._output.add_inputs({version.label: version.manifest_digest} | (input_versions or {}))
         self.point, self._descriptor = (
             default_paths.create_mount(version, is_read_only)
             if default_paths
             else create_mount(self._mount_path, is_read_only)
         )
-        message = Serve(version.label, os.fsencode(self.directory), *self.point[1:])
+        message = Serve(
+            version.label, os.fsencode(self.directory), *self.point[1:], self._output.input_versions
+        )
         # With a copy of the lock, the server keeps the next mount out even if this process is killed.
         locks = [] if self._output.lock is None else [self._output.lock]
         with contextlib.suppress(ConnectionError):  # `finish` reports a server that has died.
@@ -142,15 +153,21 @@ class Mount:
             )
         if (failure := self._write_failure[:].rstrip(b"\0")) and report.failure is None:
             report.mark_write_failure(failure.decode(errors="replace"))
+        try:
+            self._output.add_inputs(report.input_versions)  # It includes the datasets of handles.
+        except UsageError as error:
+            if report.failure is None:
+                report.status, report.exit_status, report.failure = "failed", error.exit_status, str(error)
         path = None
         if report.failure or report.exit_status in REJECTED_STATUSES:
             path = self._output.reject_writes()
         else:
             try:
+                self._output.save_inputs()
                 self._output.accept_writes()
-            except OSError as error:
+            except (OSError, msgspec.DecodeError) as error:
                 report.mark_write_failure(f"cannot use the output directory {self._output.path}: {error}")
-        if path or self._output.has_state:
+        if path or self._output.is_last_writer():
             report.output_directory = (path or self._output.path).encode(errors="backslashreplace").decode()
 
     def _run_server(self, owner_descriptor: int) -> None:
@@ -165,6 +182,7 @@ class Mount:
             return
         message = msgspec.msgpack.decode(packet, type=Serve)
         self.point = MountPoint(os.fsdecode(message.directory), message.device, message.keeps_directory)
+        self._output.input_versions = message.input_versions
         for descriptor in descriptors:
             os.set_inheritable(descriptor, False)
         self._descriptor, *locks = descriptors

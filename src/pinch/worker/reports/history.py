@@ -35,12 +35,16 @@ def create_history_directory() -> str:
     return directory
 
 
-def record_run(report: Report, command: Sequence[str], started_at: float) -> RecordedRun:
+def create_run_id() -> str:
+    return os.urandom(4).hex()
+
+
+def record_run(report: Report, command: Sequence[str], started_at: float, run_id: str = "") -> RecordedRun:
     """Add a run to the history, unless its directory is read-only or full."""
     text = "\0".join(command).encode(errors="backslashreplace").decode()
     run = RecordedRun(
         **msgspec.structs.asdict(report),
-        run_id=os.urandom(4).hex(),
+        run_id=run_id or create_run_id(),
         command=(text[:MAX_COMMAND_CHARACTERS] + "…" * (len(text) > MAX_COMMAND_CHARACTERS)).split("\0"),
         started_at=started_at,
         wall_seconds=time.time() - started_at,

@@ -1,0 +1,53 @@
+"""An output directory records its last writer and the versions from which its results come."""
+
+import json
+import sys
+
+import pytest
+
+
+def run_command(cluster, label, directory, *arguments):
+    options = ["--output-directory", directory / "output", "--report", directory / "report.json"]
+    result = cluster.run_pinch("run", label, *options, *arguments, check=False)
+    return result, json.loads((directory / "report.json").read_text())
+
+
+def read_state(directory):
+    return json.loads((directory / "output/.pinch-overlay/changes.json").read_text())
+
+
+def test_only_a_run_that_writes_becomes_the_writer(cluster, tmp_path):
+    label = cluster.publish_files({"value": b"1"}).label
+    for name in ("first", "second"):
+        _, writer = run_command(cluster, label, tmp_path, "touch", f"{{data}}/{name}")
+        assert read_state(tmp_path)["writer_run_id"] == writer["run_id"]
+    _, reader = run_command(cluster, label, tmp_path, "ls", "{data}")
+    assert (reader["exit_status"], reader["output_directory"]) == (0, None)
+    result, _ = run_command(cluster, label, tmp_path, "sh", "-c", "touch {data}/third; exit 69")
+    assert result.returncode == 69
+    assert read_state(tmp_path)["writer_run_id"] == writer["run_id"]
+
+
+@pytest.mark.parametrize("first_access", ["mount", "handle"])
+@pytest.mark.parametrize("second_access", ["mount", "handle"])
+def test_resumed_run_cannot_use_another_version_of_an_input(cluster, tmp_path, first_access, second_access):
+    main, source = cluster.publish_files({"value": b"1"}).label, tmp_path / "source"
+    source.mkdir()
+    (source / "value").write_text("old")
+    old = cluster.publish_directory(source).label
+    (source / "value").write_text("corrected")
+    new = cluster.publish_directory(source, old.partition("@")[0]).label
+
+    def write_result(access, label, name):
+        if access == "mount":
+            return run_command(cluster, main, tmp_path, "--with", label, "touch", f"{{data}}/{name}")[0]
+        code = "import pinch, sys; open(sys.argv[1], 'w').close(); pinch.open(sys.argv[2]).listdir()"
+        return run_command(cluster, main, tmp_path, sys.executable, "-c", code, f"{{data}}/{name}", label)[0]
+
+    assert write_result(first_access, old, "first").returncode == 0
+    assert run_command(cluster, main, tmp_path, "touch", "{data}/unrelated")[0].returncode == 0
+    result = write_result(second_access, new, "mixed")
+    assert result.returncode == 2 and f"holds results from {old}" in result.stderr
+    assert not (tmp_path / "output/mixed").exists()
+    assert write_result(second_access, old, "second").returncode == 0
+    assert read_state(tmp_path)["input_versions"].keys() == {main, old}
