@@ -176,3 +176,17 @@ def test_logs_name_tokens_by_id_and_hold_no_secret(cluster):
     assert [(record["token_id"], record["requester"]) for record in records] == [(listed["id"], "admin")]
     for secret in ("eyJ", "[token]", "PRIVATE KEY", cluster.credentials.signing_key):
         assert secret not in text
+
+
+def test_user_revocation_covers_node_tokens_except_a_storage_nodes_own(cluster):
+    def get_status(token):
+        return call_metadata(cluster.config, "GET", "/v1/revocations", token=token)[0]
+
+    signer = TokenSigner(cluster.credentials.signing_key)
+    unlisted_token = signer.sign_claims(Claims("node", subject="lost-cache", token_id="0" * 16))
+    listed_tokens = [create_config(cluster, user, "node").token for user in ("grace", "storage-0")]
+    users = ["--user", "grace", "--user", "storage-0", "--user", "lost-cache"]
+    assert "'storage-0' is a storage node" in cluster.run_pinch("token", "revoke", *users).stderr
+    assert [get_status(token) for token in (unlisted_token, *listed_tokens)] == [401] * 3
+    settings = msgspec.toml.decode((cluster.directory / "nodes/storage-0/node.toml").read_bytes())
+    assert get_status(settings["token"]) == get_status(create_config(cluster, "grace", "node").token) == 200

@@ -56,8 +56,8 @@ async def test_hedged_admissions_do_not_bisect_a_batch(store, monkeypatch):  # n
     await second_replica.admit_run(requests.pop(), "user")
     for request in requests[::4]:
         await first_replica.admit_run(request, "user")
-    monkeypatch.setattr(store, "commit", mock.AsyncMock(wraps=store.commit))
+    monkeypatch.setattr(store, "_apply_transaction", mock.AsyncMock(wraps=store._apply_transaction))
     records = await asyncio.gather(*(second_replica.admit_run(request, "user") for request in requests))
     assert all(record.version == version for record in records)
-    assert store.commit.await_count == 2
+    assert store._apply_transaction.await_count == 1
     assert len(await store.get_range("runs/")) == 64

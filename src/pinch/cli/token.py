@@ -159,7 +159,13 @@ def revoke_tokens(token_ids: tuple[str, ...], users: tuple[str, ...], paths: tup
     result = decode_message(body, RevocationResult)
     for token_id in result.token_ids:
         click.echo(token_id)
-    for user in result.unlisted_subjects:
+    for name in result.storage_node_subjects:
+        click.echo(
+            f"pinch: {name!r} is a storage node of the cluster, and keeps its own token: "
+            "to revoke that, remove the node and run this again",
+            err=True,
+        )
+    for user in sorted(set(result.unlisted_subjects) - set(result.storage_node_subjects)):
         click.echo(
             f"pinch: {user!r} has no listed token: check the spelling. Any unlisted one is revoked.", err=True
         )

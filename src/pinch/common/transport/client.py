@@ -7,25 +7,30 @@ import resource
 import ssl
 import time
 from collections.abc import AsyncIterator, Callable, Mapping
-from contextlib import asynccontextmanager
-from functools import partial
+from contextlib import asynccontextmanager, suppress
 from typing import Any, TypeVar
 
 import aiohttp
 import msgspec
 
 from pinch.common.config import ClientConfig
-from pinch.common.errors import UnavailableError, UsageError
+from pinch.common.errors import AuthorizationError, NotFoundError, PinchError, UnavailableError, UsageError
 from pinch.common.system.notices import print_notice
 from pinch.common.transport.addresses import parse_address
-from pinch.common.transport.failover import BusyError, ConnectionFailedError, send_with_failover
-from pinch.common.transport.status import create_error
+from pinch.common.transport.failover import (
+    BusyError,
+    ConnectionFailedError,
+    create_request_id,
+    send_with_failover,
+)
+from pinch.common.transport.status import ForbiddenError, StaleEpochError, create_error
 from pinch.common.transport.tls import create_client_context, requires_tls
 
 CONNECT_TIMEOUT_SECONDS = 10
 REQUEST_TIMEOUT_SECONDS = 120.0
 MAX_WRITE_BYTES = 256 << 10
 FAILOVER_DELAY_SECONDS = 1.0
+UNKNOWN_OUTCOME_NOTICE = "the outcome is unknown: check whether the command took effect, or run it again"
 
 T = TypeVar("T")
 
@@ -90,8 +95,37 @@ class HttpClient:
         raise create_error(response.status, text)
 
 
+class _Mutation:
+    """The attempts of one call that changes the catalog. Together they take effect at most once."""
+
+    def __init__(self, http: HttpClient, deadline: float) -> None:
+        """`deadline` is the monotonic time at which the client gives up."""
+        self.unanswered_count = 0  # Of the attempts that a replica may have executed.
+        self._http = http
+        self._deadline = deadline
+
+    async def send_attempt(
+        self, address: str, method: str, path: str, message: Any, query: Mapping[str, str | int]
+    ) -> bytes:
+        with suppress(NotFoundError):  # An earlier release takes no deadline.
+            clock_milliseconds = decode_message(
+                await self._http.send_request(address, "GET", "/v1/clock"), int
+            )
+            query = {
+                **query,
+                "deadline": clock_milliseconds + int(1000 * (self._deadline - time.monotonic())),
+            }
+        self.unanswered_count += 1
+        try:
+            return await self._http.send_request(address, method, path, message, query=query)
+        except PinchError as error:
+            if isinstance(error, ConnectionFailedError) or not isinstance(error, UnavailableError):
+                self.unanswered_count -= 1
+            raise
+
+
 class MetadataClient:
-    """Sends idempotent requests to whichever metadata replica answers."""
+    """Sends requests to whichever metadata replica answers."""
 
     def __init__(
         self, http: HttpClient, addresses: list[str], get_min_backoff_seconds: Callable[[], float] = lambda: 0
@@ -118,15 +152,33 @@ class MetadataClient:
 
         Unless waits_for_start, fail at once if no replica has ever accepted a connection.
         """
-        send_to_replicas = partial(
-            send_with_failover,
-            self.addresses,
-            lambda address: self.http.send_request(address, method, path, message, query=query),
-            hedge_delay_seconds=hedge_delay_seconds,
-            min_backoff_seconds=self.get_min_backoff_seconds(),
-        )
         timeout_seconds = retry_seconds + hedge_delay_seconds
         deadline = time.monotonic() + timeout_seconds
+        mutation = _Mutation(self.http, deadline)
+        # A late registration of a run changes no result, and waits for a busy replica beyond `deadline`.
+        has_deadline = method != "GET" and not path.startswith("/v1/runs")
+        parameters = {**(query or {}), **({} if method == "GET" else {"request_id": create_request_id()})}
+
+        async def send_attempt(address: str) -> bytes:
+            if has_deadline:
+                return await mutation.send_attempt(address, method, path, message, parameters)
+            return await self.http.send_request(address, method, path, message, query=parameters)
+
+        async def send_to_replicas(seconds: float, unreachable_timeout_seconds: float) -> bytes:
+            try:
+                return await send_with_failover(
+                    self.addresses,
+                    send_attempt,
+                    seconds,
+                    hedge_delay_seconds,
+                    unreachable_timeout_seconds,
+                    self.get_min_backoff_seconds(),
+                )
+            except (UnavailableError, AuthorizationError) as error:
+                if mutation.unanswered_count and not isinstance(error, StaleEpochError | ForbiddenError):
+                    raise type(error)(f"{error}; {UNKNOWN_OUTCOME_NOTICE}") from None
+                raise
+
         try:
             body = await send_to_replicas(
                 timeout_seconds, unreachable_timeout_seconds=math.inf if self._has_contact else 0

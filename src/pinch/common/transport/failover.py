@@ -1,6 +1,11 @@
-"""Sends an idempotent request to whichever metadata replica answers. Workers import this: no aiohttp."""
+"""Sends a request to whichever metadata replica answers. Workers import this: no aiohttp.
+
+Several replicas may execute it, so one that changes the catalog needs a `request_id` (server/metadata/
+deduplication.py).
+"""
 
 import asyncio
+import os
 import random
 import time
 from collections.abc import Callable, Coroutine
@@ -30,6 +35,10 @@ class BusyError(UnavailableError):
     def __init__(self, message: str, retry_after_seconds: float) -> None:
         super().__init__(message)
         self.retry_after_seconds = retry_after_seconds
+
+
+def create_request_id() -> str:
+    return os.urandom(16).hex()
 
 
 async def send_with_failover(

@@ -27,6 +27,7 @@ class RevocationRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True)
 class RevocationResult(msgspec.Struct, frozen=True):
     token_ids: list[str]  # Of the listed and presented tokens that the request selects.
     unlisted_subjects: list[str]
+    storage_node_subjects: list[str] = []  # They name storage nodes, whose own tokens stay valid.
 
 
 class RevocationUpdate(msgspec.Struct, frozen=True):

@@ -23,7 +23,10 @@ VERIFICATION_CACHE_SIZE = 8192
 TOKEN_ID_BYTES = 8
 
 Revocations = dict[str, int]
-"""A token ID or get_user_key(subject) -> a Unix time. A user's tokens issued until then are revoked."""
+"""A token ID, get_user_key(subject) or get_node_key(subject) -> a Unix time.
+
+The subject's tokens issued until then are revoked: those with the role `node` only by get_node_key.
+"""
 
 _GRANTED_ROLES: dict[Role, tuple[Role, ...]] = {
     "read": ("read",),
@@ -49,9 +52,9 @@ class Claims(msgspec.Struct, frozen=True, omit_defaults=True):
     token_expires_at: int | None = msgspec.field(name="e", default=None)
 
     def is_revoked(self, revocations: Revocations) -> bool:
-        return self.token_id in revocations or (
-            self.role != "node" and self.issued_at <= revocations.get(get_user_key(self.subject), -1)
-        )
+        get_subject_key = get_node_key if self.role == "node" else get_user_key
+        revoked_at = revocations.get(get_subject_key(self.subject), -1)
+        return self.token_id in revocations or self.issued_at <= revoked_at
 
     def require_role(self, role: Role) -> None:
         if role not in _GRANTED_ROLES[self.role]:
@@ -79,6 +82,10 @@ class Claims(msgspec.Struct, frozen=True, omit_defaults=True):
 
 def get_user_key(subject: str) -> str:
     return f"user:{subject}"
+
+
+def get_node_key(subject: str) -> str:
+    return f"node:{subject}"
 
 
 def create_token_id() -> str:

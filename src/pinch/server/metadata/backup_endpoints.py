@@ -9,8 +9,9 @@ from pinch.common.transport.server import create_response, get_claims, read_mess
 from pinch.common.transport.status import ConflictError
 from pinch.server.metadata.backup import Backup
 from pinch.server.metadata.catalog import PLACEMENT_KEY
+from pinch.server.metadata.deduplication import REQUEST_PREFIX, get_request_guard
 from pinch.server.metadata.restores import COLLECTION_HOLD_KEY
-from pinch.server.metadata.store.interface import ABSENT, MAX_TRANSACTION_BYTES, KeyValueStore
+from pinch.server.metadata.store.interface import ABSENT, MAX_TRANSACTION_BYTES, KeyValueStore, Transaction
 
 logger = logging.getLogger(__name__)
 
@@ -29,20 +30,26 @@ class BackupEndpoints:
         )
 
     async def _export_records(self, request: web.Request) -> web.Response:
-        records = {record.key: record.value for record in await self._store.get_range("")}
+        records = {
+            record.key: record.value
+            for record in await self._store.get_range("")
+            if not record.key.startswith(REQUEST_PREFIX)
+        }
         return create_response(Backup(self._cluster_id, int(time.time()), records))
 
     async def _import_records(self, request: web.Request) -> web.Response:
         """A value of nil deletes its key."""
         records = await read_message(request, dict[str, bytes | None], 2 * MAX_TRANSACTION_BYTES)
         puts = {key: value for key, value in records.items() if value is not None}
-        if not await self._store.commit({PLACEMENT_KEY: ABSENT}, puts, records.keys() - puts.keys()):
+        guard = get_request_guard()
+        if not await guard.commit(Transaction({PLACEMENT_KEY: ABSENT}, puts, records.keys() - puts.keys())):
             placement = await self._store.get(PLACEMENT_KEY)
             if not (placement and placement.value == puts.get(PLACEMENT_KEY)):  # Otherwise it is a retry.
                 raise ConflictError("the catalog got a placement during the restore")
+            await guard.commit(Transaction())
         return create_response()
 
     async def _release_collection_hold(self, request: web.Request) -> web.Response:
-        await self._store.commit(deletes=[COLLECTION_HOLD_KEY])
+        await get_request_guard().commit(Transaction(deletes=[COLLECTION_HOLD_KEY]))
         logger.info("allowed garbage collection", extra={"requester": get_claims(request).subject})
         return create_response()

@@ -2,6 +2,9 @@
 
 Every change is one transaction that compares the revisions it read. Any change to a dataset's versions
 also rewrites its `datasets/` record, whose revision therefore validates a whole DatasetSnapshot.
+
+A method's `guard` belongs to the client's request. A request that changes nothing still rewrites its record,
+so that an earlier request's delayed transaction fails.
 """
 
 import asyncio
@@ -16,13 +19,21 @@ import msgspec
 from msgspec.structs import replace
 
 from pinch.common.errors import FormatError, NotFoundError
+from pinch.common.transport.client import decode_message
 from pinch.common.transport.status import ConflictError, StaleEpochError
 from pinch.model import messages
 from pinch.model.messages import CommitRequest, CommitResult, TagRequest
 from pinch.model.ownership import Placement
 from pinch.model.protocol import RENEWAL_INTERVAL_SECONDS, Version
+from pinch.server.metadata.deduplication import REQUEST_PREFIX, Outcome, RequestGuard, encode_outcome
 from pinch.server.metadata.restores import check_collection_hold, get_first_version_number
-from pinch.server.metadata.store.interface import ABSENT, MAX_TRANSACTION_KEYS, KeyValueStore, Record
+from pinch.server.metadata.store.interface import (
+    ABSENT,
+    MAX_TRANSACTION_KEYS,
+    KeyValueStore,
+    Record,
+    Transaction,
+)
 
 PLACEMENT_KEY = "placement"
 MAX_PUBLISH_COUNT = 1024
@@ -66,11 +77,24 @@ class RunRecord(msgspec.Struct, frozen=True):
         return time.time() - max(self.started_at, self.renewed_at)
 
 
+class PublishGrant(msgspec.Struct, frozen=True):
+    """The part of a PublishRegistration that answers a duplicate request."""
+
+    dataset_id: str
+    collection_epoch: int
+    first_number: int
+
+    @classmethod
+    def from_record(cls, record: DatasetRecord, publish_id: str) -> "PublishGrant":
+        return cls(record.dataset_id, record.collection_epoch, record.publishes[publish_id].first_number)
+
+
 class DatasetSnapshot(NamedTuple):
     name: str
     revision: int
     record: DatasetRecord
     versions: dict[int, VersionRecord]
+    version_revisions: Mapping[int, int] = {}  # Of the records in `versions`.
 
     @property
     def key(self) -> str:
@@ -130,14 +154,17 @@ class Catalog:
     async def read_placement(self) -> Placement:
         return (await self._load_placement())[1]
 
-    async def change_placement(self, change: Callable[[Placement], Placement | None]) -> Placement:
+    async def change_placement(
+        self, change: Callable[[Placement], Placement | None], guard: RequestGuard | None = None
+    ) -> Placement:
         """Commit change(current placement), unless it returns None. Return the resulting placement."""
         while True:
             revision, placement = await self._load_placement()
-            if (changed := change(placement)) is None:
+            if (changed := change(placement)) is None and guard is None:
                 return placement
-            if await self._commit({PLACEMENT_KEY: revision}, {PLACEMENT_KEY: changed}):
-                return changed
+            puts = {PLACEMENT_KEY: changed or placement} if changed or revision != ABSENT else {}
+            if await self._commit(guard, {PLACEMENT_KEY: revision}, puts):
+                return changed or placement
 
     async def list_datasets(self) -> list[DatasetSnapshot]:
         records = await self._store.get_range("datasets/")
@@ -151,7 +178,7 @@ class Catalog:
 
     @_serialize_by_dataset
     async def register_publish(
-        self, name: str, publish_id: str, subject: str
+        self, name: str, publish_id: str, subject: str, guard: RequestGuard | None = None
     ) -> tuple[DatasetRecord, Placement]:
         """Exclude garbage collection, and move to an epoch in which no earlier collection can delete."""
         while True:
@@ -171,23 +198,29 @@ class Catalog:
             if placement.epoch <= record.collection_epoch:
                 expected_revisions[PLACEMENT_KEY] = placement_revision
                 puts[PLACEMENT_KEY] = placement = replace(placement, epoch=placement.epoch + 1)
-            if await self._commit(expected_revisions, puts):
+            grant = PublishGrant.from_record(record, publish_id)
+            if await self._commit(guard, expected_revisions, puts, result=grant):
                 return record, placement
 
     @_serialize_by_dataset
-    async def end_publish(self, name: str, publish_id: str) -> None:
+    async def end_publish(self, name: str, publish_id: str, guard: RequestGuard | None = None) -> None:
         while True:
             dataset = await self.load_dataset(name)
             publishes, evicted = dict(dataset.record.publishes), dict(dataset.record.evicted_publishes)
-            if not (publishes.pop(publish_id, None) or evicted.pop(publish_id, None)):
-                return
+            publishes.pop(publish_id, None)
+            evicted.pop(publish_id, None)
             record = replace(dataset.record, publishes=publishes, evicted_publishes=evicted)
-            if await self._commit({dataset.key: dataset.revision}, {dataset.key: record}):
+            puts = {} if dataset.revision == ABSENT else {dataset.key: record}
+            if await self._commit(guard, {dataset.key: dataset.revision}, puts):
                 return
 
     @_serialize_by_dataset
     async def commit_version(
-        self, name: str, request: CommitRequest, replicate_manifest: Callable[[str], Awaitable[None]]
+        self,
+        name: str,
+        request: CommitRequest,
+        replicate_manifest: Callable[[str], Awaitable[None]],
+        guard: RequestGuard | None = None,
     ) -> CommitResult:
         """replicate_manifest receives the dataset ID, and makes the manifest durable on a majority."""
         while True:
@@ -195,9 +228,19 @@ class Catalog:
             if dataset.revision == ABSENT:
                 raise NotFoundError(f"no publish of {name!r} was registered")
             first_number = min(request.first_number, max(dataset.versions, default=0))
-            for number, existing in reversed(dataset.versions.items()):
-                if number >= first_number and existing.version.root == request.root:
-                    return CommitResult(existing.version, is_new=False)
+            nonce_key = f"{REQUEST_PREFIX}{dataset.record.dataset_id}/{request.nonce}"
+            equal_versions = [
+                item.version
+                for number, item in dataset.versions.items()
+                if number >= first_number and item.version.root == request.root
+            ]
+            if not equal_versions and request.nonce and (earlier := await self._store.get(nonce_key)):
+                # One publisher creates at most one version, even if that has been deleted since.
+                equal_versions = [decode_message(decode_record(earlier, Outcome).body, Version)]
+            if equal_versions:
+                result = CommitResult(equal_versions[-1], is_new=False)
+                await self._commit(guard, {}, {}, result=result)
+                return result
             if request.latest_number not in (None, max(dataset.versions, default=0)):
                 raise ConflictError(f"the latest version of {name!r} is no longer {request.latest_number}")
             if (base := request.base) and base not in (item.version for item in dataset.versions.values()):
@@ -220,17 +263,21 @@ class Catalog:
                 base.number if base else None,
                 request.provenance,
             )
-            if await self._commit(
-                {dataset.key: dataset.revision, PLACEMENT_KEY: placement_revision},
-                {
-                    dataset.key: replace(dataset.record, next_number=number + 1),
-                    dataset.get_version_key(number): VersionRecord(version, placement.epoch),
-                },
-            ):
-                return CommitResult(version, is_new=True)
+            puts: dict[str, object] = {
+                dataset.key: replace(dataset.record, next_number=number + 1),
+                dataset.get_version_key(number): VersionRecord(version, placement.epoch),
+            }
+            if request.nonce:
+                puts[nonce_key] = msgspec.Raw(encode_outcome(version))
+            result = CommitResult(version, is_new=True)
+            expected_revisions = {dataset.key: dataset.revision, PLACEMENT_KEY: placement_revision}
+            if await self._commit(guard, expected_revisions, puts, result=result):
+                return result
 
     @_serialize_by_dataset
-    async def set_tag(self, name: str, tag: str, request: TagRequest) -> Version:
+    async def set_tag(
+        self, name: str, tag: str, request: TagRequest, guard: RequestGuard | None = None
+    ) -> Version:
         while True:
             dataset = await self.load_dataset(name)
             version = dataset.find_version(request.version).version
@@ -243,28 +290,40 @@ class Catalog:
                 raise ConflictError(
                     f"a dataset may have at most {MAX_TAG_COUNT} tags: delete one of {name!r}"
                 )
-            if await self._commit_tags(dataset, tags):
+            if await self._commit_tags(guard, dataset, tags, version):
                 return version
 
     @_serialize_by_dataset
-    async def delete_tag(self, name: str, tag: str) -> None:
+    async def delete_tag(self, name: str, tag: str, guard: RequestGuard | None = None) -> None:
         """Deleting a tag that does not exist succeeds, so that a retry does."""
         while True:
             dataset = await self.load_dataset(name)
             dataset.find_version("")
             tags = dict(dataset.record.tags)
-            if not tags.pop(tag, None) or await self._commit_tags(dataset, tags):
+            tags.pop(tag, None)
+            if await self._commit_tags(guard, dataset, tags):
                 return
 
-    async def _commit_tags(self, dataset: DatasetSnapshot, tags: dict[str, int]) -> bool:
+    async def _commit_tags(
+        self,
+        guard: RequestGuard | None,
+        dataset: DatasetSnapshot,
+        tags: dict[str, int],
+        result: Version | None = None,
+    ) -> bool:
         record = replace(dataset.record, tags=tags)
-        return await self._commit({dataset.key: dataset.revision}, {dataset.key: record})
+        return await self._commit(
+            guard, {dataset.key: dataset.revision}, {dataset.key: record}, result=result
+        )
 
-    async def delete_version(self, name: str, number: int, force: bool) -> None:
+    async def delete_version(
+        self, name: str, number: int, force: bool, guard: RequestGuard | None = None
+    ) -> None:
         """Deleting a version that is already deleted succeeds, so that a retry does."""
         while True:
             dataset = await self.load_dataset(name)
             if number not in dataset.versions and 0 < number < dataset.record.next_number:
+                await self._commit(guard, {}, {})
                 return
             dataset.find_version(str(number))
             if tags := [tag for tag, target in dataset.record.tags.items() if target == number]:
@@ -289,14 +348,16 @@ class Catalog:
             if not force:
                 expected_revisions[admission_key] = admission.revision if admission else ABSENT
             if await self._commit(
-                expected_revisions, {dataset.key: dataset.record}, [dataset.get_version_key(number)]
+                guard, expected_revisions, {dataset.key: dataset.record}, [dataset.get_version_key(number)]
             ):
                 keys = list(runs)
                 for start in range(0, len(keys), MAX_TRANSACTION_KEYS):
                     await self._store.commit(deletes=keys[start : start + MAX_TRANSACTION_KEYS])
                 return
 
-    async def begin_collection(self, name: str, ignore_publishes: bool) -> messages.Collection:
+    async def begin_collection(
+        self, name: str, ignore_publishes: bool, guard: RequestGuard | None = None
+    ) -> messages.Collection:
         await check_collection_hold(self._store)
         while True:
             dataset = await self.load_dataset(name)
@@ -314,10 +375,21 @@ class Catalog:
                 dataset.record, collection_epoch=placement.epoch, publishes={}, evicted_publishes=evicted
             )
             if await self._commit(
-                {dataset.key: dataset.revision, PLACEMENT_KEY: placement_revision}, {dataset.key: record}
+                guard,
+                {dataset.key: dataset.revision, PLACEMENT_KEY: placement_revision},
+                {dataset.key: record},
+                result=placement.epoch,
             ):
                 versions = [item.version for item in dataset.versions.values()]
                 return messages.Collection(record.dataset_id, versions, placement)
+
+    async def resume_collection(self, name: str, epoch: int) -> messages.Collection:
+        """Describe the collection that began in `epoch`. Every later publish has changed the epoch."""
+        dataset = await self.load_dataset(name)
+        if (placement := await self.read_placement()).epoch != epoch:
+            raise StaleEpochError(f"epoch {epoch} is stale; the latest is {placement.epoch}")
+        versions = [item.version for item in dataset.versions.values()]
+        return messages.Collection(dataset.record.dataset_id, versions, placement)
 
     async def _load_placement(self) -> tuple[int, Placement]:
         record = await self._store.get(PLACEMENT_KEY)
@@ -335,17 +407,28 @@ class Catalog:
             dataset = decode_record(record, DatasetRecord)
             records = await self._store.get_range(f"versions/{dataset.dataset_id}/")
             versions = [decode_record(item, VersionRecord) for item in records]
+            numbers = [item.version.number for item in versions]
             snapshot = DatasetSnapshot(
-                name, record.revision, dataset, {item.version.number: item for item in versions}
+                name,
+                record.revision,
+                dataset,
+                dict(zip(numbers, versions, strict=True)),
+                dict(zip(numbers, (item.revision for item in records), strict=True)),
             )
             self._snapshots[name] = snapshot
         return snapshot
 
     async def _commit(
-        self, expected_revisions: Mapping[str, int], puts: Mapping[str, object], deletes: Collection[str] = ()
+        self,
+        guard: RequestGuard | None,
+        expected_revisions: Mapping[str, int],
+        puts: Mapping[str, object],
+        deletes: Collection[str] = (),
+        result: object = None,
     ) -> bool:
         values = {key: msgspec.msgpack.encode(value) for key, value in puts.items()}
-        return await self._store.commit(expected_revisions, values, deletes)
+        guard = guard or RequestGuard(self._store)
+        return await guard.commit(Transaction(expected_revisions, values, deletes), result)
 
 
 def _describe_silent_runs(runs: Collection[RunRecord]) -> str:

@@ -26,6 +26,7 @@ from pinch.server.metadata.auditor import Auditor
 from pinch.server.metadata.cache_endpoints import CacheEndpoints
 from pinch.server.metadata.catalog import Catalog
 from pinch.server.metadata.client import probe_replica
+from pinch.server.metadata.deduplication import get_request_guard
 from pinch.server.metadata.health import count_under_replicated_groups, create_cluster_status
 from pinch.server.metadata.monitor import Monitor
 from pinch.server.metadata.restores import check_placement_confirmed
@@ -131,10 +132,12 @@ class ClusterEndpoints:
     async def _change_placement(
         self, request: web.Request, change: Callable[[Placement], Placement | None]
     ) -> web.Response:
+        guard = get_request_guard()
         await check_placement_confirmed(self._store)
-        placement = await self._catalog.change_placement(change)
+        placement = await self._catalog.change_placement(change, guard)
         details = {"epoch": placement.epoch, "requester": get_claims(request).subject}
-        logger.info("applied %s %s", request.method, request.path_qs, extra=details)
+        target = request.rel_url.without_query_params("request_id", "deadline")
+        logger.info("applied %s %s", request.method, target, extra=details)
         await self._fence.refresh_placement()
         return create_response()
 

@@ -6,7 +6,7 @@ from functools import partial
 from aiohttp import web
 
 from pinch.common.errors import PinchError, UnavailableError
-from pinch.common.transport.client import HttpClient
+from pinch.common.transport.client import HttpClient, decode_message
 from pinch.common.transport.server import (
     DATASET_ID,
     NAME,
@@ -19,7 +19,9 @@ from pinch.common.transport.tasks import capture_error
 from pinch.common.transport.tokens import TokenSigner
 from pinch.model.messages import CommitRequest, PublishRegistration, Role, TagRequest
 from pinch.model.names import validate_tag
-from pinch.server.metadata.catalog import Catalog, DatasetSnapshot
+from pinch.model.ownership import Placement
+from pinch.server.metadata.catalog import Catalog, DatasetSnapshot, PublishGrant
+from pinch.server.metadata.deduplication import get_request_guard
 from pinch.server.metadata.manifests import ManifestStore
 
 MANIFEST_COPY_TIMEOUT_SECONDS = 3600
@@ -77,12 +79,12 @@ class DatasetEndpoints:
 
     async def _set_tag(self, request: web.Request) -> web.Response:
         name, tag = _authorize_dataset(request, "publish"), validate_tag(request.match_info["tag"])
-        return create_response(
-            await self._catalog.set_tag(name, tag, await read_message(request, TagRequest))
-        )
+        message = await read_message(request, TagRequest)
+        return create_response(await self._catalog.set_tag(name, tag, message, get_request_guard()))
 
     async def _delete_tag(self, request: web.Request) -> web.Response:
-        await self._catalog.delete_tag(_authorize_dataset(request, "publish"), request.match_info["tag"])
+        name = _authorize_dataset(request, "publish")
+        await self._catalog.delete_tag(name, request.match_info["tag"], get_request_guard())
         return create_response()
 
     async def _list_versions(self, request: web.Request) -> web.Response:
@@ -92,30 +94,37 @@ class DatasetEndpoints:
 
     async def _register_publish(self, request: web.Request) -> web.Response:
         name, publish_id = _authorize_dataset(request, "publish"), request.match_info["publish_id"]
-        dataset, placement = await self._catalog.register_publish(
-            name, publish_id, get_claims(request).subject
-        )
-        return create_response(
-            PublishRegistration(
-                dataset.dataset_id,
-                self._signer.create_capability("publish", dataset.dataset_id, holder=get_claims(request)),
-                placement,
-                dataset.collection_epoch,
-                dataset.publishes[publish_id].first_number,
+        claims = get_claims(request)
+
+        def create_registration(grant: PublishGrant, placement: Placement) -> web.Response:
+            capability = self._signer.create_capability("publish", grant.dataset_id, holder=claims)
+            return create_response(
+                PublishRegistration(
+                    grant.dataset_id, capability, placement, grant.collection_epoch, grant.first_number
+                )
             )
+
+        async def replay_result(result: bytes) -> web.Response:
+            return create_registration(
+                decode_message(result, PublishGrant), await self._catalog.read_placement()
+            )
+
+        dataset, placement = await self._catalog.register_publish(
+            name, publish_id, claims.subject, get_request_guard(replay_result)
         )
+        return create_registration(PublishGrant.from_record(dataset, publish_id), placement)
 
     async def _end_publish(self, request: web.Request) -> web.Response:
-        await self._catalog.end_publish(
-            _authorize_dataset(request, "publish"), request.match_info["publish_id"]
-        )
+        name = _authorize_dataset(request, "publish")
+        await self._catalog.end_publish(name, request.match_info["publish_id"], get_request_guard())
         return create_response()
 
     async def _commit_version(self, request: web.Request) -> web.Response:
         name = _authorize_dataset(request, "publish")
         commit = await read_message(request, CommitRequest)
         replicate_manifest = partial(self._replicate_manifest, commit)
-        return create_response(await self._catalog.commit_version(name, commit, replicate_manifest))
+        guard = get_request_guard()
+        return create_response(await self._catalog.commit_version(name, commit, replicate_manifest, guard))
 
     async def _replicate_manifest(self, commit: CommitRequest, dataset_id: str) -> None:
         """Return once a majority of the replicas each hold the whole manifest. The rest keep copying."""
@@ -157,13 +166,19 @@ class DatasetEndpoints:
     async def _delete_version(self, request: web.Request) -> web.Response:
         name = _authorize_dataset(request, "admin")
         force = bool(get_integer_parameter(request, "force", 0))
-        await self._catalog.delete_version(name, int(request.match_info["number"]), force)
+        number = int(request.match_info["number"])
+        await self._catalog.delete_version(name, number, force, get_request_guard())
         return create_response()
 
     async def _begin_collection(self, request: web.Request) -> web.Response:
         name = _authorize_dataset(request, "admin")
         force = bool(get_integer_parameter(request, "force", 0))
-        return create_response(await self._catalog.begin_collection(name, force))
+
+        async def replay_result(result: bytes) -> web.Response:
+            return create_response(await self._catalog.resume_collection(name, decode_message(result, int)))
+
+        guard = get_request_guard(replay_result)
+        return create_response(await self._catalog.begin_collection(name, force, guard))
 
 
 def _authorize_dataset(request: web.Request, role: Role) -> str:

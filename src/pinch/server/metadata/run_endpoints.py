@@ -6,12 +6,15 @@ import contextlib
 from aiohttp import web
 
 from pinch.common.errors import UnavailableError
+from pinch.common.transport.client import decode_message
 from pinch.common.transport.server import DATASET_ID, RUN_ID, create_response, get_claims, read_message
 from pinch.common.transport.tokens import Claims, TokenSigner
 from pinch.model.names import parse_reference
 from pinch.model.protocol import Admission, AdmissionRequest, Renewal
 from pinch.server.metadata.admission_queue import AdmissionQueue
 from pinch.server.metadata.cache_endpoints import CacheEndpoints
+from pinch.server.metadata.catalog import VersionRecord
+from pinch.server.metadata.deduplication import get_request_guard
 from pinch.server.metadata.manifests import ManifestStore
 from pinch.server.metadata.run_registry import RunRegistry
 from pinch.server.metadata.trace_store import TraceStore
@@ -51,11 +54,20 @@ class RunEndpoints:
         admission = await read_message(request, AdmissionRequest)
         parse_reference(admission.dataset_name[:300])
         claims.require_dataset_name("read", admission.dataset_name)
-        async with self._queue.hold_slot(admission.run_id):
-            return create_response(await self._create_admission(admission, claims))
 
-    async def _create_admission(self, admission: AdmissionRequest, claims: Claims) -> Admission:
-        record = await self._registry.admit_run(admission, claims.subject)
+        async def replay_result(result: bytes) -> web.Response:
+            number = decode_message(result, int)
+            record = await self._registry.find_admitted_version(admission.dataset_name, number)
+            return create_response(await self._create_admission(admission, claims, record))
+
+        async with self._queue.hold_slot(admission.run_id):
+            guard = get_request_guard(replay_result)
+            record = await self._registry.admit_run(admission, claims.subject, guard)
+            return create_response(await self._create_admission(admission, claims, record))
+
+    async def _create_admission(
+        self, admission: AdmissionRequest, claims: Claims, record: VersionRecord
+    ) -> Admission:
         dataset_id = record.version.dataset_id
         await self._fence.reach_epoch(record.epoch)
         root_page = await self._manifests.get_root_page(dataset_id, record.version.root.chunk)
@@ -77,7 +89,7 @@ class RunEndpoints:
         return create_response(Renewal(capability))
 
     async def _end_run(self, request: web.Request) -> web.Response:
-        await self._registry.end_run(*_authorize_run(request))
+        await self._registry.end_run(*_authorize_run(request), get_request_guard())
         return create_response()
 
 

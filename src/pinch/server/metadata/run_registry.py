@@ -1,18 +1,17 @@
 """The registrations of running jobs, which keep their versions from being deleted."""
 
 import time
-from typing import NamedTuple
 
 import msgspec
 
-from pinch.common.errors import NotFoundError, PinchError
+from pinch.common.errors import NotFoundError
 from pinch.common.transport.status import ForbiddenError
-from pinch.common.transport.tasks import gather_all
 from pinch.common.transport.tokens import CAPABILITY_LIFETIME_SECONDS
 from pinch.model.protocol import AdmissionRequest
 from pinch.server.metadata.batching import Batcher
 from pinch.server.metadata.catalog import Catalog, DatasetSnapshot, RunRecord, VersionRecord, decode_record
-from pinch.server.metadata.store.interface import ABSENT, KeyValueStore
+from pinch.server.metadata.deduplication import RequestGuard
+from pinch.server.metadata.store.interface import ABSENT, KeyValueStore, Transaction
 
 MAX_BATCH_RUN_COUNT = 128
 BATCH_INTERVAL_SECONDS = 0.1
@@ -21,26 +20,27 @@ REGISTRATION_LIFETIME_SECONDS = CAPABILITY_LIFETIME_SECONDS
 MIN_OBSERVATION_SECONDS = 86400  # On the monotonic clock, so that a wrong wall clock unregisters no live run.
 
 
-class Registration(NamedTuple):
-    dataset: DatasetSnapshot
-    run_key: str
-    record: RunRecord
-
-
 class RunRegistry:
     def __init__(self, store: KeyValueStore, catalog: Catalog) -> None:
         self._store = store
         self._catalog = catalog
         self._datasets: dict[str, DatasetSnapshot] = {}  # May be stale. Each commit compares the revision.
         self._registrations = Batcher(self._commit_registrations, MAX_BATCH_RUN_COUNT, BATCH_INTERVAL_SECONDS)
-        self._deletions = Batcher(self._commit_deletions, MAX_BATCH_RUN_COUNT, BATCH_INTERVAL_SECONDS)
+        self._deletions = Batcher(store.commit_batch, MAX_BATCH_RUN_COUNT, BATCH_INTERVAL_SECONDS)
         self._first_seen: dict[tuple[str, int], float] = {}
 
-    async def admit_run(self, request: AdmissionRequest, subject: str) -> VersionRecord:
-        """Resolve the version and register the run, in one round trip while the dataset is unchanged."""
+    async def admit_run(
+        self, request: AdmissionRequest, subject: str, guard: RequestGuard | None = None
+    ) -> VersionRecord:
+        """Resolve the version and register the run, in one round trip while the dataset is unchanged.
+
+        Once the snapshot was read during this call, only the version must still exist. Comparing the
+        dataset's revision again would starve the runs of a dataset that changes often.
+        """
+        guard = guard or RequestGuard(self._store)
         name = request.dataset_name
-        dataset = self._datasets.get(name) or await self._catalog.load_dataset(name)
         is_current = name not in self._datasets
+        dataset = self._datasets.get(name) or await self._catalog.load_dataset(name)
         while True:
             try:
                 record = dataset.find_version(request.version)
@@ -49,19 +49,32 @@ class RunRegistry:
                     raise
             else:
                 self._datasets[name] = dataset
-                run_key = dataset.get_run_key(request.run_id)
-                run = RunRecord(record.version.number, subject, time.time())
-                if await self._registrations.submit_item(Registration(dataset, run_key, run)):
+                run_key, number = dataset.get_run_key(request.run_id), record.version.number
+                expected_revisions = (
+                    {dataset.get_version_key(number): dataset.version_revisions[number]}
+                    if is_current or request.version == str(number)
+                    else {dataset.key: dataset.revision}
+                )
+                value = msgspec.msgpack.encode(RunRecord(number, subject, time.time()))
+                transaction = Transaction({run_key: ABSENT, **expected_revisions}, {run_key: value})
+                guard.check_client()
+                item = (dataset.record.dataset_id, guard.add_outcome(transaction, number))
+                if await guard.check_result(await self._registrations.submit_item(item)):
                     return record
                 if existing := await self._store.get(run_key):
-                    # A retry or a hedged request gets the registered version, even if there is a later one.
+                    # A repeated admission gets the registered version, even if there is a later one.
                     run = decode_record(existing, RunRecord)
                     if run.subject != subject:
                         raise ForbiddenError(f"the run {request.run_id} belongs to another user")
-                    if run.version_number == record.version.number:
-                        return record
-                    return (await self._catalog.load_dataset(name)).find_version(str(run.version_number))
+                    if not guard.is_recorded:
+                        await guard.commit(Transaction(), run.version_number)
+                    return await self.find_admitted_version(name, run.version_number)
             dataset, is_current = await self._catalog.load_dataset(name), True
+
+    async def find_admitted_version(self, name: str, number: int) -> VersionRecord:
+        if (dataset := self._datasets.get(name)) is None or number not in dataset.versions:
+            dataset = await self._catalog.load_dataset(name)
+        return dataset.find_version(str(number))
 
     async def renew_run(self, dataset_id: str, run_id: str) -> None:
         """Rewrite the run's record, since an unchanged revision marks an abandoned run."""
@@ -71,8 +84,12 @@ class RunRegistry:
         run = msgspec.structs.replace(decode_record(record, RunRecord), renewed_at=time.time())
         await self._store.commit({record.key: record.revision}, {record.key: msgspec.msgpack.encode(run)})
 
-    async def end_run(self, dataset_id: str, run_id: str) -> None:
-        await self._deletions.submit_item(f"runs/{dataset_id}/{run_id}")
+    async def end_run(self, dataset_id: str, run_id: str, guard: RequestGuard | None = None) -> None:
+        """This applies even if the client has left, since a worker waits only briefly before it exits."""
+        guard = guard or RequestGuard(self._store)
+        transaction = guard.add_outcome(Transaction(deletes=[f"runs/{dataset_id}/{run_id}"]))
+        while not await guard.check_result(await self._deletions.submit_item(transaction)):
+            pass
 
     async def expire_runs(self) -> None:
         """Unregister runs not renewed within REGISTRATION_LIFETIME_SECONDS."""
@@ -87,34 +104,12 @@ class RunRegistry:
             ):
                 await self._store.commit({key: revision}, deletes=[key])
 
-    async def _commit_registrations(self, batch: list[Registration]) -> list[bool | PinchError]:
-        """Return for each registration whether it was committed.
+    async def _commit_registrations(self, batch: list[tuple[str, Transaction]]) -> list[bool]:
+        """Return for each dataset ID and registration whether it is known to be committed.
 
-        After a conflict, one read removes the runs that are already registered. Under load, hedged requests
-        make those common, and bisecting for each would cause more hedging. Other conflicts are bisected.
+        A batch costs one commit whatever its conflicts. If they delayed the next batch, its workers would
+        hedge, and each hedged request is another conflict.
         """
-        expected_revisions: dict[str, int] = {}
-        puts = {}
-        is_consistent = True
-        for dataset, run_key, record in batch:
-            revision = expected_revisions.setdefault(dataset.key, dataset.revision)
-            is_consistent &= revision == dataset.revision and run_key not in puts
-            expected_revisions[run_key] = ABSENT
-            puts[run_key] = msgspec.msgpack.encode(record)
-            puts[f"admissions/{dataset.record.dataset_id}"] = b""  # Lets a deletion detect this admission.
-        if is_consistent and await self._store.commit(expected_revisions, puts):
-            return [True] * len(batch)
-        if len(batch) == 1:
-            return [False]
-        prefixes = {f"runs/{item.dataset.record.dataset_id}/" for item in batch}
-        keys = {record.key for prefix in prefixes for record in await self._store.get_range(prefix)}
-        remaining = [item for item in batch if item.run_key not in keys]
-        if len(remaining) < len(batch):
-            results = iter(await self._commit_registrations(remaining) if remaining else ())
-            return [item.run_key not in keys and next(results) for item in batch]
-        halves = batch[: len(batch) // 2], batch[len(batch) // 2 :]
-        first, second = await gather_all(map(self._commit_registrations, halves))
-        return first + second
-
-    async def _commit_deletions(self, keys: list[str]) -> list[bool]:
-        return [await self._store.commit(deletes=keys)] * len(keys)
+        # These keys let a deletion detect the admissions.
+        markers = Transaction(puts={f"admissions/{dataset_id}": b"" for dataset_id, _ in batch})
+        return (await self._store.commit_batch([markers, *(transaction for _, transaction in batch)]))[1:]

@@ -19,6 +19,7 @@ from pinch.server.metadata.cache_endpoints import CacheEndpoints
 from pinch.server.metadata.catalog import PLACEMENT_KEY, Catalog
 from pinch.server.metadata.cluster_endpoints import ClusterEndpoints
 from pinch.server.metadata.dataset_endpoints import DatasetEndpoints
+from pinch.server.metadata.deduplication import Deduplicator
 from pinch.server.metadata.health import create_cluster_status
 from pinch.server.metadata.live_trace_endpoints import LiveTraceEndpoints
 from pinch.server.metadata.manifests import ManifestStore
@@ -134,7 +135,9 @@ async def serve_metadata(settings: NodeSettings, bootstrap: bool, disk: DiskMoni
         tokens = TokenEndpoints(settings, store, catalog, signer, verifier)
         live_trace_endpoints = LiveTraceEndpoints(http, peer_addresses)
         caches = CacheEndpoints(settings, signer)
+        deduplicator = Deduplicator(store)
         routes = [
+            *deduplicator.get_routes(),
             *caches.get_routes(),
             *RunEndpoints(registry, fence, manifests, traces, signer, caches).get_routes(),
             *PlacementEndpoints(fence).get_routes(),
@@ -159,7 +162,7 @@ async def serve_metadata(settings: NodeSettings, bootstrap: bool, disk: DiskMoni
             settings,
             disk,
             verifier,
-            map(tokens.require_lease, routes),
+            map(tokens.require_lease, map(deduplicator.guard_route, routes)),
             partial(ReadProtocol, reader),
             metric_sources,
         ):
@@ -180,6 +183,7 @@ async def serve_metadata(settings: NodeSettings, bootstrap: bool, disk: DiskMoni
                             partial(manifests.verify_versions, catalog), MANIFEST_CHECK_INTERVAL_SECONDS
                         ),
                         repeat_forever(registry.expire_runs, RUN_EXPIRY_INTERVAL_SECONDS),
+                        repeat_forever(deduplicator.expire_outcomes, RUN_EXPIRY_INTERVAL_SECONDS),
                     ]
                 )
             finally:

@@ -29,11 +29,13 @@ from pinch.common.transport.tokens import (
     TokenSigner,
     TokenVerifier,
     create_token_id,
+    get_node_key,
     get_user_key,
 )
 from pinch.model.messages import TokenRequest
 from pinch.server.metadata.catalog import Catalog, decode_record
-from pinch.server.metadata.store.interface import ABSENT, KeyValueStore
+from pinch.server.metadata.deduplication import get_request_guard
+from pinch.server.metadata.store.interface import ABSENT, KeyValueStore, Transaction
 from pinch.server.node.settings import NodeSettings
 
 LEASE_SECONDS = 2
@@ -162,6 +164,12 @@ class TokenEndpoints:
     async def _revoke_tokens(self, request: web.Request) -> web.Response:
         message = await read_message(request, RevocationRequest)
         requester = get_claims(request)
+
+        async def replay_result(result: bytes) -> web.Response:
+            await wait_for_lease_expiry()
+            return create_response(msgspec.Raw(result))
+
+        guard = get_request_guard(replay_result)
         listed = await self._load_tokens()
         if unknown_ids := set(message.token_ids) - listed.keys():
             raise NotFoundError(f"no token has the ID {min(unknown_ids)[:32]!r}: see `pinch token list`")
@@ -169,6 +177,7 @@ class TokenEndpoints:
             presented = [self._verifier.decode_token(token) for token in message.tokens]
         except AuthorizationError:
             raise UsageError("the token to revoke was not issued by this cluster") from None
+        members = (await self._catalog.read_placement()).member_indexes
         revocations = {}
         now = int(time.time())
         for subject in message.subjects:
@@ -176,19 +185,30 @@ class TokenEndpoints:
             issue_times = (claims.issued_at for claims in listed.values() if claims.subject == subject)
             key = get_user_key(subject)
             revocations[key] = max(now, self._verifier.revocations.get(key, 0), *issue_times)
+            if subject not in members:  # A storage node keeps its own token, which is not listed.
+                revocations[get_node_key(subject)] = revocations[key]
+        # By ID too, for a user with a storage node's name and for nodes that do not know get_node_key.
+        revocations |= {
+            claims.token_id: now
+            for claims in listed.values()
+            if claims.role == "node" and claims.subject in message.subjects
+        }
         revocations |= dict.fromkeys([*message.token_ids, *(claims.token_id for claims in presented)], now)
         if requester.is_revoked(revocations):
             raise UsageError("this would revoke the token in use: create another admin token, and use that")
         if names := self._replica_names & {*message.subjects, *(claims.subject for claims in presented)}:
             raise UsageError(f"{min(names)} is a metadata replica, which holds the signing key")
-        members = (await self._catalog.read_placement()).member_indexes
         if names := members.keys() & {claims.subject for claims in presented if claims.role == "node"}:
             raise UsageError(f"{min(names)} is a storage node of the cluster: remove it first")
-        await self._store.commit(puts={**encode_revocations(revocations), REVOCATION_REVISION_KEY: b""})
-        logger.info("revoked tokens", extra={"revoked": list(revocations), "requester": requester.subject})
-        await wait_for_lease_expiry()
         selected = (claims for claims in (*listed.values(), *presented) if claims.is_revoked(revocations))
         unlisted_subjects = set(message.subjects) - {claims.subject for claims in listed.values()}
-        return create_response(
-            RevocationResult(sorted({claims.token_id for claims in selected}), sorted(unlisted_subjects))
+        result = RevocationResult(
+            sorted({claims.token_id for claims in selected}),
+            sorted(unlisted_subjects),
+            sorted(members.keys() & set(message.subjects)),
         )
+        puts = {**encode_revocations(revocations), REVOCATION_REVISION_KEY: b""}
+        await guard.commit(Transaction(puts=puts), result)
+        logger.info("revoked tokens", extra={"revoked": list(revocations), "requester": requester.subject})
+        await wait_for_lease_expiry()
+        return create_response(result)

@@ -68,8 +68,13 @@ async def collect_garbage(
 ) -> CollectionResult:
     """Delete the chunks that no version references. With `force`, unfinished publishes lose theirs too."""
     result = CollectionResult()
+    errors: list[PinchError] = []
     for _ in range(MAX_ATTEMPT_COUNT):
-        collection = await begin_collection(metadata, dataset_name, force)
+        try:
+            collection = await begin_collection(metadata, dataset_name, force)
+        except StaleEpochError as error:  # Another copy of the request began it, in an earlier epoch.
+            errors, force = [error], False
+            continue
         live_digests = await find_live_digests(metadata, collection)
         errors = await sweep_nodes(metadata, collection, live_digests, result)
         if not any(isinstance(error, StaleEpochError) for error in errors):

@@ -10,7 +10,7 @@ import msgspec
 from pinch.common.errors import FormatError, PinchError
 from pinch.common.system.notices import print_notice
 from pinch.common.transport.connection import Connection
-from pinch.common.transport.failover import MAX_BUSY_SECONDS, BusyError, send_with_failover
+from pinch.common.transport.failover import MAX_BUSY_SECONDS, BusyError, create_request_id, send_with_failover
 from pinch.common.transport.pipelined_client import PipelinedClient
 from pinch.worker.agent.early_connection import EarlyConnection
 
@@ -76,7 +76,9 @@ class MetadataClient:
         timeout: float,
         hedge_delay: float = HEDGE_DELAY_SECONDS,
     ) -> bytes:
-        """Return the first successful response's body. Every call is idempotent."""
+        """Return the first successful response's body. All attempts together take effect at most once."""
+        if method != "GET":
+            target += f"{'&' if '?' in target else '?'}request_id={create_request_id()}"
         body = None if message is None else msgspec.msgpack.encode(message)
 
         async def send_attempt(address: str) -> bytes:

@@ -2,13 +2,21 @@
 
 import asyncio
 import sqlite3
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from itertools import compress
 from pathlib import Path
 from typing import TypeVar
 
 from pinch.common.errors import FormatError, UnavailableError
-from pinch.server.metadata.store.interface import ABSENT, KeyValueStore, Record, StoreState, get_key_range
+from pinch.server.metadata.store.interface import (
+    ABSENT,
+    KeyValueStore,
+    Record,
+    StoreState,
+    Transaction,
+    get_key_range,
+)
 
 FORMAT_VERSION = 1
 
@@ -55,27 +63,31 @@ class EmbeddedStore(KeyValueStore):
         rows = await self._run_in_thread(lambda: connection.execute(query, (start, end)).fetchall())
         return [Record(key.decode(), value, revision) for key, value, revision in rows]
 
-    async def _apply_transaction(
-        self, expected_revisions: Mapping[str, int], puts: Mapping[str, bytes], deletes: Collection[str]
-    ) -> bool:
+    async def _apply_transaction(self, transactions: Sequence[Transaction]) -> list[bool]:
         connection = self._get_connection()
 
-        def execute_transaction() -> bool:
+        def get_revision(key: str) -> int:
+            row = connection.execute("SELECT revision FROM records WHERE key = ?", (key.encode(),)).fetchone()
+            return int(row[0]) if row else ABSENT
+
+        def execute_transaction() -> list[bool]:
             with connection:
                 connection.execute("BEGIN IMMEDIATE")
-                for key, expected_revision in expected_revisions.items():
-                    cursor = connection.execute("SELECT revision FROM records WHERE key = ?", (key.encode(),))
-                    if (cursor.fetchone() or (ABSENT,)) != (expected_revision,):
-                        return False
-                connection.execute("UPDATE last_revision SET revision = revision + 1")
-                connection.executemany(
-                    "INSERT OR REPLACE INTO records SELECT ?, ?, revision FROM last_revision",
-                    [(key.encode(), value) for key, value in puts.items()],
-                )
-                connection.executemany(
-                    "DELETE FROM records WHERE key = ?", [(key.encode(),) for key in deletes]
-                )
-                return True
+                results = [
+                    all(get_revision(key) == revision for key, revision in item.expected_revisions.items())
+                    for item in transactions
+                ]
+                if any(results):
+                    connection.execute("UPDATE last_revision SET revision = revision + 1")
+                for _, puts, deletes in compress(transactions, results):
+                    connection.executemany(
+                        "INSERT OR REPLACE INTO records SELECT ?, ?, revision FROM last_revision",
+                        [(key.encode(), value) for key, value in puts.items()],
+                    )
+                    connection.executemany(
+                        "DELETE FROM records WHERE key = ?", [(key.encode(),) for key in deletes]
+                    )
+                return results
 
         return await self._run_in_thread(execute_transaction)
 

@@ -1,8 +1,8 @@
 """The key-value interface that both stores implement."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Collection, Mapping
-from typing import Literal
+from collections.abc import Collection, Mapping, Sequence
+from typing import Literal, NamedTuple
 
 import msgspec
 from aiohttp import web
@@ -21,6 +21,14 @@ class Record(msgspec.Struct, frozen=True):
     value: bytes
     revision: int
     """The revision of the transaction that last wrote the key. Revisions only increase."""
+
+
+class Transaction(NamedTuple):
+    """The arguments of KeyValueStore.commit."""
+
+    expected_revisions: Mapping[str, int] = {}
+    puts: Mapping[str, bytes] = {}
+    deletes: Collection[str] = ()
 
 
 class StoreState(msgspec.Struct, frozen=True):
@@ -84,25 +92,45 @@ class KeyValueStore(ABC):
 
         Returns False, having changed nothing, if a revision differs.
         """
-        expected_revisions, puts, deletes = expected_revisions or {}, puts or {}, set(deletes)
-        keys = [*expected_revisions, *puts, *deletes]
-        size_bytes = sum(len(key.encode()) for key in keys) + sum(map(len, puts.values()))
-        if len(keys) > MAX_TRANSACTION_KEYS or size_bytes > MAX_TRANSACTION_BYTES:
-            raise UsageError(
-                f"transaction has {len(keys)} keys and {size_bytes} bytes; "
-                f"the limits are {MAX_TRANSACTION_KEYS} and {MAX_TRANSACTION_BYTES}"
-            )
-        if "" in keys:
-            raise UsageError("transaction has an empty key")
-        if overlap := deletes & puts.keys():
-            raise UsageError(f"transaction both puts and deletes {sorted(overlap)}")
-        return await self._apply_transaction(expected_revisions, puts, deletes)
+        transactions = [Transaction(expected_revisions or {}, puts or {}, set(deletes))]
+        _validate_transactions(transactions)
+        return (await self._apply_transaction(transactions))[0]
+
+    async def commit_batch(self, transactions: Sequence[Transaction]) -> list[bool]:
+        """In one commit, apply each of `transactions` whose expected_revisions hold before the commit.
+
+        Returns for each whether it is known to be applied. If the store had to repeat its request, all
+        results may be False: read the keys back. A transaction is skipped if an earlier one puts its key.
+        """
+        _validate_transactions(transactions)
+        put_keys: set[str] = set()
+        selected = {}
+        for index, transaction in enumerate(transactions):
+            if put_keys.isdisjoint(transaction.puts):
+                put_keys.update(transaction.puts)
+                selected[index] = transaction
+        results = dict(zip(selected, await self._apply_transaction(list(selected.values())), strict=True))
+        return [results.get(index, False) for index in range(len(transactions))]
 
     @abstractmethod
-    async def _apply_transaction(
-        self, expected_revisions: Mapping[str, int], puts: Mapping[str, bytes], deletes: Collection[str]
-    ) -> bool:
-        """Implement commit for validated arguments."""
+    async def _apply_transaction(self, transactions: Sequence[Transaction]) -> list[bool]:
+        """Implement commit_batch for validated arguments. The result for a single transaction is exact."""
+
+
+def _validate_transactions(transactions: Sequence[Transaction]) -> None:
+    keys = [key for transaction in transactions for part in transaction for key in part]
+    size_bytes = sum(len(key.encode()) for key in keys)
+    size_bytes += sum(len(value) for transaction in transactions for value in transaction.puts.values())
+    if len(keys) > MAX_TRANSACTION_KEYS or size_bytes > MAX_TRANSACTION_BYTES:
+        raise UsageError(
+            f"transaction has {len(keys)} keys and {size_bytes} bytes; "
+            f"the limits are {MAX_TRANSACTION_KEYS} and {MAX_TRANSACTION_BYTES}"
+        )
+    if "" in keys:
+        raise UsageError("transaction has an empty key")
+    deleted_keys = {key for transaction in transactions for key in transaction.deletes}
+    if overlap := deleted_keys & {key for transaction in transactions for key in transaction.puts}:
+        raise UsageError(f"transaction both puts and deletes {sorted(overlap)}")
 
 
 def get_key_range(prefix: str) -> tuple[bytes, bytes]:

@@ -14,7 +14,7 @@ import contextlib
 import logging
 import os
 import zlib
-from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
 from functools import partial
 from typing import Any, TypeVar
@@ -23,7 +23,7 @@ import msgspec
 
 from pinch.common.errors import UnavailableError
 from pinch.server.metadata.store.gateway import EtcdGateway, Header, MessageTooLargeError
-from pinch.server.metadata.store.interface import ABSENT, Record
+from pinch.server.metadata.store.interface import ABSENT, Record, Transaction
 
 FORMAT_VERSION = 1
 OPERATION_TIMEOUT_SECONDS = 5.0
@@ -58,6 +58,7 @@ class _RangeResponse(msgspec.Struct):
 
 class _NestedResponse(msgspec.Struct):
     succeeded: bool = False
+    responses: list["_OperationResponse"] = []
 
 
 class _OperationResponse(msgspec.Struct):
@@ -108,15 +109,14 @@ class RecordClient:
     async def apply_transaction(
         self, expected_revisions: Mapping[str, int], puts: Mapping[str, bytes], deletes: Collection[str]
     ) -> bool:
-        comparisons = [_create_comparison(key.encode(), value) for key, value in expected_revisions.items()]
-        operations = [_create_put(key.encode(), value) for key, value in puts.items()]
-        operations += [{"request_delete_range": {"key": key.encode()}} for key in deletes]
-        async with _limit_duration():
-            receipt = await self._free_receipts.get()
-            try:
-                return await self._apply_once(receipt, comparisons, operations)
-            finally:
-                self._free_receipts.put_nowait(receipt)
+        request = _create_transaction(Transaction(expected_revisions, puts, deletes))
+        return (await self._apply_operations(request["compare"], request["success"])).succeeded
+
+    async def apply_batch(self, transactions: Sequence[Transaction]) -> list[bool]:
+        """etcd evaluates the comparisons of all nested transactions before it applies any."""
+        operations = [{"request_txn": _create_transaction(item)} for item in transactions]
+        responses = (await self._apply_operations([], operations)).responses
+        return [item.response_txn.succeeded for item in responses] or [False] * len(transactions)
 
     async def commit_barrier(self) -> int:
         """Commit a barrier, whether or not this member serves. Returns a log index at or after it."""
@@ -147,9 +147,20 @@ class RecordClient:
                 await self._call_with_retries("kv/deleterange", _BARRIER_REQUEST, dict)
                 self._last_applied_barrier = self._last_started_barrier
 
+    async def _apply_operations(
+        self, comparisons: list[dict[str, Any]], operations: list[dict[str, Any]]
+    ) -> _NestedResponse:
+        async with _limit_duration():
+            receipt = await self._free_receipts.get()
+            try:
+                return await self._apply_once(receipt, comparisons, operations)
+            finally:
+                self._free_receipts.put_nowait(receipt)
+
     async def _apply_once(
         self, receipt: _Receipt, comparisons: list[dict[str, Any]], operations: list[dict[str, Any]]
-    ) -> bool:
+    ) -> _NestedResponse:
+        """A result that is read from the receipt lacks the responses of `operations`."""
         token = os.urandom(12)
         outcomes = {True: token + b"\1", False: token + b"\0"}
         transaction = {
@@ -166,11 +177,12 @@ class RecordClient:
             response = await self._call_with_retries("kv/txn", request, _TransactionResponse)
             if response.succeeded:
                 receipt.revision = response.header.revision
-                return response.responses[0].response_txn.succeeded
+                result = response.responses[0].response_txn
+                return _NestedResponse(result.succeeded, result.responses[:-1])  # The last is the receipt's.
             stored = response.responses[0].response_range.kvs
             receipt.revision = stored[0].mod_revision if stored else ABSENT
             if stored and (outcome := _decode_value(stored[0])).startswith(token):
-                return outcome == outcomes[True]
+                return _NestedResponse(outcome == outcomes[True])
             # An earlier process or a commit that timed out wrote the receipt. No attempt of this one applied.
 
     async def _call_with_retries(self, method: str, request: dict[str, Any], response_type: type[T]) -> T:
@@ -230,6 +242,17 @@ async def _limit_duration() -> AsyncIterator[None]:
         raise UnavailableError(
             f"no quorum of metadata replicas answered in {OPERATION_TIMEOUT_SECONDS:g} s"
         ) from error
+
+
+def _create_transaction(transaction: Transaction) -> dict[str, list[dict[str, Any]]]:
+    expected_revisions, puts, deletes = transaction
+    return {
+        "compare": [_create_comparison(key.encode(), value) for key, value in expected_revisions.items()],
+        "success": [
+            *(_create_put(key.encode(), value) for key, value in puts.items()),
+            *({"request_delete_range": {"key": key.encode()}} for key in deletes),
+        ],
+    }
 
 
 def _create_comparison(key: bytes, revision: int) -> dict[str, Any]:

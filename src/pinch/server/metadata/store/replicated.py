@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Iterator, Sequence
 
 import msgspec
 from aiohttp import web
@@ -11,7 +11,13 @@ from aiohttp import web
 from pinch.common.errors import PinchError, UnavailableError
 from pinch.server.metadata.store.directory import MemberDirectory
 from pinch.server.metadata.store.handover import hand_over_to_peer
-from pinch.server.metadata.store.interface import KeyValueStore, Record, StoreState, get_key_range
+from pinch.server.metadata.store.interface import (
+    KeyValueStore,
+    Record,
+    StoreState,
+    Transaction,
+    get_key_range,
+)
 from pinch.server.metadata.store.peers import PEER_PATH, PeerClient, PeerRequest, PeerResponse
 from pinch.server.metadata.store.process import find_etcd
 from pinch.server.metadata.store.records import CorruptRecordError, RecordClient
@@ -94,11 +100,11 @@ class EtcdStore(KeyValueStore):
         with self._use_records() as records:
             return await records.read_range(*get_key_range(prefix))
 
-    async def _apply_transaction(
-        self, expected_revisions: Mapping[str, int], puts: Mapping[str, bytes], deletes: Collection[str]
-    ) -> bool:
+    async def _apply_transaction(self, transactions: Sequence[Transaction]) -> list[bool]:
         with self._use_records() as records:
-            return await records.apply_transaction(expected_revisions, puts, deletes)
+            if len(transactions) == 1:
+                return [await records.apply_transaction(*transactions[0])]
+            return await records.apply_batch(transactions)
 
     @contextlib.contextmanager
     def _use_records(self) -> Iterator[RecordClient]:
