@@ -1,16 +1,19 @@
 """An export to a directory that has another version."""
 
+import errno
 import json
 import os
 import shutil
+import subprocess
 
 import pytest
 
 from pinch.common.errors import PinchError
+from pinch.common.system import synchronizer
 from pinch.model.digest import CHUNK_BYTES
-from pinch.tools.datasets import export
+from pinch.tools.datasets import export, history
 from pinch.tools.publisher import batches
-from tests.support.cluster import create_dataset_name
+from tests.support.cluster import PINCH_COMMAND, create_dataset_name
 from tests.support.exports import describe_tree, export_version
 from tests.support.trees import create_random_bytes, write_tree
 
@@ -224,3 +227,122 @@ def test_exports_to_nested_directories_exclude_each_other(cluster, name, tmp_pat
     export_version(cluster, name, tmp_path / "outer/copy", report_progress=export_again)
     assert results == {"outer/copy": 2, "outer/copy/a": 2, "outer": 2, "outer/other": 0}
     assert read_files(tmp_path / "outer/copy") == NEW_FILES
+
+
+def test_refused_export_creates_nothing_in_a_running_one(cluster, name, sources, copy):
+    results = []
+
+    def export_again(step, *_):
+        if step == "downloading" and not results:
+            results.append(cluster.run_pinch("export", f"{name}/added", copy / "added/deep", check=False))
+
+    export_version(cluster, name, copy, report_progress=export_again, overwrites=True)
+    assert (results[0].returncode, describe_tree(copy)) == (2, describe_tree(sources[1]))
+
+
+def test_file_that_is_edited_just_after_it_was_hashed_is_not_removed(cluster, name, copy, monkeypatch):
+    find_equal_files = history.find_equal_files
+
+    async def edit_after_hashing(*arguments):
+        paths = await find_equal_files(*arguments)
+        (copy / "gone/deep/file").write_bytes(b"mine")
+        return paths
+
+    monkeypatch.setattr(history, "find_equal_files", edit_after_hashing)
+    with pytest.raises(PinchError, match="are edited files"):
+        export_version(cluster, name, copy, overwrites=True)
+    assert (copy / "gone/deep/file").read_bytes() == b"mine"
+
+
+def test_delete_spares_a_repository_that_the_version_has(cluster, tmp_path):
+    files = {"data": b"1", "code/.git/objects/a/first": b"1"}
+    name = cluster.publish_files(files, includes_git=True).dataset_name
+    commits = {"code/.git/objects/a/second": b"2", "code/.git/refs/branch": b"3"}
+    write_tree(tmp_path, files | commits | {"code/scratch": b""})
+    cluster.run_pinch("export", name, tmp_path, "--delete", "--overwrite")
+    assert read_files(tmp_path) == files | commits
+
+
+@pytest.mark.parametrize(
+    "exports",
+    [
+        [("@2", ""), ("@1/x", "x")],
+        [("@2/x", "x"), ("@1", "")],
+        [("@1", ""), ("@2/x", "x"), ("@1", "")],
+        [("@1/x", "x"), ("@2", ""), ("@1/x", "x")],
+        [("@1/y", ""), ("@1/x", "")],
+        [("@1/linked", ""), ("@3/linked", "")],
+    ],
+)
+def test_chunks_of_an_earlier_export_are_not_taken_for_the_users(cluster, tmp_path, exports):
+    files = {"x/array/0": b"1", "y/array/0": b"2", "y/array/1": b"2", "linked/notes": b""}
+    source, copy = write_tree(tmp_path / "source", files), tmp_path / "copy"
+    (source / "linked/array").symlink_to("../y/array")
+    name = cluster.publish_directory(source).dataset_name
+    cluster.publish_directory(write_tree(source, {"x/array/1": b"3"}), name)
+    *earlier_exports, (location, directory) = exports
+    for earlier_location, earlier_directory in earlier_exports:
+        cluster.run_pinch("export", name + earlier_location, copy / earlier_directory, "--overwrite")
+    if location.startswith("@3"):
+        (source / "linked/array").unlink()
+        cluster.publish_directory(write_tree(source, {"linked/array/0": b"4"}), name)
+    else:
+        cluster.run_pinch("delete", f"{name}@2")
+    arguments = [name + location, copy / directory, "--overwrite"]
+    assert_refused(cluster, copy, "may be from an earlier export", *arguments)
+
+
+def test_deleted_latest_version_is_recognized_by_its_content(cluster, tmp_path):
+    name = cluster.publish_files({"x/0": b"1", "y/0": b"1"}).dataset_name
+    files = {"x/0": b"2", "x/1": b"2", "y/0": b"2"}
+    cluster.run_pinch("export", cluster.publish_files(files, name).label, copy := tmp_path / "copy")
+    cluster.run_pinch("delete", f"{name}@2")
+    plain = write_tree(tmp_path / "plain", files)
+    assert_refused(cluster, plain, "may be from an earlier export", name, plain, "--overwrite")
+    assert_refused(cluster, copy, "outside this export", f"{name}/y", copy / "y", "--overwrite")
+    assert_refused(cluster, copy, "outside this export", name, copy, "--overwrite", "--exclude", "x")
+
+
+def test_own_files_are_kept_in_an_export_below_another_datasets(cluster, name, tmp_path):
+    cluster.run_pinch("export", cluster.publish_files({"other": b""}).label, tmp_path)
+    cluster.run_pinch("export", f"{name}@1", copy := tmp_path / "copy")
+    write_tree(copy, {"a/notes": b"mine"})
+    cluster.run_pinch("export", name, copy, "--overwrite")
+    assert read_files(copy) == NEW_FILES | {"a/notes": b"mine"}
+
+
+@pytest.mark.parametrize("mode", [0o775, 0o755, 0o1775])
+def test_another_users_copy_is_updated_or_left_whole(cluster, tmp_path, mode):
+    source, copy, name = tmp_path / "source", tmp_path / "copy", create_dataset_name()
+    for content in (b"1", b"2"):
+        write_tree(source, {"a/changed": content, "b/changed": content, "a/touched": b""})
+        (source / "a").chmod(0o775)
+        (source / "b").chmod(mode)
+        cluster.publish_directory(source, name)
+    cluster.run_pinch("export", f"{name}@1", copy)
+    copy.chmod(0o775)
+    subprocess.run(["chown", "-R", f"4001:{os.getegid()}", copy], check=True)
+    before = read_files(copy)
+    command = ["setpriv", "--bounding-set=-fowner,-dac_override,-chown", *PINCH_COMMAND]
+    result = subprocess.run([*command, "export", name, copy, "--overwrite"], env=cluster.environment)
+    assert (result.returncode, read_files(copy)) == (
+        (0, read_files(source)) if mode == 0o775 else (1, before)
+    )
+
+
+def test_partial_file_is_not_resumed_after_a_failed_sync(cluster, name, tmp_path, monkeypatch):
+    def fail_sync(path):
+        raise OSError(errno.EIO, os.strerror(errno.EIO))
+
+    monkeypatch.setattr(synchronizer, "sync_path", fail_sync)
+    with pytest.raises(PinchError, match="Input/output error"):
+        export_version(cluster, name, tmp_path)
+    assert [path.name for path in tmp_path.rglob("*.partial") if path.is_file()] == [".pinch-export.partial"]
+
+
+def test_verify_of_one_file_reports_the_rest_of_the_directory(cluster, name, tmp_path):
+    cluster.run_pinch("export", f"{name}/a/changed", tmp_path)
+    cluster.run_pinch("verify", f"{name}/a/changed", tmp_path)
+    write_tree(tmp_path, {"unpublished": b"mine"})
+    result = cluster.run_pinch("verify", f"{name}/a/changed", tmp_path, check=False)
+    assert (result.returncode, result.stdout.split()) == (1, ["extra", "a/unpublished"])

@@ -1,11 +1,14 @@
 """The spellings of --exclude, and the other routes to an excluded file."""
 
+import itertools
 import os
+import random
 import unicodedata
 
 import pytest
 
 from pinch.common.errors import UsageError
+from pinch.tools.publisher.exclusions import Exclusions
 from pinch.tools.publisher.source_filter import SourceFilter
 from tests.support.trees import write_tree
 
@@ -126,3 +129,47 @@ def test_annexed_content_is_published_although_its_repository_is_excluded(source
     write_tree(source, {".git/annex/objects/a/b/key": b"data"})
     (source / "scan").symlink_to(".git/annex/objects/a/b/key")
     assert scan_files(source, ".git", "private") == (["rate.txt", "scan"], [])
+
+
+def is_model_match(tokens, text):
+    if not tokens:
+        return not text
+    token, rest = tokens[0], tokens[1:]
+    if token == "*":
+        offsets = range(len(text) + 1)
+    elif token == "**/":
+        offsets = [0, *(index + 1 for index, character in enumerate(text) if character == "/")]
+    else:
+        offsets = [1] if text and text[0] in {"?": "ab", "[!a]": "b"}.get(token, token) else []
+    return any(is_model_match(rest, text[offset:]) for offset in offsets)
+
+
+def test_generated_patterns_match_as_the_documented_table_says(tmp_path):
+    generator = random.Random(0)
+    paths = [
+        "/".join(names)
+        for depth in range(1, 5)
+        for names in itertools.product(["a", "b", "ab"], repeat=depth)
+    ]
+    names = [
+        ["a"],
+        ["b"],
+        ["a", "b"],
+        ["a", "*"],
+        ["*", "b"],
+        ["a", "*", "b"],
+        ["a", "?", "b"],
+        ["a", "[!a]", "b"],
+    ]
+    for _ in range(400):
+        tokens = []
+        for _ in range(generator.randrange(5)):
+            tokens += generator.choice([["**/"], [*generator.choice(names), "/"]])
+        is_name = not tokens
+        tokens += generator.choice(names)
+        pattern = "".join(tokens) + generator.choice(["", "/"])
+        exclusions = Exclusions([pattern], bytes(tmp_path))
+        expected = [
+            path for path in paths if is_model_match(tokens, os.path.basename(path) if is_name else path)
+        ]
+        assert [path for path in paths if exclusions.is_excluded(path.encode())] == expected, pattern

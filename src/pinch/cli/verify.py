@@ -17,18 +17,20 @@ from pinch.cli._datasets import (
 )
 from pinch.cli._output import RecordPrinter, quote_path, summarize_paths
 from pinch.common.errors import UsageError
+from pinch.model.manifest import join_path
 from pinch.model.names import format_size, parse_location
 from pinch.tools.datasets.directory import (
     FileState,
     Selection,
     check_exclusions,
     compare_directory,
+    convert_os_errors,
     create_selection,
 )
 from pinch.tools.datasets.replicas import Problem, ProblemKind, verify_replicas
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.process_pool import ProcessPool
-from pinch.tools.publisher.bookkeeping import OVERLAY_NAME
+from pinch.tools.publisher.bookkeeping import OVERLAY_NAME, find_output_problem
 from pinch.tools.publisher.exclusions import Exclusions
 from pinch.tools.publisher.path_filter import is_git_repository
 
@@ -84,10 +86,15 @@ async def print_differences(
     counts = {state.name.lower(): 0 for state in FileState if state != FileState.EQUAL}
     skipped_repositories: list[bytes] = []
 
+    def is_disposable_state(path: bytes) -> bool:
+        """An output directory's state may have the only copy of a patch."""
+        parent, name = os.path.split(selection.directory.get_local_path(path))
+        return name == OVERLAY_NAME and find_output_problem(parent, True) is None
+
     def print_difference(path: bytes, state: FileState) -> None:
         if state == FileState.EQUAL or (state == FileState.EXTRA and selection.exclusions.is_excluded(path)):
             return
-        if state == FileState.EXTRA and (is_git_repository(path) or os.path.basename(path) == OVERLAY_NAME):
+        if state == FileState.EXTRA and (is_git_repository(path) or is_disposable_state(path)):
             skipped_repositories.append(path)
             return
         kind = state.name.lower()
@@ -98,6 +105,11 @@ async def print_differences(
 
     with show_progress() as report_progress:
         await compare_directory(pool, selection, True, print_difference, report_progress)
+    if selection.root != (base := selection.directory.base):  # The root is a file.
+        with convert_os_errors("list", selection.directory.path):
+            paths = {join_path(base, name) for name in os.listdir(selection.directory.path)}
+        for path in sorted(paths - {selection.root}):
+            print_difference(path, FileState.EXTRA)
     print_unused_patterns(selection.exclusions.check_unused_patterns(directory))
     is_equal = sum(counts.values()) == counts["metadata"]
     if skipped_repositories:

@@ -10,7 +10,11 @@ from pathlib import Path
 import msgspec
 
 from pinch.common.errors import UsageError
-from pinch.common.system.files import lock_directory
+from pinch.common.system.files import lock_directory, sync_path
+from pinch.common.transport.status import ConflictError
+from pinch.model.manifest import join_path
+from pinch.tools.datasets.directory import convert_os_errors
+from pinch.tools.publisher.exclusions import iterate_ancestors
 
 # An extended attribute, so that a finished export has no path that the version lacks.
 RECORD_ATTRIBUTE = "user.pinch.export"
@@ -23,8 +27,9 @@ ANCESTOR_OFFSET = 1
 class ExportRecord(msgspec.Struct, frozen=True):
     dataset_id: str
     number: int
-    root: bytes | None  # None after exports of several directories of that version.
+    root: bytes | None  # None if the directory may still have paths of an export that no manifest describes.
     format_version: int = 1
+    exported_at_ns: int = 0  # 0 if it is unknown.
 
 
 def load_record(destination: bytes) -> ExportRecord | None:
@@ -34,31 +39,76 @@ def load_record(destination: bytes) -> ExportRecord | None:
         return None
 
 
+def load_covering_records(directory: bytes) -> list[ExportRecord]:
+    """Return the records of the exports to or above `directory`, each with the root that it put there.
+
+    An export is left out if a later one to a directory further down has taken its place.
+    """
+    records: list[ExportRecord] = []
+    for ancestor in iterate_ancestors(directory):
+        if record := load_record(ancestor):
+            if any(0 < record.exported_at_ns < item.exported_at_ns for item in records):
+                continue
+            if record.root is not None and ancestor != directory:
+                root = join_path(record.root, directory[len(ancestor) + 1 :])
+                record = msgspec.structs.replace(record, root=root)
+            records.append(record)
+    return records
+
+
 def save_record(destination: bytes, record: ExportRecord) -> None:
     """Some file systems have no extended attributes."""
-    previous = load_record(destination)
-    if previous and previous != record and previous == msgspec.structs.replace(record, root=previous.root):
-        record = msgspec.structs.replace(record, root=None)
     with contextlib.suppress(OSError):
         os.setxattr(destination, RECORD_ATTRIBUTE, msgspec.msgpack.encode(record))
 
 
 @contextlib.contextmanager
-def lock_destination(destination: bytes, is_recursive: bool) -> Iterator[None]:
-    """Exclude other exports to `destination`, above it and, if `is_recursive`, below it."""
+def lock_destination(destination: bytes, is_recursive: bool) -> Iterator[bool]:
+    """Exclude other exports to `destination`, above it and, if `is_recursive`, below it.
+
+    Yields whether it has created `destination`. A directory is created only once those above it are locked,
+    and is removed after a refusal.
+    """
     path = Path(os.fsdecode(destination))
-    with lock_directory(path), contextlib.ExitStack() as stack:
-        locks = [(parent, ANCESTOR_OFFSET, DESTINATION_OFFSET) for parent in path.parents]
-        locks += [(path, DESTINATION_OFFSET, ANCESTOR_OFFSET)] * is_recursive
-        for directory, own_offset, other_offset in locks:
-            with contextlib.suppress(OSError):  # It is unreadable, or its file system has no such locks.
-                descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
-                stack.callback(os.close, descriptor)
-                # A directory takes only read locks, so each export sets its own and then tests the other's.
-                _call_lock(descriptor, fcntl.F_OFD_SETLK, fcntl.F_RDLCK, own_offset)
-                if _call_lock(descriptor, fcntl.F_OFD_GETLK, fcntl.F_WRLCK, other_offset) != fcntl.F_UNLCK:
-                    raise UsageError(f"another export is writing in {directory}")
-        yield
+    created_directories = []
+    with contextlib.ExitStack() as stack:
+        try:
+            for directory in (*reversed(path.parents), path):
+                with convert_os_errors("create", destination):
+                    if not directory.is_dir():
+                        directory.mkdir(exist_ok=True)
+                        created_directories.append(directory)
+                        with contextlib.suppress(PermissionError):  # The parent is not readable.
+                            sync_path(directory.parent)
+                if directory != path:
+                    _lock_offset(stack, directory, ANCESTOR_OFFSET, DESTINATION_OFFSET)
+        except BaseException:
+            _remove_empty_directories(created_directories)
+            raise
+        stack.enter_context(lock_directory(path))
+        if is_recursive:
+            _lock_offset(stack, path, DESTINATION_OFFSET, ANCESTOR_OFFSET)
+        try:
+            yield path in created_directories
+        except ConflictError:
+            _remove_empty_directories(created_directories)
+            raise
+
+
+def _remove_empty_directories(directories: list[Path]) -> None:
+    with contextlib.suppress(OSError):
+        for directory in reversed(directories):
+            directory.rmdir()
+
+
+def _lock_offset(stack: contextlib.ExitStack, directory: Path, own_offset: int, other_offset: int) -> None:
+    with contextlib.suppress(OSError):  # It is unreadable, or its file system has no such locks.
+        descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+        stack.callback(os.close, descriptor)
+        # A directory takes only read locks, so each export sets its own and then tests the other's.
+        _call_lock(descriptor, fcntl.F_OFD_SETLK, fcntl.F_RDLCK, own_offset)
+        if _call_lock(descriptor, fcntl.F_OFD_GETLK, fcntl.F_WRLCK, other_offset) != fcntl.F_UNLCK:
+            raise UsageError(f"another export is writing in {directory}")
 
 
 def _call_lock(descriptor: int, command: int, lock_type: int, offset: int) -> int:

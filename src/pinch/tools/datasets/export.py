@@ -10,6 +10,7 @@ import contextlib
 import errno
 import os
 import stat
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass, field
 from functools import partial
@@ -22,7 +23,6 @@ from pinch.common.errors import PinchError
 from pinch.common.system.files import sync_path
 from pinch.common.system.synchronizer import Synchronizer
 from pinch.common.transport.client import MetadataClient
-from pinch.common.transport.status import ConflictError
 from pinch.common.transport.tasks import run_for_each
 from pinch.model.digest import CHUNK_BYTES
 from pinch.model.manifest import Entry
@@ -35,13 +35,14 @@ from pinch.tools.datasets.directory import (
     is_piece_equal,
 )
 from pinch.tools.datasets.fetcher import ChunkFetcher, Registration
+from pinch.tools.datasets.history import get_signature
 from pinch.tools.datasets.leftovers import (
     ExportOptions,
     Leftovers,
     create_conflict_error,
-    get_signature,
     plan_leftovers,
 )
+from pinch.tools.datasets.permissions import can_set_attributes, list_obstacles
 from pinch.tools.datasets.tree import VersionPiece
 from pinch.tools.process_pool import ProcessPool
 from pinch.tools.publisher.batches import create_batches
@@ -78,19 +79,9 @@ async def export_selection(
     pool: ProcessPool, selection: Selection, options: ExportOptions, report_progress: ProgressCallback
 ) -> ExportResult:
     destination = selection.directory.path
-    with convert_os_errors("create", destination):
-        if is_new := not os.path.isdir(destination):
-            os.makedirs(destination, exist_ok=True)
-    with contextlib.ExitStack() as stack:
-        try:
-            stack.enter_context(lock_destination(destination, selection.root == selection.directory.base))
-            export = _Export(pool, selection, report_progress, is_new and not os.listdir(destination))
-            await export.compare_existing_files(options)
-        except ConflictError:
-            if is_new:
-                with contextlib.suppress(OSError):
-                    os.rmdir(destination)
-            raise
+    with lock_destination(destination, selection.root == selection.directory.base) as is_new:
+        export = _Export(pool, selection, report_progress, is_new and not os.listdir(destination))
+        await export.compare_existing_files(options)
         await export.write_files()
         return export.result
 
@@ -117,18 +108,38 @@ class _Export:
         unlisted_paths: list[bytes] = []
         modified_paths: list[bytes] = []
         obstructing_paths: list[bytes] = []
+        replaced_paths: list[bytes] = []
+        extended_directories: set[bytes] = set()  # The export adds entries to them.
+        foreign_directories: list[bytes] = []  # Other users', with another mode than the version's.
 
         def record_state(path: bytes, state: FileState) -> None:
             if state == FileState.EXTRA:
                 unlisted_paths.append(path)
                 return
+            local_path = self._selection.directory.get_local_path(path)
+            if state == FileState.MISSING:
+                extended_directories.add(os.path.dirname(local_path))
+            elif state != FileState.EQUAL:
+                state = record_existing_path(path, local_path, state)
             self._states.append(state)
-            if state == FileState.MODIFIED:
-                modified_paths.append(local_path := self._selection.directory.get_local_path(path))
-                if os.path.isdir(local_path) and not os.path.islink(local_path):
-                    obstructing_paths.append(path)
-                else:
-                    self._replaced_paths.append(local_path)
+
+        def record_existing_path(path: bytes, local_path: bytes, state: FileState) -> FileState:
+            with convert_os_errors("read", local_path):
+                is_directory = stat.S_ISDIR(os.lstat(local_path).st_mode)
+                if state == FileState.METADATA and can_set_attributes(local_path):
+                    return state
+            if state == FileState.METADATA and is_directory:
+                foreign_directories.append(local_path)
+                return state
+            # Another user's file gets the version's mode and time only by being replaced.
+            modified_paths.append(local_path)
+            if is_directory:
+                obstructing_paths.append(path)
+            else:
+                self._replaced_paths.append(local_path)
+                if state == FileState.MODIFIED:
+                    replaced_paths.append(path)
+            return FileState.MODIFIED
 
         if not self._is_new:
             await compare_directory(self._pool, self._selection, False, record_state, self._report_progress)
@@ -138,8 +149,26 @@ class _Export:
         self._report_progress("comparing with other versions", 0, 0)
         has_version_paths = len(self._states) - self._states.count(FileState.MISSING) > 1
         self._leftovers = await plan_leftovers(
-            self._pool, self._selection, unlisted_paths, obstructing_paths, has_version_paths, options
+            self._pool,
+            self._selection,
+            unlisted_paths,
+            obstructing_paths,
+            replaced_paths,
+            has_version_paths,
+            options,
         )
+        with convert_os_errors("read", self._destination):
+            obstacles = foreign_directories + list_obstacles(
+                [
+                    path
+                    for path in extended_directories
+                    if os.path.isdir(path) and os.path.realpath(path) == path
+                ],
+                self._replaced_paths + [removal.local_path for removal in self._leftovers.removals],
+            )
+        if obstacles:
+            remedy = "export as their owner, or choose another directory"
+            raise create_conflict_error("cannot be changed by this user", obstacles, remedy)
         self._is_staged = bool(modified_paths or self._leftovers.removals)
         self.result.replaced_count = len(modified_paths)
         self.result.removed_count = len(self._leftovers.removals)
@@ -184,9 +213,9 @@ class _Export:
     def _save_record(self) -> None:
         if self._is_directory:
             version = self._selection.tree.version
-            save_record(
-                self._destination, ExportRecord(version.dataset_id, version.number, self._selection.root)
-            )
+            root = None if self._leftovers.has_unknown_origin else self._selection.root
+            record = ExportRecord(version.dataset_id, version.number, root, exported_at_ns=time.time_ns())
+            save_record(self._destination, record)
 
     async def _download_files(self) -> None:
         def record_result(batch: list[Download], downloaded_bytes: int) -> None:
@@ -211,13 +240,19 @@ class _Export:
                 if signature is None:
                     _make_writable(local_path)
                 elif signature != get_signature(os.lstat(local_path)):
-                    raise PinchError(f"{os.fsdecode(local_path)!r} changed during the export: run it again")
+                    raise _create_change_error(local_path)
+        signatures = dict(removals)
         directories = {local_path for local_path, signature in removals if signature is None}
         paths = [path for path in self._leftovers.partial_paths if os.path.dirname(path) in directories]
         paths += self._replaced_paths + [local_path for local_path, _ in removals]
         with Synchronizer(Path(os.fsdecode(self._destination))).begin_writes() as sync_paths:
             for local_path in paths:
                 with convert_os_errors("remove", local_path):
+                    # Without the ctime, which changes when another hard link to the file is removed.
+                    if (signature := signatures.get(local_path)) and (
+                        signature[:-1] != get_signature(os.lstat(local_path))[:-1]
+                    ):
+                        raise _create_change_error(local_path)
                     mode = _make_writable(parent := os.path.dirname(local_path))
                     (os.rmdir if local_path in directories else os.unlink)(local_path)
                     if mode is not None:
@@ -230,15 +265,14 @@ class _Export:
             sync_paths(
                 [os.fsdecode(path) for path, _ in self._directories] or [os.fsdecode(self._destination)]
             )
-        if self._is_new:
-            sync_path(os.fsdecode(os.path.dirname(self._destination)))
         for local_path in self._leftovers.partial_paths:
             with convert_os_errors("remove", local_path), contextlib.suppress(FileNotFoundError):
                 os.unlink(local_path)
         for local_path, entry in reversed(self._directories):
             if local_path != self._destination or self._is_new:
                 with convert_os_errors("set the mode and time of", local_path):
-                    _restore_attributes(local_path, entry)
+                    if can_set_attributes(local_path):  # Otherwise, it has the version's mode already.
+                        _restore_attributes(local_path, entry)
 
     async def _plan_downloads(self, is_committing: bool) -> AsyncIterator[Download]:
         """A staged export calls this twice, and changes nothing of the old version the first time."""
@@ -274,7 +308,7 @@ class _Export:
             self._directories.append((local_path, piece.entry))
             if local_path != self._destination and state >= FileState.MODIFIED:
                 os.mkdir(local_path, 0o700)
-            if local_path != self._destination or self._is_new:
+            if (local_path != self._destination or self._is_new) and can_set_attributes(local_path):
                 os.chmod(local_path, stat.S_IMODE(piece.entry.mode) | 0o700)
             return
         self.result.file_count += 1
@@ -296,6 +330,10 @@ class _Export:
             else:
                 os.unlink(partial_path)
         return Download(piece, local_path, partial_path, is_resumed, self._is_staged)
+
+
+def _create_change_error(local_path: bytes) -> PinchError:
+    return PinchError(f"{os.fsdecode(local_path)!r} changed during the export: run it again")
 
 
 def _make_writable(directory: bytes) -> int | None:
@@ -339,13 +377,15 @@ def _create_downloader(
 
         with convert_os_errors("write in", destination), synchronizer.begin_writes() as sync_paths:
             await run_for_each(download_piece, batch, PIECE_CONCURRENCY)
-            sync_paths(
-                {
-                    os.fsdecode(download.partial_path)
-                    for download in batch
-                    if not download.piece.entry.is_symlink
-                }
-            )
+            paths = {os.fsdecode(item.partial_path) for item in batch if not item.piece.entry.is_symlink}
+            try:
+                sync_paths(paths)
+            except OSError:
+                # Linux marks the pages clean, so a resumed export would hash data that the disk lacks.
+                for path in paths:
+                    with contextlib.suppress(OSError):
+                        os.unlink(path)
+                raise
         for download in batch:
             if download.piece.entry.size <= CHUNK_BYTES and not download.is_staged:
                 _finish_file(download)

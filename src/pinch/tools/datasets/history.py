@@ -1,9 +1,11 @@
 """Finds the local files that other versions of a dataset have left, by their paths and contents."""
 
+import contextlib
 import os
 import stat
 from collections.abc import AsyncIterator, Collection, Iterator
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from pinch.model.manifest import MAX_PATH_BYTES, Entry, create_entry_key, parse_entry_key
 from pinch.model.protocol import Version
@@ -17,12 +19,25 @@ from pinch.tools.publisher.exclusions import iterate_ancestors
 VERSION_CONCURRENCY = 16
 
 
+class Signature(NamedTuple):
+    """It differs after a write to the file."""
+
+    inode: int
+    size: int
+    mtime_ns: int
+    ctime_ns: int
+
+
+def get_signature(status: os.stat_result) -> Signature:
+    return Signature(status.st_ino, status.st_size, status.st_mtime_ns, status.st_ctime_ns)
+
+
 @dataclass
 class OtherPaths:
     """Local paths at which another version differs from the exported one."""
 
     directories: set[bytes] = field(default_factory=set)
-    files: set[bytes] = field(default_factory=set)
+    files: dict[bytes, Signature] = field(default_factory=dict)  # From before the file was hashed.
     copies: dict[bytes, str] = field(default_factory=dict)  # The label of the version that a file equals.
 
 
@@ -57,9 +72,10 @@ async def find_other_paths(
             if old and kind != "metadata" and not roots.isdisjoint(iterate_ancestors(path)):
                 if stat.S_ISDIR(old.mode):
                     result.directories.add(path)
-                elif path not in result.copies and os.path.lexists(directory.get_local_path(path)):
-                    files.add(path)
-        result.files |= files
+                elif path not in result.copies:
+                    with contextlib.suppress(OSError):
+                        result.files[path] = get_signature(os.lstat(directory.get_local_path(path)))
+                        files.add(path)
         result.copies |= dict.fromkeys(
             await find_equal_files(pool, other_tree, directory, files), version.label
         )

@@ -15,9 +15,16 @@ from pinch.common.transport.status import ConflictError
 from pinch.model.manifest import join_path
 from pinch.model.protocol import Version
 from pinch.tools.cluster.administration import fetch_versions
-from pinch.tools.datasets.destination import load_record
 from pinch.tools.datasets.directory import LocalDirectory, Selection, convert_os_errors
-from pinch.tools.datasets.history import OtherPaths, find_entries, find_equal_files, find_other_paths
+from pinch.tools.datasets.history import (
+    OtherPaths,
+    Signature,
+    find_entries,
+    find_equal_files,
+    find_other_paths,
+    get_signature,
+)
+from pinch.tools.datasets.origins import OriginChecker
 from pinch.tools.process_pool import ProcessPool
 from pinch.tools.publisher.bookkeeping import OVERLAY_NAME, is_partial_file
 from pinch.tools.publisher.exclusions import iterate_ancestors
@@ -34,7 +41,7 @@ class ExportOptions(NamedTuple):
 
 class Removal(NamedTuple):
     local_path: bytes
-    signature: tuple[int, int, int] | None  # A file's, from `get_signature`. None for a directory.
+    signature: Signature | None  # None for a directory.
 
 
 @dataclass
@@ -44,10 +51,7 @@ class Leftovers:
     removals: list[Removal] = field(default_factory=list)  # A directory follows its content.
     partial_paths: list[bytes] = field(default_factory=list)
     kept_paths: list[bytes] = field(default_factory=list)
-
-
-def get_signature(status: os.stat_result) -> tuple[int, int, int]:
-    return status.st_ino, status.st_size, status.st_mtime_ns
+    has_unknown_origin: bool = False  # An excluded path may be of an export that no manifest describes.
 
 
 def create_conflict_error(problem: str, local_paths: Collection[bytes], remedy: str) -> ConflictError:
@@ -62,12 +66,14 @@ async def plan_leftovers(
     selection: Selection,
     unlisted_paths: list[bytes],
     obstructing_paths: list[bytes],
+    replaced_paths: list[bytes],
     has_version_paths: bool,
     options: ExportOptions,
 ) -> Leftovers:
     """Raise ConflictError unless `options` settle every path that is or may be another version's.
 
     The selection lacks or excludes `unlisted_paths`, and has files where `obstructing_paths` are directories.
+    It has other content than the files and symlinks at `replaced_paths`.
     """
     tree, label = selection.tree, selection.tree.version.label
     directory, outer_paths = _list_outer_paths(selection)
@@ -98,39 +104,19 @@ async def plan_leftovers(
     )
     choice = "pass --delete to remove every path that it lacks, or --keep-extra to keep them"
     refuse_paths(planner.edited_paths, f"are edited files of other versions, and {label} lacks them", choice)
-    if planner.unknown_paths and not await _is_history_complete(
-        selection, versions, planner.unknown_paths, has_version_paths
-    ):
+    origins = OriginChecker(pool, selection, directory, versions, replaced_paths, has_version_paths)
+    if not await origins.is_history_complete(planner.unknown_paths):
         refuse_paths(planner.unknown_paths, f"may be from an earlier export, and {label} lacks them", choice)
     copies = planner.other.copies.keys() - planner.removed_paths
     current_paths = await find_equal_files(pool, tree, directory, await find_entries(tree, copies))
+    choice = f"export all of {label}, choose another directory, or pass --keep-extra to mix the versions"
     if mixed_paths := copies - current_paths:
-        refuse_paths(
-            mixed_paths,
-            f"outside this export are from another version ({planner.other.copies[min(mixed_paths)]})",
-            f"export all of {label}, choose another directory, or pass --keep-extra to mix the versions",
-        )
+        other_label = planner.other.copies[min(mixed_paths)]
+        refuse_paths(mixed_paths, f"outside this export are from another version ({other_label})", choice)
+    foreign_paths = await origins.find_foreign_files(planner.excluded_paths + outer_paths)
+    refuse_paths(foreign_paths, "outside this export may be from an earlier export", choice)
+    planner.result.has_unknown_origin = not await origins.is_history_complete(planner.excluded_paths)
     return planner.result
-
-
-async def _is_history_complete(
-    selection: Selection, versions: list[Version], paths: list[bytes], has_version_paths: bool
-) -> bool:
-    """Return whether a manifest of `versions` would have had `paths` if an export had written them."""
-    version, record = selection.tree.version, load_record(selection.directory.path)
-    if record is not None:
-        if (record.dataset_id, record.number) == (version.dataset_id, version.number):
-            return True
-        is_listed = any(item.number == record.number for item in versions)
-        if not (is_listed and (record.dataset_id, record.root) == (version.dataset_id, selection.root)):
-            return False
-    elif not has_version_paths:
-        return True
-    elif len(versions) < max(item.number for item in versions):  # Some are deleted.
-        return False
-    # The copy of a symlink's target has other paths in the manifests.
-    entries = await find_entries(selection.tree, {item for path in paths for item in iterate_ancestors(path)})
-    return not any(entry.is_symlink for entry in entries.values())
 
 
 def _list_outer_paths(selection: Selection) -> tuple[LocalDirectory, list[bytes]]:
@@ -151,6 +137,10 @@ def _list_outer_paths(selection: Selection) -> tuple[LocalDirectory, list[bytes]
     return directory, paths
 
 
+def _is_protected(path: bytes) -> bool:
+    return is_git_repository(path) or os.path.basename(path) == OVERLAY_NAME
+
+
 class _Planner:
     def __init__(self, selection: Selection, options: ExportOptions, other: OtherPaths) -> None:
         self.result = Leftovers()
@@ -159,14 +149,20 @@ class _Planner:
         self.removable_paths: list[bytes] = []  # With --overwrite.
         self.edited_paths: list[bytes] = []
         self.unknown_paths: list[bytes] = []
+        self.excluded_paths: list[bytes] = []
         self._selection = selection
         self._options = options
 
     def plan_path(self, path: bytes) -> bool:
         """Return whether the path will be removed."""
-        is_protected = is_git_repository(path) or os.path.basename(path) == OVERLAY_NAME
-        if is_protected or self._selection.exclusions.is_excluded(path):
+        if _is_protected(path):
             return False
+        if self._selection.exclusions.is_excluded(path):
+            self.excluded_paths.append(path)
+            return False
+        # The version has that .git, so --overwrite applies in it.
+        is_spared = any(map(_is_protected, iterate_ancestors(path)))
+        deletes_extra = self._options.deletes_extra and not is_spared
         local_path = self._selection.directory.get_local_path(path)
         with convert_os_errors("read", local_path):
             status = os.lstat(local_path)
@@ -174,18 +170,20 @@ class _Planner:
             if is_partial_file(path) and not is_directory:
                 self.result.partial_paths.append(local_path)
                 return True
-            is_known = path in (self.other.directories if is_directory else self.other.copies)
-            if not (is_known or self._options.deletes_extra):
-                (self.edited_paths if path in self.other.files else self.unknown_paths).append(path)
+            signature = None if is_directory else get_signature(status)
+            is_copy = path in self.other.copies and self.other.files[path] == signature
+            if not (is_copy or (is_directory and path in self.other.directories) or deletes_extra):
+                if not is_spared:
+                    (self.edited_paths if path in self.other.files else self.unknown_paths).append(path)
                 self.result.kept_paths.append(local_path)
                 return False
             names = sorted(os.listdir(local_path)) if is_directory else []
         if [name for name in names if not self.plan_path(join_path(path, name))]:
             return False
-        if not (self._options.overwrites or self._options.deletes_extra):
+        if not (self._options.overwrites or deletes_extra):
             self.removable_paths.append(path)
             self.result.kept_paths.append(local_path)
             return False
         self.removed_paths.add(path)
-        self.result.removals.append(Removal(local_path, None if is_directory else get_signature(status)))
+        self.result.removals.append(Removal(local_path, signature))
         return True

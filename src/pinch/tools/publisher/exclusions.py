@@ -15,6 +15,7 @@ from typing import AnyStr
 from pinch.common.errors import UsageError
 
 GLOB_PATTERN = re.compile(r"[*?]|\[.+\]")
+WILDCARD_PATTERN = re.compile(r"((?<![^/])(?:\*\*/)+|\*+|\?|\[!?+\]?+[^\]]*\])")
 
 
 def normalize_text(path: str | bytes) -> str:
@@ -48,14 +49,18 @@ class _Pattern:
         # As for find, tar and zip, the `*` of `*/NAME` may stand for the source directory.
         spellings.add(re.sub(r"^\*/(?![*?\[]|$)", "./", text))
         for spelling in spellings:
-            if "/" not in spelling.rstrip("/"):
-                self.names.add(spelling.rstrip("/"))
+            if "/" not in (name := spelling.rstrip("/")):
+                self.names.add(name)
+                if GLOB_PATTERN.search(name):  # In a path, its `*` would match slashes.
+                    local_paths = _iterate_local_spellings(name, directory, base) if directory else ()
+                    self.paths.update(path for path in local_paths if path.startswith("/"))
+                    continue
             if "/" in spelling:
                 path = os.path.normpath(spelling).lstrip("/")
                 self.paths |= {path, os.path.join(base, path)}
             if directory is not None:
                 self.paths.update(_iterate_local_spellings(spelling, directory, base))
-        self.paths |= {re.sub(r"(^|/)(\*\*/)+", r"\1", path) for path in self.paths}
+        self.paths |= {re.sub(r"(^|/)(\*\*/)+", r"\1", path) for path in self.paths}  # For _is_present.
         self.name_expression = _compile_globs(self.names)
         self.path_expression = _compile_globs(self.paths)
 
@@ -84,10 +89,22 @@ def _iterate_local_spellings(text: str, directory: str, base: str) -> Iterator[s
             yield target
 
 
+def _translate_glob(glob: str) -> str:
+    """Return a regular expression in which only `*` matches slashes, and each `**/` is optional."""
+
+    def translate_wildcard(wildcard: str) -> str:
+        if wildcard.startswith("*"):
+            return "(?:.*/)?" if wildcard.endswith("/") else ".*"
+        return f"(?!/){fnmatch.translate(wildcard)[:-2]}"  # The slice drops the anchor at its end.
+
+    parts = enumerate(WILDCARD_PATTERN.split(glob))
+    return "".join(translate_wildcard(part) if index % 2 else re.escape(part) for index, part in parts)
+
+
 def _compile_globs(globs: Iterable[str]) -> re.Pattern[str]:
     """Brackets and wildcards also stand for themselves. A relative glob matches no absolute path."""
     expressions = [
-        f"{'' if glob.startswith('/') else '(?!/)'}(?:{fnmatch.translate(glob)})"
+        f"{'' if glob.startswith('/') else '(?!/)'}(?s:{_translate_glob(glob)})\\Z"
         for text in map(normalize_text, globs)
         for glob in {text, text.replace("[", "[[]")}
     ]

@@ -1,0 +1,103 @@
+"""Decides whether an export that no existing manifest describes may have written a local path."""
+
+import os
+import stat
+from collections import defaultdict
+from collections.abc import Collection
+
+from pinch.model.protocol import Version
+from pinch.tools.datasets.destination import load_covering_records, load_record
+from pinch.tools.datasets.directory import FileState, LocalDirectory, Selection, compare_pieces
+from pinch.tools.datasets.history import VERSION_CONCURRENCY, find_entries, find_other_paths
+from pinch.tools.datasets.tree import VersionPiece, VersionTree
+from pinch.tools.iteration import chain_items, map_in_order
+from pinch.tools.process_pool import ProcessPool
+from pinch.tools.publisher.exclusions import iterate_ancestors
+
+
+class OriginChecker:
+    """Such an export was of a deleted version, another dataset, another directory, or a symlink's target."""
+
+    def __init__(
+        self,
+        pool: ProcessPool,
+        selection: Selection,
+        directory: LocalDirectory,
+        versions: list[Version],
+        replaced_paths: list[bytes],
+        has_version_paths: bool,
+    ) -> None:
+        """`directory` is or contains the selection's. The export overwrites the files at replaced_paths."""
+        self._pool = pool
+        self._selection = selection
+        self._tree = selection.tree
+        self._directory = directory
+        self._versions = {version.number: version for version in [*versions, selection.tree.version]}
+        self._replaced_paths = replaced_paths
+        self._has_version_paths = has_version_paths
+
+    async def is_history_complete(self, paths: Collection[bytes]) -> bool:
+        """Return whether an existing manifest would have had `paths` if an export had written them."""
+        if not (paths and (self._has_version_paths or load_record(self._selection.directory.path))):
+            return True
+        children = defaultdict(list)
+        for path in paths:
+            children[os.path.dirname(path)].append(path)
+        numbers: set[int] = set()  # Of the versions that may have been exported.
+        suspect_paths: set[bytes] = set()
+        unrecorded_directories = set()
+        for parent, child_paths in children.items():
+            records = load_covering_records(self._directory.get_local_path(parent))
+            if not records:
+                unrecorded_directories.add(parent)
+            for record in records:
+                is_same_tree = (record.dataset_id, record.root) == (self._tree.version.dataset_id, parent)
+                if not (is_same_tree and record.number in self._versions):
+                    return False
+            if not records or any(record.number != self._tree.version.number for record in records):
+                numbers.update([record.number for record in records] or self._versions)
+                suspect_paths.update(item for path in child_paths for item in iterate_ancestors(path))
+        if unrecorded_directories and not await self._is_copy_of_listed_version(unrecorded_directories):
+            return False
+        return not await self._has_symlink(numbers | {self._tree.version.number}, suspect_paths)
+
+    async def find_foreign_files(self, roots: Collection[bytes]) -> list[bytes]:
+        """Return the files at and below `roots` whose content is not the version's, and of unknown origin."""
+        paths: list[bytes] = []
+
+        def record_state(piece: VersionPiece, state: FileState) -> None:
+            if state == FileState.MODIFIED and stat.S_ISREG(piece.entry.mode):
+                paths.append(piece.path)
+
+        entries = await find_entries(self._tree, roots)
+        if not await self.is_history_complete(entries):
+            pieces = (
+                piece for root in entries async for piece in self._tree.iterate_pieces(root, lambda _: False)
+            )
+            await compare_pieces(self._pool, pieces, self._directory, False, record_state, lambda _: None)
+        return paths
+
+    async def _is_copy_of_listed_version(self, directories: set[bytes]) -> bool:
+        """Without a record, the evidence is a gap in the numbers, or a replaced file that no version has.
+
+        The top directory is not searched for such a file, since users keep and edit their own files there.
+        """
+        if len(self._versions) < max(self._versions):
+            return False
+        directories = directories - {self._selection.directory.base}
+        paths = {path for path in self._replaced_paths if not directories.isdisjoint(iterate_ancestors(path))}
+        if not paths:
+            return True
+        versions = list(self._versions.values())
+        other = await find_other_paths(self._pool, self._tree, versions, self._directory, paths)
+        return paths <= other.copies.keys()
+
+    async def _has_symlink(self, numbers: set[int], paths: set[bytes]) -> bool:
+        """The copy of a symlink's target has other paths in the manifests."""
+
+        async def search_version(number: int) -> bool:
+            entries = await find_entries(VersionTree(self._tree.fetcher, self._versions[number]), paths)
+            return any(entry.is_symlink for entry in entries.values())
+
+        results = map_in_order(search_version, chain_items(numbers if paths else ()), VERSION_CONCURRENCY)
+        return any([has_symlink async for _, has_symlink in results])
