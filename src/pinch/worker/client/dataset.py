@@ -14,9 +14,8 @@ from pinch.model.manifest import File
 from pinch.model.names import normalize_path, parse_reference, parse_size
 from pinch.worker.client.attachment import get_reader
 from pinch.worker.client.file import LazyFile
+from pinch.worker.client.paths import PathLike, create_os_error, is_path_error, resolve_file
 from pinch.worker.client.reader import HINT_BATCH_SIZE, VersionReader
-
-PathLike = str | bytes | os.PathLike[str]
 
 
 class Dataset:
@@ -77,7 +76,7 @@ class Dataset:
         file = self.get_file(path, follow_symlinks)
         mode, size, mtime_ns = file.entry.mode, file.entry.stat_size, file.entry.mtime_ns
         fields = (mode, file.ordinal + 1, 0, 1, os.getuid(), os.getgid(), size, *(mtime_ns // 10**9,) * 3)
-        return os.stat_result((*fields, *(mtime_ns / 1e9,) * 3, *(mtime_ns,) * 3))
+        return os.stat_result((*fields, *(convert_to_seconds(mtime_ns),) * 3, *(mtime_ns,) * 3))
 
     def listdir(self, path: PathLike = "") -> list[str]:
         """Return the names in a directory, sorted by their bytes."""
@@ -131,16 +130,13 @@ class Dataset:
         try:
             return self.get_file(path, follow_symlinks)
         except OSError as error:
-            if error.errno not in (errno.ENOENT, errno.ELOOP):
+            if not is_path_error(error):
                 raise
             return None
 
     def get_file(self, path: PathLike, follow_symlinks: bool = True) -> File:
         self.reader.client.check_run()
-        file = self.reader.manifest.resolve_file(os.fsencode(path), follow_symlinks)
-        if file is None:
-            raise create_os_error(errno.ENOENT, path)
-        return file
+        return resolve_file(self.reader.manifest, path, follow_symlinks)
 
     def get_regular_file(self, path: PathLike) -> File:
         file = self.get_file(path)
@@ -173,8 +169,10 @@ class Dataset:
         return file, min(int(offset), size), size if length is None else min(int(length), size)
 
 
-def create_os_error(error_number: int, path: PathLike) -> OSError:
-    return OSError(error_number, os.strerror(error_number), os.fspath(path))
+def convert_to_seconds(time_ns: int) -> float:
+    """Round as `os.stat` does."""
+    seconds, nanoseconds = divmod(time_ns, 10**9)
+    return seconds + nanoseconds * 1e-9
 
 
 def open_dataset(

@@ -3,8 +3,9 @@
 import errno
 import os
 import re
+import sys
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable, Iterator
 from datetime import UTC, datetime
 from typing import Any
 
@@ -14,17 +15,27 @@ from fsspec.utils import tokenize
 from pinch.common.errors import UsageError
 from pinch.model.access import Extent
 from pinch.model.manifest import File
-from pinch.model.symlinks import split_path
 from pinch.worker.client.attachment import restore_reader
-from pinch.worker.client.dataset import Dataset, create_os_error, open_dataset
+from pinch.worker.client.callers import (
+    ListedPath,
+    follows_local_symlinks,
+    is_duckdb_glob,
+    protect_handler_errors,
+)
+from pinch.worker.client.dataset import Dataset, convert_to_seconds, open_dataset
 from pinch.worker.client.file import LazyFile
+from pinch.worker.client.paths import create_os_error, is_path_error
 
 # A path up to the end of its last component with a wildcard.
 WILDCARD_PREFIX_PATTERN = re.compile(r".*[*?\[][^/]*", re.DOTALL)
+REDUNDANT_COMPONENT_PATTERN = re.compile(r"/\.?(?=/)")
 
 
 class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
-    """Read-only. Storage options are the keyword arguments of `pinch.open`."""
+    """Read-only. Storage options are the keyword arguments of `pinch.open`.
+
+    As in LocalFileSystem, a result keeps the caller's spelling of a path, which callers match as text.
+    """
 
     protocol = "pinch"
     root_marker = ""
@@ -55,30 +66,71 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
             restore_reader(label, manifest_digest)
 
     def info(self, path: str, **kwargs: Any) -> dict[str, Any]:
-        dataset, reference, relative_path = self._resolve_path(path)
+        dataset, _, relative_path = self._resolve_path(path)
         link = dataset.get_file(relative_path, follow_symlinks=False)
         target = dataset.get_file(relative_path) if link.entry.is_symlink else link
-        return describe_file(create_name(reference, relative_path), target) | describe_link(link)
+        return describe_file(self._strip_protocol(path), target) | describe_link(link)
 
+    # The base class answers False for exceptions that do not mean an absent path.
     def exists(self, path: str, **kwargs: Any) -> bool:
-        # The base class answers False for every exception.
-        dataset, _, relative_path = self._resolve_path(path)
-        return dataset.exists(relative_path)
+        return self._find_file(path) is not None
+
+    def lexists(self, path: str, **kwargs: Any) -> bool:
+        return self._find_file(path, follow_symlinks=False) is not None
 
     def isfile(self, path: str) -> bool:
-        dataset, _, relative_path = self._resolve_path(path)
-        file = dataset.find_file(relative_path)
+        file = self._find_file(path)
         return file is not None and not file.is_directory
 
-    def ls(self, path: str, detail: bool = True, **kwargs: Any) -> list[Any]:
+    @protect_handler_errors
+    def isdir(self, path: str) -> bool:
+        file = self._find_file(path)
+        return file is not None and file.is_directory
+
+    @protect_handler_errors
+    def ls(self, path: str, detail: bool = True, follow_symlinks: bool = False, **kwargs: Any) -> list[Any]:
         dataset, reference, relative_path = self._resolve_path(path)
         target = dataset.get_file(relative_path)
         if target.is_directory:
-            directory = create_name(reference, relative_path)
-            entries = [describe_child(dataset, directory, file) for file in dataset.iterate_children(target)]
+            directory = self._strip_protocol(path)
+            children = dataset.iterate_children(target)
+            entries = [describe_child(dataset, directory, file, follow_symlinks) for file in children]
         else:
             entries = [self.info(path)]
-        return entries if detail else [entry["name"] for entry in entries]
+        if detail:
+            return entries
+        names = (entry["name"] for entry in entries)
+        return [ListedPath(name) if f"/{reference}" in name else name for name in names]
+
+    def walk(
+        self,
+        path: str,
+        maxdepth: int | None = None,
+        topdown: bool = True,
+        on_error: str | Callable[[OSError], object] = "omit",
+        **kwargs: Any,
+    ) -> Iterator[Any]:
+        """`on_error` applies only to an absent path."""
+
+        def handle_error(error: OSError) -> None:
+            if on_error == "raise" or not is_path_error(error):
+                raise error
+            if callable(on_error):
+                on_error(error)
+
+        yield from super().walk(path, maxdepth, topdown, handle_error, **kwargs)
+
+    def find(self, path: str, *args: Any, **kwargs: Any) -> Any:
+        kwargs.setdefault("follow_symlinks", follows_local_symlinks(sys._getframe().f_back))
+        return protect_handler_errors(super().find)(path, *args, **kwargs)
+
+    def glob(self, path: str, maxdepth: int | None = None, **kwargs: Any) -> Any:
+        caller = sys._getframe().f_back
+        if "**" not in path and (follows_local_symlinks(caller) or is_duckdb_glob(caller)):
+            # These callers also accept redundant components after a wildcard.
+            path = REDUNDANT_COMPONENT_PATTERN.sub("", self._strip_protocol(path))
+            kwargs.setdefault("follow_symlinks", True)
+        return super().glob(path, maxdepth, **kwargs)
 
     def modified(self, path: str) -> datetime:
         return datetime.fromtimestamp(self.info(path)["mtime"], UTC)
@@ -117,22 +169,32 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
                 dataset, extent = self._resolve_range(*request)
                 extents[dataset][index] = extent
             except OSError as error:
-                if on_error == "raise":
+                if on_error == "raise" or not is_path_error(error):
                     raise
                 results[index] = error
         for dataset, batch in extents.items():
             results.update(zip(batch, dataset.read_extents(batch.values()), strict=True))
         return [results[index] for index in range(len(paths))]
 
-    def cat(self, path: Any, recursive: bool = False, on_error: str = "raise", **kwargs: Any) -> Any:
+    @protect_handler_errors
+    def cat(
+        self,
+        path: Any,
+        recursive: bool = False,
+        on_error: str = "raise",
+        start: int | None = None,
+        end: int | None = None,
+        **kwargs: Any,
+    ) -> Any:
         """Fetch several files concurrently. zarr 2 reads the chunks of a selection with this."""
-        if recursive or kwargs:
-            return super().cat(path, recursive, on_error, **kwargs)
         patterns = self._strip_protocol(path if isinstance(path, list) else [path])
-        paths = sorted({name for pattern in patterns for name in self._expand_pattern(pattern)})
-        if not isinstance(path, list) and paths in ([], patterns):
-            return self.cat_file(path)
-        results = zip(paths, self.cat_ranges(paths, None, None, on_error=on_error), strict=True)
+        if recursive:
+            paths = list(filter(self.isfile, self.expand_path(patterns, recursive=True, **kwargs)))
+        else:
+            paths = sorted({name for pattern in patterns for name in self._expand_pattern(pattern)})
+        if not isinstance(path, list) and (paths == patterns or not (paths or recursive)):
+            return self.cat_file(path, start, end)
+        results = zip(paths, self.cat_ranges(paths, start, end, on_error=on_error), strict=True)
         return {name: data for name, data in results if on_error != "omit" or isinstance(data, bytes)}
 
     def _open(self, path: str, mode: str = "rb", **kwargs: Any) -> LazyFile:
@@ -156,6 +218,10 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
             self._datasets[reference] = open_dataset(reference, **self._options)
         return self._datasets[reference], reference, relative_path
 
+    def _find_file(self, path: str, follow_symlinks: bool = True) -> File | None:
+        dataset, _, relative_path = self._resolve_path(path)
+        return dataset.find_file(relative_path, follow_symlinks)
+
     def _expand_pattern(self, pattern: str) -> list[str]:
         """An existing name such as `power[1]` is no pattern: zarr 2 would use fill values below it."""
         prefix = WILDCARD_PREFIX_PATTERN.match(pattern)
@@ -170,16 +236,13 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
         return dataset, (file, start, max(end - start, 0))
 
 
-def create_name(reference: str, relative_path: str) -> str:
-    """`..` remains, since the directory before it may be a symlink."""
-    return "/".join([reference, *map(os.fsdecode, split_path(os.fsencode(relative_path)))])
-
-
-def describe_child(dataset: Dataset, directory: str, file: File) -> dict[str, Any]:
+def describe_child(dataset: Dataset, directory: str, file: File, follows_symlink: bool) -> dict[str, Any]:
     """As in LocalFileSystem, a listed symlink has the type "other", so that `find` does not follow it."""
+    target = dataset.find_file(file.path) if file.entry.is_symlink else file
     description = describe_file(f"{directory}/{os.fsdecode(file.path.rpartition(b'/')[2])}", file)
-    if file.entry.is_symlink:
-        target = dataset.find_file(file.path)
+    if target and follows_symlink:
+        description = describe_file(description["name"], target)
+    elif file.entry.is_symlink:
         description |= {"type": "other", "size": target.entry.size if target else 0}
     return description | describe_link(file)
 
@@ -196,5 +259,5 @@ def describe_file(name: str, file: File) -> dict[str, Any]:
         "size": file.entry.size,
         "type": "directory" if file.is_directory else "file",
         "mode": file.entry.mode,
-        "mtime": file.entry.mtime_ns / 1e9,
+        "mtime": convert_to_seconds(file.entry.mtime_ns),
     }

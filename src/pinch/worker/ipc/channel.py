@@ -10,6 +10,7 @@ from typing import TypeVar
 from pinch.common.errors import PinchError, UnavailableError
 from pinch.common.system.os_errors import is_from_signal_handler
 from pinch.common.system.procfs import iterate_ancestor_pids, read_process_file, read_process_link
+from pinch.worker.ipc.credentials import is_same_user
 from pinch.worker.ipc.messages import (
     AGENT_ADDRESS_VARIABLE,
     MAX_MESSAGE_BYTES,
@@ -53,7 +54,9 @@ class Channel:
         self._replies: dict[int, Reply | None] = {}
         try:
             self._socket.connect("\0" + address)
-            packet, self.descriptors, _, _ = socket.recv_fds(self._socket, MAX_MESSAGE_BYTES, 2)
+            packet = b""
+            if is_same_user(self._socket):  # Any user can bind the address once the agent has exited.
+                packet, self.descriptors, _, _ = socket.recv_fds(self._socket, MAX_MESSAGE_BYTES, 2)
         except ConnectionError as cause:
             if is_from_signal_handler(cause):
                 raise

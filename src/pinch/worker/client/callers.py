@@ -1,0 +1,78 @@
+"""Where a library treats a URL otherwise than a local path, the file system adapts to that caller.
+
+Each case is compared with the real library in tests/libraries/test_urls.py.
+"""
+
+import dis
+import functools
+import sys
+import traceback
+from collections.abc import Callable
+from types import FrameType
+from typing import ParamSpec, SupportsIndex, TypeVar
+
+from pinch.common.errors import PinchError
+from pinch.common.system.os_errors import is_from_signal_handler
+
+# For a local path these follow symlinks, instead of using fsspec's LocalFileSystem, which does not.
+SYMLINK_FOLLOWING_PACKAGES = ("pyarrow", "xarray")
+
+Parameters = ParamSpec("Parameters")
+Result = TypeVar("Result")
+
+
+def get_module_name(frame: FrameType | None) -> str:
+    return "" if frame is None else str(frame.f_globals.get("__name__"))
+
+
+def follows_local_symlinks(caller: FrameType | None) -> bool:
+    return get_module_name(caller).partition(".")[0] in SYMLINK_FOLLOWING_PACKAGES
+
+
+def is_duckdb_glob(caller: FrameType | None) -> bool:
+    """DuckDB is native code, so `caller` is absent, or is in a call whose expression does not name `glob`."""
+    if "duckdb" not in sys.modules or caller is None:
+        return "duckdb" in sys.modules
+    instructions = [item for item in dis.get_instructions(caller.f_code) if item.offset <= caller.f_lasti]
+    start_line = instructions[-1].positions and instructions[-1].positions.lineno
+    return not any(
+        item.argval == "glob" and item.positions and (item.positions.lineno or 0) >= (start_line or 0)
+        for item in instructions
+    )
+
+
+def protect_handler_errors(method: Callable[Parameters, Result]) -> Callable[Parameters, Result]:
+    """zarr 2's FSStore takes any OSError, such as a signal handler's TimeoutError, for an absent key."""
+
+    @functools.wraps(method)
+    def call_method(*args: Parameters.args, **kwargs: Parameters.kwargs) -> Result:
+        try:
+            return method(*args, **kwargs)
+        except OSError as error:
+            if is_from_signal_handler(error) and any(
+                get_module_name(frame) == "zarr.storage"
+                and frame.f_code.co_qualname in ("FSStore.__getitem__", "FSStore.listdir")
+                for frame, _ in traceback.walk_stack(sys._getframe())
+            ):
+                raise PinchError(
+                    f"a signal handler raised {error!r} during a read, which zarr 2 would take for an "
+                    "absent key. The read can be repeated"
+                ) from error
+            raise
+
+    return call_method
+
+
+class ListedPath(str):
+    """zarr 3 removes the directory from a listed path, then the store's path from the name, and then a slash.
+
+    A store at a version's root has the path NAME, with which a member's name can start.
+    """
+
+    def __reduce__(self) -> tuple[type[str], tuple[str]]:
+        return str, (str(self),)
+
+    def replace(self, old: str, new: str, count: SupportsIndex = -1, /) -> str:
+        name = super().replace(old, new, count)
+        is_zarr = get_module_name(sys._getframe().f_back).startswith("zarr.storage.")
+        return f"/{name}" if is_zarr and "/" not in name else name
