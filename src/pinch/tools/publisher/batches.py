@@ -16,6 +16,7 @@ from pinch.tools.publisher.source import (
     refuse_credentials,
     refuse_placeholder,
 )
+from pinch.tools.publisher.threads import call_in_daemon_thread
 from pinch.tools.publisher.uploader import Uploader
 
 BATCH_BYTES = 8 * CHUNK_BYTES
@@ -62,15 +63,22 @@ async def iterate_pieces(files: Iterable[SourceFile]) -> AsyncIterator[Piece]:
 def create_batch_uploader(
     root: bytes,
     read_pieces: PieceReader,
+    has_path: Callable[[bytes], bool],
     registration: PublishRegistration,
     timeout_seconds: float,
     metadata: MetadataClient,
 ) -> Callable[[list[Piece]], Awaitable[BatchResult]]:
-    return partial(_upload_batch, Uploader(metadata, registration, timeout_seconds), root, read_pieces)
+    return partial(
+        _upload_batch, Uploader(metadata, registration, timeout_seconds), root, read_pieces, has_path
+    )
 
 
 async def _upload_batch(
-    uploader: Uploader, root: bytes, read_pieces: PieceReader, batch: list[Piece]
+    uploader: Uploader,
+    root: bytes,
+    read_pieces: PieceReader,
+    has_path: Callable[[bytes], bool],
+    batch: list[Piece],
 ) -> BatchResult:
     """A piece whose content is known is read only if an owner has no valid replica."""
     contents = [piece.content for piece in batch]
@@ -86,16 +94,21 @@ async def _upload_batch(
         if piece.size and (not piece.content or known_chunks.get(index) in missing)
     ]
     chunks, new_digests, untracked_indexes = {}, {}, []
-    for index, (data, tracking) in zip(
-        indexes, read_pieces([batch[index] for index in indexes]), strict=True
-    ):
+
+    def read_contents() -> list[tuple[bytes, Tracking]]:
+        pieces = [batch[index] for index in indexes]
+        results = list(read_pieces(pieces))
+        for piece, (data, _) in zip(pieces, results, strict=True):
+            refuse_placeholder(root, piece.file, data, has_path)
+        return results
+
+    for index, (data, tracking) in zip(indexes, await call_in_daemon_thread(read_contents), strict=True):
         piece, reference = batch[index], create_chunk_reference(data)
         if tracking == Tracking.NONE:
             untracked_indexes.append(index)
         # Whether a .dvc file is a placeholder depends on other files, so each publish reads it.
         elif tracking == Tracking.PERSISTENT and not piece.file.path.endswith(b".dvc"):
             new_digests[index] = reference.digest
-        refuse_placeholder(root, piece.file, data)
         if piece.is_inline:
             refuse_credentials(root, piece.file, data)
             contents[index] = data
@@ -115,6 +128,7 @@ def create_batch_verifier(
 
 
 async def _verify_batch(root: bytes, read_pieces: PieceReader, batch: list[Piece]) -> None:
-    for piece, (data, _) in zip(batch, read_pieces(batch), strict=True):
+    results = await call_in_daemon_thread(lambda: list(read_pieces(batch)))
+    for piece, (data, _) in zip(batch, results, strict=True):
         if piece.content != (data if piece.is_inline else create_chunk_reference(data).digest):
             raise create_source_error(root, piece.file.path, "it changed during the publish")

@@ -32,6 +32,7 @@ class LocalSource(Source):
         self.root = os.fsencode(directory.absolute())
         self.identity = repr(os.path.realpath(self.root))
         self.read_pieces = partial(_read_pieces, self.root)
+        self.has_path = partial(_has_path, self.root)
         self.path_filter = self._filter = SourceFilter(self.root, patterns, includes_git, prefix)
         self._allows_hard_links = allows_hard_links
 
@@ -50,6 +51,7 @@ class EmptySource(Source):
     def __init__(self) -> None:
         self.root, self.identity = b"", ""
         self.read_pieces = partial(_read_pieces, self.root)
+        self.has_path = partial(_has_path, self.root)
         self.path_filter = PathFilter(Exclusions(()), includes_git=False)
 
     def scan_files(self) -> Iterator[SourceFile]:
@@ -57,6 +59,10 @@ class EmptySource(Source):
 
     def prepare_reads(self, files: Iterable[SourceFile], latest_ctime_ns: int) -> None:
         """There is nothing to read."""
+
+
+def _has_path(root: bytes, path: bytes) -> bool:
+    return os.path.lexists(os.path.join(root, path))
 
 
 def _read_pieces(root: bytes, pieces: list[Piece]) -> Iterator[tuple[bytes, Tracking]]:

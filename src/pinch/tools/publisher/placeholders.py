@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+from collections.abc import Callable
 from pathlib import Path
 
 MAX_PLACEHOLDER_BYTES = 32 << 10  # git-annex's limit. Git LFS's is 1 KiB.
@@ -23,19 +24,22 @@ DVC_OUTPUT_PATTERN = re.compile(rb"(?m)^[- ] path: ['\"]?(.+?)['\"]?\r?$")
 SUBMODULE_PATH_PATTERN = re.compile(rb'(?mi)^\s*path\s*=\s*"?(.+?)/?"?\s*$')
 
 
-def describe_placeholder(local_path: bytes, data: bytes) -> str | None:
-    """If the file with the content `data` is a placeholder, return its kind and the remedy."""
+def describe_placeholder(path: bytes, data: bytes, has_path: Callable[[bytes], bool]) -> str | None:
+    """If the file with the content `data` is a placeholder, return its kind and the remedy.
+
+    `has_path` tells whether the source has a path. Paths are relative to the source.
+    """
     if len(data) > MAX_PLACEHOLDER_BYTES:
         return None
     if (match := POINTER_PATTERN.match(data)) and match.lastindex:
         return list(POINTER_KINDS.values())[match.lastindex - 1]
-    if local_path.endswith(b".icloud") and data.startswith(b"bplist") and b"NSURLFileSizeKey" in data:
+    if path.endswith(b".icloud") and data.startswith(b"bplist") and b"NSURLFileSizeKey" in data:
         return "an iCloud placeholder: download its content"
-    if local_path.endswith((b".nextcloud", b".owncloud")) and data == b" ":
+    if path.endswith((b".nextcloud", b".owncloud")) and data == b" ":
         return "a sync client's virtual file: download its content"
-    if local_path.endswith(b".dvc") and (names := DVC_OUTPUT_PATTERN.findall(data.partition(b"outs:")[2])):
-        paths = [local_path.removesuffix(b".dvc"), os.path.join(os.path.dirname(local_path), names[0])]
-        if b"\0" not in data and not any(map(os.path.lexists, paths)):
+    if path.endswith(b".dvc") and (names := DVC_OUTPUT_PATTERN.findall(data.partition(b"outs:")[2])):
+        paths = [path.removesuffix(b".dvc"), os.path.join(os.path.dirname(path), names[0])]
+        if b"\0" not in data and not any(map(has_path, paths)):
             return "a DVC pointer to data that is absent: run `dvc pull`"
     return None
 

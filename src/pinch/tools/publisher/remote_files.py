@@ -1,26 +1,36 @@
 """Lists and reads the objects below an fsspec URL, with retries."""
 
+import contextlib
 import email.utils
-import html
+import logging
 import os
 import re
 import stat
+import threading
 import time
 from collections.abc import Callable, Iterable
-from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 from functools import cached_property, partial
+from multiprocessing.pool import ThreadPool
 from typing import Any, TypeVar
-from urllib.parse import quote, unquote_to_bytes, urlsplit
 
 import aiohttp
 import fsspec
+from fsspec.implementations.cached import CachingFileSystem
+from fsspec.implementations.tar import TarFileSystem
 
 from pinch.common.errors import PinchError, UnavailableError
 from pinch.common.transport.retries import draw_backoff_seconds
 from pinch.model.digest import CHUNK_BYTES
 from pinch.model.manifest import join_path
-from pinch.tools.publisher.source import Piece, SourceFile, Tracking, create_directory, create_source_error
+from pinch.tools.publisher.source import (
+    Piece,
+    SourceError,
+    SourceFile,
+    Tracking,
+    create_directory,
+    create_source_error,
+)
 
 THREAD_COUNT = 8
 MIN_BACKOFF_SECONDS = 0.1
@@ -30,16 +40,23 @@ TIME_FIELDS = ("LastModified", "Last-Modified", "last_modified", "mtime")
 T = TypeVar("T")
 R = TypeVar("R")
 Details = dict[str, Any]
+Listing = list[tuple[bytes, Callable[[], SourceFile]]]
+"""The name of each child, and a function that describes it."""
+
+logging.getLogger("fsspec.http").disabled = True  # Its retry messages have whole URLs, with their signatures.
 
 
 def map_in_threads(function: Callable[[T], R], items: Iterable[T]) -> list[R]:
-    with ThreadPoolExecutor(THREAD_COUNT) as executor:
-        return list(executor.map(function, items))
+    """After an error or a signal, nothing waits for the threads, whose server may have stalled."""
+    if len(items := list(items)) < 2:
+        return list(map(function, items))
+    with ThreadPool(min(THREAD_COUNT, len(items))) as pool:
+        return list(pool.imap(function, items))
 
 
 def redact_urls(text: str) -> str:
     """Remove passwords, and queries, which may be signatures."""
-    return re.sub(r"(https?://[^\s?]*)\?[^\s'\"]*", r"\1", re.sub(r"://[^/\s]*@", "://", text))
+    return re.sub(r"(://[^\s?]*)\?\S*", r"\1", re.sub(r"://[^/\s]*@", "://", text))
 
 
 class RemoteFiles:
@@ -49,6 +66,8 @@ class RemoteFiles:
         self.url = url
         self.file_name = file_name
         self._timeout_seconds = timeout_seconds
+        self._stall_seconds = timeout_seconds / 2  # A stalled request is repeated once.
+        self._lock = threading.RLock()
 
     def __reduce__(self) -> tuple[object, ...]:
         return type(self), (self.url, self._timeout_seconds, self.file_name)
@@ -60,18 +79,48 @@ class RemoteFiles:
 
     @cached_property
     def _location(self) -> tuple[Any, str]:
-        file_system, path = fsspec.core.url_to_fs(self.url, use_listings_cache=False)
+        file_system, path = fsspec.core.url_to_fs(
+            self.url, use_listings_cache=False, skip_instance_cache=True
+        )
+        if isinstance(file_system, CachingFileSystem):
+            raise ValueError("a cache may return an object's earlier content: name the source itself")
+        if "s3" in file_system.protocol:  # Its own 25 attempts would precede the first retry of `_call`.
+            file_system.retries = 1
+            file_system.config_kwargs = {
+                "connect_timeout": self._stall_seconds,
+                "read_timeout": self._stall_seconds,
+                "retries": {"total_max_attempts": 1},
+            } | file_system.config_kwargs
         return file_system, path.rstrip("/")
+
+    @cached_property
+    def _special_members(self) -> set[str]:
+        """The tar backend describes a symlink, a device or a named pipe as a regular file."""
+        if not isinstance(file_system := self._location[0], TarFileSystem):
+            return set()
+        members = (item for item in file_system.tar if not (item.isreg() or item.isdir() or item.islnk()))
+        return {os.path.normpath(member.name).lstrip("/") for member in members}
 
     def find_file_name(self) -> bytes:
         """Return the name of the object at the URL, which is empty for a directory."""
-        is_directory = self._fetch_details(b"")["type"] == "directory"
-        return b"" if is_directory else os.fsencode(self._location[1].rpartition("/")[2])
+        if (details := self._fetch_details(b""))["type"] == "directory":
+            return b""
+        remote_path, has_slash = self._location[1], self.url.partition("::")[0].endswith("/")
+        names = []
+        with contextlib.suppress(SourceError):  # Reading an object may be permitted, and listing not.
+            names = self._call(b"", lambda: self._location[0].ls(remote_path, detail=False))
+        if any(name.lstrip("/").startswith(remote_path.lstrip("/") + "/") for name in names):
+            if details["size"] and not has_slash:
+                problem = "it is both an object and a directory: end the URL with a slash for the directory"
+                raise create_source_error(self.root, b"", problem)
+            return b""
+        if has_slash:
+            raise create_source_error(self.root, b"", "it is no directory that can be listed")
+        return os.fsencode(remote_path.rpartition("/")[2])
 
-    def list_directory(self, path: bytes) -> list[tuple[bytes, Callable[[], SourceFile]]]:
-        """Return the name of each child, and a function that describes it."""
+    def list_directory(self, path: bytes) -> Listing:
         directory = self._get_remote_path(path)
-        children: list[tuple[bytes, Callable[[], SourceFile]]] = []
+        children: Listing = []
         for details in self._call(path, lambda: self._location[0].ls(directory, detail=True)):
             name = os.fsencode(details["name"].lstrip("/").removeprefix(directory.lstrip("/"))).removeprefix(
                 b"/"
@@ -80,8 +129,20 @@ class RemoteFiles:
                 name = name.removesuffix(b"/")
             elif not name and not details["size"]:  # An object store's marker of a directory.
                 continue
-            children.append((name, partial(self._describe_file, join_path(path, name), details)))
+            children.append((name, partial(self._describe_child, join_path(path, name), details)))
         return children
+
+    def _describe_child(self, path: bytes, details: Details) -> SourceFile:
+        if b"?versionId=" in path and "s3" in self._location[0].protocol:
+            problem = "s3fs would take the end of its key for a version, and read another object: exclude it"
+            raise create_source_error(self.root, path, problem)
+        return self._describe_file(path, details)
+
+    def has_path(self, path: bytes) -> bool:
+        """For an object that is imported alone, no other path is in the source."""
+        with contextlib.suppress(SourceError):
+            return not self.file_name and bool(self._fetch_details(path))
+        return False
 
     def fetch_file(self, path: bytes) -> SourceFile:
         return self._describe_file(path, self._fetch_details(path))
@@ -98,36 +159,52 @@ class RemoteFiles:
         return [(data, _get_tracking(piece)) for piece, data in zip(pieces, contents, strict=True)]
 
     def _read_contents(self, pieces: list[Piece]) -> list[bytes]:
+        if not self._call(b"", lambda: self._location[0].async_impl):  # Seeking back may decompress again.
+            return [self._read_piece(self._read_range, piece) for piece in pieces]
         return map_in_threads(partial(self._read_piece, self._read_range), pieces)
 
-    def _read_piece(self, read_range: Callable[[str, int, int], bytes], piece: Piece) -> bytes:
+    def _read_piece(self, read_range: Callable[[Piece], bytes], piece: Piece) -> bytes:
         def read_data() -> bytes:
             try:
-                data = read_range(self._get_remote_path(path), piece.chunk_index * CHUNK_BYTES, piece.size)
+                data = read_range(piece)
                 if len(data) != piece.size:
                     raise OSError(f"received {len(data)} bytes of a range of {piece.size}")
                 return data
-            except Exception:
-                if self.fetch_file(path) != piece.file:
+            except Exception as error:
+                is_stalled = "Timeout" in type(error).__name__
+                if not is_stalled and self._describe_file(path, self._request_details(path)) != piece.file:
                     raise create_source_error(self.root, path, "it changed during the publish") from None
                 raise
 
         return self._call(path := piece.file.path, read_data)
 
-    def _read_range(self, remote_path: str, offset: int, size: int) -> bytes:
-        return bytes(self._location[0].cat_file(remote_path, start=offset, end=offset + size))
+    def _read_range(self, piece: Piece) -> bytes:
+        remote_path, offset = self._get_remote_path(piece.file.path), piece.chunk_index * CHUNK_BYTES
+        return bytes(self._location[0].cat_file(remote_path, start=offset, end=offset + piece.size))
 
     def _get_remote_path(self, path: bytes) -> str:
         root = self._location[1]
         return os.fsdecode(join_path(os.fsencode(root), path)) if path and not self.file_name else root
 
     def _fetch_details(self, path: bytes) -> Details:
-        return self._call(path, lambda: dict(self._location[0].info(self._get_remote_path(path))))
+        return self._call(path, partial(self._request_details, path))
+
+    def _request_details(self, path: bytes) -> Details:
+        return dict(self._location[0].info(self._get_remote_path(path)))
 
     def _describe_file(self, path: bytes, details: Details) -> SourceFile:
         if details["type"] == "directory":
             return create_directory(path)
-        if details["type"] != "file" or details.get("islink") or details["size"] is None:
+        with self._lock:
+            is_special = os.path.normpath(details["name"]).lstrip("/") in self._special_members
+        is_link = details.get("islink") or stat.S_ISLNK(
+            (details.get("external_attr") or 0) >> 16
+        )  # Of a zip.
+        # Some releases of fsspec give a hard link in a tar file the size 0.
+        if is_special or is_link or (details.get("linkname") and not details["size"]):
+            problem = "it is a link or a special file: unpack the source and publish that, or pass --exclude"
+            raise create_source_error(self.root, path, problem)
+        if details["type"] != "file" or details["size"] is None:
             raise create_source_error(self.root, path, "it is no regular file, or the server gives no size")
         mtime_ns = _parse_time(next(filter(None, map(details.get, TIME_FIELDS)), 0)) * 10**9
         validator = str(next(filter(None, map(details.get, VALIDATOR_FIELDS)), "")).strip('"')
@@ -139,12 +216,17 @@ class RemoteFiles:
         """Each backend has its own exceptions, so any that is not known to be permanent is retried."""
         deadline, retry_count = 0.0, 0
         while True:
+            started_at = time.monotonic()
             try:
+                with self._lock:
+                    # Other backends may have one connection or file position for all threads.
+                    if not self._location[0].async_impl:
+                        return function()
                 return function()
             except PinchError:
                 raise
             except Exception as error:
-                # HTTPFileSystem.info wraps every error in FileNotFoundError.
+                # HTTPFileSystem, which an archive may be read through, wraps errors in FileNotFoundError.
                 cause = (
                     error.__cause__
                     if isinstance(error.__cause__, aiohttp.ClientError | TimeoutError)
@@ -153,7 +235,8 @@ class RemoteFiles:
                 problem = redact_urls(f"{type(cause).__name__}: {cause}")
                 if _is_permanent(cause):
                     raise create_source_error(self.root, path, problem) from None
-            deadline = deadline or time.monotonic() + self._timeout_seconds
+            stalled_at = max(started_at, time.monotonic() - self._stall_seconds)
+            deadline = deadline or stalled_at + self._timeout_seconds
             if time.monotonic() > deadline:
                 location = os.fsdecode(os.path.join(self.root, path))
                 raise UnavailableError(
@@ -161,78 +244,6 @@ class RemoteFiles:
                 )
             time.sleep(draw_backoff_seconds(MIN_BACKOFF_SECONDS, retry_count))
             retry_count += 1
-
-
-class HttpFiles(RemoteFiles):
-    """A directory's URL ends with a slash, and its page links to its children."""
-
-    has_ranges = True
-    _stream: Any = None  # Without ranges, the response that is being read.
-
-    @cached_property
-    def _location(self) -> tuple[Any, str]:
-        timeout = aiohttp.ClientTimeout(sock_connect=self._timeout_seconds, sock_read=self._timeout_seconds)
-        file_system = fsspec.filesystem(
-            "http",
-            simple_links=False,
-            use_listings_cache=False,
-            headers={"Accept-Encoding": "identity"},
-            client_kwargs={"timeout": timeout, "trust_env": True},
-        )
-        return file_system, self.url
-
-    def find_file_name(self) -> bytes:
-        url_path = urlsplit(self.url).path
-        if url_path.endswith("/") or urlsplit(self._fetch_details(b"")["url"]).path.endswith("/"):
-            return b""
-        return unquote_to_bytes(url_path.rpartition("/")[2])
-
-    def list_directory(self, path: bytes) -> list[tuple[bytes, Callable[[], SourceFile]]]:
-        directory = self._get_remote_path(path).rstrip("/") + "/"
-        children: dict[bytes, Callable[[], SourceFile]] = {}
-        for link in self._call(path, lambda: self._location[0].ls(directory, detail=False)):
-            # The other links sort the listing, or lead elsewhere.
-            if match := re.match(r"(?:\./)?([^/?#]+)(/|\Z)", html.unescape(link.removeprefix(directory))):
-                name = unquote_to_bytes(match[1])
-                if name not in (b".", b"..") and not re.match(
-                    r"(?i)(https?|ftp|mailto|javascript|data):", match[0]
-                ):
-                    children[name] = partial(
-                        create_directory if match[2] else self.fetch_file, join_path(path, name)
-                    )
-        return list(children.items())
-
-    def probe_ranges(self, path: bytes) -> None:
-        """Set has_ranges. A server without them sends the whole object for each range."""
-
-        def read_first_byte() -> bytes:
-            with self._open_stream(self._get_remote_path(path), Range="bytes=0-0") as stream:
-                return bytes(stream.read(1) + stream.read(1))
-
-        self.has_ranges = len(self._call(path, read_first_byte)) == 1
-
-    def _get_remote_path(self, path: bytes) -> str:
-        return f"{self.url.rstrip('/')}/{quote(path)}" if path and not self.file_name else self.url
-
-    def _read_contents(self, pieces: list[Piece]) -> list[bytes]:
-        if self.has_ranges:
-            return super()._read_contents(pieces)
-        return [self._read_piece(self._read_from_stream, piece) for piece in pieces]
-
-    def _open_stream(self, url: str, **headers: str) -> Any:
-        return self._location[0].open(url, block_size=0, headers={"Accept-Encoding": "identity", **headers})
-
-    def _read_from_stream(self, url: str, offset: int, size: int) -> bytes:
-        stream, self._stream = self._stream, None
-        if stream is None or stream.path != url or stream.tell() > offset:
-            stream = self._open_stream(url)
-        while stream.tell() < offset and stream.read(min(offset - stream.tell(), CHUNK_BYTES)):
-            pass
-        data = bytearray()
-        while len(data) < size and (part := stream.read(size - len(data))):
-            data += part
-        self._stream = stream if len(data) == size else None
-        return bytes(data)
 
 
 def _get_tracking(piece: Piece) -> Tracking:
@@ -252,5 +263,12 @@ def _parse_time(value: datetime | float | str) -> int:
 def _is_permanent(error: BaseException) -> bool:
     if isinstance(error, aiohttp.ClientResponseError):
         return error.status < 500 and error.status not in (408, 429)
-    permanent_types = (FileNotFoundError, PermissionError, ImportError, ValueError, TypeError)
+    permanent_types = (
+        FileNotFoundError,
+        NotADirectoryError,
+        PermissionError,
+        ImportError,
+        ValueError,
+        TypeError,
+    )
     return isinstance(error, permanent_types) or "Credentials" in type(error).__name__

@@ -7,8 +7,9 @@ from pinch.model.digest import CHUNK_BYTES
 from pinch.model.manifest import join_path
 from pinch.tools.publisher.bookkeeping import OVERLAY_NAME, describe_partial_file, is_partial_file
 from pinch.tools.publisher.exclusions import Exclusions
+from pinch.tools.publisher.http_files import HttpFiles
 from pinch.tools.publisher.path_filter import PathFilter
-from pinch.tools.publisher.remote_files import HttpFiles, RemoteFiles, map_in_threads
+from pinch.tools.publisher.remote_files import RemoteFiles, map_in_threads
 from pinch.tools.publisher.source import (
     Source,
     SourceFile,
@@ -33,6 +34,7 @@ class RemoteSource(Source):
         self.root = self._files.root
         self.identity = repr(url)
         self.read_pieces = self._files.read_pieces
+        self.has_path = self._files.has_path
         self.path_filter = PathFilter(Exclusions(patterns, prefix=prefix), includes_git)
         self.keeps_digests = not is_http  # A rewrite that restores the mtime keeps such an ETag.
 

@@ -89,6 +89,7 @@ class Source(abc.ABC):
     identity: str  # Equal for the same source in a later command.
     path_filter: PathFilter
     read_pieces: PieceReader
+    has_path: Callable[[bytes], bool]  # It is picklable too.
     batch_piece_count: int | None = None  # A lower limit than the default, if each read is costly.
     is_sequential = False  # One process must read all pieces, in order.
     keeps_digests = True  # Otherwise, cached digests only resume an interrupted publish.
@@ -182,9 +183,9 @@ def refuse_credentials(root: bytes, file: SourceFile, data: bytes) -> None:
         )
 
 
-def refuse_placeholder(root: bytes, file: SourceFile, data: bytes) -> None:
+def refuse_placeholder(root: bytes, file: SourceFile, data: bytes, has_path: Callable[[bytes], bool]) -> None:
     """An analysis would read it as the content."""
-    if file.size == len(data) and (description := describe_placeholder(root + b"/" + file.path, data)):
+    if file.size == len(data) and (description := describe_placeholder(file.path, data, has_path)):
         path = os.fsdecode(os.path.join(root, file.path))
         raise PlaceholderError(f"cannot publish {path}: it is {description}, or pass --exclude")
 
@@ -196,7 +197,7 @@ def list_placeholders(source: Source, files: Iterable[SourceFile]) -> list[str]:
         try:
             if stat.S_ISREG(file.mode) and 0 < file.size <= MAX_PLACEHOLDER_BYTES:
                 [(data, _)] = source.read_pieces([Piece(file, 0, file.size)])
-                refuse_placeholder(source.root, file, data)
+                refuse_placeholder(source.root, file, data, source.has_path)
         except PlaceholderError as error:
             if (count := count + 1) <= MAX_LISTED_PLACEHOLDER_COUNT:
                 messages.append(str(error))

@@ -2,6 +2,7 @@
 
 from collections.abc import AsyncIterator, Callable, Iterable
 from functools import partial
+from itertools import islice
 
 import msgspec
 
@@ -30,7 +31,10 @@ from pinch.tools.publisher.source import (
     verify_tree,
 )
 from pinch.tools.publisher.spool import FileTable, PieceTable
+from pinch.tools.publisher.threads import call_in_daemon_thread
 from pinch.tools.publisher.uploader import Uploader
+
+SCAN_BATCH_SIZE = 4096
 
 ProgressCallback = Callable[[str, int, int], None]
 """Receives the current step's name, the bytes processed and the total bytes."""
@@ -120,6 +124,7 @@ class Transfer:
             create_batch_uploader,
             self._root,
             self._source.read_pieces,
+            self._source.has_path,
             self._registration,
             self._timeout_seconds,
         )
@@ -127,7 +132,12 @@ class Transfer:
 
     async def verify_source(self) -> None:
         await self._verify_untracked_pieces()
-        verify_tree(self._root, self._files.iterate_in_scan_order(), self._source.scan_files())
+        earlier_scan, later_scan = self._files.iterate_in_scan_order(), self._source.scan_files()
+        while True:
+            files = await call_in_daemon_thread(lambda: list(islice(later_scan, SCAN_BATCH_SIZE)))
+            verify_tree(self._root, islice(earlier_scan, SCAN_BATCH_SIZE), files)
+            if len(files) < SCAN_BATCH_SIZE:
+                return
 
     async def _verify_untracked_pieces(self) -> None:
         """If two passes read equal contents, the source had those contents between the passes."""

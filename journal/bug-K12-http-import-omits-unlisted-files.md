@@ -1,0 +1,15 @@
+# An HTTP import omitted what the listing omits
+
+**Found.** It was a documented limit. Under nginx, a Zarr 2 array lacked `.zarray`. A directory with an `index.html` had only
+what that page links to.
+
+**Cause.** Any page was taken for a complete listing.
+
+**Fix.** A page must have a listing's title and not be the stored `index.html`, or consist of links alone. Zarr's four
+metadata files are requested by name. A Zarr store whose metadata the server denies is refused.
+
+**Test.** `tests/integration/test_import_sources.py`: `test_zarr_metadata_that_the_listing_hides_is_imported` and
+`test_page_whose_meaning_is_unsure_is_refused`.
+
+**Cost and limits.** Two more requests for each directory. HTTP has no way to ask for names that a listing leaves out, so
+other dot files stay undetectable: a server with such a file and one without answer every request alike, except for its name.

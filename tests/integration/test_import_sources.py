@@ -1,0 +1,254 @@
+"""Imports from web servers and archives that are easy to misread."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import tarfile
+import threading
+import zipfile
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from urllib.parse import parse_qs, unquote, urlsplit
+
+import pytest
+
+from pinch.common.errors import UsageError
+from pinch.tools.publisher.publish import PublishOptions, publish_source
+from pinch.tools.publisher.remote_source import RemoteSource
+from tests.support.cluster import PINCH_COMMAND, create_dataset_name
+from tests.support.object_store import create_client_environment, serve_in_thread
+from tests.support.trees import create_random_bytes, create_random_files, write_tree
+from tests.support.waiting import TIMEOUT_SECONDS
+
+DATA = create_random_bytes(5000, 0)
+
+
+@contextlib.contextmanager
+def serve_responses(get_response):
+    """`get_response` receives the request, and returns a file's bytes, a page's text, or a whole response."""
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            response = get_response(self)
+            if isinstance(response, str):
+                response = 200, {"Content-Type": "text/html"}, response.encode()
+            elif not isinstance(response, tuple):
+                response = (404, {}, b"") if response is None else (200, {}, response)
+            status, headers, body = response
+            with contextlib.suppress(OSError):
+                self.send_response(status)
+                for header in ({"Content-Length": len(body)} | headers).items():
+                    self.send_header(*header)
+                self.end_headers()
+                self.wfile.write(body * (self.command == "GET"))
+
+        def do_HEAD(self):
+            self.do_GET()
+
+    with serve_in_thread(ThreadingHTTPServer(("127.0.0.1", 0), Handler)) as port:
+        yield port
+
+
+def create_listing(*targets):
+    return "<title>Index of /study</title>" + "".join(f'<a href="{item}">{item}</a>' for item in targets)
+
+
+def import_url(cluster, url, *patterns):
+    name, source = create_dataset_name(), RemoteSource(url, patterns, False, b"", 60)
+    publish_source(cluster.config, source, name, PublishOptions(process_count=1))
+    return cluster.read_files(name)
+
+
+def import_site(cluster, site, path="/study/", *patterns):
+    with serve_responses(lambda request: site.get(unquote(urlsplit(request.path).path))) as port:
+        return import_url(cluster, f"http://127.0.0.1:{port}{path}", *patterns)
+
+
+@pytest.mark.parametrize("path", ["/study/", "/study/#top", "/study"])
+def test_every_linked_file_is_imported(cluster, path):
+    names = ["http_sync.csv", "sub's notes", "a:b", "a&b", "day=1/a", "bare/a", "moved/a", "unquoted"]
+    files = {name: DATA + name.encode() for name in names}
+    targets = [
+        "http_sync.csv",
+        "sub's%20notes",
+        "a:b",
+        "a&amp;b",
+        "/study/day=1/",
+        "bare",
+        "moved",
+        "?C=M;O=A",
+    ]
+    listing = create_listing(*targets, "../", "https://example.invalid/study/x") + "<A HREF=unquoted>x</A>"
+    site = {f"/study/{name}": content for name, content in files.items()} | {
+        "/study": listing,
+        "/study/": listing,
+        "/study/day=1/": create_listing("/study/day=1/a"),
+        "/study/bare": create_listing("/study/bare/a"),
+        "/study/bare/": create_listing("/study/bare/a"),
+        "/study/moved": (301, {"Location": "/study/moved/"}, b""),
+        "/study/moved/": create_listing("a"),
+    }
+    assert import_site(cluster, site, path) == files
+
+
+STORED_LISTING = 200, {"Content-Type": "text/html", "ETag": '"1"'}, create_listing("a").encode()
+
+
+@pytest.mark.parametrize(
+    ("responses", "message"),
+    [
+        ({"/study/x/": "<h1>Welcome</h1><a href='a'>Download</a>"}, "no generated listing"),
+        ({"/study/x/": ""}, "no generated listing"),
+        ({"/study/x/": b'[{"name": "a"}]'}, "no generated listing"),
+        ({"/study/x/": STORED_LISTING, "/study/x/index.html": STORED_LISTING}, "no generated listing"),
+        ({"/study/x/": create_listing("a", "?page=2")}, "several pages"),
+        ({"/study/x/": create_listing("a?id=1")}, "with a query"),
+        ({"/study/x/a": (302, {"Location": "/login"}, b""), "/login": "Sign in"}, "redirects to the page"),
+        ({"/study/x/": create_listing("0"), "/study/x/0": DATA, "/study/x/.zarray": (403, {}, b"")}, "Zarr"),
+    ],
+)
+def test_page_whose_meaning_is_unsure_is_refused(cluster, responses, message):
+    site = {"/study/": create_listing("a", "x/"), "/study/a": DATA, "/study/x/": create_listing("a")}
+    site |= {"/study/x/a": DATA} | responses
+    with pytest.raises(UsageError, match=message):
+        import_site(cluster, site)
+    assert import_site(cluster, site, "/study/", "x") == {"a": DATA}
+
+
+def test_directory_with_a_query_is_refused(cluster):
+    with pytest.raises(UsageError, match="cannot have a query") as error:
+        import_site(cluster, {"/study/": create_listing("a"), "/study/a": DATA}, "/study/?token=secret")
+    assert "secret" not in str(error.value)
+
+
+def test_zarr_metadata_that_the_listing_hides_is_imported(cluster):
+    files = {".zgroup": b"{}", ".zmetadata": b"{}", "a/.zarray": b"{}", "a/.zattrs": b"{}", "a/0": DATA}
+    site = {f"/study/{name}": content for name, content in files.items()}
+    assert (
+        import_site(cluster, site | {"/study/": create_listing("a/"), "/study/a/": create_listing("0")})
+        == files
+    )
+
+
+def test_dvc_file_is_refused_only_without_its_data(cluster):
+    pointer = b"outs:\n- md5: 0123456789abcdef0123456789abcdef\n  path: a\n"
+    site = {"/study/": create_listing("a.dvc"), "/study/a.dvc": pointer}
+    with pytest.raises(UsageError, match="DVC pointer"):
+        import_site(cluster, site)
+    site |= {"/study/": create_listing("a", "a.dvc"), "/study/a": DATA}
+    assert import_site(cluster, site) == {"a": DATA, "a.dvc": pointer}
+
+
+def test_length_in_a_head_response_is_not_trusted(cluster):
+    with serve_responses(lambda request: DATA * (request.command == "GET")) as port:
+        assert import_url(cluster, f"http://127.0.0.1:{port}/a") == {"a": DATA}
+    with (
+        serve_responses(lambda request: DATA[: 10 if request.command == "HEAD" else None]) as port,
+        pytest.raises(UsageError, match="announced 10 bytes"),
+    ):
+        import_url(cluster, f"http://127.0.0.1:{port}/a")
+
+
+def test_retries_print_no_signature(cluster):
+    with serve_responses(lambda request: DATA if request.command == "HEAD" else (503, {}, b"")) as port:
+        url = f"http://127.0.0.1:{port}/a?signature=secret"
+        result = cluster.run_pinch("publish", url, create_dataset_name(), "--timeout", "1", check=False)
+    assert result.returncode == 69 and "secret" not in result.stderr, result.stderr
+
+
+def test_tar_members_keep_their_bytes(cluster, tmp_path):
+    files = create_random_files(200, 100_000, 0)
+    with tarfile.open(tmp_path / "a.tar", "w") as archive:
+        archive.add(write_tree(tmp_path / "study", files), "study")
+    assert import_url(cluster, f"tar://study::{tmp_path}/a.tar") == files
+
+
+@pytest.mark.parametrize("protocol", ["tar", "zip"])
+def test_symlink_in_an_archive_is_refused(cluster, tmp_path, protocol):
+    source, path = write_tree(tmp_path / "study", {"x/a": DATA}), tmp_path / f"a.{protocol}"
+    (source / "link").symlink_to("x")
+    if protocol == "tar":
+        with tarfile.open(path, "w") as archive:
+            archive.add(source, "study")
+    else:
+        with zipfile.ZipFile(path, "w") as archive:
+            archive.writestr("study/x/a", DATA)
+            member = zipfile.ZipInfo("study/link")
+            member.external_attr = os.lstat(source / "link").st_mode << 16
+            archive.writestr(member, "x")
+    with pytest.raises(UsageError, match="link: it is a link"):
+        import_url(cluster, f"{protocol}://study::{path}")
+    assert import_url(cluster, f"{protocol}://study::{path}", "link") == {"x/a": DATA}
+
+
+def test_caching_url_is_refused(cluster, tmp_path):
+    with pytest.raises(UsageError, match="earlier content"):
+        import_url(cluster, f"filecache://::file://{write_tree(tmp_path, {'a': DATA})}")
+
+
+def get_s3_response(objects, request):
+    """S3 allows an object beside a prefix of its name, which MinIO hides."""
+    url = urlsplit(request.path)
+    headers = {"ETag": '"1"', "Last-Modified": "Wed, 01 Jan 2020 00:00:00 GMT"}
+    if prefix := parse_qs(url.query).get("prefix"):
+        items = [
+            f'<Contents><Key>{key}</Key><Size>{len(data)}</Size><ETag>"1"</ETag>'
+            "<LastModified>2020-01-01T00:00:00Z</LastModified></Contents>"
+            for key, data in objects.items()
+            if key.startswith(prefix[0]) and "/" not in key.removeprefix(prefix[0])
+        ]
+        return (
+            f"<ListBucketResult><KeyCount>{len(items)}</KeyCount>{''.join(items)}</ListBucketResult>".encode()
+        )
+    data = objects.get(unquote(url.path).removeprefix("/bucket/"))
+    return None if data is None else (200, headers, data)
+
+
+@pytest.mark.parametrize(
+    ("extra_objects", "url", "message"),
+    [
+        ({"study": b""}, "study", None),
+        ({"study": b"data"}, "study/", None),
+        ({"study": b"data"}, "study", "both an object and a directory"),
+        ({"study/a?versionId=null": DATA[::-1]}, "study", "another object"),
+    ],
+)
+def test_ambiguous_keys_are_not_misread(cluster, extra_objects, url, message):
+    name, objects = create_dataset_name(), {"study/a": DATA} | extra_objects
+    with serve_responses(lambda request: get_s3_response(objects, request)) as port:
+        environment = cluster.environment | create_client_environment(port)
+        result = cluster.run_pinch(
+            "publish", f"s3://bucket/{url}", name, environment=environment, check=False
+        )
+    if message:
+        assert result.returncode == 2 and message in result.stderr, result.stderr
+    else:
+        assert cluster.read_files(name) == {"a": DATA}
+
+
+@pytest.mark.parametrize("ending", ["timeout", "signal"])
+@pytest.mark.parametrize("protocol", ["s3", "http"])
+def test_import_ends_while_the_server_stalls(cluster, protocol, ending):
+    has_stalled, has_ended, stalled_requests = threading.Event(), threading.Event(), []
+
+    def get_response(request):
+        if has_stalled.is_set() or "Range" in request.headers:
+            stalled_requests.append(request.path)
+            has_stalled.set()
+            has_ended.wait()
+        return get_s3_response({"a": DATA}, request)
+
+    with serve_responses(get_response) as port:
+        url = "s3://bucket/a" if protocol == "s3" else f"http://127.0.0.1:{port}/bucket/a"
+        timeout = "4" if ending == "timeout" else "100000"
+        command = [*PINCH_COMMAND, "publish", url, create_dataset_name(), "--timeout", timeout]
+        with subprocess.Popen(command, env=cluster.environment | create_client_environment(port)) as process:
+            try:
+                if ending == "signal":
+                    assert has_stalled.wait(TIMEOUT_SECONDS)
+                    process.send_signal(signal.SIGTERM)
+                assert process.wait(TIMEOUT_SECONDS) == (69 if ending == "timeout" else 1)
+            finally:
+                process.kill()
+                has_ended.set()
+    assert len(stalled_requests) <= 3
