@@ -1,8 +1,10 @@
 """`pinch save`."""
 
+import fcntl
 import json
 import os
 import shlex
+import shutil
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
@@ -91,3 +93,116 @@ def test_results_outside_the_mount_are_saved_unless_they_were_written_later(clus
     assert cluster.read_files(name) == {"sub-0/size": b"5000\n"}
     report.write_text(json.dumps(json.loads(report.read_text()) | {"started_at": 1e9}))
     assert_refused(cluster, "was written after run", report, name, "--from", results)
+
+
+@pytest.mark.parametrize(
+    ("script", "path"),
+    [
+        ("mv sub-0 held; mv held sub-0", "sub-0"),
+        ("mv sub-0/raw.bin held; mv held sub-0/raw.bin", "sub-0/raw.bin"),
+        ("chmod 755 sub-0/raw.bin", "sub-0/raw.bin"),
+        ("truncate -s 3000 sub-0/raw.bin", "sub-0/raw.bin"),
+        ("echo 1 >> sub-0/raw.bin", "sub-0/raw.bin"),
+    ],
+)
+def test_change_that_a_save_cannot_represent_is_refused_unless_excluded(
+    cluster, version, tmp_path, script, path
+):
+    name, output_directory = version.dataset_name, tmp_path / "output"
+    run_shell(cluster, version, output_directory, f"echo 1 > result; {script}")
+    for options in ([], ["--exclude", ".pinch-overlay"], ["--from", output_directory]):
+        assert_refused(cluster, f"output/{path}: ", output_directory, name, *options)
+    cluster.run_pinch("save", output_directory, name, "--exclude", f"./{path}")
+    assert cluster.read_files(name) == FILES | {"result": b"1\n"}
+
+
+def test_exclusion_removes_nothing_from_the_dataset(cluster, tmp_path):
+    files = {"a.log": b"old", "b.log": b"old", "code/.git/index": b"old", "d/c.log": b"old", "raw": b"old"}
+    version = cluster.publish_files(files, includes_git=True)
+    name = version.dataset_name
+    run_shell(cluster, version, tmp_path / "a", "mv raw moved")
+    for pattern in (".pinch-overlay", "moved"):
+        assert_refused(cluster, "only as a change to", tmp_path / "a", name, "--exclude", pattern)
+    run_shell(cluster, version, tmp_path / "b", "cp -r d copy; rm -r d; mv copy d")
+    assert_refused(cluster, "would remove it", tmp_path / "b", name, "--exclude", "*.log")
+    run_shell(cluster, version, tmp_path / "c", "rm b.log; echo new | tee a.log code/.git/index raw")
+    cluster.run_pinch("save", tmp_path / "c", name, "--exclude", "*.log")
+    assert cluster.read_files(name) == files | {"raw": b"new\n"}
+
+
+def test_writes_of_a_run_on_another_machine_are_not_saved(cluster, version, tmp_path):
+    output_directory = tmp_path / "output"
+    run_shell(cluster, version, output_directory, "echo 1 > result")
+    arguments = [
+        "run",
+        version.label,
+        "--output-directory",
+        output_directory,
+        "--",
+        "rm",
+        "-r",
+        "{data}/sub-0",
+    ]
+    cluster.run_pinch(*arguments, environment=cluster.environment | {"XDG_STATE_HOME": str(tmp_path)})
+    for options in ([], ["--from", output_directory]):
+        assert_refused(cluster, "the later run", tmp_path / "output.json", version.dataset_name, *options)
+
+
+def test_output_directory_in_use_is_refused_and_a_copy_is_saved(cluster, version, tmp_path):
+    name, output_directory = version.dataset_name, tmp_path / "output"
+    run_shell(cluster, version, output_directory, "rm -r sub-0; echo 1 > result")
+    descriptor = os.open(output_directory, os.O_RDONLY)
+    fcntl.flock(descriptor, fcntl.LOCK_EX)  # As a mount does.
+    assert_refused(cluster, "is in use", output_directory, name)
+    os.close(descriptor)
+    cluster.run_pinch(
+        "save", tmp_path / "output.json", name, "--from", shutil.copytree(output_directory, tmp_path / "copy")
+    )
+    assert sorted(cluster.read_files(name)) == ["result", "sub-1/raw.bin", "sub-2/raw.bin"]
+
+
+def test_read_only_run_does_not_make_a_failed_runs_output_its_own(cluster, version, tmp_path):
+    run_shell(cluster, version, tmp_path / "output", "echo partial > result; exit 1")
+    run_shell(cluster, version, tmp_path / "output", "ls")
+    assert_refused(cluster, "has failed with status 1", tmp_path / "output", create_dataset_name())
+    arguments = [tmp_path / "output.json", create_dataset_name(), "--from", tmp_path / "output"]
+    assert_refused(cluster, "is not the output of run", *arguments)
+
+
+@pytest.mark.parametrize("script", ["mkdir part; mv sub-0/raw.bin part", "mv sub-0 part"])
+def test_part_of_an_output_directory_that_lacks_a_moved_file_is_refused(cluster, version, tmp_path, script):
+    name, output_directory = create_dataset_name(), tmp_path / "output"
+    run_shell(cluster, version, output_directory, f"{script}; mkdir other; echo 1 | tee part/a other/a")
+    assert_refused(
+        cluster, "only as a change to", output_directory, name, "--from", output_directory / "part"
+    )
+    (tmp_path / "source").mkdir()
+    (tmp_path / "source/link").symlink_to(output_directory / "part")
+    for source in (output_directory / "part", tmp_path / "source"):
+        result = cluster.run_pinch("publish", source, name, check=False)
+        assert result.returncode == 2 and "only as a change to" in result.stderr
+    cluster.run_pinch("save", output_directory, name, "--from", output_directory / "other")
+
+
+def test_symlink_is_not_resolved_outside_the_output_directory(cluster, version, tmp_path):
+    name, output_directory = create_dataset_name(), tmp_path / "output"
+    (tmp_path / "neighbor").write_bytes(b"the run never saw this")
+    run_shell(cluster, version, output_directory, "echo 1 > a; ln -s a inner; ln -s ../neighbor outer")
+    assert_refused(cluster, "outer: it is a symlink that leaves", output_directory, name)
+    cluster.run_pinch("save", output_directory, name, "--exclude", "outer")
+    assert cluster.run_pinch("cat", f"{name}/inner").stdout == "1\n"
+
+
+@pytest.mark.parametrize("marker", [".zarray", "zarr.json"])
+def test_array_is_not_merged_with_the_chunks_of_an_earlier_result(cluster, version, tmp_path, marker):
+    name = version.dataset_name
+    write_marker = f"""echo '{{"node_type": "array"}}' > array/{marker}"""
+    run_shell(cluster, version, tmp_path / "a", f"mkdir array; {write_marker}; echo 1 | tee array/0 array/1")
+    run_shell(cluster, version, tmp_path / "b", f"mkdir array; {write_marker}; echo 1 > array/0")
+    for options in (["--into", "sub-0"], []):
+        cluster.run_pinch("save", tmp_path / "a", name, *options)
+        assert_refused(cluster, "array/1 would become", tmp_path / "b", name, "--overwrite", *options)
+    # A run that has seen the array may update a part of it.
+    run_shell(cluster, cluster.list_versions(name)[-1], tmp_path / "c", f"{write_marker}; echo 2 > array/0")
+    cluster.run_pinch("save", tmp_path / "c", name)
+    assert [cluster.read_files(name)[f"array/{index}"] for index in range(2)] == [b"2\n", b"1\n"]

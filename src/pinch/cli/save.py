@@ -17,10 +17,10 @@ from pinch.tools.publisher.derivation import Derivation, parse_version_path
 from pinch.tools.publisher.publish import PublishOptions
 from pinch.tools.publisher.run_output import (
     RunOutput,
-    add_removals,
     create_provenance,
     find_successful_run,
     get_output_directory,
+    lock_output,
 )
 
 
@@ -61,15 +61,15 @@ def command(
     run, name = find_successful_run(selector), parse_dataset_name(name)
     directory = b"" if into is None else parse_version_path(into, "--into")
     derivation = Derivation(directory=directory, overwrites=overwrite, creates_dataset=True)
-    if source_directory is None:
-        source_directory = get_output_directory(run)
-        if not directory:
-            derivation = add_removals(derivation, source_directory, name)
-    options = PublishOptions(
-        derivation,
-        create_provenance(run),
-        allows_damage=allow_damage,
-        process_count=processes,
-        timeout_seconds=timeout,
-    )
-    publish_and_print(RunOutput(run, Path(source_directory), exclude, directory), name, options, as_json)
+    source_directory = source_directory or get_output_directory(run)
+    with lock_output(run, source_directory) as output:
+        source = RunOutput(run, Path(source_directory), exclude, directory, output)
+        options = PublishOptions(
+            source.add_removals(derivation, name),
+            create_provenance(run, output),
+            allows_damage=allow_damage,
+            process_count=processes,
+            timeout_seconds=timeout,
+            check_base=source.check_base,
+        )
+        publish_and_print(source, name, options, as_json)

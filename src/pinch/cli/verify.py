@@ -1,5 +1,6 @@
 """`pinch verify`."""
 
+import contextlib
 import os
 import sys
 from typing import NamedTuple, get_args
@@ -30,7 +31,7 @@ from pinch.tools.datasets.directory import (
 from pinch.tools.datasets.replicas import Problem, ProblemKind, verify_replicas
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.process_pool import ProcessPool
-from pinch.tools.publisher.bookkeeping import OVERLAY_NAME, find_output_problem
+from pinch.tools.publisher.bookkeeping import OVERLAY_NAME, OutputError, list_partial_paths
 from pinch.tools.publisher.exclusions import Exclusions
 from pinch.tools.publisher.path_filter import is_git_repository
 
@@ -89,7 +90,9 @@ async def print_differences(
     def is_disposable_state(path: bytes) -> bool:
         """An output directory's state may have the only copy of a patch."""
         parent, name = os.path.split(selection.directory.get_local_path(path))
-        return name == OVERLAY_NAME and find_output_problem(parent, True) is None
+        with contextlib.suppress(OutputError):
+            return name == OVERLAY_NAME and not list_partial_paths(parent)
+        return False
 
     def print_difference(path: bytes, state: FileState) -> None:
         if state == FileState.EQUAL or (state == FileState.EXTRA and selection.exclusions.is_excluded(path)):

@@ -3,10 +3,11 @@
 import contextlib
 import os
 import re
+from urllib.parse import unquote_to_bytes
 
 import msgspec
 
-from pinch.worker.mount.output import State
+from pinch.worker.mount.output import OutputDirectory, State
 from pinch.worker.mount.snapshot import STATE_DIRECTORY_NAME, has_unfinished_writes
 
 EXPORT_MARKER_NAME = b".pinch-export.partial"  # In the destination of an export that has not finished.
@@ -46,24 +47,39 @@ def find_cluster_problem(directory: bytes, name: bytes) -> str | None:
     return None
 
 
-def find_output_problem(directory: bytes, requires_all_changes: bool) -> str | None:
-    """Return why the files in `directory`, if it is an output directory, are not a run's result."""
+class OutputError(Exception):
+    """Why the files of an output directory are not a run's result."""
+
+
+def load_output_state(directory: bytes) -> State | None:
+    """Return None unless `directory` is an output directory. Raises OutputError."""
     if not os.path.isdir(os.path.join(directory, OVERLAY_NAME)):
         return None
     if has_unfinished_writes(directory):
-        return "it is an output directory with the writes of a run that has failed or not ended: run it again"
+        raise OutputError(
+            "it is an output directory with the writes of a run that has failed or not ended: run it again"
+        )
     try:
-        with open(os.path.join(directory, OVERLAY_NAME, b"changes.json"), "rb") as file:
-            state = msgspec.json.decode(file.read(), type=State)
-    except (FileNotFoundError, NotADirectoryError):
-        return None
+        return OutputDirectory(os.fsdecode(directory), None, False).load_state()
     except (OSError, msgspec.DecodeError) as error:
-        return f"it is an output directory whose state cannot be read: {error}"
-    for change in state.changes if requires_all_changes else ():
-        if change.has_patch or change.source not in (None, change.path):
-            return (
-                f"it is an output directory that has {change.path} only as a change to {state.version}: "
-                "publish the whole tree from a mount with this --output-directory, "
-                f"or pass --exclude {STATE_DIRECTORY_NAME} to publish only its ordinary files"
-            )
-    return None
+        raise OutputError(f"it is an output directory whose state cannot be read: {error}") from None
+
+
+def list_partial_paths(directory: bytes) -> list[bytes]:
+    """Return the relative paths of the output directory `directory` that have content in the version only.
+
+    Any other directory has none. Raises OutputError.
+    """
+    state = load_output_state(directory)
+    return [
+        unquote_to_bytes(change.path)
+        for change in (state.changes if state else ())
+        if change.has_patch or change.source not in (None, change.path)
+    ]
+
+
+def describe_partial_path(path: bytes) -> str:
+    return (
+        f"its output directory has {os.fsdecode(path)} only as a change to the run's version: copy that path "
+        "from a mount with this --output-directory, and add the copy with `pinch publish --base`"
+    )

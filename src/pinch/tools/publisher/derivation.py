@@ -43,6 +43,7 @@ class Derivation(NamedTuple):
     overwrites: bool = False
     origin: str = ""  # Others' changes since this version are conflicts. By default, the latest at the start.
     creates_dataset: bool = False
+    origin_digest: str = ""  # The manifest digest that `origin` must have, if it is known.
 
 
 def parse_version_path(text: str, option: str) -> bytes:

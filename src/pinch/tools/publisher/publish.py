@@ -80,7 +80,8 @@ class PublishOptions(NamedTuple):
     timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
     report_progress: ProgressCallback = lambda step, done_bytes, total_bytes: None
     report_unused_patterns: Callable[[list[str]], None] = lambda patterns: None
-    check_commit: Callable[[], None] = lambda: None  # Called just before the commit. It may raise.
+    check_commit: Callable[[], None] = lambda: None  # Called before each attempt to commit. It may raise.
+    check_base: Callable[[VersionTree], Awaitable[None]] | None = None  # Called with each base. It may raise.
     # Called while the publish is still registered: until then, a retry finds its version.
     acknowledge: Callable[[PublishResult], None] = lambda result: None
 
@@ -279,6 +280,8 @@ class _Publish:
         derivation = self._editor.derivation
         if derivation.origin:
             earlier = [await self._find_version(versions, derivation.origin)]
+            if derivation.origin_digest not in ("", earlier[0].manifest_digest):
+                raise UsageError(f"the run has changed other content than this cluster's {earlier[0].label}")
             self._origin = latest if derivation.overwrites else earlier[0]
         if derivation.base:
             self._pinned_base, earlier = await self._find_version(versions, derivation.base), []
@@ -338,6 +341,8 @@ class _Publish:
             self._inherited_epoch = 0
         self._report_progress("saving the manifest", 0, 0)
         saved_count = self._manifest.pages.row_count
+        if base and self._options.check_base:
+            await self._options.check_base(self._open_tree(base))
         if self._editor:
             manifest = await self._editor.derive_manifest(self._open_tree(base) if base else None)
         else:
@@ -409,12 +414,12 @@ class _Publish:
     async def _commit_version(self) -> CommitResult:
         await self._call_with_versions(self._save_manifest)
         await self._transfer.verify_source()
-        self._options.check_commit()
         prepare_commit, conflict_count = partial(self._prepare_commit, uuid.uuid4().hex), 0
         while True:
             request = await self._call_with_versions(prepare_commit)
             if request is None:
                 continue
+            self._options.check_commit()
             if isinstance(request, Version):
                 return CommitResult(request, is_new=False)
             self._report_progress("committing", 0, 0)

@@ -9,10 +9,12 @@ from pinch.tools.publisher.bookkeeping import (
     CLUSTER_SIGNATURES,
     EXPORT_MARKER_NAME,
     OVERLAY_NAME,
+    OutputError,
     describe_partial_file,
+    describe_partial_path,
     find_cluster_problem,
-    find_output_problem,
     is_partial_file,
+    list_partial_paths,
 )
 from pinch.tools.publisher.digest_cache import get_cache_directory
 from pinch.tools.publisher.exclusions import Exclusions, find_relative_path, iterate_ancestors
@@ -31,6 +33,8 @@ ANNEX_OBJECT_PATTERN = re.compile(r"/\.git/(.+/)?annex/objects/")
 
 
 class SourceFilter(PathFilter):
+    requires_own_targets = False  # Refuse a symlink that would be rewritten or followed.
+
     def __init__(
         self, root: bytes, patterns: Collection[str], includes_git: bool, prefix: bytes = b""
     ) -> None:
@@ -42,17 +46,27 @@ class SourceFilter(PathFilter):
             os.path.realpath(os.fsencode(path)) for path in (get_history_directory(), get_cache_directory())
         }
         self._checked_directories: set[str] = set()
+        self._partial_paths: list[str] = []  # Absolute, of the output directories among those.
 
     def scan_source(self) -> Iterator[SourceFile]:
         self.begin_scan()
         self.excluded_files = ExcludedFiles(self._root)
         self._checked_directories.clear()
+        self._partial_paths.clear()
         self._check_ancestors(b"", self._real_root)
+        self._check_partial_paths(b"", self._real_root)
         links = LinkClassifier(self._root, self._is_unpublished)
 
         def get_link_target(path: bytes) -> bytes | None:
             self._check_symlink(path)
-            return links.get_target(path)
+            target = links.get_target(path)
+            if self.requires_own_targets and target != os.readlink(os.path.join(self._root, path)):
+                problem = (
+                    "it is a symlink that leaves the results, so its target in the run is unknown here: "
+                    "have the run copy the target, or exclude the symlink"
+                )
+                raise create_source_error(self._root, path, problem)
+            return target
 
         return scan_tree(self._root, self._is_excluded, get_link_target)
 
@@ -73,7 +87,7 @@ class SourceFilter(PathFilter):
         if name in CLUSTER_SIGNATURES:
             problem = find_cluster_problem(os.path.join(self._root, directory), name)
         elif name == OVERLAY_NAME:
-            problem = find_output_problem(os.path.join(self._root, directory), not is_matched)
+            problem = self._find_output_problem(directory, is_matched)
         elif name.startswith(b".pinch-") and is_partial_file(name):
             problem = describe_partial_file(name)
         if problem:
@@ -92,6 +106,7 @@ class SourceFilter(PathFilter):
             if is_skipped or self.exclusions.is_target_excluded(target):
                 raise ExcludedTargetError(os.fsencode(target))
             self._check_ancestors(path, os.path.dirname(target))
+            self._check_partial_paths(path, target)
 
     def _check_ancestors(self, path: bytes, real_directory: str) -> None:
         """A part of a failed run's output or of an unfinished export is no better than the whole."""
@@ -99,14 +114,40 @@ class SourceFilter(PathFilter):
             if ancestor in self._checked_directories:
                 return
             self._checked_directories.add(ancestor)
-            directory = os.fsencode(ancestor)
-            problem = find_output_problem(directory, requires_all_changes=False)
+            directory, problem = os.fsencode(ancestor), None
+            try:
+                partial_paths = list_partial_paths(directory)
+                if ancestor != self._real_root:  # The scan checks the root's own.
+                    self._partial_paths += (f"{ancestor}/{os.fsdecode(item)}" for item in partial_paths)
+            except OutputError as error:
+                problem = str(error)
             if os.path.lexists(os.path.join(directory, EXPORT_MARKER_NAME)):
                 problem = describe_partial_file(EXPORT_MARKER_NAME)
             if problem:
                 subject = os.fsdecode(os.path.join(self._root, path)).rstrip("/")
                 location = "" if ancestor == self._real_root else f" from {ancestor}"
                 raise SourceError(f"cannot publish {subject}{location}: {problem}")
+
+    def _check_partial_paths(self, path: bytes, real_path: str) -> None:
+        """Refuse a part of an output directory that contains, or lies in, a patched or renamed path."""
+        for partial_path in self._partial_paths:
+            is_related = os.path.commonpath([partial_path, real_path]) in (partial_path, real_path)
+            if is_related and not self.exclusions.is_target_excluded(partial_path):
+                raise create_source_error(self._root, path, describe_partial_path(os.fsencode(partial_path)))
+
+    def _find_output_problem(self, directory: bytes, is_state_excluded: bool) -> str | None:
+        try:
+            partial_paths = list_partial_paths(os.path.join(self._root, directory))
+        except OutputError as error:
+            return str(error)
+        for path in () if is_state_excluded else partial_paths:
+            if not self.is_path_excluded(os.path.join(directory, path)):
+                return f"{describe_partial_path(path)}, or exclude it"
+        return None
+
+    def is_path_excluded(self, path: bytes) -> bool:
+        """Return whether --exclude matches `path` or a directory above it. They need not exist."""
+        return any(map(self.exclusions.is_excluded, iterate_ancestors(path)))
 
 
 def _iterate_targets(path: str) -> Iterator[str]:
