@@ -14,7 +14,8 @@ from pinch.policy.scheduler.plan import (
     Plan,
     Prediction,
 )
-from pinch.policy.scheduler.scheduler import NewBlocks, Scheduler, SourceStatistics
+from pinch.policy.scheduler.scheduler import NewBlocks, Scheduler
+from pinch.policy.scheduler.waste import SourceStatistics
 
 MIN_SOURCE_ACCURACY = 0.4
 MIN_EXCLUSIVE_COVERAGE = 0.9

@@ -35,6 +35,7 @@ STREAM_INITIAL_BLOCKS = 3 * BLOCKS_PER_CHUNK
 MAX_RANDOM_LOCALITY = 0.45
 MAX_AMPLIFICATION = 512  # The bytes that may be fetched to avoid a random miss, for each byte that it reads.
 IDLE_LINK_DISCOUNT = 8
+MIN_RETENTION_READ_COUNT = 64  # Among fewer reads, one coincidence decides the probability of a revisit.
 MIN_HIT_RATIO = 0.04
 IDLE_INTERVAL_COUNT = 5  # A file or a chunk has been left after this many mean intervals without a read.
 
@@ -186,7 +187,8 @@ class ChunkDensityPredictor:
         """Whether a chunk repays its blocks if as many reads follow as there have been."""
         probability = self._chunk_probability
         return (
-            probability * self._read_count * value >= BLOCKS_PER_CHUNK
+            self._read_count >= MIN_RETENTION_READ_COUNT
+            and probability * self._read_count * value >= BLOCKS_PER_CHUNK
             and probability * self._history.max_retained_chunk_count >= MIN_HIT_RATIO
         )
 

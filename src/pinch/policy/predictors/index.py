@@ -21,7 +21,8 @@ from pinch.policy.predictors.history import History
 from pinch.policy.predictors.lru import touch_entry
 from pinch.policy.predictors.paths import get_target_key
 from pinch.policy.scheduler.plan import CREDIT_PER_USED_BLOCK, Plan, Prediction
-from pinch.policy.scheduler.scheduler import Scheduler, SourceStatistics
+from pinch.policy.scheduler.scheduler import Scheduler
+from pinch.policy.scheduler.waste import SourceStatistics
 
 MAX_QUEUED_READ_COUNT = 1024
 MAX_INDEX_FILE_COUNT = 32

@@ -12,7 +12,9 @@ from pinch.policy.scheduler.instructions import Fetch, Instruction, Load, Spill
 class Cache:
     """A block is in memory, in flight to memory, on disk or absent. A pinned block is never evicted."""
 
-    def __init__(self, budget: Budget, get_next_use: Callable[[int], int | None]) -> None:
+    def __init__(
+        self, budget: Budget, get_next_use: Callable[[int], int | None], on_unread_drop: Callable[[int], None]
+    ) -> None:
         self.instructions: list[Instruction] = []
         self.slots: dict[int, int] = {}  # Resident and in flight.
         self.in_flight: set[int] = set()
@@ -29,6 +31,7 @@ class Cache:
         self.peak_slot_count = 0
         self._memory_slot_count = budget.memory_slot_count
         self._get_next_use = get_next_use
+        self._on_unread_drop = on_unread_drop
         self._pin_counts: dict[int, int] = {}
         self._frequent: set[int] = set()
         self._fetch_count_since_load = budget.memory_slot_count
@@ -135,6 +138,7 @@ class Cache:
 
     def abort_transfer(self, key: int) -> None:
         self.in_flight.remove(key)
+        self.unread.discard(key)
         self._drop(key)
 
     def release_loaded_slot(self, key: int, is_verified: bool) -> None:
@@ -201,4 +205,6 @@ class Cache:
 
     def _forget(self, key: int) -> None:
         self._frequent.discard(key)
-        self.unread.discard(key)
+        if key in self.unread:
+            self.unread.remove(key)
+            self._on_unread_drop(key)

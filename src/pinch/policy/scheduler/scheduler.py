@@ -19,6 +19,7 @@ from pinch.policy.scheduler.cache import Cache
 from pinch.policy.scheduler.instructions import Fetch, Instruction, Reply
 from pinch.policy.scheduler.link import IN_FLIGHT_ROUND_TRIPS, MIN_IN_FLIGHT_BLOCKS, LinkEstimate
 from pinch.policy.scheduler.plan import Plan, Prediction, RecentBlocks
+from pinch.policy.scheduler.waste import SourceStatistics, WasteLimit
 
 MAX_PLAN_COUNT = 32  # Besides two for each stream.
 MAX_STREAM_COUNT = 256
@@ -34,15 +35,6 @@ LEAD_LATENCY_MULTIPLE = 3
 IDLE_LINK_SHARE = 0.5
 REUSE_RESERVE_MULTIPLE = 3  # Where blocks are read again, so are many that were read only once so far.
 RETAINED_NEXT_USE = 1 << 62  # After every use that a plan predicts.
-
-
-@dataclass(slots=True)
-class SourceStatistics:
-    """How one predictor has done."""
-
-    prefetched_blocks: int = 0
-    used_blocks: int = 0
-    accuracy: float = 1.0  # Of the initial windows of its last few plans, prefetched or not.
 
 
 @dataclass(slots=True)
@@ -66,7 +58,7 @@ def raise_error(error: Exception) -> None:
 
 class Scheduler:
     def __init__(self, budget: Budget) -> None:
-        self.cache = Cache(budget, self._get_next_use)
+        self.cache = Cache(budget, self._get_next_use, self._record_unread_drop)
         self.plans: list[Plan] = []
         self.statistics: dict[str, SourceStatistics] = {}
         # Gets an exception of prediction code. A guess must not fail a run, so the agent only reports it.
@@ -80,6 +72,7 @@ class Scheduler:
         self.unused_prefetch_bytes = 0
         slot_count = budget.memory_slot_count
         self._budget = budget
+        self._waste_limit = WasteLimit(self.cache.capacity)
         self._recent_count = min(32, slot_count // 8)
         self._recent = RecentBlocks(self._recent_count)
         self._demand_reserve = budget.max_request_blocks + self._recent_count
@@ -180,6 +173,9 @@ class Scheduler:
         self._count_streams(stream)
         uncached_keys = set(filter(self.cache.is_uncached, new_keys))
         is_absent = not uncached_keys <= self.cache.unread
+        if uncached_keys:
+            source = None if is_absent else self._unread_sources[min(uncached_keys)]
+            self._waste_limit.record_read(len(uncached_keys), source)
         for key in new_keys:
             self._record_read(key)
             self.cache.pin(key)
@@ -318,6 +314,9 @@ class Scheduler:
             self.unused_prefetch_bytes -= self._unread_sizes.pop(key, 0)
             self._unread_sources.pop(key).used_blocks += 1
         self.cache.record_read(key, counts_reuse=key // BLOCKS_PER_CHUNK not in self._retained_chunks)
+
+    def _record_unread_drop(self, key: int) -> None:
+        self._waste_limit.record_drop(key, self._unread_sources.pop(key))
 
     def _count_streams(self, stream: int) -> None:
         """Count those of the last reads, or those that have read between two reads of one stream."""
@@ -463,7 +462,8 @@ class Scheduler:
                 is_ahead = lead_count > required_count / 2 or len(cache.in_flight) >= sufficient_count
                 if cache.must_wait_for_spill(key, is_ahead):
                     break
-                self._prefetch_block(key, statistics)
+                if not self._prefetch_block(key, statistics, plan.prediction.credit_per_access > 0):
+                    break
             cache.pin(key)
             plan.pin_entry()
         return False
@@ -483,15 +483,18 @@ class Scheduler:
         while queue and room:
             key, statistics = queue.popleft()
             if key not in cache.slots and key not in cache.disk_slots and self.may_prefetch(key):
-                self._prefetch_block(key, statistics)
-                room -= 1
+                room -= self._prefetch_block(key, statistics, is_widening=True)
 
-    def _prefetch_block(self, key: int, statistics: SourceStatistics) -> None:
+    def _prefetch_block(self, key: int, statistics: SourceStatistics, is_widening: bool) -> bool:
+        """Return whether the transfer has started."""
         if key not in self.cache.disk_slots:
+            if not self._waste_limit.admit_prefetch(key, statistics, is_widening):
+                return False
             statistics.prefetched_blocks += 1
             self._unread_sources[key] = statistics
             self._unread_sizes.pop(key, None)
         self.cache.start_transfer(key, is_demand=False)
+        return True
 
     def _pause_idle_plans(self, access_index: int) -> None:
         if access_index <= self._paused_access_index:

@@ -15,7 +15,8 @@ from pinch.policy.predictors.ensemble import PREDICTOR_NAMES, Ensemble
 from pinch.policy.predictors.traces import TraceLibrary
 from pinch.policy.scheduler.budget import Budget
 from pinch.policy.scheduler.instructions import Fetch, Load, Spill
-from pinch.policy.scheduler.scheduler import Scheduler, SourceStatistics
+from pinch.policy.scheduler.scheduler import Scheduler
+from pinch.policy.scheduler.waste import SourceStatistics
 from pinch.policy.simulator.link import Link, LinkProfile
 from pinch.policy.simulator.workload import Read, split_reads
 

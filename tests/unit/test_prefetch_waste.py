@@ -1,0 +1,49 @@
+"""Prefetch causes no fetch storm, whatever the number of readers and the round trip that load inflates."""
+
+import random
+
+import pytest
+
+from pinch.policy.scheduler.budget import divide_budget
+from pinch.policy.simulator.link import LinkProfile
+from pinch.policy.simulator.simulation import Simulation
+from pinch.policy.simulator.workload import Read, create_manifest
+
+MIB = 1 << 20
+
+
+def measure_traffic_ratio(file_sizes, readers, budget, round_trip_seconds):
+    """Return the blocks fetched with prefetch, over those without."""
+    arguments = create_manifest(file_sizes), budget, LinkProfile(round_trip_seconds, 590e6)
+    demand_only = Simulation(*arguments, predictor_names=()).run_readers(readers)
+    return Simulation(*arguments).run_readers(readers).fetched_blocks / demand_only.fetched_blocks
+
+
+@pytest.mark.parametrize("round_trip_seconds", [0.005, 0.1])
+@pytest.mark.parametrize(
+    "file_count, reader_count, read_bytes, budget_mib",
+    [(8, 4, 4096, 128), (8, 16, 4096, 32), (1, 1, 4096, 16), (1, 1, 30_000, 32), (1, 4, 30_000, 32)],
+)
+def test_random_reads_beyond_the_budget_cause_no_storm(
+    file_count, reader_count, read_bytes, budget_mib, round_trip_seconds
+):
+    generator, paths = random.Random(1), [b"%d.bin" % index for index in range(file_count)]
+    readers = [
+        [
+            Read(generator.choice(paths), generator.randrange(24_000) * 4096, read_bytes, 0.0002, stream)
+            for _ in range(1600 // reader_count)
+        ]
+        for stream in range(reader_count)
+    ]
+    budget = divide_budget(budget_mib * MIB, 64 * MIB)
+    assert measure_traffic_ratio(dict.fromkeys(paths, 96 * MIB), readers, budget, round_trip_seconds) < 2.25
+
+
+@pytest.mark.parametrize("round_trip_seconds", [0.001, 0.02, 0.1])
+@pytest.mark.parametrize("seed", range(4))
+def test_few_large_random_reads_fetch_little_more_than_they_need(seed, round_trip_seconds):
+    reads = [
+        Read(b"data.bin", offset, MIB, 0.002) for offset in random.Random(seed).sample(range(400 * MIB), 40)
+    ]
+    budget = divide_budget(1024 * MIB, 512 * MIB)
+    assert measure_traffic_ratio({b"data.bin": 401 * MIB}, [reads], budget, round_trip_seconds) < 1.5
