@@ -103,7 +103,7 @@ def test_returning_node_is_not_counted_and_denies_nothing_until_reconciled(creat
     cluster.start_nodes()
     version = cluster.publish_files(LATER_FILES, name)
     run = Run(cluster.config, version.label)
-    chunks = run.list_chunks()
+    chunks, pages = run.list_chunks(), set(run.manifest.iterate_pages())
     address = cluster.get_node("storage-0").address
 
     cluster.kill_nodes("storage-0", "storage-1")
@@ -115,7 +115,10 @@ def test_returning_node_is_not_counted_and_denies_nothing_until_reconciled(creat
         0,
     )
     assert status.under_replicated_group_count == status.group_count
-    assert {run.request_chunk(address, chunk)[0] for chunk in chunks} == {503}
+    assert {run.request_chunk(address, chunk)[0] for chunk in chunks - pages} == {503}
+    for page in pages:  # The audit restores manifest pages from the metadata replica, at any moment.
+        http_status, verified_data = run.request_chunk(address, page)
+        assert http_status == 503 or verified_data is not None
 
     cluster.start_node("storage-1")
     cluster.wait_until_healthy()

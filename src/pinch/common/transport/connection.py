@@ -98,6 +98,8 @@ class Connection:
         self.connect_seconds = 0.0  # The TCP handshake's round trip.
         self.received_bytes = 0
         self.last_activity = time.monotonic()
+        self.last_data_time = 0.0  # When bytes of a response with status 200 last arrived.
+        self._status = 0  # Of the last head.
         self._loop = asyncio.get_running_loop()
         self._socket: socket.socket | None = None
         self._handshake_lock = threading.Lock()  # Keeps the descriptor open while a thread uses it.
@@ -226,6 +228,8 @@ class Connection:
         except (OSError, ResponseError) as error:
             self.close(describe_error(error))
         self.received_bytes += total_bytes
+        if total_bytes and self._status == 200:
+            self.last_data_time = self.last_activity
         if not self.handlers:
             self._buffer = bytearray()
 
@@ -247,7 +251,7 @@ class Connection:
                         raise ResponseError(f"response head exceeds {MAX_HEAD_BYTES} bytes")
                     break
                 head = Head(view[start:stop])
-                self._body_bytes = head.length
+                self._status, self._body_bytes = head.status, head.length
                 part_bytes = self.handlers[0].start(head)
             start = stop
             self._part_bytes = min(part_bytes, self._body_bytes)

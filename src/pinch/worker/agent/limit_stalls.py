@@ -9,12 +9,15 @@ from pinch.model.names import format_size
 from pinch.worker.agent.session import Services, Session
 from pinch.worker.ipc.messages import MissingChunk
 
+MAX_RETRY_GAP_SECONDS = 0.5  # Blocked requests are retried far more often, unless the job is suspended.
+
 
 class LimitStalls:
     def __init__(self, services: Services, raise_command: str) -> None:
         self._services = services
         self._raise_command = raise_command
         self._deadlines: dict[Hashable, float] = {}
+        self._last_attempt_time = 0.0
 
     def __contains__(self, request: Hashable) -> bool:
         return request in self._deadlines
@@ -23,20 +26,25 @@ class LimitStalls:
         """Call this for each attempt of a request whose `new_bytes` exceed the limit."""
         session.blocked_bytes = session.read_blocks.size + new_bytes
         limit = f"the --max-fetch limit of {format_size(session.max_fetch_bytes)}"
+        now = time.monotonic()
+        if (suspended_seconds := now - self._last_attempt_time - MAX_RETRY_GAP_SECONDS) > 0:
+            for other, deadline in self._deadlines.items():
+                self._deadlines[other] = deadline + suspended_seconds
+        self._last_attempt_time = now
         if request not in self._deadlines:
             timeout = self._services.settings.stall_timeout
             if not self._deadlines:
-                deadline = f" within {timeout:g} s" if math.isfinite(timeout) else ""
+                period = f" within {timeout:g} s" if math.isfinite(timeout) else ""
                 print_notice(
                     f"reads of {session.version.label} have reached {limit} and are stalled. "
-                    f"To raise it, run{deadline}: {self._raise_command}"
+                    f"To raise it, run{period}: {self._raise_command}"
                 )
-            self._deadlines[request] = time.monotonic() + timeout
-        elif time.monotonic() > self._deadlines[request]:
+            self._deadlines[request] = now + timeout
+        elif now > self._deadlines[request]:
             self._services.record.fail_chunk(chunk, f"was not fetched, because the run reached {limit}")
 
     def release_request(self, request: Hashable) -> None:
         self._deadlines.pop(request, None)
 
     def expire_requests(self) -> None:
-        self._deadlines = dict.fromkeys(self._deadlines, 0)
+        self._deadlines = dict.fromkeys(self._deadlines, -math.inf)

@@ -93,10 +93,10 @@ class Fetcher:
             self._schedule_check(time.monotonic())
 
     def expire_awaited_transfers(self, delay_seconds: float) -> None:
-        """Fail the transfers that are awaited now unless they complete within `delay_seconds`."""
+        """After `delay_seconds`, fail each transfer that is awaited now as soon as it is stalled."""
         for transfer in self._transfers:
             if transfer.is_awaited:
-                transfer.awaited_since = time.monotonic() + delay_seconds - self._stall_timeout
+                transfer.interrupt_time = min(transfer.interrupt_time, time.monotonic() + delay_seconds)
 
     def _choose_route(self, transfer: Transfer, now: float) -> Route[Source] | None:
         for holder in transfer.holders:
@@ -183,7 +183,10 @@ class Fetcher:
         if outcome.written_indexes and transfer.missing_indexes:  # An ended transfer has given up its slots.
             transfer.missing_indexes.difference_update(outcome.written_indexes)
             transfer.block_table = outcome.block_table
+            transfer.awaited_since = None
             transfer.receiver.complete_blocks(outcome.written_indexes, outcome.block_table)
+        if outcome.error is not None:
+            transfer.failed_sources.add(source)
         if self._processes is not None:
             self._processes.record_bytes(outcome.delivered_bytes)
         self._record_outcome(attempt, outcome)
@@ -333,7 +336,9 @@ class Fetcher:
         if lag_seconds > MIN_SUSPENSION_SECONDS:
             self._extend_stall_timeouts(lag_seconds)
         silent_sources = set()
-        for source, silence, close_connection in self._list_silences():
+        data_times: dict[Source, float] = {}
+        for source, silence, data_time, close_connection in self._list_silences():
+            data_times[source] = data_time
             is_holder = bool(source.fingerprint) or self.tier.is_cache(source.address)
             silence_limit = self._hedging.get_silence_limit(is_holder) + lag_seconds
             if source.fingerprint:
@@ -345,20 +350,21 @@ class Fetcher:
                 silent_sources.add(source)
                 source.record_failure(now)
         for transfer in sorted(self._transfers, key=lambda transfer: not transfer.is_awaited):
+            transfer.record_progress(data_times, now, CHECK_INTERVAL_SECONDS)
             self._check_transfer(transfer, now, lag_seconds, silent_sources)
         self._check_time = None
         if self._transfers:
             self._schedule_check(now)  # A suspension during this check counts as the next one's lag.
 
-    def _list_silences(self) -> list[tuple[Source, float, Callable[[str], None]]]:
-        silences: list[tuple[Source, float, Callable[[str], None]]] = [
-            (source, seconds, connection.close)
+    def _list_silences(self) -> list[tuple[Source, float, float, Callable[[str], None]]]:
+        silences: list[tuple[Source, float, float, Callable[[str], None]]] = [
+            (source, seconds, connection.last_data_time, connection.close)
             for source, connection, seconds in self._sources.list_silences()
         ]
-        for address, fingerprint, seconds, close in (
+        for address, fingerprint, seconds, data_time, close in (
             self._processes.take_silences() if self._processes else ()
         ):
-            silences.append((self._sources.get_source(address, fingerprint), seconds, close))
+            silences.append((self._sources.get_source(address, fingerprint), seconds, data_time, close))
         return silences
 
     def _extend_stall_timeouts(self, suspended_seconds: float) -> None:
@@ -374,14 +380,17 @@ class Fetcher:
         if is_awaited:
             transfer.is_demand = True
             transfer.awaited_since = transfer.awaited_since or now
-            is_final = now - transfer.awaited_since > self._stall_timeout
+            timeout = self._stall_timeout
+            if now >= transfer.interrupt_time:
+                timeout = min(timeout, STALL_NOTICE_SECONDS)
+            is_final = now - transfer.awaited_since > timeout
             if is_final or now - transfer.awaited_since > STALL_NOTICE_SECONDS:
                 self._report_stall(transfer, is_final)
             if is_final:
                 self.end_transfer(transfer)
                 return
             # However slow or costly hedging is, a run does not fail before every replica has been asked.
-            is_expiring = now - transfer.awaited_since > self._stall_timeout / 2
+            is_expiring = now - transfer.awaited_since > timeout / 2
             transfer.may_use_caches &= not is_expiring
             if is_expiring and not transfer.round_count and self._start_attempt(transfer):
                 return

@@ -70,7 +70,8 @@ class Done(Message):
 
 class Status(Message):
     cpu_seconds: float
-    silences: list[tuple[str, bytes, float]]  # Address, fingerprint and seconds, if a response is owed.
+    # For each connection that owes a response: address, fingerprint, silent seconds and last_data_time.
+    silences: list[tuple[str, bytes, float, float]]
 
 
 Job = Setup | RangeJob | Cancel | Connect | Disconnect | Poll | SpillJob | LoadJob

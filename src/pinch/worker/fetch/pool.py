@@ -109,13 +109,13 @@ class ProcessPool:
     def choose_idle_process(self) -> "FetchProcess | None":
         return min(self._list_ready(), key=lambda process: process.job_count, default=None)
 
-    def take_silences(self) -> list[tuple[str, bytes, float, Callable[[str], None]]]:
-        """Return the address, the fingerprint, the silent seconds and the `close` of each busy connection."""
-        silences: list[tuple[str, bytes, float, Callable[[str], None]]] = []
+    def take_silences(self) -> list[tuple[str, bytes, float, float, Callable[[str], None]]]:
+        """Return each item of the processes' `Status.silences`, with the `close` of its connection."""
+        silences: list[tuple[str, bytes, float, float, Callable[[str], None]]] = []
         for process in self._list_ready():
-            for address, fingerprint, seconds in process.silences:
+            for address, fingerprint, seconds, data_time in process.silences:
                 close = functools.partial(process.close_connection, address, fingerprint)
-                silences.append((address, fingerprint, seconds, close))
+                silences.append((address, fingerprint, seconds, data_time, close))
             process.silences = []
         return silences
 

@@ -85,8 +85,8 @@ class JobRunner:
 
     def _send_status(self, reply: Reply) -> None:
         silences = [
-            (source.address, source.fingerprint, seconds)
-            for source, _, seconds in self._sources.list_silences()
+            (source.address, source.fingerprint, seconds, connection.last_data_time)
+            for source, connection, seconds in self._sources.list_silences()
         ]
         reply(jobs.Status(time.process_time(), silences))
 

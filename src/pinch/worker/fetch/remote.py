@@ -32,7 +32,7 @@ class FetchProcess:
         self.is_ready = False  # It may get new jobs.
         self.source_count = 0
         self.cpu_seconds = 0.0
-        self.silences: list[tuple[str, bytes, float]] = []
+        self.silences: list[tuple[str, bytes, float, float]] = []
         self.unanswered_poll_count = 0
         self.ended_destination_ids: list[int] = []
         self._on_exit = on_exit

@@ -1,5 +1,6 @@
 """A transfer of adjacent blocks of one chunk, and the requests that attempt it."""
 
+import math
 import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -16,6 +17,7 @@ if TYPE_CHECKING:
     from pinch.worker.fetch.remote import RemoteDestination
 
 MAX_REDIRECT_COUNT = 2  # An invitation to serve, then the holders.
+MAX_DATA_GAP_SECONDS = 1
 
 
 class Origin(Protocol):
@@ -61,9 +63,11 @@ class Transfer:
     request_count: int = 0  # Without an outcome yet.
     start_time: float = field(default_factory=time.monotonic)
     last_send_time: float = 0
-    awaited_since: float | None = None
+    awaited_since: float | None = None  # Progress and suspensions move it forward.
+    interrupt_time: float = math.inf  # From then on, it fails as soon as it is stalled.
     active_sources: set[Source] = field(default_factory=set)
     tried_sources: set[Source] = field(default_factory=set)  # In this round.
+    failed_sources: set[Source] = field(default_factory=set)  # In any round.
     holders: list[Holder] = field(default_factory=list)
     redirect_count: int = 0
     may_use_caches: bool = True  # Until a cache has found no replica, or a round has failed.
@@ -81,6 +85,22 @@ class Transfer:
         return (
             self.get_block_view is not None and not self.holders and self.redirect_count < MAX_REDIRECT_COUNT
         )
+
+    def record_progress(self, data_times: dict[Source, float], now: float, elapsed_seconds: float) -> None:
+        """Data that arrives from an active source is this transfer's, or is queued ahead of it.
+
+        A source that has failed the transfer only pauses its timeout, which would otherwise never expire
+        while that source serves other chunks.
+        """
+        if self.awaited_since is None:
+            return
+        is_paused = False
+        for source in self.active_sources & data_times.keys():
+            if source not in self.failed_sources:
+                self.awaited_since = max(self.awaited_since, data_times[source])
+            else:
+                is_paused |= now - data_times[source] < MAX_DATA_GAP_SECONDS
+        self.awaited_since = min(self.awaited_since + is_paused * elapsed_seconds, now)
 
     def create_request(self) -> RangeRequest:
         first_index = min(self.missing_indexes)
