@@ -15,6 +15,19 @@ def list_children(pid: int) -> list[int]:
     return []
 
 
+def find_script_agent(script_pid: int) -> psutil.Process | None:
+    """A script's agent is not its descendant, but has its standard error."""
+    agents = []
+    for process in psutil.process_iter():
+        with contextlib.suppress(OSError, psutil.Error):
+            if "pinch.worker.agent.process" in process.cmdline() and os.path.samefile(
+                f"/proc/{process.pid}/fd/2", f"/proc/{script_pid}/fd/2"
+            ):
+                agents.append((process.ppid(), process))
+    pids = {process.pid for _, process in agents}
+    return next((process for parent_pid, process in agents if parent_pid not in pids), None)
+
+
 class RunObserver:
     def __init__(self, launcher_pid: int, cache_directory: Path) -> None:
         self.cache_directory = cache_directory

@@ -7,6 +7,7 @@ import random
 import psutil
 
 from checker import script
+from checker.allocation import find_script_agent
 from checker.commands import signal_group
 from checker.load import Load
 from checker.sessions import BLOCKED_SECONDS, BUDGET_BYTES, Session
@@ -17,12 +18,11 @@ UNREPORTED_SUFFIX = "_unreported"
 FAULTS = (None, "agent", "max_fetch", f"agent{UNREPORTED_SUFFIX}", f"max_fetch{UNREPORTED_SUFFIX}")
 
 
-def kill_agent(session: Session) -> bool:
-    for process in session.list_helpers():
-        with contextlib.suppress(psutil.Error):
-            if any(word.endswith(".agent.process") for word in process.cmdline()):
-                process.kill()
-                return True
+def kill_agent(agent: psutil.Process | None) -> bool:
+    with contextlib.suppress(psutil.Error):
+        if agent is not None:
+            agent.kill()
+            return True
     return False
 
 
@@ -40,10 +40,13 @@ def run_script(load: Load, generator: random.Random) -> None:
     )
     # One worker can reach `max_fetch` before the other has started to read.
     reader_count = 1 if fault == "max_fetch" else WORKER_COUNT
-    if fault and session.observe_while_owner_runs(
+    is_running = session.observe_while_owner_runs(
         lambda: session.count_operations("identity") >= reader_count
-    ):
-        session.was_injected = fault == "max_fetch" or kill_agent(session)
+    )
+    if agent := find_script_agent(session.owner.pid):
+        session.observer.processes[agent.pid] = agent
+    if fault and is_running:
+        session.was_injected = fault == "max_fetch" or kill_agent(agent)
         if is_unreported and session.was_injected:
             session.observe_until(lambda: session.owner.poll() is not None, BLOCKED_SECONDS)
             signal_group(session.owner.pid)

@@ -17,6 +17,7 @@ import numpy as np
 import psutil
 import pytest
 
+from checker.allocation import find_script_agent
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.timeline import decode_timeline
 from pinch.worker.reports.history import load_run
@@ -93,7 +94,8 @@ class Job:
         """Return the prediction process once it has its limits."""
 
         def find_process():
-            for child in psutil.Process(self.process.pid).children(recursive=True):
+            parent = find_script_agent(self.process.pid) or psutil.Process(self.process.pid)
+            for child in parent.children(recursive=True):
                 with contextlib.suppress(psutil.Error, OSError, IndexError):
                     is_ready = read_limit(child, "data size") != "unlimited"
                     if is_ready and "lookahead.process" in " ".join(child.cmdline()):

@@ -78,3 +78,50 @@ def test_refusal_reaches_a_worker(cluster, name, tmp_path):
     result = run_script(cluster, PREAMBLE + code, tmp_path, name, "fork")
     assert result.returncode == 75, result.stderr
     assert "Traceback" not in result.stderr
+
+
+def test_agent_survives_the_kill_of_the_workers_and_their_descendants(cluster, name, tmp_path):
+    """joblib does that after a task has raised."""
+    code = """
+        import psutil
+        with context.Pool(1) as pool:
+            first_result = pool.apply(read_file)
+            for worker in psutil.Process().children():
+                for descendant in worker.children(recursive=True):
+                    descendant.kill()
+        with context.Pool(1) as pool:
+            print(pool.apply(read_file) == first_result)
+    """
+    result = run_script(cluster, PREAMBLE + code, tmp_path, name, "fork", "100%", 300)
+    assert (result.returncode, result.stdout) == (0, "True\n"), result.stderr
+
+
+def test_agent_is_no_child_to_wait_for(cluster, name, tmp_path):
+    code = """
+        import pytest
+        read_file()
+        with pytest.raises(ChildProcessError):
+            os.waitpid(-1, os.WNOHANG)
+    """
+    result = run_script(cluster, PREAMBLE + code, tmp_path, name, "fork", "100%", 300)
+    assert result.returncode == 0, result.stderr
+
+
+def test_exit_of_an_orphaned_fork_does_not_end_the_run(cluster, name, tmp_path):
+    code = """
+        file = pinch.open(sys.argv[1]).open("data.bin")
+        (exit_reader, exit_writer), (start_reader, start_writer) = os.pipe(), os.pipe()
+        if os.fork() == 0:
+            if os.fork():
+                os._exit(0)
+            os.read(start_reader, 1)
+            sys.exit(0)
+        os.close(exit_writer)
+        os.wait()
+        os.write(start_writer, b"x")
+        os.read(exit_reader, 1)
+        print(len(file.read()))
+    """
+    result = run_script(cluster, PREAMBLE + code, tmp_path, name, "fork")
+    assert (result.returncode, result.stdout) == (0, "1000000\n"), result.stderr
+    assert result.stderr.count("fetched") == 1

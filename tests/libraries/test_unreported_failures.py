@@ -9,7 +9,7 @@ from pathlib import Path
 import psutil
 import pytest
 
-from tests.libraries.launching import create_variables
+from tests.libraries.launching import REPOSITORY_DIRECTORY, create_variables
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.runs import Analysis, run_script, write_script
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
@@ -23,9 +23,14 @@ PREAMBLE = """
     ARGUMENTS = sys.argv[1:]
 
     def kill_agent():
-        (agent,) = psutil.Process().children()
+        sys.path.append(REPOSITORY_DIRECTORY)
+        from checker.allocation import find_script_agent
+        from tests.support.waiting import wait_until
+
+        agent = find_script_agent(os.getpid())
         agent.kill()
-        agent.wait()
+        address = f"@{os.environ['PINCH_AGENT']}"
+        wait_until(lambda: address not in open("/proc/net/unix").read())
 
     def count_bytes(options, kills_agent=False):
         import pinch
@@ -36,6 +41,10 @@ PREAMBLE = """
                 dataset.prefetch("data.bin")  # The read may be a hit, which needs no agent.
             return len(dataset.open("data.bin").read())
         return 0
+
+    def kill_agent_after_read():
+        count_bytes({})
+        kill_agent()
 
     def call_in_worker(kind, function, *arguments):
         if kind == "os.fork":
@@ -65,7 +74,7 @@ PREAMBLE = """
 
     LIMITED = {"max_fetch": "100kB", "stall_timeout": 0.1}
     if __name__ == "__main__":
-"""
+""".replace("REPOSITORY_DIRECTORY", repr(str(REPOSITORY_DIRECTORY)))
 
 
 @pytest.fixture(scope="module")
@@ -127,6 +136,14 @@ def test_worker_does_not_return_from_an_unreported_failure(start_script, argumen
     process.kill()
     assert process.communicate(timeout=TIMEOUT_SECONDS)[0] == ""
     wait_until(lambda: not Path(f"/proc/{worker.pid}/exe").exists())
+
+
+def test_no_second_agent_starts_after_the_first_has_died(start_script):
+    process = start_script("""
+        call_in_worker("fork", kill_agent_after_read)
+        print(call_in_worker("fork", count_bytes, {}), flush=True)
+    """)
+    assert "the agent has exited" in read_line_with(process.stderr, "waits")
 
 
 def test_task_of_a_dask_worker_cannot_swallow_a_dead_agent(cluster, name, tmp_path):

@@ -34,4 +34,7 @@ def wait_for_launch(owner: socket.socket) -> tuple[Launch, list[int]]:
 
 
 if __name__ == "__main__":
+    # As a child of the script, it would be killed with a pool's workers, and waited for by `os.wait`.
+    if os.fork():
+        os._exit(0)
     run_private_agent(0)

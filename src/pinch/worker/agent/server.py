@@ -14,6 +14,7 @@ from pinch.worker.ipc.access_log import LOG_BYTES, AccessLog, Record
 from pinch.worker.ipc.credentials import get_peer_credentials, is_same_user
 from pinch.worker.ipc.messages import (
     MAX_MESSAGE_BYTES,
+    READER_PROTOCOL_VERSION,
     Greeting,
     Reply,
     Request,
@@ -98,7 +99,10 @@ class ReaderServer:
         log_index = self._free_log_indexes.pop() if self._free_log_indexes else None
         if log_index is not None:
             self._logs[log_index] = AccessLog(self._log_memory, log_index)
-        greeting = Greeting(self._budget.memory_slot_count, self._budget.max_request_blocks, log_index)
+        budget = self._budget
+        greeting = Greeting(
+            budget.memory_slot_count, budget.max_request_blocks, log_index, READER_PROTOCOL_VERSION
+        )
         with contextlib.suppress(ConnectionError):
             socket.send_fds(connection, [encode_packet((0, greeting))], self._descriptors)
         reader = Reader(connection, log_index)

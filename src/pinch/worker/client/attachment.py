@@ -1,18 +1,32 @@
 """This process's connection to its agent, and the versions that it has opened."""
 
+import contextlib
 import copyreg
 import os
 import sys
 import threading
+from typing import Any
 
 from pinch.common.errors import AdmissionError, FormatError, PinchError, UnavailableError, UsageError
 from pinch.common.system.notices import print_notice
 from pinch.common.system.os_errors import is_from_signal_handler
+from pinch.common.system.procfs import iterate_ancestor_pids
+from pinch.model.names import parse_reference
 from pinch.worker.client import failures, own_record
-from pinch.worker.client.process_tree import find_main_pid
+from pinch.worker.client.deferred_reader import DeferredReader
+from pinch.worker.client.process_tree import find_main_pid, get_tree_address
 from pinch.worker.client.reader import AgentClient, VersionReader
-from pinch.worker.ipc.channel import AgentLostError
-from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE
+from pinch.worker.ipc.channel import AgentLostError, Channel
+from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE, LIST_PINS_PROTOCOL_VERSION, ListPins, PinList
+from pinch.worker.ipc.pins import (
+    PINS_VARIABLE,
+    Pin,
+    Pins,
+    create_pin_key,
+    create_pins,
+    format_pins,
+    read_inherited_pins,
+)
 
 OPEN_RETRY_SECONDS = 3
 
@@ -23,6 +37,7 @@ class Attachment:
     def __init__(self) -> None:
         self.client: AgentClient | None = None
         self.readers: dict[str, VersionReader] = {}
+        self.received_pins: Pins = {}  # From pickles.
         self.forget_parent()
 
     def forget_parent(self) -> None:
@@ -39,15 +54,78 @@ def get_reader(
     budget_bytes: int | None = None,
     max_fetch: str | None = None,
     stall_timeout: float | None = None,
+    pins: Pins | None = None,
 ) -> VersionReader:
-    """The options apply if this call starts the agent. An agent that is already running keeps its own."""
+    """The options apply if this call starts the agent. An agent that is already running keeps its own.
+
+    `pins` are those of a pickle. The result agrees with them, or UsageError is raised.
+    """
     with _attachment.lock:
-        if reference not in _attachment.readers:
+        reader = None if pins else _attachment.readers.get(reference)
+        if reader is None:
             options = {"budget_bytes": budget_bytes, "max_fetch": max_fetch, "stall_timeout": stall_timeout}
-            _attachment.readers[reference] = open_reader_with_retries(reference, options)
-        reader = _attachment.readers[reference]
+            reader = resolve_reference(reference, options, pins or {})
     reader.client.check_run()
     return reader
+
+
+def resolve_reference(reference: str, options: AgentOptions, pins: Pins) -> VersionReader:
+    """A name or a tag that another agent has resolved for this run is opened by its number."""
+    name, version = parse_reference(reference)
+    key = create_pin_key(name, version)
+    if name not in _attachment.readers and (inherited_pin := read_inherited_pins().get(name)):
+        open_pin(inherited_pin, options)  # The agent then refuses other versions.
+    if pin := pins.get(key):
+        return open_pin(pin, options)
+    if name in pins:
+        open_pin(pins[name], options)
+    if reference not in _attachment.readers:
+        pin = read_inherited_pins().get(key)
+        received_pin = None if version.isdigit() else _attachment.received_pins.get(key)
+        if not pin and received_pin and get_run_pins().get(name, received_pin) == received_pin:
+            pin = received_pin
+        add_reader(reference, open_pin(pin, options) if pin else open_reader_with_retries(reference, options))
+    return _attachment.readers[reference]
+
+
+def open_pin(pin: Pin, options: AgentOptions) -> VersionReader:
+    if pin.label not in _attachment.readers:
+        add_reader(pin.label, open_reader_with_retries(pin.label, options))
+    reader = _attachment.readers[pin.label]
+    if pin.manifest_digest not in ("", reader.manifest_digest):
+        raise UsageError(
+            f"{pin.label} has the manifest digest {reader.manifest_digest} in this cluster, "
+            f"but the handle or the run was opened on {pin.manifest_digest}"
+        )
+    return reader
+
+
+def add_reader(reference: str, reader: VersionReader) -> None:
+    reader = _attachment.readers.get(reader.label, reader)
+    _attachment.readers |= dict.fromkeys((reference, *create_pins(reference, reader.label)), reader)
+    os.environ[PINS_VARIABLE] = format_pins(reader.client.address, get_run_pins())  # For submitted jobs.
+
+
+def receive_pins(pins: Pins) -> None:
+    """Let `pins` resolve the names that this process's run has not resolved otherwise."""
+    _attachment.received_pins.update(pins)
+
+
+def get_run_pins() -> Pins:
+    """Return what any process of the run has pinned."""
+    pins, channel = read_inherited_pins(), None
+    if _attachment.client is not None:
+        channel = _attachment.client.get_thread_state().channel
+    else:
+        with contextlib.suppress(AgentLostError):
+            channel = Channel(os.environ.get(AGENT_ADDRESS_VARIABLE) or get_tree_address(find_main_pid()))
+            channel.close_descriptors()
+    entries = [(key, item.label, item.manifest_digest) for key, item in _attachment.readers.copy().items()]
+    if channel is not None and channel.greeting.protocol_version >= LIST_PINS_PROTOCOL_VERSION:
+        entries += channel.call(ListPins(), PinList).entries
+    for entry in entries:
+        pins |= create_pins(*entry)
+    return dict(sorted(pins.items()))  # dask hashes pickles.
 
 
 def open_reader_with_retries(reference: str, options: AgentOptions) -> VersionReader:
@@ -93,20 +171,20 @@ def open_reader(reference: str, options: AgentOptions) -> VersionReader:
     return VersionReader(_attachment.client, reference)
 
 
-def restore_reader(label: str, manifest_digest: str) -> VersionReader:
-    """Reopen the version of a pickled handle, possibly on another machine."""
-    reader = get_reader(label)
-    if reader.version.manifest_digest != manifest_digest:
-        raise UsageError(
-            f"{label} has the manifest digest {reader.version.manifest_digest} in this cluster, "
-            f"but the handle was opened on {manifest_digest}"
-        )
-    return reader
+def restore_reader(label: str, manifest_digest: str, run_pins: Pins | None = None) -> VersionReader:
+    """Return the reader of a pickled handle, possibly on another machine."""
+    pins = (run_pins or {}) | create_pins(label, label, manifest_digest)
+    receive_pins(pins)
+    return DeferredReader(label, pins, lambda: get_reader(label, pins=pins))
 
 
-copyreg.pickle(
-    VersionReader, lambda reader: (restore_reader, (reader.version.label, reader.version.manifest_digest))
-)
+def reduce_reader(reader: VersionReader) -> tuple[Any, ...]:
+    pins = reader.pins if isinstance(reader, DeferredReader) else get_run_pins()
+    return restore_reader, (reader.label, reader.manifest_digest, pins)
+
+
+copyreg.pickle(VersionReader, reduce_reader)
+copyreg.pickle(DeferredReader, reduce_reader)
 
 
 def connect_to_agent(reference: str, options: AgentOptions) -> AgentClient:
@@ -114,10 +192,18 @@ def connect_to_agent(reference: str, options: AgentOptions) -> AgentClient:
         try:
             return failures.HandleClient(address)
         except AgentLostError:
-            # Outside a launcher, this process may have outlived the one that owned the agent.
             if failures.is_under_launcher():
-                raise
+                from pinch.worker.ipc.memory_access import is_infrastructure
+
+                if any(map(is_infrastructure, iterate_ancestor_pids(os.getpid()))):
+                    raise
+                # No launcher waits for this process, such as a submitted job, so it reports its own failures.
+                del os.environ[AGENT_ADDRESS_VARIABLE]
+                os.environ.pop(failures.MAIN_PID_VARIABLE, None)
     # Under `pinch run`, this import would add a third to the time of the first `pinch.open`.
     from pinch.worker.client.script_run import attach_to_script_run
 
-    return attach_to_script_run(reference, options)
+    pins = read_inherited_pins()
+    client = attach_to_script_run(reference, options)
+    os.environ[PINS_VARIABLE] = format_pins(client.address, pins)
+    return client

@@ -47,11 +47,11 @@ class Dataset:
     @property
     def version(self) -> str:
         """NAME@NUMBER."""
-        return self.reader.version.label
+        return self.reader.label
 
     @property
     def manifest_digest(self) -> str:
-        return self.reader.version.manifest_digest
+        return self.reader.manifest_digest
 
     def close(self) -> None:
         """Raise if the run has failed. The agent and its cache last until the process exits."""
@@ -191,6 +191,12 @@ def open_dataset(
     if not reference:
         raise UsageError("pinch.open needs a dataset name outside `pinch run`")
     parse_reference(reference)
+    return Dataset(get_reader(reference, *parse_options(cache_budget, max_fetch, stall_timeout)))
+
+
+def parse_options(
+    cache_budget: int | str | None, max_fetch: int | str | None, stall_timeout: float | None
+) -> tuple[int | None, str | None, float | None]:
     budget_bytes = None if cache_budget is None else parse_size(str(cache_budget))
     if max_fetch is not None:
         from pinch.policy.scheduler.limit import resolve_max_fetch
@@ -198,4 +204,4 @@ def open_dataset(
         resolve_max_fetch(max_fetch := str(max_fetch), 0, 0)
     if stall_timeout is not None and not 0 < stall_timeout < math.inf:
         raise UsageError(f"stall_timeout must be a positive number of seconds, not {stall_timeout}")
-    return Dataset(get_reader(reference, budget_bytes, max_fetch, stall_timeout))
+    return budget_bytes, max_fetch, stall_timeout

@@ -16,7 +16,7 @@ from pinch.common.system.notices import print_notice
 from pinch.common.system.os_errors import is_from_signal_handler, suppress_system_errors
 from pinch.common.system.procfs import read_process_status
 from pinch.worker.client import own_record
-from pinch.worker.client.process_tree import find_main_pid, may_serve_clients
+from pinch.worker.client.process_tree import SCRIPT_ADDRESS_PREFIX, find_main_pid, may_serve_clients
 from pinch.worker.client.reader import AgentClient, ThreadState
 from pinch.worker.client.script_record import Failed, FailureWithdrawn, ScriptRecord, find_record
 from pinch.worker.ipc.channel import AgentLostError, Channel
@@ -67,7 +67,9 @@ class HandleClient(AgentClient):
 
 
 def is_under_launcher() -> bool:
-    return "PINCH_VERSION" in os.environ and AGENT_ADDRESS_VARIABLE in os.environ
+    """A job that a run has submitted keeps PINCH_VERSION, but starts an agent as a script does."""
+    address = os.environ.get(AGENT_ADDRESS_VARIABLE, SCRIPT_ADDRESS_PREFIX)
+    return "PINCH_VERSION" in os.environ and not address.startswith(SCRIPT_ADDRESS_PREFIX)
 
 
 def find_reporting_records(main_pid: int) -> list[ScriptRecord]:

@@ -60,7 +60,9 @@ class LazyFile(io.BufferedIOBase):
         self._read_functions: tuple[FunctionType, FunctionType] | None = None
         self._buffer = EMPTY_BUFFER
         self._last_read_end = -1
-        self._failure_flag = reader.client.arena.failure_flag
+        self._failure_flag = memoryview(
+            b"\0"
+        )  # Replaced with the buffer. An unpickled reader has no agent yet.
         self._links = LinkDetector(reader, file, path or file.path)
         self.size = file.entry.size
 
@@ -222,6 +224,7 @@ class LazyFile(io.BufferedIOBase):
         data = self._reader.read(
             self._file, position, min(BUFFER_BYTES, BLOCK_BYTES - position % BLOCK_BYTES)
         )
+        self._failure_flag = self._reader.client.arena.failure_flag
         self._buffer = position, position + len(data), data
         return data
 

@@ -1,5 +1,6 @@
 """The fsspec file system for pinch://NAME[@VERSION]/PATH."""
 
+import contextlib
 import errno
 import os
 import re
@@ -7,24 +8,26 @@ import sys
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from datetime import UTC, datetime
-from typing import Any
+from typing import Any, ClassVar
 
 from fsspec import AbstractFileSystem
+from fsspec.spec import make_instance
 from fsspec.utils import tokenize
 
-from pinch.common.errors import UsageError
+from pinch.common.errors import AuthorizationError, UsageError
 from pinch.model.access import Extent
 from pinch.model.manifest import File
-from pinch.worker.client.attachment import restore_reader
+from pinch.worker.client.attachment import get_reader, get_run_pins, receive_pins
 from pinch.worker.client.callers import (
     ListedPath,
     follows_local_symlinks,
     is_duckdb_glob,
     protect_handler_errors,
 )
-from pinch.worker.client.dataset import Dataset, convert_to_seconds, open_dataset
+from pinch.worker.client.dataset import Dataset, convert_to_seconds, parse_options
 from pinch.worker.client.file import LazyFile
 from pinch.worker.client.paths import create_os_error, is_path_error
+from pinch.worker.ipc.pins import Pin, Pins, create_pins
 
 # A path up to the end of its last component with a wildcard.
 WILDCARD_PREFIX_PATTERN = re.compile(r".*[*?\[][^/]*", re.DOTALL)
@@ -39,6 +42,8 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     protocol = "pinch"
     root_marker = ""
+    # Files, mappers and stores are created with a path, and may be pickled before anything has resolved it.
+    _mentioned_references: ClassVar[set[str]] = set()
 
     def __init__(
         self,
@@ -54,16 +59,36 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
             "stall_timeout": stall_timeout,
         }
         self._datasets: dict[str, Dataset] = {}
+        self._pins: Pins | None = None  # Set if it was unpickled.
 
     def __reduce__(self) -> tuple[Any, ...]:
-        # A worker on another machine must not resolve a name without a version to a later one.
-        versions = {dataset.version: dataset.manifest_digest for dataset in list(self._datasets.values())}
-        return *super().__reduce__(), versions
+        """A worker on another machine must not resolve a name or a tag to a later version."""
+        if self._pins is None:
+            for reference in sorted(self._mentioned_references):
+                with contextlib.suppress(UsageError, AuthorizationError):  # A read reports these.
+                    if not reference.partition("@")[2].isdigit():
+                        self._resolve_path(reference)
+                self._mentioned_references.discard(reference)
+        # A dask scheduler pickles again what it has never read.
+        pins = get_run_pins() if self._pins is None or self._datasets else {}
+        # A shared instance would have the pins of whichever task was unpickled last.
+        options = self.storage_options | {"skip_instance_cache": True}
+        return make_instance, (type(self), self.storage_args, options), pins | (self._pins or {})
 
-    def __setstate__(self, versions: dict[str, str]) -> None:
-        for label, manifest_digest in versions.items():
-            self._resolve_path(label)
-            restore_reader(label, manifest_digest)
+    def __setstate__(self, state: dict[str, Pin | str]) -> None:
+        """A pickle of an earlier release has the manifest digest of each label."""
+        pins: Pins = {}
+        for key, value in state.items():
+            pins |= create_pins(key, key, value) if isinstance(value, str) else {key: value}
+        receive_pins(pins)
+        self._pins, self._datasets = pins, {}
+
+    @classmethod
+    def _strip_protocol(cls, path: Any) -> Any:
+        path = super()._strip_protocol(path)
+        if isinstance(path, str):
+            cls._mentioned_references.add(path.lstrip("/").partition("/")[0])
+        return path
 
     def info(self, path: str, **kwargs: Any) -> dict[str, Any]:
         dataset, _, relative_path = self._resolve_path(path)
@@ -215,7 +240,9 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if reference not in self._datasets:
             if not reference:
                 raise UsageError(f"{path!r} names no dataset: expected pinch://NAME[@VERSION]/PATH")
-            self._datasets[reference] = open_dataset(reference, **self._options)
+            self._datasets[reference] = Dataset(
+                get_reader(reference, *parse_options(**self._options), self._pins)
+            )
         return self._datasets[reference], reference, relative_path
 
     def _find_file(self, path: str, follow_symlinks: bool = True) -> File | None:

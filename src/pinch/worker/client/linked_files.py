@@ -81,7 +81,7 @@ class LinkDetector:
             self.refuse_access(problem)
 
     def _get_location(self) -> str:
-        return f"{self._reader.version.label}/{os.fsdecode(self.path)}"
+        return f"{self._reader.label}/{os.fsdecode(self.path)}"
 
     def refuse_access(self, problem: str) -> NoReturn:
         self.problem = problem

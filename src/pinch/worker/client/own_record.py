@@ -4,6 +4,7 @@ The record is a memory file, whose name tells other processes what this one's ex
 Every process of Pinch imports this module, so it imports little.
 """
 
+import os
 import sys
 
 from pinch.common.system.linux import create_memory_file
@@ -38,4 +39,5 @@ def choose_record_name() -> str:
 is_kernel = "ipykernel" in sys.modules and hasattr(sys, "ps1")
 name = choose_record_name()
 descriptor = create_memory_file(name)
+creator_pid = os.getpid()  # A fork inherits the record.
 exiting_thread_id: int | None = None  # Set once nothing will read the record any more.

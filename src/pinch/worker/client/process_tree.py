@@ -24,6 +24,8 @@ from pinch.worker.client.script_record import find_record
 from pinch.worker.ipc.credentials import get_peer_credentials
 
 MAX_SCANNED_DESCRIPTOR_COUNT = 65_536
+SCRIPT_ADDRESS_PREFIX = "pinch-script-"
+RLIMIT_LOCKS = 10  # Linux has not enforced it since 2.4.25.
 
 
 def find_main_pid() -> int:
@@ -98,7 +100,30 @@ def get_tree_address(main_pid: int) -> str:
     """Other users cannot predict the address, since they cannot read the auxiliary vector."""
     start_ticks = read_process_status(main_pid).start_ticks
     secret = b"%d %d %b" % (main_pid, start_ticks, read_process_file(main_pid, "auxv") or os.urandom(16))
-    return f"pinch-{blake3(secret).hexdigest(16)}"
+    return f"{SCRIPT_ADDRESS_PREFIX}{blake3(secret).hexdigest(16)}"
+
+
+def mark_agent_start(main_pid: int) -> None:
+    """Record that the tree has had an agent, in the unused soft RLIMIT_LOCKS of its main process.
+
+    That outlives the agent and the workers, ends with the script, and needs no code in the main process.
+    """
+    with suppress_system_errors:
+        hard_limit = resource.prlimit(main_pid, RLIMIT_LOCKS)[1]
+        resource.prlimit(main_pid, RLIMIT_LOCKS, (create_start_marker(main_pid, hard_limit), hard_limit))
+
+
+def has_had_agent(main_pid: int) -> bool:
+    with suppress_system_errors:
+        soft_limit, hard_limit = resource.prlimit(main_pid, RLIMIT_LOCKS)
+        return soft_limit == create_start_marker(main_pid, hard_limit)
+    return False
+
+
+def create_start_marker(main_pid: int, hard_limit: int) -> int:
+    """A child process inherits the limit, but as a main process it has another marker."""
+    marker = int(get_tree_address(main_pid)[-15:], 16)
+    return marker % hard_limit if hard_limit > 0 else marker
 
 
 def read_command(pid: int) -> list[str]:

@@ -172,6 +172,7 @@ class VersionReader:
         self._get_page_data = functools.lru_cache(encoded_page_count)(self._fetch_page_data)
         opened = client.get_thread_state().channel.call(OpenVersion(reference), OpenedVersion)
         self.version = opened.version
+        self.label, self.manifest_digest = opened.version.label, opened.version.manifest_digest
         self.run_id = opened.run_id
         self._file_id_base = opened.file_id_base
         self.manifest = Manifest(

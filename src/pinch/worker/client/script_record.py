@@ -11,8 +11,9 @@ from typing import NamedTuple
 
 import msgspec
 
+from pinch.common.system.linux import create_memory_file
 from pinch.common.system.os_errors import suppress_system_errors
-from pinch.common.system.procfs import read_descriptor_links, read_process_link
+from pinch.common.system.procfs import has_same_image, read_descriptor_links, read_process_link
 from pinch.worker.client import own_record
 
 
@@ -73,9 +74,24 @@ def find_record(pid: int) -> ScriptRecord | None:
     """Return None if the process has not imported pinch, or has run its exit handler."""
     if pid == os.getpid():  # This needs no free descriptor.
         links = {own_record.descriptor: read_process_link(pid, f"fd/{own_record.descriptor}")}
+        if is_record_link(links[own_record.descriptor]) and is_record_of_other_process():
+            inherited_descriptor = own_record.descriptor
+            own_record.descriptor, own_record.creator_pid = create_memory_file(own_record.name), pid
+            os.close(inherited_descriptor)
+            return find_record(pid)
     else:
         links = read_descriptor_links(pid)
     for descriptor, link in links.items():
-        if link.startswith(f"/memfd:{own_record.SCRIPT_RECORD_NAME}"):
+        if is_record_link(link):
             return ScriptRecord(pid, descriptor, link.removeprefix("/memfd:").removesuffix(" (deleted)"))
     return None
+
+
+def is_record_link(link: str) -> bool:
+    return link.startswith(f"/memfd:{own_record.SCRIPT_RECORD_NAME}")
+
+
+def is_record_of_other_process() -> bool:
+    """An orphaned fork of a script that is still running must not take that script's entries."""
+    pid, creator_pid = os.getpid(), own_record.creator_pid
+    return pid != creator_pid and has_same_image(pid, creator_pid)

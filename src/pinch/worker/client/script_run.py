@@ -17,11 +17,18 @@ from pinch.common.system.process_exit import open_process
 from pinch.worker.agent.earlier_runs import describe_inputs
 from pinch.worker.agent.identity import create_trace_query
 from pinch.worker.client import failures
-from pinch.worker.client.process_tree import find_main_pid, get_tree_address, read_command
+from pinch.worker.client.process_tree import (
+    find_main_pid,
+    get_tree_address,
+    has_had_agent,
+    mark_agent_start,
+    read_command,
+)
 from pinch.worker.client.reader import AgentClient
 from pinch.worker.client.script_record import AgentStarted, Failed, find_record
-from pinch.worker.ipc.channel import finish_agent
+from pinch.worker.ipc.channel import AgentLostError, finish_agent
 from pinch.worker.ipc.credentials import is_same_user
+from pinch.worker.ipc.enclosing_run import find_enclosing_run
 from pinch.worker.ipc.launch import AgentHandle, Launch
 from pinch.worker.ipc.memory_access import create_memory_scope, offer_own_memory
 from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE
@@ -36,7 +43,12 @@ _owned_agents: dict[int, tuple[AgentStarted, AgentHandle]] = {}
 def attach_to_script_run(reference: str, options: dict[str, Any]) -> AgentClient:
     """`options` are fields of AgentSettings. They apply if no process of the script has started an agent."""
     main_pid = find_main_pid()
-    return join_tree_run(main_pid) or start_agent(main_pid, reference, options)
+    had_agent = has_had_agent(main_pid)
+    if client := join_tree_run(main_pid):
+        return client
+    if had_agent:  # A second agent could resolve a name to a later version.
+        raise AgentLostError
+    return start_agent(main_pid, reference, options)
 
 
 def join_tree_run(main_pid: int) -> AgentClient | None:
@@ -63,6 +75,7 @@ def start_agent(main_pid: int, reference: str, options: dict[str, Any]) -> Agent
             config,
             create_trace_query(command),
             inputs=describe_inputs(command, config),
+            enclosing_run=msgspec.structs.replace(find_enclosing_run(), agent_address=""),
             memory_scope=create_memory_scope("script", main_pid),
         ),
         **{name: value for name, value in options.items() if value is not None},
@@ -106,11 +119,13 @@ def spawn_private_agent() -> AgentHandle:
             stdout=subprocess.DEVNULL,
             start_new_session=True,
         )
-    return AgentHandle(connection, process.wait)
+    process.wait()  # It forks the agent and exits.
+    return AgentHandle(connection)
 
 
 def join_run(main_pid: int, address: str) -> AgentClient:
     client = failures.HandleClient(address)
+    mark_agent_start(main_pid)
     # Child processes share the agent, and so its budget, its versions and its failure record.
     os.environ[AGENT_ADDRESS_VARIABLE] = client.address
     os.environ[failures.MAIN_PID_VARIABLE] = str(main_pid)

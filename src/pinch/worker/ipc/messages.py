@@ -14,6 +14,8 @@ from pinch.model.protocol import Version
 
 MAX_MESSAGE_BYTES = 2 * BLOCK_BYTES
 AGENT_ADDRESS_VARIABLE = "PINCH_AGENT"
+LIST_PINS_PROTOCOL_VERSION = 1
+READER_PROTOCOL_VERSION = 1
 
 
 class Message(msgspec.Struct, tag=True, array_like=True):
@@ -26,6 +28,7 @@ class Greeting(Message):
     slot_count: int
     max_request_blocks: int
     log_index: int | None
+    protocol_version: int = 0  # A reader may be of another release, and sends only what the agent knows.
 
 
 class OpenVersion(Message):
@@ -37,6 +40,14 @@ class OpenedVersion(Message):
     file_id_base: int
     version: Version
     run_id: str  # Of its registration.
+
+
+class ListPins(Message):
+    pass
+
+
+class PinList(Message):
+    entries: list[tuple[str, str, str]]  # Each resolved reference, with its label and manifest digest.
 
 
 class KeepRegistration(Message):
@@ -198,6 +209,7 @@ class ReportFailure(Message):
 
 Request = (
     OpenVersion
+    | ListPins
     | GetPage
     | Read
     | Demand
@@ -211,7 +223,7 @@ Request = (
     | ReportFailure
     | Finish
 )
-Reply = Greeting | OpenedVersion | PageData | Done | Failure | Finished
+Reply = Greeting | OpenedVersion | PinList | PageData | Done | Failure | Finished
 
 encode_packet = msgspec.msgpack.Encoder().encode
 decode_request = msgspec.msgpack.Decoder(tuple[int, Request]).decode

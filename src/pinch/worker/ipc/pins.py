@@ -1,0 +1,45 @@
+"""The versions that a run has pinned, in the form in which they reach processes outside its agent's reach."""
+
+import os
+from typing import NamedTuple
+
+from pinch.model.names import parse_reference
+from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE
+
+VERSION_VARIABLE = "PINCH_VERSION"
+# ADDRESS/REFERENCE:LABEL:DIGEST/... Batch systems split a variable at commas and spaces.
+PINS_VARIABLE = "PINCH_PINS"
+
+
+class Pin(NamedTuple):
+    label: str
+    manifest_digest: str = ""  # Empty if only the label is known.
+
+
+Pins = dict[str, Pin]  # By NAME and by NAME@VERSION.
+
+
+def create_pin_key(name: str, version: str) -> str:
+    return f"{name}@{version}" if version else name
+
+
+def create_pins(reference: str, label: str, manifest_digest: str = "") -> Pins:
+    """Return the entries for a `reference` that has been resolved to `label`."""
+    name, version = parse_reference(reference)
+    return dict.fromkeys((name, create_pin_key(name, version), label), Pin(label, manifest_digest))
+
+
+def format_pins(agent_address: str, pins: Pins) -> str:
+    return "/".join([agent_address, *(":".join((key, *pin)) for key, pin in pins.items())])
+
+
+def read_inherited_pins() -> Pins:
+    """Return the pins of the run that $PINCH_AGENT names, or without it $PINCH_VERSION."""
+    address, *entries = os.environ.get(PINS_VARIABLE, "").split("/")
+    pins = {key: Pin(*fields) for key, *fields in (entry.split(":") for entry in entries)}
+    label = os.environ.get(VERSION_VARIABLE, "")
+    if os.environ.get(AGENT_ADDRESS_VARIABLE, address if label in pins else None) != address:
+        pins = {}
+    if label.partition("@")[2].isdigit() and label not in pins:
+        pins |= create_pins(label, label)
+    return pins

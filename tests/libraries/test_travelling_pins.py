@@ -1,0 +1,157 @@
+"""A run's versions travel with its pickles and with the environment of the jobs that it submits."""
+
+import json
+import pickle
+import subprocess
+import sys
+
+import pytest
+
+from tests.support.runs import Analysis, run_script, write_script
+from tests.support.waiting import TIMEOUT_SECONDS
+
+READ_VERSIONS = """
+    import sys, pinch
+    print(*(pinch.open(reference).open("number").read().decode() for reference in sys.argv[1:]))
+"""
+SAVE_ENVIRONMENT = """
+    import json, os, sys, pinch
+    for reference in sys.argv[1:]:
+        pinch.open(reference)
+    print(json.dumps(dict(os.environ)))
+"""
+
+
+def publish_first_version(cluster):
+    name = cluster.publish_files({"number": b"1", "data.bin": bytes(1_000_000)}).dataset_name
+    cluster.run_pinch("tag", f"{name}@1", "stable")
+    return name
+
+
+def publish_second_version(cluster, name):
+    cluster.publish_files({"number": b"2", "data.bin": bytes(1_000_000)}, name)
+    cluster.run_pinch("tag", "--force", f"{name}@2", "stable")
+
+
+def run_job(environment, code, directory, *arguments):
+    command = [sys.executable, write_script(directory, code), *arguments]
+    return subprocess.run(command, env=environment, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+
+
+@pytest.mark.parametrize("suffix", ["", "@stable"])
+def test_pickles_that_were_never_read_keep_the_version(cluster, tmp_path, suffix):
+    name, other_name = publish_first_version(cluster), publish_first_version(cluster)
+    code = """
+        import multiprocessing, pickle, sys, fsspec, pinch, zarr
+
+        url, other_name, directory = sys.argv[1:]
+        with multiprocessing.get_context("fork").Pool(1) as pool:  # Only the agent knows of this pin.
+            pool.apply(pinch.open, [other_name])
+        store = zarr.storage.FsspecStore.from_url(url, read_only=True)
+        for index, item in enumerate([fsspec.open(f"{url}/number"), fsspec.get_mapper(url), store]):
+            with open(f"{directory}/{index}.pickle", "wb") as file:
+                pickle.dump(item, file)
+    """
+    result = run_script(cluster, code, tmp_path, f"pinch://{name}{suffix}", other_name, tmp_path)
+    assert result.returncode == 0, result.stderr
+    for item in (name, other_name):
+        publish_second_version(cluster, item)
+    for index, expression in enumerate(
+        ["item.open().read()", "item['number']", "item.fs.sync_fs.cat_file(f'{item.path}/number')"]
+    ):
+        code = f"""
+            import pickle, sys, pinch
+            item = pickle.loads(pickle.dumps(pickle.load(open(sys.argv[1], "rb"))))
+            print({expression}, pinch.open(sys.argv[2]).open("number").read())
+        """
+        result = run_script(cluster, code, tmp_path, tmp_path / f"{index}.pickle", other_name)
+        assert result.stdout == "b'1' b'1'\n", result.stderr
+
+
+def test_worker_of_another_version_refuses_a_pickle_at_its_first_use(cluster, tmp_path):
+    name = publish_first_version(cluster)
+    code = """
+        import pickle, sys, fsspec, pinch
+        dataset = pinch.open(sys.argv[1])
+        print(pickle.dumps([dataset, dataset.open("number"), fsspec.get_mapper(f"pinch://{sys.argv[1]}")]).hex())
+    """
+    pickled = run_script(cluster, code, tmp_path, name).stdout
+    publish_second_version(cluster, name)
+    code = """
+        import pickle, sys, fsspec, pinch, pytest
+
+        own_mapper = fsspec.get_mapper(f"pinch://{sys.argv[1]}")
+        assert own_mapper["number"] == b"2"
+        dataset, file, mapper = pickle.loads(bytes.fromhex(sys.argv[2]))
+        for read in (dataset.listdir, file.read, lambda: mapper["number"]):
+            with pytest.raises(pinch.UsageError, match="has pinned"):
+                read()
+        assert own_mapper["number"] == b"2"
+    """
+    result = run_script(cluster, code, tmp_path, name, pickled)
+    assert result.returncode == 0, result.stderr
+
+
+def test_pickles_of_the_previous_release_open(cluster, tmp_path):
+    version = cluster.publish_files({"number": b"1"})
+    cluster.publish_files({"number": b"2"}, version.dataset_name)
+    label, digest = version.label, version.manifest_digest
+    reader = f"cpinch.worker.client.attachment\nrestore_reader\n(V{label}\nV{digest}\ntR."
+    filesystem = f"cfsspec\nfilesystem\n(Vpinch\ntR{pickle.dumps({label: digest}, 0)[:-1].decode()}b."
+    code = """
+        import pickle, sys, pinch
+        print(pickle.loads(sys.argv[3].encode()).cat_file(f"{sys.argv[1]}/number"))
+        print(pinch.Dataset(pickle.loads(sys.argv[2].encode())).open("number").read())
+    """
+    result = run_script(cluster, code, tmp_path, version.dataset_name, reader, filesystem)
+    assert result.stdout == "b'1'\n" * 2, result.stderr
+
+
+@pytest.mark.parametrize("has_launcher", [True, False])
+def test_submitted_job_reads_the_versions_of_its_run(cluster, tmp_path, has_launcher):
+    name, other_name = publish_first_version(cluster), publish_first_version(cluster)
+    references = [name, f"{other_name}@stable"]
+    if has_launcher:
+        analysis = Analysis(cluster, name, SAVE_ENVIRONMENT, tmp_path, ["--no-mount"], references[1:])
+        output = analysis.finish().stdout
+    else:
+        output = run_script(cluster, SAVE_ENVIRONMENT, tmp_path, *references).stdout
+    environment = cluster.environment | {
+        key: value for key, value in json.loads(output).items() if key.startswith("PINCH_")
+    }
+    environment.pop("PINCH_CACHE_DIR", None)
+    for item in (name, other_name):
+        publish_second_version(cluster, item)
+    result = run_job(environment, READ_VERSIONS, tmp_path, *references, other_name)
+    assert (result.returncode, result.stdout) == (0, "1 1 1\n"), result.stderr
+    assert f"has pinned {name}@1" in run_job(environment, READ_VERSIONS, tmp_path, f"{name}@2").stderr
+    code = """
+        import contextlib, os, sys, pinch
+        with contextlib.suppress(Exception):
+            pinch.open(sys.argv[1], max_fetch="100kB", stall_timeout=0.1).open("data.bin").read()
+    """
+    assert run_job(environment, code, tmp_path, name).returncode == 69
+    del environment["PINCH_AGENT"]
+    if has_launcher:
+        assert run_job(environment, READ_VERSIONS, tmp_path, *references).stdout == "1 1\n"
+        del environment["PINCH_VERSION"]
+    assert run_job(environment, READ_VERSIONS, tmp_path, *references).stdout == "2 2\n"
+
+
+@pytest.mark.parametrize("method", ["fork", "spawn"])
+def test_pool_ends_after_a_failure_although_its_tasks_have_handles(cluster, tmp_path, method):
+    code = """
+        import multiprocessing, sys, fsspec, pinch
+
+        def count_bytes(dataset, *_):
+            return len(dataset.open("data.bin").read())
+
+        if __name__ == "__main__":
+            dataset = pinch.open(sys.argv[1], max_fetch="100kB", stall_timeout=0.1)
+            mapper = fsspec.get_mapper(f"pinch://{sys.argv[1]}")
+            task = dataset, dataset.open("number"), dataset.get_store(), mapper
+            with multiprocessing.get_context(sys.argv[2]).Pool(1) as pool:
+                pool.starmap(count_bytes, [task] * 3, chunksize=1)
+    """
+    result = run_script(cluster, code, tmp_path, publish_first_version(cluster), method)
+    assert result.returncode == 69 and "chunk 0 of data.bin" in result.stderr, result.stderr
