@@ -23,6 +23,12 @@ PREAMBLE = """
         dataset_id.read(h5py.h5s.ALL, h5py.h5s.ALL, values := numpy.empty(10))
         return values
 
+    def fail_open(handle):
+        with contextlib.suppress(OSError, ValueError):
+            h5py.File(handle, "r", swmr=True)
+            sys.exit("the open has succeeded")
+        return handle
+
     dataset = pinch.open(sys.argv[1])
     handle = dataset.open("links.h5")
 """
@@ -50,6 +56,17 @@ def name(cluster, tmp_path_factory):
         group = file.create_group("group", track_order=True)
         for index in range(50):
             group[f"link{index}"] = h5py.ExternalLink("target.h5", "values")
+    for page_bytes in (512, 4096):
+        with h5py.File(
+            directory / f"paged-{page_bytes}.h5", "w", fs_strategy="page", fs_page_size=page_bytes
+        ) as file:
+            for index in range(20):
+                file[f"values{index}"] = np.ones(100)
+            file.create_dataset("external", (10,), "f8", external=[("/dev/zero", 0, 80)])
+    with h5py.File(directory / "user-block.h5", "w", userblock_size=1 << 18) as file:
+        file.create_dataset("external", (10,), "f8", external=[("/dev/zero", 0, 80)])
+    with h5py.File(directory / "lookalike.h5", "w") as file:  # Its raw data resembles an external file list.
+        file["values"] = np.array([1, 0x10001, 0, 0, 8, 0], "<i4")
     frames = "".join(
         f'<TiffData FirstT="{index}" PlaneCount="1"><UUID FileName="{index}.tif">{index}</UUID></TiffData>'
         for index in range(2)
@@ -81,6 +98,11 @@ def name(cluster, tmp_path_factory):
         ("Wrapper(handle)", "file['external'][:]"),
         ("io.BufferedReader(handle)", "file['external'][:]"),
         ("dataset.open('latest.h5')", "file['external'][:]"),
+        ("dataset.open('paged-512.h5'), page_buf_size=1 << 20", "file['external'][:]"),
+        ("dataset.open('paged-4096.h5'), page_buf_size=1 << 20", "file['external'][:]"),
+        ("io.BufferedReader(dataset.open('user-block.h5'))", "file['external'][:]"),
+        ("fail_open(handle)", "file['virtual'][:]"),
+        ("handle", "(fail_open(handle), file['virtual'][:])"),
         ("dataset.open('latest.h5')", "file.get('group/link40')"),
         ("handle", "tifffile.imread(dataset.open('0.tif'))"),
     ],
@@ -114,6 +136,14 @@ def test_data_within_one_file_is_read(cluster, name, tmp_path):
     assert [line.split()[:2] for line in result.stdout.splitlines()] == [["45.0", "45.0"]] * 2 + [
         ["50", "16"]
     ]
+
+
+def test_buffered_raw_data_is_no_external_file_list(cluster, name, tmp_path):
+    read = SWALLOWED_READ.format(
+        file="io.BufferedReader(dataset.open('lookalike.h5'))", read="file['values'][1]"
+    )
+    result = run_script(cluster, PREAMBLE + read, tmp_path, name)
+    assert (result.returncode, result.stdout) == (0, "65537\n"), result.stderr
 
 
 def test_paths_derived_from_a_name_cannot_exist(cluster, name, tmp_path):

@@ -218,6 +218,67 @@ def test_bypassing_the_exit_handler_gives_no_success(cluster, name, tmp_path, st
 
 
 @pytest.mark.parametrize(
+    "call, statement",
+    [
+        ("call_in_worker('fork', count_bytes, LIMITED)", "os._exit(0)"),
+        ("call_in_worker('spawn', count_bytes, LIMITED)", "os.execlp('true', 'true')"),
+        ("count_bytes({'cache_budget': '1kB'})", "os.execve('/bin/true', ['true'], {})"),
+    ],
+)
+def test_bypassing_the_exit_handler_hides_no_other_failure(cluster, name, tmp_path, call, statement):
+    result = run_script(cluster, create_script(f"import pinch; {call}; {statement}"), tmp_path, name)
+    assert result.returncode == -signal.SIGSYS, result.stderr
+    assert "the run failed" in result.stderr
+
+
+def test_bypassing_the_exit_handler_without_a_failure_succeeds(cluster, name, tmp_path):
+    result = run_script(cluster, create_script("count_bytes({}); os._exit(0)"), tmp_path, name)
+    assert result.returncode == 0, result.stderr
+
+
+def test_native_thread_that_reads_at_exit_is_not_blocked(cluster, name, tmp_path):
+    """The finalizer joins the thread, as pyarrow does with those that read ahead."""
+    body = """
+        import _thread, pinch
+
+        class Finalizer:
+            def __del__(self):
+                self.lock.acquire()
+
+        def read_until_error(lock):
+            while count_bytes({}):
+                has_read.release() if has_read.locked() else None
+            lock.release()
+
+        count_bytes({})
+        lock, has_read = _thread.allocate_lock(), _thread.allocate_lock()
+        lock.acquire(), has_read.acquire()
+        _thread.start_new_thread(read_until_error, (lock,))
+        has_read.acquire()
+        sys.finalizer = Finalizer()
+        sys.finalizer.lock = lock
+    """
+    result = run_script(cluster, create_script(body), tmp_path, name)
+    assert result.returncode == 0, result.stderr
+
+
+def test_interrupt_ends_a_read_that_is_stalled_in_another_thread(start_script):
+    process = start_script("""
+        import pinch
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        file = pinch.open(ARGUMENTS[0], max_fetch="100kB", stall_timeout=10_000).open("data.bin")
+        future = concurrent.futures.ThreadPoolExecutor().submit(file.read)
+        print("submitted", flush=True)
+        future.result()
+    """)
+    read_line_with(process.stdout, "submitted")
+    read_line_with(process.stderr, "pinch limit")
+    process.send_signal(signal.SIGINT)
+    assert "KeyboardInterrupt" in process.communicate(timeout=TIMEOUT_SECONDS)[1]
+    assert process.returncode != 0
+
+
+@pytest.mark.parametrize(
     "body, expected_outcome",
     [
         ("atexit.register(lambda: print(count_bytes({}))); count_bytes({})", (0, f"{FILE_BYTES}\n")),

@@ -29,14 +29,37 @@ class ExitHook:
         if self.armed_pid != os.getpid() or own_record.is_multiprocessing_worker():
             return
         own_record.exiting_thread_id = _thread.get_ident()
-        try:
-            has_entries = os.fstat(own_record.descriptor).st_size > 0
-        except OSError:  # The process has closed all its descriptors.
-            has_entries = False
-        if has_entries or "pinch.worker.client.script_run" in sys.modules:
+        if has_record_entries() or "pinch.worker.client.script_run" in sys.modules:
             from pinch.worker.client.script_run import finish_script
 
             finish_script()
+        if native_threads := sys.modules.get("pinch.worker.client.native_threads"):
+            native_threads.wait_for_native_readers()
+
+
+def has_record_entries() -> bool:
+    try:
+        return os.fstat(own_record.descriptor).st_size > 0
+    except OSError:  # The process has closed all its descriptors.
+        return False
+
+
+def guard_abrupt_exit(name: str) -> None:
+    """Replace a function of `os` that bypasses the exit handler. No other process can make this one fail."""
+    function = getattr(os, name)
+
+    def call_function(*args: object, **kwargs: object) -> None:
+        if own_record.creator_pid == os.getpid() and has_record_entries():
+            from pinch.worker.client.failures import protect_abrupt_exit
+
+            protect_abrupt_exit()
+        function(*args, **kwargs)
+
+    call_function.__module__, call_function.__qualname__ = "os", name  # For pickle.
+    setattr(os, name, call_function)
 
 
 atexit.register(ExitHook())
+if own_record.name == own_record.SCRIPT_RECORD_NAME:
+    for function_name in ("_exit", "execv", "execve"):  # The other exec functions call these.
+        guard_abrupt_exit(function_name)

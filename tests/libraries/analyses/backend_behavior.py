@@ -6,7 +6,7 @@ import pickle
 import signal
 import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import fsspec
 import pytest
@@ -114,6 +114,34 @@ def test_seek_and_read_of_a_native_caller_are_atomic(filesystem, name, method):
     finally:
         sys.setprofile(None)
     assert (data, file.tell()) == (FILES["large.bin"][1000:1100], 20_000_000)
+
+
+@pytest.mark.parametrize(
+    "read_record",
+    [lambda file: file.read(300), lambda file: file.readline(), lambda file: read_into_bytes(file, 5000)],
+)
+def test_reads_are_atomic_without_the_gil(name, monkeypatch, read_record):
+    """Without the GIL another thread can run anywhere, so here one starts a read at each line of a read."""
+    monkeypatch.setattr("pinch.worker.ipc.arena.IS_FREE_THREADED", True, raising=False)
+    file, futures = pinch.open(name).open("large.bin"), []
+    file.seek(0)
+
+    def start_read(frame, event, argument):
+        if frame.f_code.co_name in ("read", "readline", "readinto") and frame.f_locals.get("self") is file:
+            if len(futures) < 50:  # A readline starts again after each other read.
+                futures.append(executor.submit(read_record, file))
+                wait(futures[-1:], timeout=0.02)
+            return start_read
+
+    with ThreadPoolExecutor(4) as executor:
+        sys.settrace(start_read)
+        try:
+            records = [read_record(file)]
+        finally:
+            sys.settrace(None)
+    records += [future.result() for future in futures]
+    local_file = io.BytesIO(FILES["large.bin"])
+    assert len(records) > 5 and sorted(records) == sorted(read_record(local_file) for _ in records)
 
 
 def raise_timeout(*_):

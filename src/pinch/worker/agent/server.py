@@ -8,6 +8,9 @@ import socket
 from collections import deque
 from collections.abc import Callable
 
+import msgspec
+
+from pinch.common.errors import UnavailableError
 from pinch.common.system.linux import create_memory_file
 from pinch.policy.scheduler.budget import Budget
 from pinch.worker.ipc.access_log import LOG_BYTES, AccessLog, Record
@@ -15,8 +18,11 @@ from pinch.worker.ipc.credentials import get_peer_credentials, is_same_user
 from pinch.worker.ipc.messages import (
     MAX_MESSAGE_BYTES,
     READER_PROTOCOL_VERSION,
+    RELEASE_MISMATCH_MESSAGE,
+    Failure,
     Greeting,
     Reply,
+    ReportFailure,
     Request,
     decode_request,
     encode_packet,
@@ -120,7 +126,14 @@ class ReaderServer:
             if not packet:
                 self._close_reader(reader)
                 return
-            self._on_request(reader, *decode_request(packet))
+            try:
+                request_id, request = decode_request(packet)
+            except msgspec.DecodeError as error:  # The run fails, and the reader learns why.
+                failure = Failure.from_error(UnavailableError(f"{RELEASE_MISMATCH_MESSAGE} ({error})"))
+                request_id, request = 0, ReportFailure(failure)
+                with contextlib.suppress(msgspec.DecodeError):
+                    reader.send(msgspec.msgpack.decode(packet, type=tuple[int, msgspec.Raw])[0], failure)
+            self._on_request(reader, request_id, request)
 
     def _close_reader(self, reader: Reader) -> None:
         reader.is_closed = True

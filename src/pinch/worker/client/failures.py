@@ -5,6 +5,7 @@ the record of the script's main process. Otherwise the caller does not return to
 """
 
 import os
+import posix
 import sys
 import threading
 import time
@@ -16,9 +17,16 @@ from pinch.common.system.notices import print_notice
 from pinch.common.system.os_errors import is_from_signal_handler, suppress_system_errors
 from pinch.common.system.procfs import read_process_status
 from pinch.worker.client import own_record
+from pinch.worker.client.native_threads import is_native_thread, register_reader_thread
 from pinch.worker.client.process_tree import SCRIPT_ADDRESS_PREFIX, find_main_pid, may_serve_clients
 from pinch.worker.client.reader import AgentClient, ThreadState
-from pinch.worker.client.script_record import Failed, FailureWithdrawn, ScriptRecord, find_record
+from pinch.worker.client.script_record import (
+    Failed,
+    FailureWithdrawn,
+    ScriptRecord,
+    find_open_failures,
+    find_record,
+)
 from pinch.worker.ipc.channel import AgentLostError, Channel
 from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE, Done, Failure, ReportFailure
 
@@ -50,6 +58,7 @@ class HandleClient(AgentClient):
             self.check_run()
 
     def create_thread_state(self) -> ThreadState:
+        register_reader_thread()
         try:
             return super().create_thread_state()
         except OSError as cause:
@@ -86,6 +95,8 @@ def record_failure(error: PinchError, subject: str = "") -> bool:
     if own_record.exiting_thread_id is None:
         return store_failure(error, subject)
     if own_record.exiting_thread_id != threading.get_ident():
+        if is_native_thread():  # Its library joins it at exit, and nothing uses its result any more.
+            return True
         threading.Event().wait()  # The interpreter is about to stop this daemon thread.
     try:
         store_failure(error, subject)
@@ -124,6 +135,16 @@ def protect_exit_status(error: PinchError, main_pid: int, reporting_pids: list[i
         exit_process(error, "the kernel cannot keep it from exiting with status 0 later")
 
 
+def protect_abrupt_exit() -> None:
+    """Call this before `os._exit` or `exec`, which bypass the handler that reports a worker's failure."""
+    record = find_record(os.getpid()) if find_main_pid() == os.getpid() else None
+    open_failures = find_open_failures(record.read_entries()) if record and not hasattr(sys, "ps1") else {}
+    if failure := next(iter(open_failures.values()), None):
+        print_notice(f"the run failed: {failure.message}")
+        if not forbid_successful_exit():
+            flush_and_exit(failure.exit_status)
+
+
 def exit_process(error: PinchError, reason: str) -> NoReturn:
     print_notice(f"{error}. Process {os.getpid()} exits instead of raising this error, because {reason}")
     flush_and_exit(error.exit_status)
@@ -134,7 +155,7 @@ def flush_and_exit(exit_status: int) -> NoReturn:
         for stream in (sys.stdout, sys.stderr):
             stream.flush()
     finally:  # A stream may be closed or None.
-        os._exit(exit_status)
+        posix._exit(exit_status)
 
 
 def withdraw_failure(subject: str) -> None:
@@ -201,5 +222,5 @@ def print_waiting_notice(error: PinchError, main_pid: int) -> None:
 def pause_or_exit(error: PinchError, main_pid: int, seconds: float) -> None:
     """End a worker whose main process has exited: nothing is waiting for its result."""
     if not is_service_process() and (main_pid == os.getpid() or not read_process_status(main_pid).is_running):
-        os._exit(error.exit_status)
+        posix._exit(error.exit_status)
     time.sleep(seconds)

@@ -4,6 +4,7 @@ import errno
 import io
 import operator
 import os
+import threading
 from types import FunctionType, MethodType
 from typing import TYPE_CHECKING, Any
 
@@ -11,6 +12,7 @@ from pinch.model.digest import BLOCK_BYTES
 from pinch.model.manifest import File
 from pinch.worker.client.linked_files import LinkDetector
 from pinch.worker.client.reader import VersionReader
+from pinch.worker.ipc import arena
 
 if TYPE_CHECKING:
     from _typeshed import WriteableBuffer
@@ -67,7 +69,7 @@ class LazyFile(io.BufferedIOBase):
         self.size = file.entry.size
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return LazyFile, (self._reader, self._file, self._cursor[0], self._links.path)
+        return create_file, (self._reader, self._file, self._cursor[0], self._links.path)
 
     def __repr__(self) -> str:
         return self._links.create_repr()
@@ -197,8 +199,8 @@ class LazyFile(io.BufferedIOBase):
             self._reader.client.check_run_at_close()
 
     def _bind_read_functions(self) -> tuple[FunctionType, FunctionType]:
-        read = FunctionType(LazyFile.read.__code__, globals(), argdefs=(-1, None))
-        readinto = FunctionType(LazyFile.readinto.__code__, globals(), argdefs=(None,))
+        read = FunctionType(type(self).read.__code__, globals(), argdefs=(-1, None))
+        readinto = FunctionType(type(self).readinto.__code__, globals(), argdefs=(None,))
         methods = MethodType(read, self), MethodType(readinto, self)
         if self._read_functions is None:  # Another thread may have been faster.
             self._read_functions = read, readinto
@@ -233,3 +235,36 @@ class LazyFile(io.BufferedIOBase):
             raise ValueError(f"I/O operation on the closed file {self._links.url}")
         if self._links.problem:
             self._links.refuse_access(self._links.problem)
+
+
+class LockedFile(LazyFile):
+    """For free-threaded Python. Threads that share the object wait for each other, as on a local file."""
+
+    __slots__ = ("_locks",)
+
+    def __init__(self, reader: VersionReader, file: File, position: int = 0, path: bytes = b"") -> None:
+        super().__init__(reader, file, position, path)
+        self._locks: dict[int, threading.RLock] = {}  # By process ID, since a fork can copy a held lock.
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        with self._get_lock():
+            return LazyFile.seek(self, offset, whence)
+
+    def read(self, size: int | None = -1, cursor: list[int] | None = None) -> bytes:
+        with self._get_lock():
+            return LazyFile.read(self, size, cursor)
+
+    def readline(self, size: int | None = -1, /) -> bytes:
+        with self._get_lock():
+            return LazyFile.readline(self, size)
+
+    def readinto(self, buffer: "WriteableBuffer", cursor: list[int] | None = None) -> int:
+        with self._get_lock():
+            return LazyFile.readinto(self, buffer, cursor)
+
+    def _get_lock(self) -> "threading.RLock":
+        return self._locks.get(os.getpid()) or self._locks.setdefault(os.getpid(), threading.RLock())
+
+
+def create_file(reader: VersionReader, file: File, position: int = 0, path: bytes = b"") -> LazyFile:
+    return (LockedFile if arena.IS_FREE_THREADED else LazyFile)(reader, file, position, path)

@@ -6,6 +6,8 @@ the working directory. Each check is a function of the file's content and of the
 
 import os
 import sys
+import traceback
+from types import CodeType
 from typing import NoReturn
 
 from pinch.common.errors import UsageError
@@ -23,7 +25,7 @@ class LinkDetector:
 
     end_seek_count = 0  # Since the last read.
     problem = ""  # Set by a refusal, which the library may swallow.
-    _announced_open_count = 0
+    _opening_code: CodeType | None = None  # Of the function that has announced an open.
     _hdf5: Hdf5Monitor | None = None
     _is_split_fif: bool | None = None
     _is_multifile_tiff: bool | None = None
@@ -53,8 +55,9 @@ class LinkDetector:
         text.detector = self
         return text
 
-    def announce_open(self) -> None:
-        self._announced_open_count += 1
+    def announce_open(self, opening_code: CodeType) -> None:
+        """An announcement lasts only while its function runs, since the open may fail before it reads."""
+        self._opening_code = opening_code
 
     def check_descriptor_query(self) -> None:
         """tifffile asks for a descriptor before it opens other files, and without one uses zeros."""
@@ -68,17 +71,21 @@ class LinkDetector:
     def check_read(self, offset: int, data: memoryview, buffer: object) -> None:
         """`data` is the content of `buffer`, which a `readinto` at `offset` has filled."""
         end_seek_count, self.end_seek_count = self.end_seek_count, 0
-        if not offset and is_hdf5_open(data, buffer, end_seek_count):
+        if not offset and is_hdf5_open(data, buffer, end_seek_count, self._read_range):
             # HDF5 opens a link's target by reopening the same file object.
-            if self._hdf5 is not None and not self._announced_open_count:
+            if self._hdf5 is not None and not any(
+                frame.f_code is self._opening_code for frame, _ in traceback.walk_stack(sys._getframe())
+            ):
                 self.refuse_access(
                     "h5py cannot follow a virtual dataset or an external link (or open a wrapper twice, or "
                     "repeat h5f.open)"
                 )
-            self._announced_open_count = max(self._announced_open_count - 1, 0)
-            self._hdf5 = self._hdf5 or Hdf5Monitor(data)
+            self._hdf5 = self._hdf5 or Hdf5Monitor(data, self._read_range)
         if self._hdf5 is not None and (problem := self._hdf5.find_problem(offset, data)):
             self.refuse_access(problem)
+
+    def _read_range(self, offset: int, length: int) -> bytes:
+        return self._reader.read(self._file, offset, length)
 
     def _get_location(self) -> str:
         return f"{self._reader.label}/{os.fsdecode(self.path)}"
@@ -106,5 +113,5 @@ class HandleRepr(str):
 
     def encode(self, encoding: str = "utf-8", errors: str = "strict") -> bytes:
         if (encoding, errors) == ("ASCII", "replace"):
-            self.detector.announce_open()
+            self.detector.announce_open(sys._getframe(1).f_code)
         return super().encode(encoding, errors)

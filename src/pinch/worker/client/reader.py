@@ -58,14 +58,15 @@ class ThreadState:
             client.map_memory(self.channel.descriptors[0], self.channel.descriptors[1], greeting.slot_count)
         finally:
             self.channel.close_descriptors()
-        self.log = None if greeting.log_index is None else AccessLog(client.log_memory, greeting.log_index)
+        log_memory = memoryview(client.log_mapping)
+        self.log = None if greeting.log_index is None else AccessLog(log_memory, greeting.log_index)
 
 
 class AgentClient:
     """A process's attachment to an agent. It owns no threads and no locks, so it survives fork."""
 
     arena: ArenaReader
-    log_memory: memoryview
+    log_mapping: mmap.mmap
 
     def __init__(self, address: str, on_wait: Callable[[], None] | None = None) -> None:
         self.address = address
@@ -80,7 +81,7 @@ class AgentClient:
 
     def map_memory(self, arena_descriptor: int, log_descriptor: int, slot_count: int) -> None:
         if not hasattr(self, "arena"):
-            self.log_memory = memoryview(mmap.mmap(log_descriptor, 0))
+            self.log_mapping = mmap.mmap(log_descriptor, 0)
             self.arena = ArenaReader(arena_descriptor, slot_count)
 
     def get_thread_state(self) -> ThreadState:

@@ -59,15 +59,31 @@ class ScriptRecord(NamedTuple):
 
     def take_entries(self) -> list[RecordEntry]:
         """Empty and close this process's own record. A daemon that has inherited it then starts afresh."""
-        data = os.pread(self.descriptor, os.fstat(self.descriptor).st_size, 0)
+        entries = self.read_entries()
         os.ftruncate(self.descriptor, 0)
         os.close(self.descriptor)
+        return entries
+
+    def read_entries(self) -> list[RecordEntry]:
+        """Read this process's own record."""
+        data = os.pread(self.descriptor, os.fstat(self.descriptor).st_size, 0)
         entries = []
         for line in data.splitlines():
             # If standard error was closed at the start, the record has its descriptor number.
             with contextlib.suppress(msgspec.DecodeError):
                 entries.append(msgspec.json.decode(line, type=RecordEntry))
         return entries
+
+
+def find_open_failures(entries: list[RecordEntry]) -> dict[str, Failed]:
+    """Return the failures that have not been withdrawn, by key."""
+    open_failures: dict[str, Failed] = {}
+    for entry in entries:
+        if isinstance(entry, Failed):
+            open_failures[entry.key] = entry
+        elif isinstance(entry, FailureWithdrawn):
+            open_failures.pop(entry.key, None)
+    return open_failures
 
 
 def find_record(pid: int) -> ScriptRecord | None:

@@ -1,17 +1,21 @@
 """The run of a script without a launcher: starts its agent, and ends it with the right exit status."""
 
+import contextlib
 import errno
+import importlib
 import math
 import os
 import socket
 import subprocess
 import sys
+import threading
 import time
 from typing import Any
 
 import msgspec
 
 from pinch.common.config import load_client_config
+from pinch.common.errors import UnavailableError
 from pinch.common.system.notices import print_notice
 from pinch.common.system.process_exit import open_process
 from pinch.worker.agent.earlier_runs import describe_inputs
@@ -25,13 +29,14 @@ from pinch.worker.client.process_tree import (
     read_command,
 )
 from pinch.worker.client.reader import AgentClient
-from pinch.worker.client.script_record import AgentStarted, Failed, find_record
-from pinch.worker.ipc.channel import AgentLostError, finish_agent
+from pinch.worker.client.script_record import AgentStarted, Failed, find_open_failures, find_record
+from pinch.worker.ipc.arena import IS_FREE_THREADED
+from pinch.worker.ipc.channel import AgentLostError, Channel, finish_agent
 from pinch.worker.ipc.credentials import is_same_user
 from pinch.worker.ipc.enclosing_run import find_enclosing_run
 from pinch.worker.ipc.launch import AgentHandle, Launch
 from pinch.worker.ipc.memory_access import create_memory_scope, offer_own_memory
-from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE
+from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE, Interrupt
 from pinch.worker.ipc.settings import AgentSettings
 from pinch.worker.reports.history import record_run
 from pinch.worker.shared_agent.protocol import launch_shared_run
@@ -114,7 +119,7 @@ def spawn_private_agent() -> AgentHandle:
         for end in (connection, agent_end):
             end.settimeout(None)  # The analysis may have set a default.
         process = subprocess.Popen(
-            [sys.executable, "-P", "-m", "pinch.worker.agent.process"],
+            [sys.executable, "-P", *["-Xgil=1"] * IS_FREE_THREADED, "-m", "pinch.worker.agent.process"],
             stdin=agent_end.fileno(),
             stdout=subprocess.DEVNULL,
             start_new_session=True,
@@ -132,6 +137,24 @@ def join_run(main_pid: int, address: str) -> AgentClient:
     return client
 
 
+def interrupt_stalled_reads() -> None:
+    """After Ctrl-C has ended the script, the interpreter joins threads that may be stalled in a read."""
+    is_interrupted = isinstance(getattr(sys, "last_value", None), KeyboardInterrupt) and not hasattr(
+        sys, "ps1"
+    )
+    if is_interrupted and find_main_pid() == os.getpid():
+        with contextlib.suppress(UnavailableError):
+            channel = Channel(get_tree_address(os.getpid()))
+            channel.close_descriptors()
+            channel.send(Interrupt())
+
+
+# The last handler is called first, so this precedes that of concurrent.futures, which joins its threads.
+with contextlib.suppress(RuntimeError):  # The interpreter is exiting already.
+    importlib.import_module("concurrent.futures.thread")
+    threading._register_atexit(interrupt_stalled_reads)  # type: ignore[attr-defined]
+
+
 def finish_script() -> None:
     """The exit handler. If anything failed, end the process with that status, whatever user code did."""
     if find_main_pid() != os.getpid():
@@ -139,14 +162,9 @@ def finish_script() -> None:
     record = find_record(os.getpid())
     owned_start, agent = _owned_agents.get(os.getpid(), (None, None))
     starts = [owned_start] if owned_start else []
-    open_failures: dict[str, Failed] = {}
-    for entry in record.take_entries() if record else []:
-        if isinstance(entry, Failed):
-            open_failures[entry.key] = entry
-        elif not isinstance(entry, AgentStarted):
-            open_failures.pop(entry.key, None)
-        elif entry not in starts:
-            starts.append(entry)
+    entries = record.take_entries() if record else []
+    starts += [entry for entry in entries if isinstance(entry, AgentStarted) and entry != owned_start]
+    open_failures = find_open_failures(entries)
     if len(starts) > 1:  # The second agent may have resolved a name to a later version.
         open_failures[""] = Failed("", os.EX_UNAVAILABLE, "the script's first agent exited during the run")
     failure = next(iter(open_failures.values()), None)

@@ -9,6 +9,7 @@ the slot's seal, which proves the copy's key and content in any order of loads a
 import contextlib
 import mmap
 import os
+import sys
 from collections.abc import Callable
 from typing import TypeVar
 
@@ -19,6 +20,7 @@ from pinch.model.access import BLOCK_INDEX_BITS
 from pinch.model.digest import BLOCK_BYTES, BLOCK_SHIFT, DIGEST_BYTES, Buffer, hash_block
 
 HAS_TOTAL_STORE_ORDER = os.uname().machine == "x86_64"
+IS_FREE_THREADED = "t" in sys.abiflags
 NO_KEY = -1
 BLOCK_OFFSET_MASK = BLOCK_BYTES - 1
 
@@ -41,7 +43,8 @@ class Arena:
     def __init__(self, descriptor: int, slot_count: int, access: int) -> None:
         self._mapping = mmap.mmap(descriptor, 0, access=access)
         memory = memoryview(self._mapping)
-        self._data = memory[get_data_offset(slot_count) :]
+        self._data_offset = get_data_offset(slot_count)
+        self._data = memory[self._data_offset :]
         self._bucket_count = 2 * slot_count + 1
         row_count = slot_count + 1
         # The first version's distinct bytes read and its --max-fetch limit, for a replacement agent.
@@ -51,6 +54,7 @@ class Arena:
             columns.append(memory[: 8 * size].cast("q"))
             memory = memory[8 * size :]
         self.failure_flag, self._keys, self._generations, self._lengths, self._links, self._buckets = columns
+        self._seal_offset = len(self._mapping) - len(memory)
         self._seals = memory[: row_count * DIGEST_BYTES]
 
 
@@ -61,7 +65,6 @@ class SlotWriter(Arena):
         super().__init__(descriptor, slot_count, mmap.ACCESS_WRITE)
         self.descriptor = descriptor
         self.slot_count = slot_count
-        self._data_offset = get_data_offset(slot_count)
         self._was_filled = bytearray(slot_count)
 
     def get_slot_view(self, slot: int) -> memoryview:
@@ -133,6 +136,8 @@ class ArenaReader(Arena):
     ) -> Result | None:
         """Return `copy(pieces)`, or None if a block is absent or changed: the copy is then invalid."""
         keys, generations, data = self._keys, self._generations, self._data
+        if IS_FREE_THREADED:  # Without the GIL, threads that slice one memoryview corrupt its export count.
+            data = memoryview(self._mapping)[self._data_offset :]
         key = (file_id << BLOCK_INDEX_BITS) + (offset >> BLOCK_SHIFT)
         start = offset & BLOCK_OFFSET_MASK
         end = start + length
@@ -151,7 +156,11 @@ class ArenaReader(Arena):
                 pieces.append(data[base + start : base + (end if end < BLOCK_BYTES else BLOCK_BYTES)])
             else:
                 block = bytes(data[base : base + self._lengths[row]])
-                if create_seal(key, hash_block(block)) != self._seals[row * DIGEST_BYTES :][:DIGEST_BYTES]:
+                seal_offset = self._seal_offset + row * DIGEST_BYTES
+                if (
+                    create_seal(key, hash_block(block))
+                    != self._mapping[seal_offset : seal_offset + DIGEST_BYTES]
+                ):
                     return None
                 pieces.append(memoryview(block)[start:end])
             stamps.append((row, generation))

@@ -7,6 +7,8 @@ import socket
 from collections.abc import Callable
 from typing import TypeVar
 
+import msgspec
+
 from pinch.common.errors import PinchError, UnavailableError
 from pinch.common.system.os_errors import is_from_signal_handler
 from pinch.common.system.procfs import iterate_ancestor_pids, read_process_file, read_process_link
@@ -14,6 +16,7 @@ from pinch.worker.ipc.credentials import is_same_user
 from pinch.worker.ipc.messages import (
     AGENT_ADDRESS_VARIABLE,
     MAX_MESSAGE_BYTES,
+    RELEASE_MISMATCH_MESSAGE,
     Failure,
     Finish,
     Finished,
@@ -143,7 +146,10 @@ def is_in_other_namespace(address: str) -> bool:
 def decode_packet(packet: bytes) -> tuple[int, Reply]:
     if not packet:
         raise AgentLostError
-    return decode_reply(packet)
+    try:
+        return decode_reply(packet)
+    except msgspec.DecodeError as error:
+        raise AgentLostError(f"{RELEASE_MISMATCH_MESSAGE} ({error})") from None
 
 
 def check_reply(reply: Reply, reply_type: type[ExpectedReply]) -> ExpectedReply:

@@ -1,6 +1,7 @@
 """Messages between a reader and the agent, one for each packet of a Unix socket.
 
 A reader sends (request ID, message). The agent answers with (request ID, reply), except to notifications.
+The two may be of different releases, so a new field goes last and has a default.
 """
 
 import os
@@ -16,6 +17,10 @@ MAX_MESSAGE_BYTES = 2 * BLOCK_BYTES
 AGENT_ADDRESS_VARIABLE = "PINCH_AGENT"
 LIST_PINS_PROTOCOL_VERSION = 1
 READER_PROTOCOL_VERSION = 1
+RELEASE_MISMATCH_MESSAGE = (
+    "the analysis and its agent are different releases of Pinch, and cannot understand each other: "
+    "install the launcher's release in the analysis's environment"
+)
 
 
 class Message(msgspec.Struct, tag=True, array_like=True):
@@ -39,7 +44,7 @@ class OpenVersion(Message):
 class OpenedVersion(Message):
     file_id_base: int
     version: Version
-    run_id: str  # Of its registration.
+    run_id: str = ""  # Of its registration.
 
 
 class ListPins(Message):
@@ -86,8 +91,8 @@ class InlineRead(Message):
     """Notifies of a read of a file whose content is in the manifest, since it may be an index."""
 
     file_id: int
-    offset: int
-    length: int
+    offset: int = 0
+    length: int = 0
 
 
 class Release(Message):
@@ -131,7 +136,7 @@ class Failure(Message):
         return cls(type(error).__name__, str(error).encode(errors="backslashreplace").decode())
 
     def create_error(self) -> errors.PinchError:
-        error: errors.PinchError = getattr(errors, self.error_name)(self.text)
+        error: errors.PinchError = getattr(errors, self.error_name, errors.PinchError)(self.text)
         return error
 
 

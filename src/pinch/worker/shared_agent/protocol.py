@@ -5,12 +5,15 @@ After a Launch, the connection belongs to the run, as that of a private agent do
 
 import os
 import socket
+import time
 from collections.abc import Sequence
 from typing import TypeVar
 
 import msgspec
 
 from pinch.common.errors import UnavailableError
+from pinch.common.system.procfs import read_process_file
+from pinch.worker.ipc.channel import AgentLostError
 from pinch.worker.ipc.launch import AgentHandle, Launch
 from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES, Done, Failure, Message, encode_packet
 from pinch.worker.shared_agent.address import connect_to_shared_agent
@@ -69,10 +72,22 @@ def launch_shared_run(
             msgspec.structs.replace(message, variables=get_pinch_variables()), address, pidfds
         )
         receive_reply(connection, Done)
+    except AgentLostError:  # It was exiting, and has not started the run.
+        connection.close()
+        wait_until_unbound(address)
+        return None
     except BaseException:
         connection.close()
         raise
     return agent, address
+
+
+def wait_until_unbound(address: str | None) -> None:
+    """The kernel releases a listener that was in flight shortly after it has reset the connection."""
+    for _ in range(100 if address else 0):
+        if f" @{address}\n".encode() not in read_process_file(os.getpid(), "net/unix"):
+            return
+        time.sleep(0.01)
 
 
 def call_shared_agent(
@@ -86,11 +101,13 @@ def receive_reply(connection: socket.socket, reply_type: type[ExpectedReply]) ->
     connection.settimeout(REPLY_TIMEOUT_SECONDS)
     try:
         packet = connection.recv(MAX_MESSAGE_BYTES)
+    except ConnectionResetError:
+        packet = b""
     except OSError as error:
         raise UnavailableError(f"the shared agent did not answer: {error}") from None
     connection.settimeout(None)
     if not packet:
-        raise UnavailableError("the shared agent exited before it answered")
+        raise AgentLostError("the shared agent exited before it answered")
     reply = msgspec.msgpack.decode(packet, type=Reply)
     if isinstance(reply, Failure):
         raise reply.create_error()

@@ -10,6 +10,7 @@ import os
 import selectors
 import signal
 import socket
+import time
 from typing import NamedTuple
 
 import msgspec
@@ -45,6 +46,7 @@ from pinch.worker.shared_agent.protocol import (
 from pinch.worker.shared_agent.store import BlockStore, Lane
 
 JOB_POLL_SECONDS = 0.5
+ACCEPT_RETRY_SECONDS = 0.1
 VERSION_ERROR = "the shared agent is another release of Pinch: stop it, and start it from this installation"
 
 
@@ -87,12 +89,12 @@ class Supervisor:
             for key, _ in self._selector.select(JOB_POLL_SECONDS if self._is_in_job else None):
                 key.data()
             self._check_session_leader()
+        self._listener.close()  # Later runs have private agents. Freeing the cache takes long.
         for run in self._runs.values():
             run.agent.connection.shutdown(socket.SHUT_WR)
         for lane_index in list(self._runs):
             self._end_run(lane_index)
         self._store.file.close()
-        self._listener.close()
         if self._stop_requester is not None:
             send_reply(self._stop_requester, Done())
 
@@ -127,7 +129,11 @@ class Supervisor:
         self._is_terminating = True
 
     def _accept_client(self) -> None:
-        connection, _ = self._listener.accept()
+        try:
+            connection, _ = self._listener.accept()
+        except OSError:  # Such as EMFILE. The client waits in the backlog, and the runs go on.
+            time.sleep(ACCEPT_RETRY_SECONDS)
+            return
         if is_same_user(connection):
             callback = functools.partial(self._answer_client, connection)
             self._selector.register(connection, selectors.EVENT_READ, callback)
