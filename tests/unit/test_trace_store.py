@@ -1,6 +1,8 @@
 """Ranking, merging and retention of traces."""
 
+import contextlib
 import itertools
+import sqlite3
 import time
 import uuid
 
@@ -105,5 +107,26 @@ async def test_damaged_database_is_discarded(tmp_path):
     with pytest.raises(UnavailableError):
         await store.search_traces(DATASET_ID, QUERY)
     assert [path.name for path in tmp_path.iterdir()] == ["unrelated"]
+    summary = await add_trace(store, QUERY)
+    assert await store.search_traces(DATASET_ID, QUERY) == [summary]
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "UPDATE state SET size = NULL",
+        "UPDATE traces SET updated_at = 'text'",
+        "UPDATE traces SET updated_at = CAST(x'ff' AS TEXT)",
+        "DROP TABLE state",
+    ],
+)
+async def test_database_with_damaged_rows_is_discarded(tmp_path, statement):
+    store = TraceStore(tmp_path, Tuning())
+    await add_trace(store, QUERY)
+    await store.close()
+    with contextlib.closing(sqlite3.connect(tmp_path / "traces-1.sqlite")) as database, database:
+        database.execute(statement)
+    with pytest.raises(UnavailableError):
+        await store.enforce_retention()
     summary = await add_trace(store, QUERY)
     assert await store.search_traces(DATASET_ID, QUERY) == [summary]

@@ -57,6 +57,15 @@ SELECT * FROM (
     SELECT trace_id FROM postings WHERE key = ?
     ORDER BY is_complete DESC, updated_at DESC LIMIT {CANDIDATES_PER_KEY})
 """
+_RESOURCE_ERROR_CODES = {
+    sqlite3.SQLITE_BUSY,
+    sqlite3.SQLITE_CANTOPEN,
+    sqlite3.SQLITE_FULL,
+    sqlite3.SQLITE_IOERR,
+    sqlite3.SQLITE_LOCKED,
+    sqlite3.SQLITE_PERM,
+    sqlite3.SQLITE_READONLY,
+}
 
 T = TypeVar("T")
 TraceWrite = tuple[str, TraceSummary, float, dict[int, bytes]]  # The arguments of put_trace.
@@ -268,7 +277,8 @@ class TraceStore:
                 return
             database.execute("DELETE FROM segments WHERE trace_id = ?", (trace_id,))
             database.execute("DELETE FROM postings WHERE trace_id = ?", (trace_id,))
-            database.execute("DELETE FROM traces WHERE id = ?", (trace_id,))
+            if not database.execute("DELETE FROM traces WHERE id = ?", (trace_id,)).rowcount:
+                raise sqlite3.DatabaseError(f"an index lists the absent trace {trace_id}")
             database.execute("UPDATE state SET size = size - ?", (size,))
 
     async def _read_cached(
@@ -294,9 +304,9 @@ class TraceStore:
             try:
                 with self._open_database() as database:
                     return function(database)
-            except (sqlite3.DatabaseError, msgspec.DecodeError) as error:
-                if not isinstance(error, sqlite3.OperationalError):  # That type is a full or failing disk.
-                    logger.error("discarding the damaged trace store: %s", error)
+            except Exception as error:  # SQLite has no checksums, so damage can show as any exception.
+                if _is_caused_by_damage(error):
+                    logger.error("discarding the damaged trace store: %r", error)
                     self._close_database()
                     for suffix in ("-wal", "-journal", ""):
                         Path(f"{self._path}{suffix}").unlink(missing_ok=True)
@@ -316,12 +326,22 @@ class TraceStore:
         if self._connection is None:
             self._path.parent.mkdir(exist_ok=True)
             connection = sqlite3.connect(self._path)
-            connection.executescript("PRAGMA synchronous = OFF; PRAGMA locking_mode = EXCLUSIVE;")
-            if connection.execute("PRAGMA user_version").fetchone() == (0,):
-                connection.executescript(_SCHEMA)
-            connection.execute("PRAGMA journal_mode = WAL")
+            try:
+                connection.executescript("PRAGMA synchronous = OFF; PRAGMA locking_mode = EXCLUSIVE;")
+                if connection.execute("PRAGMA user_version").fetchone() == (0,):
+                    connection.executescript(_SCHEMA)
+                connection.execute("PRAGMA journal_mode = WAL")
+            except BaseException:
+                connection.close()
+                raise
             self._connection = connection
         return self._connection
+
+
+def _is_caused_by_damage(error: Exception) -> bool:
+    if isinstance(error, OSError | MemoryError | OverflowError):  # The last is a request's integer.
+        return False
+    return getattr(error, "sqlite_errorcode", 0) & 0xFF not in _RESOURCE_ERROR_CODES
 
 
 def _is_newer(summary: TraceSummary, updated_at: float, stored_data: bytes, stored_at: float) -> bool:
