@@ -46,7 +46,13 @@ def create_application(settings, http_port, bootstrap=False, before_join=None):
     async def commit(expected_revisions, puts):
         return await store.commit(expected_revisions, {key: value.encode() for key, value in puts.items()})
 
+    async def sync_database():
+        """Apply every acknowledged write. etcd commits its database's open batch before it hashes."""
+        await store.get("key")
+        return await store._get_supervisor().gateway.call("maintenance/hash", {}, dict)
+
     operations = {
+        "sync_database": sync_database,
         "get": store.get,
         "get_range": store.get_range,
         "get_state": lambda: asyncio.to_thread(store.get_state),

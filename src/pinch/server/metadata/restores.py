@@ -3,7 +3,14 @@
 Each restore starts a *generation*, whose epochs and version numbers exceed those of all earlier ones.
 """
 
+import time
+from typing import Literal
+
+import msgspec
+
 from pinch.common.transport.status import ConflictError
+from pinch.common.transport.tokens import CAPABILITY_LIFETIME_SECONDS
+from pinch.model.ownership import Placement
 from pinch.server.metadata.store.interface import KeyValueStore
 
 EPOCHS_PER_GENERATION = 10**9
@@ -11,10 +18,23 @@ VERSIONS_PER_GENERATION = 10**6
 COLLECTION_HOLD_KEY = "collection-hold"  # Its value is the backup's date, as text.
 # Where a recovery from one replica's disk moves the placement. The catalog is then unusable until a restore.
 UNCONFIRMED_PLACEMENT_KEY = "unconfirmed-placement"
+DELETION_HOLD_KEY = "deletion-hold"
+
+
+class DeletionHold(msgspec.Struct, frozen=True):
+    """Stands for the registrations that a restore has lost: those of the runs that began after the backup."""
+
+    restored_at: float  # Unix time.
+    first_number: int  # No run from before the restore reads this version or a later one.
+    format_version: Literal[1] = 1
 
 
 def get_next_generation_epoch(epoch: int) -> int:
     return (epoch // EPOCHS_PER_GENERATION + 1) * EPOCHS_PER_GENERATION
+
+
+def decode_generation(placement_record: bytes) -> int:
+    return msgspec.msgpack.decode(placement_record, type=Placement).epoch // EPOCHS_PER_GENERATION
 
 
 def get_first_version_number(epoch: int) -> int:
@@ -26,7 +46,7 @@ async def check_placement_confirmed(store: KeyValueStore) -> None:
     if await store.get(UNCONFIRMED_PLACEMENT_KEY):
         raise ConflictError(
             "the catalog was recovered from one disk, and may lack the last writes: "
-            "run `pinch metadata restore` without a file"
+            "run `pinch metadata restore` with the latest backup, if there is one"
         )
 
 
@@ -35,4 +55,22 @@ async def check_collection_hold(store: KeyValueStore) -> None:
         raise ConflictError(
             f"the metadata was restored from a backup of {hold.value.decode()}, so the chunks of later "
             "versions look like garbage: publish those again, then run `pinch metadata allow-gc`"
+        )
+
+
+async def check_deletion_hold(store: KeyValueStore, dataset_name: str, number: int) -> None:
+    """A run registers again at its next renewal, but a suspended one only when it resumes."""
+    if (record := await store.get(DELETION_HOLD_KEY)) is None:
+        return
+    hold = msgspec.msgpack.decode(record.value, type=DeletionHold)
+    expires_at = hold.restored_at + CAPABILITY_LIFETIME_SECONDS
+    if number < hold.first_number and time.time() < expires_at:
+        restore_date, expiry_date = (
+            time.strftime("%Y-%m-%d %H:%M UTC", time.gmtime(item)) for item in (hold.restored_at, expires_at)
+        )
+        raise ConflictError(
+            f"{dataset_name}@{number} has no registered run, but the restore of {restore_date} has lost the "
+            "registrations since its backup. A running job registers again within 5 minutes, and a "
+            f"suspended one when it resumes: wait until {expiry_date}, or pass --force, after which such "
+            "a job may fail"
         )

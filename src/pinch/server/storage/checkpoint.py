@@ -1,6 +1,7 @@
 """The latest placement and the revocations that a node knows, saved in its data directory.
 
-The revocations apply after a restart without metadata replicas. The placement serves only a restore.
+The revocations apply after a restart without metadata replicas. The placement serves a restore, and
+its epoch reveals metadata that has been rolled back.
 """
 
 import asyncio
@@ -30,7 +31,7 @@ class Checkpoint(msgspec.Struct, frozen=True):
 
 class CheckpointFile:
     def __init__(self, data_directory: Path, fence: EpochFence, verifier: TokenVerifier) -> None:
-        """Add the saved revocations to `verifier`."""
+        """Add the saved revocations to `verifier`, and make `fence` refuse an epoch below the saved one."""
         self._path = data_directory / "checkpoint.bin"
         self._fence = fence
         self._verifier = verifier
@@ -41,6 +42,7 @@ class CheckpointFile:
             pass
         except (OSError, FormatError) as error:
             logger.warning("the checkpoint will be replaced: %s", error)
+        fence.min_epoch = self._saved.placement.epoch
         verifier.add_revocations(self._saved.revocations)
         self._saved = self.get_checkpoint()
 

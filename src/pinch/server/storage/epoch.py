@@ -12,10 +12,14 @@ from pinch.model.ownership import Placement
 
 
 class EpochFence:
-    """The epoch never decreases, even across restarts, because `read_placement` is linearizable."""
+    """The epoch never decreases, even across restarts, because `read_placement` is linearizable.
+
+    That fails if the metadata replicas start from outdated disks, so a restarted node also sets min_epoch.
+    """
 
     def __init__(self, read_placement: Callable[[], Awaitable[Placement]]) -> None:
         self.placement = Placement()
+        self.min_epoch = 0
         self.refreshed_at = -math.inf  # The placement was the latest at this monotonic time.
         self.on_change: Callable[[Placement], object] = lambda previous_placement: None
         self.refresh_placement = CoalescedCall(self._refresh_placement)
@@ -49,8 +53,13 @@ class EpochFence:
         await asyncio.shield(run_locked())
 
     async def _refresh_placement(self) -> Placement:
-        started_at = time.monotonic()
+        started_at, known_epoch = time.monotonic(), max(self.min_epoch, self.placement.epoch)
         placement = await self._read_placement()
+        if 0 < placement.epoch < known_epoch:
+            raise UnavailableError(
+                f"the metadata replicas have epoch {placement.epoch}, but this node has seen {known_epoch}: "
+                "they run on outdated disks. Mount the current ones, or restore the metadata"
+            )
         async with self._lock:
             if placement.epoch > self.placement.epoch:
                 previous_placement, self.placement = self.placement, placement

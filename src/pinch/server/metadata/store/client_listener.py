@@ -40,6 +40,14 @@ class ClientListener:
             f"--key-file={credentials_path}",
             "--client-cert-auth",
         ]
+        self.isolated_peer_arguments = [
+            f"--listen-peer-urls=https://{HOST}:0",
+            f"--peer-trusted-ca-file={authority_path}",
+            f"--peer-cert-file={credentials_path}",
+            f"--peer-key-file={credentials_path}",
+            "--peer-client-cert-auth",
+        ]
+        """For an etcd that no member may accept as a peer, and that accepts none."""
 
     def close(self) -> None:
         self._reservation.close()

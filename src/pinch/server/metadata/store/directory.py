@@ -2,10 +2,13 @@
 
 member.json     names the current copy
 copy-<id>/      an etcd data directory; a second one exists while the member catches up
+previous-<id>/  the copy that the current one has replaced, kept for the operator
+clone-<id>/     a temporary clone of the current copy, for a comparison
 corrupt-<id>/   a quarantined copy, kept for the operator
 """
 
 import asyncio
+import dataclasses
 import fcntl
 import functools
 import logging
@@ -21,12 +24,15 @@ from typing import Any, Concatenate, ParamSpec, TypeVar
 
 import msgspec
 
-from pinch.common.errors import FormatError, UsageError
+from pinch.common.errors import FormatError, UnavailableError, UsageError
 from pinch.common.system.files import sync_path, write_private_file
 from pinch.server.metadata.store import wal
+from pinch.server.metadata.store.database import read_applied_index
+from pinch.server.metadata.store.records import CorruptRecordError
 
 FORMAT_VERSION = 1
 LOCK_TIMEOUT_SECONDS = 5.0  # The etcd process of a killed supervisor holds the lock until it has exited.
+MAX_LOST_ENTRY_COUNT = 1_000_000  # More than a segment of the log holds.
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -74,6 +80,7 @@ class MemberDirectory:
             self.descriptor = os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)
             self._acquire_lock()
             self._read_member_file()
+            self._delete_directories("clone-*")
         except OSError as error:
             raise UsageError(f"cannot use data directory {self.path}: {error}") from error
 
@@ -90,13 +97,31 @@ class MemberDirectory:
 
     @_run_in_disk_thread
     def seal_log(self, tail: wal.LogTail, term: int) -> None:
-        wal.seal_log(tail, term)
+        _seal_log(tail, term, commit_all=True)
 
     @_run_in_disk_thread
     def delete_other_copies(self) -> None:
-        for copy in self.path.glob("copy-*"):
-            if copy.name != self._content.current_copy:
-                shutil.rmtree(copy, ignore_errors=True)
+        self._delete_directories("copy-*")
+
+    def allocate_clone(self) -> Path:
+        return self.path / f"clone-{secrets.token_hex(6)}"
+
+    @_run_in_disk_thread
+    def create_clone(self, clone: Path, commit_all: bool) -> None:
+        """Copy the current copy to clone, and seal the clone's log."""
+        name = self._content.current_copy
+        if name is None or (tail := wal.read_log_tail(self.path / name)) is None:
+            raise UnavailableError(f"{self.path} has no etcd log")
+        segment = clone / tail.segment.relative_to(tail.etcd_directory)
+        # etcd preallocates 64 MB for the last segment, and for the next one.
+        shutil.copytree(tail.etcd_directory, clone, ignore=shutil.ignore_patterns("*.tmp", segment.name))
+        with tail.segment.open("rb") as file:
+            segment.write_bytes(file.read(tail.valid_bytes))
+        _seal_log(dataclasses.replace(tail, segment=segment), tail.highest_term + 1, commit_all)
+
+    @_run_in_disk_thread
+    def delete_clone(self, clone: Path) -> None:
+        self._delete_directories(clone.name)
 
     async def allocate_copy(self) -> Path:
         """Return the path for a new copy, having deleted those of earlier attempts."""
@@ -105,10 +130,14 @@ class MemberDirectory:
 
     @_run_in_disk_thread
     def adopt_copy(self, copy: Path) -> None:
-        """Durably make copy the one that a recovery uses."""
+        """Durably make copy the one that a recovery uses, and keep the one that it replaces."""
         for path in copy / "member" / "snap", copy / "member", copy:
             sync_path(path)  # etcd does not sync the directories it creates.
+        previous_name = self._content.current_copy
         self._write_member_file(msgspec.structs.replace(self._content, current_copy=copy.name))
+        if previous_name and previous_name != copy.name and (self.path / previous_name).exists():
+            self._delete_directories("previous-*")
+            (self.path / previous_name).rename(self.path / previous_name.replace("copy-", "previous-"))
 
     @_run_in_disk_thread
     def quarantine_copy(self, copy: Path) -> None:
@@ -119,6 +148,11 @@ class MemberDirectory:
         """Durably record that a recovery may use term, so that no later one uses it or a lower one."""
         if term > self.reserved_term:
             self._write_member_file(msgspec.structs.replace(self._content, reserved_term=term))
+
+    def _delete_directories(self, pattern: str) -> None:
+        for path in self.path.glob(pattern):
+            if path.name != self._content.current_copy:
+                shutil.rmtree(path, ignore_errors=True)
 
     def _acquire_lock(self) -> None:
         deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
@@ -159,6 +193,15 @@ class MemberDirectory:
 
 def _compute_checksum(content: _MemberFile) -> int:
     return zlib.crc32(msgspec.json.encode(msgspec.structs.replace(content, checksum=None)))
+
+
+def _seal_log(tail: wal.LogTail, term: int, commit_all: bool) -> None:
+    applied_index, last_index = read_applied_index(tail.etcd_directory), tail.position.entry_index
+    if applied_index > last_index + MAX_LOST_ENTRY_COUNT:
+        raise CorruptRecordError(
+            f"etcd's database has index {applied_index}, but its log ends at {last_index}"
+        )
+    wal.seal_log(tail, term, applied_index, commit_all)
 
 
 def _quarantine_copy(copy: Path) -> None:

@@ -4,8 +4,8 @@ A disk cannot reveal that it was rolled back, so no member resumes voting from i
 
 - Where a cluster is running, the member joins it under a new ID, as a learner.
 - Where none is, all three members stop and compare logs. An acknowledged write is on two disks, so with at
-  most one of them damaged, the newest log holds it. That member restarts as the only voter, and serves
-  nothing until another has joined.
+  most one of them damaged, the newest log holds it. That member restarts as the only voter, compares its
+  records with those of the others (see `comparison`), and serves nothing until another has joined.
 - If a member was stopped as the follower of a leader that has run ever since, no quorum has existed without
   that leader. Its log holds every acknowledged write, so it recovers without the third member.
 """
@@ -32,6 +32,8 @@ class MemberReport(msgspec.Struct, frozen=True):
     may_bootstrap: bool = False
     members: list[Member] = []
     """The membership, if this member is a voter that knows a leader. Otherwise empty."""
+    can_summarize: bool = False
+    """False for a release that does not know the request SummarizeCopy."""
 
 
 @dataclass(frozen=True)

@@ -1,37 +1,82 @@
 """What a member does when it is stopped while only one peer serves. `gate` explains why that is safe."""
 
 import asyncio
+import logging
+import time
 
 from pinch.common.errors import UnavailableError
 from pinch.server.metadata.store.directory import MemberDirectory
-from pinch.server.metadata.store.gateway import EtcdGateway
+from pinch.server.metadata.store.gate import MemberReport
 from pinch.server.metadata.store.peers import PeerClient, StopNotice
 from pinch.server.metadata.store.settings import MemberSettings
+from pinch.server.metadata.store.supervisor import Supervisor
+
+HANDOVER_TIMEOUT_SECONDS = 20.0  # Less than the unit's TimeoutStopSec.
+RETRY_INTERVAL_SECONDS = 0.1
+
+logger = logging.getLogger(__name__)
 
 
 async def hand_over_to_peer(
     settings: MemberSettings,
-    gateway: EtcdGateway,
+    supervisor: Supervisor,
     directory: MemberDirectory,
     peers: PeerClient,
     supervisor_task: asyncio.Task[None],
 ) -> None:
-    """Make the only serving peer the leader, stop etcd by cancelling supervisor_task, and tell that peer."""
-    serving_peers = [report for report in await peers.collect_reports() if report.members]
-    if len(serving_peers) != 1:
-        return
-    (peer,) = serving_peers
+    """Make the only serving peer the leader, stop etcd by cancelling supervisor_task, and tell that peer.
+
+    An election invalidates an attempt, so etcd is only suspended until its log has been checked.
+    """
+    deadline = time.monotonic() + HANDOVER_TIMEOUT_SECONDS
+    while True:
+        running_peers = [report for report in await peers.collect_reports() if not report.is_stopped]
+        serving_peers = [report for report in running_peers if report.members]
+        if not running_peers or len(serving_peers) > 1 or supervisor.state.phase != "serving":
+            return
+        try:
+            if not serving_peers:
+                raise UnavailableError("no peer knows a leader")
+            notice = await _suspend_as_follower(settings, supervisor, directory, serving_peers[0])
+            break
+        except UnavailableError as error:
+            if time.monotonic() > deadline:
+                raise
+            logger.debug("repeating the handover: %s", error)
+        await asyncio.sleep(RETRY_INTERVAL_SECONDS)
+    supervisor_task.cancel()
+    await asyncio.wait([supervisor_task])
+    await _check_log(directory, notice)  # Another process may have sent SIGCONT to etcd.
+    await peers.send_request(serving_peers[0].name, notice, type(None))
+
+
+async def _suspend_as_follower(
+    settings: MemberSettings, supervisor: Supervisor, directory: MemberDirectory, peer: MemberReport
+) -> StopNotice:
+    """Leave etcd suspended, with a log that ends in a term that peer leads. After an error, etcd runs."""
+    gateway, process = supervisor.gateway, supervisor.get_serving_process()
     peer_url = settings.get_peer_url(peer.name)
     peer_id = next((member.id for member in peer.members if peer_url in member.peer_urls), None)
     status = await gateway.get_status()
     if peer_id is not None and status.leader == status.header.member_id:
         await gateway.transfer_leadership(peer_id)
-        status = await gateway.get_status()
+    await supervisor.records.commit_barrier()  # The status has the term of the last applied entry.
+    status = await gateway.get_status()
     if status.leader != peer_id:
         raise UnavailableError(f"{peer.name} is not the leader")
-    supervisor_task.cancel()
-    await asyncio.wait([supervisor_task])
+    notice = StopNotice(settings.name, status.header.member_id, status.term)
+    try:
+        await process.suspend()
+        await _check_log(directory, notice)
+        if supervisor.get_serving_process() is not process:
+            raise UnavailableError("etcd has restarted during the handover")
+    except BaseException:
+        process.resume()
+        raise
+    return notice
+
+
+async def _check_log(directory: MemberDirectory, notice: StopNotice) -> None:
     tail = await directory.read_log_tail()
-    if tail is None or (tail.member_id, tail.highest_term) != (status.header.member_id, status.term):
-        raise UnavailableError(f"etcd's log does not end in term {status.term}")
-    await peers.send_request(peer.name, StopNotice(settings.name, tail.member_id, status.term), type(None))
+    if tail is None or (tail.member_id, tail.highest_term) != (notice.member_id, notice.term):
+        raise UnavailableError(f"etcd's log does not end in term {notice.term}")

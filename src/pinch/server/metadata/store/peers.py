@@ -1,11 +1,12 @@
 """The requests that supervisors send to each other."""
 
 import asyncio
-from typing import TypeVar
+from typing import TypeVar, cast
 
 import msgspec
 
 from pinch.common.errors import FormatError, PinchError, UnavailableError
+from pinch.server.metadata.store.comparison import CopySummary
 from pinch.server.metadata.store.gate import MemberReport
 from pinch.server.metadata.store.settings import MemberSettings, PeerCaller
 
@@ -53,7 +54,23 @@ class PromoteLearner(SponsorRequest):
     member_id: int
 
 
-PeerRequest = GetReport | StopNotice | AddLearner | CommitBarrier | PromoteLearner
+class SummarizeCopy(SponsorRequest):
+    """Returns a SummaryResult, or None while that is being computed. The sender then repeats the request."""
+
+    name: str
+    request_id: str
+    revision: int
+    """0 means the latest."""
+    is_prefix: bool
+    """The sender's log has every entry of a stopped receiver's, so the uncommitted ones count too."""
+
+
+class SummaryResult(msgspec.Struct):
+    summary: CopySummary | None = None
+    failure: str = ""
+
+
+PeerRequest = GetReport | StopNotice | AddLearner | CommitBarrier | PromoteLearner | SummarizeCopy
 
 
 class PeerResponse(msgspec.Struct):
@@ -79,6 +96,9 @@ class PeerClient:
             raise UnavailableError(f"{name} did not answer in {timeout_seconds:g} s") from error
         except msgspec.DecodeError as error:
             raise FormatError(f"{name} sent a malformed response: {error}") from error
+
+    async def request_summary(self, name: str, request: SummarizeCopy) -> SummaryResult | None:
+        return await self.send_request(name, request, cast(type[SummaryResult | None], SummaryResult | None))
 
     async def collect_reports(self, reserve_term: int = 0) -> list[MemberReport]:
         """Return the reports of the peers that answer, in name order."""

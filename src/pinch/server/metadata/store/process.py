@@ -12,7 +12,8 @@ import re
 import shutil
 import signal
 import subprocess
-from collections.abc import Collection
+import time
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from pathlib import Path
 from typing import Literal, Self
 
@@ -25,12 +26,17 @@ from pinch.server.metadata.store.directory import MemberDirectory
 from pinch.server.metadata.store.interface import MAX_TRANSACTION_KEYS
 from pinch.server.metadata.store.settings import MemberSettings
 
-StartMode = Literal["create", "recover", "join"]
+StartMode = Literal["create", "recover", "join", "inspect"]
+
+POLL_SECONDS = 0.025
+STEP_TIMEOUT_SECONDS = 300.0
+EXIT_TIMEOUT_SECONDS = 1.0
 
 _MODE_ARGUMENTS: dict[StartMode, list[str]] = {
     "create": ["--initial-cluster-state=new"],
     "recover": ["--initial-cluster-state=existing", "--force-new-cluster"],
     "join": ["--initial-cluster-state=existing"],
+    "inspect": ["--initial-cluster-state=existing", "--force-new-cluster"],
 }
 _PR_SET_PDEATHSIG = 1
 # 3.3 has no learners, early 3.5 releases lose committed writes in a crash, and 3.6 has other flags and
@@ -75,7 +81,8 @@ def find_etcd() -> str:
 class EtcdProcess:
     """Runs etcd on copy until the context exits or this process dies.
 
-    member_names is the membership to join, this member included.
+    member_names is the membership to join, this member included. In the mode `inspect`, copy is a clone
+    that has this member's ID, so etcd gets no certificate that a peer accepts.
     """
 
     _process: asyncio.subprocess.Process
@@ -99,6 +106,7 @@ class EtcdProcess:
             "--initial-cluster=" + ",".join(members),
             *_MODE_ARGUMENTS[mode],
             *listener.etcd_arguments,
+            *(listener.isolated_peer_arguments if mode == "inspect" else _get_peer_arguments(settings)),
             *_get_common_arguments(settings),
         ]
 
@@ -113,10 +121,36 @@ class EtcdProcess:
         await self._kill()
         await self._start()
 
+    async def suspend(self) -> None:
+        """Send SIGSTOP, and wait until no thread of etcd runs."""
+        with contextlib.suppress(ProcessLookupError, ChildProcessError):
+            self._process.send_signal(signal.SIGSTOP)
+            options = os.WSTOPPED | os.WEXITED | os.WNOHANG | os.WNOWAIT
+            while os.waitid(os.P_PID, self._process.pid, options) is None:
+                await asyncio.sleep(0.005)
+                self._process.send_signal(signal.SIGSTOP)  # A SIGCONT discards a pending SIGSTOP.
+
+    def resume(self) -> None:
+        with contextlib.suppress(ProcessLookupError):
+            self._process.send_signal(signal.SIGCONT)
+
     def check_running(self) -> None:
         """Raise EtcdExitedError if the process has exited."""
         if self._log_task.done() and self._process.returncode is not None:
             raise EtcdExitedError(self._process.returncode, self._log_task.result())
+
+    @contextlib.asynccontextmanager
+    async def report_exit(self) -> AsyncIterator[None]:
+        """Replace the UnavailableError of a request during which etcd has exited with EtcdExitedError."""
+        try:
+            yield
+        except UnavailableError as error:
+            if type(error) is UnavailableError:
+                await asyncio.wait([self._log_task], timeout=EXIT_TIMEOUT_SECONDS)
+                if self._log_task.done():
+                    await self._process.wait()
+                self.check_running()
+            raise
 
     def has_snapshot(self) -> bool:
         return any((self._copy / "member" / "snap").glob("*.snap"))
@@ -151,6 +185,24 @@ class EtcdProcess:
         await self._process.wait()
 
 
+async def wait_until(
+    process: EtcdProcess,
+    condition: Callable[[], Awaitable[bool]],
+    check: Callable[[], Awaitable[None]] | None = None,
+) -> None:
+    """Poll condition, ignoring its UnavailableErrors, until it holds, etcd exits, or check raises."""
+    deadline = time.monotonic() + STEP_TIMEOUT_SECONDS
+    while time.monotonic() < deadline:
+        with contextlib.suppress(UnavailableError):
+            if await condition():
+                return
+        process.check_running()
+        if check is not None:
+            await check()
+        await asyncio.sleep(POLL_SECONDS)
+    raise UnavailableError(f"etcd did not catch up or find a second member in {STEP_TIMEOUT_SECONDS:g} s")
+
+
 async def _forward_log(stream: asyncio.StreamReader) -> str:
     """Log each line, and return the one most likely to explain the exit."""
     line = fatal_line = ""
@@ -162,12 +214,9 @@ async def _forward_log(stream: asyncio.StreamReader) -> str:
     return fatal_line or line
 
 
-def _get_common_arguments(settings: MemberSettings) -> list[str]:
+def _get_peer_arguments(settings: MemberSettings) -> list[str]:
     return [
-        f"--name={settings.name}",
-        f"--initial-cluster-token={settings.cluster_id}",
         f"--listen-peer-urls=https://{_get_listen_address(settings)}",
-        f"--initial-advertise-peer-urls={settings.get_peer_url(settings.name)}",
         f"--peer-trusted-ca-file={settings.ca_certificate_file.absolute()}",
         f"--peer-cert-file={settings.certificate_file.absolute()}",
         f"--peer-key-file={settings.key_file.absolute()}",
@@ -175,6 +224,14 @@ def _get_common_arguments(settings: MemberSettings) -> list[str]:
         f"--peer-cert-allowed-cn={get_common_name('metadata')}",
         # A host with several addresses may connect from one that its certificate does not name.
         "--experimental-peer-skip-client-san-verification",
+    ]
+
+
+def _get_common_arguments(settings: MemberSettings) -> list[str]:
+    return [
+        f"--name={settings.name}",
+        f"--initial-cluster-token={settings.cluster_id}",
+        f"--initial-advertise-peer-urls={settings.get_peer_url(settings.name)}",
         # An election takes 0.5 to 1 s, so even a split vote stays within a 3 s pause.
         "--heartbeat-interval=50",
         "--election-timeout=500",

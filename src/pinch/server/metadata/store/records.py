@@ -16,7 +16,6 @@ import os
 import zlib
 from collections.abc import AsyncIterator, Awaitable, Callable, Collection, Mapping, Sequence
 from dataclasses import dataclass
-from functools import partial
 from typing import Any, TypeVar
 
 import msgspec
@@ -134,9 +133,20 @@ class RecordClient:
 
     async def verify_records(self) -> None:
         """Raise CorruptRecordError if any of this member's records fails its checksum. Needs no quorum."""
-        read_page = partial(self._gateway.call, "kv/range", response_type=_RangeResponse, timeout_seconds=30)
-        async for _ in _iterate_range(read_page, b"\0", b"\0", is_snapshot=False):
+        async for _ in self.iterate_records():
             pass
+
+    def iterate_records(self, revision: int = 0) -> AsyncIterator[tuple[bytes, bytes, int]]:
+        """Yield each key of this member's copy with its verified value and its revision. Needs no quorum.
+
+        With revision 0, each page is read at the latest revision.
+        """
+
+        async def read_page(request: dict[str, Any]) -> _RangeResponse:
+            request = request | {"revision": str(revision)}
+            return await self._gateway.call("kv/range", request, _RangeResponse, timeout_seconds=30)
+
+        return _iterate_range(read_page, b"\0", b"\0", is_snapshot=False)
 
     async def _wait_for_barrier(self) -> None:
         """Wait until this member applies a barrier sent after this call. Concurrent reads share one."""

@@ -71,7 +71,7 @@ class EtcdStore(KeyValueStore):
             return
         try:
             await hand_over_to_peer(
-                self._settings, self._supervisor.gateway, self._directory, self._peers, self._task
+                self._settings, self._supervisor, self._directory, self._peers, self._task
             )
         except (PinchError, OSError) as error:
             logger.info("the next start needs all three replicas: %s", error)

@@ -40,7 +40,9 @@ class MemberSettings(msgspec.Struct, frozen=True, kw_only=True):
     listen_host: str | None = None
     """The IP address to bind. By default the member's own, or all addresses if its host is a DNS name."""
     recovery_renames: dict[str, str] = {}
-    """Keys to rename before serving from the only log that is left, which may lack acknowledged writes."""
+    """Keys to rename before serving from the only log that is left, which may lack acknowledged writes.
+
+    Their values are placements, whose generations order the copies from before and after a restore."""
 
     def __post_init__(self) -> None:
         if len(self.peer_addresses) != MEMBER_COUNT or self.name not in self.peer_addresses:

@@ -7,13 +7,15 @@ import logging
 import random
 import secrets
 import time
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Collection
 from pathlib import Path
 
 from pinch.common.errors import PinchError, UnavailableError
 from pinch.common.transport.retries import draw_backoff_seconds
 from pinch.common.transport.tasks import repeat_forever
 from pinch.server.metadata.store.client_listener import ClientListener
+from pinch.server.metadata.store.comparison import CopyConflictError, OutvotedCopyError
+from pinch.server.metadata.store.copies import CopyComparer, check_joined_copy
 from pinch.server.metadata.store.directory import MemberDirectory
 from pinch.server.metadata.store.gate import CompleteLog, Join, MemberReport, Recover, Wait, decide_action
 from pinch.server.metadata.store.gateway import EtcdGateway, Member
@@ -26,17 +28,22 @@ from pinch.server.metadata.store.peers import (
     PeerRequest,
     PromoteLearner,
     StopNotice,
+    SummarizeCopy,
 )
-from pinch.server.metadata.store.process import EtcdExitedError, EtcdProcess, StartMode
+from pinch.server.metadata.store.process import (
+    POLL_SECONDS,
+    EtcdExitedError,
+    EtcdProcess,
+    StartMode,
+    wait_until,
+)
 from pinch.server.metadata.store.quota import CHECK_INTERVAL_SECONDS, reclaim_space
 from pinch.server.metadata.store.records import CorruptRecordError, RecordClient
 from pinch.server.metadata.store.settings import JoinHook, MemberSettings
 from pinch.server.metadata.store.wal import EMPTY_POSITION, LogPosition, LogTail
 
-POLL_SECONDS = 0.025
 MONITOR_SECONDS = 0.2
 QUIET_RETRY_COUNT = 7
-STEP_TIMEOUT_SECONDS = 300.0
 SCRUB_INTERVAL_SECONDS = 600.0
 CRASHES_BEFORE_QUARANTINE = 2
 PERSISTENT_FAILURE_COUNT = 6  # More than the quarantine of a corrupt copy takes.
@@ -62,11 +69,14 @@ class Supervisor:
         self._settings = settings
         self._directory = directory
         self._peers = peers
+        self._comparer = CopyComparer(settings, directory, peers, self.gateway)
+        self._conflict: tuple[list[str], str] | None = None  # The peers' incarnations, and the message.
         self._before_join = before_join
         self._may_bootstrap = may_bootstrap
         self._incarnation = secrets.token_hex(8)
         self._is_stopped = True
         self._is_voter = False
+        self._serving_process: EtcdProcess | None = None
         self._tail_task: asyncio.Task[LogTail | None] | None = None
         self._membership_lock = asyncio.Lock()
         self._crash_count = 0
@@ -99,8 +109,14 @@ class Supervisor:
             retry_count += 1
 
     async def close(self) -> None:
+        await self._comparer.close()
         await self.gateway.close()
         self._listener.close()
+
+    def get_serving_process(self) -> EtcdProcess:
+        if self._serving_process is None:
+            raise UnavailableError(f"metadata replica {self._settings.name} is not serving")
+        return self._serving_process
 
     async def handle_request(self, request: PeerRequest) -> object:
         if isinstance(request, GetReport):
@@ -112,6 +128,10 @@ class Supervisor:
         if isinstance(request, StopNotice):
             self._stop_notice = request
             return None
+        if isinstance(request, SummarizeCopy):
+            if request.incarnation != self._incarnation:
+                raise UnavailableError("etcd has started or stopped since the comparison began")
+            return await self._comparer.handle_request(request, self._is_stopped)
         async with self._membership_lock:  # Raft drops a change, with no error, while another is pending.
             if request.incarnation != self._incarnation:
                 raise UnavailableError("etcd has restarted since the join began")
@@ -145,7 +165,7 @@ class Supervisor:
             with contextlib.suppress(UnavailableError):
                 if self._is_voter and (await self.gateway.get_status()).leader:
                     members = await self.gateway.list_members()
-            return MemberReport(name, incarnation, is_stopped=False, members=members)
+            return MemberReport(name, incarnation, is_stopped=False, members=members, can_summarize=True)
         if self._tail_task is None or not self._tail_task.done():
             return MemberReport(name, incarnation, is_stopped=True)
         try:
@@ -160,6 +180,7 @@ class Supervisor:
             position=tail.position if tail else EMPTY_POSITION,
             highest_term=max(self._directory.reserved_term, tail.highest_term if tail else 0),
             may_bootstrap=self._may_bootstrap,
+            can_summarize=True,
         )
 
     async def _run_member(self) -> None:
@@ -172,7 +193,7 @@ class Supervisor:
         self._set_stopped(False)
         try:
             if isinstance(action, Join):
-                await self._join_cluster(random.choice(action.sponsors))
+                await self._join_cluster(action.sponsors)
             else:
                 await self._recover_cluster(action.term, reports)
         finally:
@@ -185,6 +206,7 @@ class Supervisor:
         self._is_stopped, self._incarnation = is_stopped, secrets.token_hex(8)
         self._is_voter, self._tail_task, self.corruption = False, None, None
         self._stop_notice = None
+        self._comparer.cancel_requests()
         if not is_stopped:
             self._complete_log = None
 
@@ -193,15 +215,24 @@ class Supervisor:
         while True:
             reports = await self._peers.collect_reports()
             action = decide_action(await self._create_report(), reports, self._settings, self._complete_log)
-            if not isinstance(action, Wait):
+            if isinstance(action, Wait):
+                self.state = StoreState("waiting", detail=action.reason)
+            elif isinstance(action, Recover) and (conflict := self._find_conflict(reports)):
+                self.state = StoreState("waiting", detail=conflict, is_failing=True)
+            else:
                 return action, reports
-            self.state = StoreState("waiting", detail=action.reason)
             if self._tail_task is None:  # A plain restart never reads the log.
                 self._tail_task = asyncio.create_task(self._directory.read_log_tail())
             await asyncio.sleep(POLL_SECONDS if time.monotonic() - start < 5 else MONITOR_SECONDS)
 
-    async def _join_cluster(self, sponsor: MemberReport) -> None:
+    def _find_conflict(self, reports: list[MemberReport]) -> str | None:
+        """Return the last recovery's conflict, unless a peer has restarted, perhaps with another disk."""
+        incarnations, message = self._conflict or ([], None)
+        return message if incarnations == [report.incarnation for report in reports] else None
+
+    async def _join_cluster(self, sponsors: list[MemberReport]) -> None:
         """Replace this member with a learner that has a new ID and a new copy, and then promote it."""
+        sponsor = random.choice(sponsors)
         self.state = StoreState("joining", detail=f"catching up from {sponsor.name} as a learner")
         name, own_url = self._settings.name, self._settings.get_peer_url(self._settings.name)
         previous_id = next((member.id for member in sponsor.members if own_url in member.peer_urls), None)
@@ -224,26 +255,30 @@ class Supervisor:
             status = await self.gateway.get_status()
             return status.header.member_id == member_id and status.applied_index >= index
 
+        async def catch_up() -> None:
+            # etcd applies a batch of entries while it syncs them, so the second barrier shows that the
+            # first is durable. Until then the previous copy may be one of only two that hold a write.
+            for _ in range(2):
+                barrier = CommitBarrier(sponsor.incarnation)
+                index = await self._peers.send_request(sponsor.name, barrier, int)
+                await wait_until(process, functools.partial(has_applied, index), check_sponsor)
+
         async def promote_learner() -> bool:
             request = PromoteLearner(sponsor.incarnation, member_id)
             await self._peers.send_request(sponsor.name, request, type(None))
             return not (await self.gateway.get_status()).is_learner
 
         async with self._create_process(copy, "join", names) as process:
-            await _wait_until(process, has_started_or_received_snapshot, check_sponsor)
+            await wait_until(process, has_started_or_received_snapshot, check_sponsor)
             if not await self._is_answering():
                 # etcd opens its gateway when it applies a log entry that announces its start. If the
                 # snapshot included that entry, it sends another only after 6 s, or after a restart.
                 await process.restart()
-            # etcd applies a batch of entries while it syncs them, so the second barrier shows that the
-            # first is durable. Until then the previous copy may be one of only two that hold a write.
-            for _ in range(2):
-                barrier = CommitBarrier(sponsor.incarnation)
-                index = await self._peers.send_request(sponsor.name, barrier, int)
-                await _wait_until(process, functools.partial(has_applied, index), check_sponsor)
-            await self.records.verify_records()
+            await catch_up()  # The compared revision must be recent, since etcd compacts earlier ones.
+            # A snapshot is the leader's database file, with any damage that it has.
+            check_joined_copy(await self._comparer.compare_with_serving_peers(sponsors, catch_up))
             await self._directory.adopt_copy(copy)
-            await _wait_until(process, promote_learner, check_sponsor)
+            await wait_until(process, promote_learner, check_sponsor)
             self._is_voter = True
             await self._serve(process)
 
@@ -260,24 +295,31 @@ class Supervisor:
             raise UnavailableError(f"neither peer could write term {term} to its disk")
 
         tail = await self._directory.read_log_tail()
-        mode: StartMode
-        if tail is None:
-            copy, mode = await self._directory.allocate_copy(), "create"
-        else:
-            await self._directory.seal_log(tail, term)
-            copy, mode = tail.etcd_directory, "recover"
+        copy = tail.etcd_directory if tail else await self._directory.allocate_copy()
         try:
-            async with self._create_process(copy, mode) as process:
-                await _wait_until(process, self._is_only_voter)
-                await self.records.verify_records()
+            if tail is not None:
+                await self._directory.seal_log(tail, term)
+            async with self._create_process(copy, "recover" if tail else "create") as process:
+                wait_for_start = functools.partial(wait_until, process, self._is_only_voter)
+                if tail is None:
+                    await wait_for_start()
+                else:
+                    async with process.report_exit():
+                        await self._comparer.compare_with_stopped_peers(reports, tail, wait_for_start)
                 if all(report.position == EMPTY_POSITION for report in reports):
                     for key, new_key in self._settings.recovery_renames.items():
                         await self.records.rename_record(key, new_key)
                 await self._directory.adopt_copy(copy)
                 self._is_voter, self._crash_count = True, 0
                 self.state = StoreState("joining", detail="waiting for a second member to catch up")
-                await _wait_until(process, self._has_second_voter)
+                await wait_until(process, self._has_second_voter)
                 await self._serve(process)
+        except CopyConflictError as error:
+            self._conflict = [report.incarnation for report in reports], str(error)
+            raise
+        except OutvotedCopyError:
+            await self._directory.quarantine_copy(copy)
+            raise
         except (EtcdExitedError, CorruptRecordError) as error:
             # If a peer has no data either, this copy may be the only one that holds a write.
             copy_count = sum(report.position != EMPTY_POSITION for report in reports)
@@ -296,13 +338,14 @@ class Supervisor:
         self._crash_count = 0
         empty_copy = await self._directory.allocate_copy()
         async with self._create_process(empty_copy, "create") as process:
-            await _wait_until(process, self._is_only_voter)
+            await wait_until(process, self._is_only_voter)
         return True
 
     async def _serve(self, process: EtcdProcess) -> None:
         """Serve until etcd exits, a record is corrupt, or a recovery needs this member to stop."""
         self.state, self._may_bootstrap = StoreState("serving"), False
-        scrub_task = asyncio.create_task(self._scrub_records())
+        self._serving_process = process
+        scrub_task = asyncio.create_task(repeat_forever(self._scrub_records, 0))
         quota_task = asyncio.create_task(
             repeat_forever(functools.partial(reclaim_space, self.gateway), CHECK_INTERVAL_SECONDS)
         )
@@ -330,6 +373,7 @@ class Supervisor:
                 await asyncio.sleep(MONITOR_SECONDS)
             raise self.corruption
         finally:
+            self._serving_process = None
             scrub_task.cancel()
             quota_task.cancel()
 
@@ -349,14 +393,23 @@ class Supervisor:
         return CompleteLog(reports[0].incarnation, LogPosition(status.term, status.committed_index))
 
     async def _scrub_records(self) -> None:
-        while True:
-            await asyncio.sleep(SCRUB_INTERVAL_SECONDS)
-            try:
-                await self.records.verify_records()
-            except CorruptRecordError as error:
-                self.corruption = error
-            except UnavailableError as error:
-                logger.warning("%s: scrub failed: %s", self._settings.name, error)
+        """Replace this member's copy if a record fails its checksum, or two equal copies contradict it."""
+        await asyncio.sleep(SCRUB_INTERVAL_SECONDS)
+        try:
+            await self.records.verify_records()
+            reports = await self._peers.collect_reports()
+            comparisons = await self._comparer.compare_with_serving_peers(
+                reports, self.records.commit_barrier
+            )
+        except CorruptRecordError as error:
+            self.corruption = error
+            return
+        conflicts = [item for item in comparisons if item.is_conflict]
+        description = "; ".join(item.describe_conflict() for item in conflicts)
+        if len(conflicts) > 1 and conflicts[0].summary == conflicts[1].summary:
+            self.corruption = CorruptRecordError(f"both peers contradict this replica: {description}")
+        elif conflicts:
+            logger.warning("%s: the copies of the metadata differ: %s", self._settings.name, description)
 
     async def _is_answering(self) -> bool:
         with contextlib.suppress(UnavailableError):
@@ -372,21 +425,3 @@ class Supervisor:
 
     async def _has_second_voter(self) -> bool:
         return await self._count_voters() > 1
-
-
-async def _wait_until(
-    process: EtcdProcess,
-    condition: Callable[[], Awaitable[bool]],
-    check: Callable[[], Awaitable[None]] | None = None,
-) -> None:
-    """Poll condition, ignoring its UnavailableErrors, until it holds, etcd exits, or check raises."""
-    deadline = time.monotonic() + STEP_TIMEOUT_SECONDS
-    while time.monotonic() < deadline:
-        with contextlib.suppress(UnavailableError):
-            if await condition():
-                return
-        process.check_running()
-        if check is not None:
-            await check()
-        await asyncio.sleep(POLL_SECONDS)
-    raise UnavailableError(f"etcd did not catch up or find a second member in {STEP_TIMEOUT_SECONDS:g} s")

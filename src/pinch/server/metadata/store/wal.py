@@ -8,7 +8,7 @@ little-endian word (record size in the low 56 bits, padding size in the next 3),
 import json
 import os
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -17,6 +17,8 @@ import google_crc32c
 _METADATA_RECORD, _ENTRY_RECORD, _STATE_RECORD, _CRC_RECORD, _SNAPSHOT_RECORD = range(1, 6)
 _CONFIGURATION_CHANGE_ENTRY = 1
 _ADD_NODE_CHANGE = 0
+# More than etcd keeps in memory after a snapshot (5000), plus the entries between two snapshots.
+_COMPACTION_ENTRY_COUNT = 6000
 
 
 class LogPosition(NamedTuple):
@@ -40,6 +42,21 @@ class LogTail:
     current_term: int = 0
     position: LogPosition = EMPTY_POSITION
     has_entries: bool = False
+    committed_index: int = 0
+    """A lower bound, since etcd does not sync it."""
+    last_indexes: dict[int, int] = field(default_factory=dict)
+    """Term -> the index of the log's last entry in that term, for the terms in the segment."""
+
+    def contains_position(self, position: LogPosition) -> bool:
+        """Return True if a log that ends at position is known to be a prefix of this one."""
+        return position.entry_index <= self.last_indexes.get(position.term, -1)
+
+    def append_position(self, position: LogPosition) -> None:
+        if position.entry_index <= self.position.entry_index:  # It replaces the entries from its index on.
+            self.last_indexes = {
+                term: index for term, index in self.last_indexes.items() if index < position.entry_index
+            }
+        self.position, self.last_indexes[position.term] = position, position.entry_index
 
     @property
     def etcd_directory(self) -> Path:
@@ -59,23 +76,33 @@ def read_log_tail(etcd_directory: Path) -> LogTail | None:
     while segments and not earlier.has_entries:
         earlier = _scan_segment(segments.pop())
         tail.position = max(tail.position, earlier.position)
+        tail.last_indexes = earlier.last_indexes | tail.last_indexes
     return tail if tail.member_id else None
 
 
-def seal_log(tail: LogTail, term: int) -> None:
+def seal_log(tail: LogTail, term: int, applied_index: int = 0, commit_all: bool = True) -> None:
     """Commit the whole log, make its member a voter, and move to term, which must exceed tail's.
 
     `etcd --force-new-cluster` discards every entry after the stored commit index, which lags behind
     acknowledged writes. Committing the rest is safe: their outcome was either success or unknown.
     etcd ignores the promotion unless the member is a learner, which could not start a cluster.
+    Without commit_all, the entries that are not known to be committed are replaced.
+
+    If the log has lost entries up to the database's applied_index, etcd would skip as many new ones, and a
+    learner that replays the log would lack them. Empty entries then fill the gap and cause a compaction,
+    after which a learner receives the database.
     """
-    index = tail.position.entry_index + 1
+    last_index = tail.position.entry_index
+    if not commit_all:
+        last_index = min(last_index, max(tail.committed_index, applied_index))
+    index = last_index + 1 if applied_index <= last_index else applied_index + _COMPACTION_ENTRY_COUNT
+    records = [(_ENTRY_RECORD, _encode_message({2: term, 3: item})) for item in range(last_index + 1, index)]
     context = json.dumps({"id": tail.member_id, "isPromote": True}).encode()
     promotion = _encode_message({2: _ADD_NODE_CHANGE, 3: tail.member_id, 4: context})
     entry = _encode_message({1: _CONFIGURATION_CHANGE_ENTRY, 2: term, 3: index, 4: promotion})
     state = _encode_message({1: term, 2: 0, 3: index})
-    crc, frames = tail.crc, b""
-    for record_type, data in (_ENTRY_RECORD, entry), (_STATE_RECORD, state):
+    crc, frames = tail.crc, bytearray()
+    for record_type, data in (*records, (_ENTRY_RECORD, entry), (_STATE_RECORD, state)):
         crc = google_crc32c.extend(crc, data)
         record = _encode_message({1: record_type, 2: crc, 3: data})
         padding_bytes = -len(record) % 8
@@ -100,12 +127,15 @@ def _scan_segment(segment: Path) -> LogTail:
             if record_type == _METADATA_RECORD:
                 tail.member_id = fields[1]
             elif record_type == _ENTRY_RECORD:
-                # An entry replaces any earlier one at or after its index.
-                tail.position, tail.has_entries = LogPosition(fields[2], fields[3]), True
+                tail.append_position(LogPosition(fields[2], fields[3]))
+                tail.has_entries = True
             elif record_type == _STATE_RECORD:
                 tail.current_term = fields[1]
+                tail.committed_index = max(tail.committed_index, fields.get(3, 0))
             elif record_type == _SNAPSHOT_RECORD:
-                tail.position = max(tail.position, LogPosition(fields[2], fields[1]))
+                if (position := LogPosition(fields[2], fields[1])) > tail.position:
+                    tail.append_position(position)
+                tail.committed_index = max(tail.committed_index, position.entry_index)
             elif record_type != _CRC_RECORD:
                 break
             tail.crc, tail.valid_bytes = crc, end_offset

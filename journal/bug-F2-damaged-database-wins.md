@@ -1,0 +1,31 @@
+# F2: one damaged database replaced two intact ones
+
+**Found by** the core tester. A reviewer found the same mistake in a join (N6) by reading.
+
+**Symptom.** After a power cut and one flipped bit in a leaf's element count, the latest versions were gone on all three replicas,
+the status was healthy, and the next publish reused a number.
+
+**Cause.** The newest *log* chose the copy, and its records were checked one by one, so a missing record passed. etcd does not apply
+an entry twice, so an intact log does not repair the database. The other two copies were then deleted. A learner likewise accepted
+the leader's database file unseen.
+
+**Fix.** `store/copies.py` and `store/comparison.py`.
+
+- Each stopped peer starts etcd alone on a clone of its copy, without a certificate that a member accepts, and returns its revision
+  and a digest of its records. It commits its whole log only if that is a prefix of the winner's. The winner compares its own records
+  at those revisions before it admits a second member.
+- The winner is set aside if both peers contradict it, or if a peer with a prefix of its log has later writes. One contradicting peer
+  is overruled if it also differs from the third copy. Any other conflict makes the replicas wait and name it.
+- A learner compares its new copy with each serving peer's before it adopts it. The scrub does so every 10 minutes, and replaces a
+  copy that two equal ones contradict.
+- A replaced copy stays as `previous-ID` until the next replacement.
+
+**Rejected.** etcd's corruption checks compare only running members. Equal digests alone miss a lost tail, since the records are equal
+at the lower revision. A field in `member.json` would fail the checksum of every existing file.
+
+**Remains.** A peer of an earlier release cannot summarize its copy, and is not compared. If a record is missing that is newer than the
+third copy but is not among the last writes, or the third copy is over 1,000 revisions old, an operator has to choose.
+
+**Test.** `tests/faults/test_store_comparison.py`.
+
+**Cost.** A recovery needs disk space for a clone on each peer, and each replica keeps two copies. A join reads the records on all three replicas.

@@ -1,0 +1,22 @@
+# K23: two running replicas serve nothing after one has crashed while the third is down
+
+**Found by** the design of the start gate. It stays a limit, because no fix keeps the rule that an old disk never votes.
+
+**Symptom.** A is down, and B crashes and restarts. B and C run, but new runs and publishes wait until A answers. Nothing is lost.
+
+**Why.** C cannot tell these two histories apart:
+
+1. A died. Later B crashed, and returned with its disk intact.
+2. C was cut off. A and B elected a leader and acknowledged a write. Then A died, and B returned with its disk from before that election.
+
+In both, C hears nothing of either peer for a while, and then gets the same report from B. Serving is right in the first, and loses the write
+in the second, in which only one disk was harmed. A disk cannot reveal its rollback. A clean stop differs because B tells C, from its memory,
+that it was C's follower to the end.
+
+| Option | Why it is no fix |
+|---|---|
+| A time bound: B and C were in contact less than an election timeout ago | B returns later than that. C cannot tell a crash from a partition meanwhile. |
+| The leader removes a silent A | Every write then needs B and C, so C has them all. But a short partition costs A its vote, and an etcd quorum of two stops at the next fault. It moves the outage, and was not built. |
+| A witness on the storage nodes | Every election would wait for them, and they follow the replicas. |
+
+**Avoid it** by starting the third replica, or an empty replacement at its address.

@@ -1,0 +1,145 @@
+"""No copy of the records replaces another before they have been compared."""
+
+import asyncio
+
+import pytest
+
+from pinch.server.metadata.store.wal import read_log_tail
+from tests.store_cluster import NAMES, StoreCluster, wait_until
+from tests.store_damage import drop_record, truncate_log
+
+
+@pytest.fixture
+async def cluster(tmp_path):
+    async with StoreCluster(tmp_path) as cluster:
+        cluster.start(*NAMES, bootstrap=True)
+        await cluster.wait_until_serving(*NAMES)
+        yield cluster
+
+
+def get_copy(cluster, name):
+    (copy,) = cluster.settings[name].data_directory.glob("copy-*")
+    return copy
+
+
+def get_database(cluster, name):
+    return get_copy(cluster, name) / "member" / "snap" / "db"
+
+
+def get_value(key):
+    return f"<{key}>".ljust(200, ".")
+
+
+async def write_keys(cluster, prefix, key_count):
+    keys = [f"{prefix}/{index:04}" for index in range(key_count)]
+
+    async def write_key(key):
+        await wait_until(lambda: cluster.call("a", "commit", {}, {key: get_value(key)}))
+
+    for start in range(0, key_count - 1, 32):
+        await asyncio.gather(*map(write_key, keys[start : min(start + 32, key_count - 1)]))
+    await write_key(keys[-1])
+    return keys
+
+
+async def kill_members(cluster, *names):
+    """Kill them once their databases have every write."""
+    for name in names:
+        await wait_until(lambda name=name: cluster.call(name, "sync_database"))
+    for name in names:
+        cluster.pause(name)
+    cluster.kill(*names)
+
+
+def sort_by_log(cluster, names=NAMES):
+    """Return names, with the member that recovers first."""
+    return sorted(names, key=lambda name: (read_log_tail(get_copy(cluster, name)).position, name))[::-1]
+
+
+async def assert_keys(cluster, keys):
+    await cluster.wait_until_serving(*NAMES)
+    results = []
+    for name in NAMES:
+
+        async def read_records(name=name):
+            return [await cluster.call(name, "get_range", "")]
+
+        results += await wait_until(read_records)
+    assert [record.key for record in results[0]] == sorted(keys)
+    assert results[0] == results[1] == results[2]
+
+
+def drop_key(cluster, name, key):
+    drop_record(get_database(cluster, name), get_value(key).encode())
+
+
+@pytest.mark.parametrize("key_index", [300, -1], ids=["earlier record", "last record"])
+@pytest.mark.parametrize("rank", [0, 1], ids=["newest log", "second log"])
+async def test_database_that_lacks_records_loses_against_two_intact_ones(cluster, rank, key_index):
+    keys = await write_keys(cluster, "key", 600)  # After its first snapshot, etcd replays no earlier entry.
+    await kill_members(cluster, *NAMES)
+    name = sort_by_log(cluster)[rank]
+    copy_id = get_copy(cluster, name).name.removeprefix("copy-")
+    drop_key(cluster, name, keys[key_index])
+    cluster.start(*NAMES)
+    await assert_keys(cluster, keys)
+    assert any(cluster.settings[name].data_directory.glob(f"{'previous' if rank else 'corrupt'}-{copy_id}"))
+
+
+@pytest.mark.parametrize("rank", [0, 1], ids=["newest log", "second log"])
+@pytest.mark.parametrize("damaged_prefix", ["early", "late"])
+async def test_lagging_third_copy_is_enough_to_find_the_damaged_one(cluster, rank, damaged_prefix):
+    keys = await write_keys(cluster, "early", 600)
+    await kill_members(cluster, "c")
+    keys += await write_keys(cluster, "late", 5)
+    await kill_members(cluster, "a", "b")
+    drop_key(cluster, sort_by_log(cluster, "ab")[rank], keys[300 if damaged_prefix == "early" else -1])
+    cluster.start(*NAMES)
+    await assert_keys(cluster, keys)
+
+
+async def test_members_wait_and_name_a_conflict_that_the_copies_cannot_settle(cluster):
+    await kill_members(cluster, "c")
+    keys = await write_keys(cluster, "key", 600)
+    await kill_members(cluster, "a", "b")
+    damaged_name, intact_name = sort_by_log(cluster, "ab")
+    drop_key(cluster, damaged_name, keys[300])
+    cluster.start(*NAMES)
+    await cluster.wait_for_state(
+        damaged_name, "waiting", f"no third one shows which is intact: {intact_name}"
+    )
+    for name in NAMES:
+        assert (await cluster.call(name, "get_state")).phase != "serving"
+
+    cluster.kill(damaged_name)
+    cluster.erase_disk(damaged_name)
+    cluster.start(damaged_name)
+    await assert_keys(cluster, keys)
+
+
+async def test_survivor_whose_database_is_ahead_of_its_log_gives_its_records_to_the_others(cluster):
+    keys = await write_keys(cluster, "key", 20)
+    await kill_members(cluster, *NAMES)
+    cluster.erase_disk("b")
+    cluster.erase_disk("c")
+    copy = get_copy(cluster, "a")
+    truncate_log(copy, get_value(keys[0]).encode())
+    cluster.start(*NAMES, bootstrap=True)
+    await assert_keys(cluster, keys)
+    await assert_keys(cluster, keys + await write_keys(cluster, "later", 3))
+
+
+async def test_joining_member_refuses_a_snapshot_that_lacks_records(cluster):
+    keys = await write_keys(cluster, "key", 600)
+    await kill_members(cluster, *NAMES)
+    cluster.start(*NAMES)  # The leader's log now starts at its snapshot, so a learner receives the database.
+    await assert_keys(cluster, keys)
+    leader = await cluster.find_leader()
+    name = next(name for name in NAMES if name != leader)
+    cluster.kill(name)
+    drop_key(cluster, leader, keys[300])
+    cluster.start(name)
+    await cluster.wait_until_serving(name)
+    records = await wait_until(lambda: cluster.call(name, "get_range", ""))
+    assert [record.key for record in records] == keys
+    await assert_keys(cluster, keys)

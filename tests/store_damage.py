@@ -1,0 +1,43 @@
+"""Damage to a member's etcd files that no checksum reveals."""
+
+import struct
+
+PAGE_BYTES = 4096
+
+
+def iterate_leaf_offsets(data, page_number):
+    """Yield the offsets of the leaves of a bbolt tree, and of its nested buckets."""
+    page_offset = page_number * PAGE_BYTES
+    flags, element_count = struct.unpack_from("<HH", data, page_offset + 8)
+    if flags == 2:
+        yield page_offset
+    for offset in range(page_offset + 16, page_offset + 16 + 16 * element_count, 16):
+        is_bucket, key_offset, key_bytes = struct.unpack_from("<III", data, offset)
+        if flags == 1 or is_bucket:
+            (child,) = struct.unpack_from("<Q", data, offset + (8 if flags == 1 else key_offset + key_bytes))
+            if child:
+                yield from iterate_leaf_offsets(data, child)
+
+
+def drop_record(database, value):
+    """Lower a leaf's element count in place, so that it ends before the record that contains value."""
+    data = database.read_bytes()
+    _, root = max(struct.unpack_from("<Q24xQ", data, page * PAGE_BYTES + 32)[::-1] for page in (0, 1))
+    for page_offset in iterate_leaf_offsets(data, root):
+        for index in range(struct.unpack_from("<H", data, page_offset + 10)[0]):
+            offset = page_offset + 16 + 16 * index
+            is_bucket, key_offset, key_bytes, value_bytes = struct.unpack_from("<IIII", data, offset)
+            start = offset + key_offset + key_bytes
+            if not is_bucket and value in data[start : start + value_bytes]:
+                with database.open("r+b") as file:
+                    file.seek(page_offset + 10)
+                    file.write(struct.pack("<H", index))
+                return
+    raise AssertionError(f"{database} has no record with {value}")
+
+
+def truncate_log(copy, value):
+    """Zero the log from the entry that contains value, as if it had not been synced."""
+    with max(copy.glob("member/wal/*.wal")).open("r+b") as file:
+        file.seek(file.read(1 << 22).index(value))
+        file.write(bytes(1 << 22))
