@@ -9,7 +9,6 @@ from operator import attrgetter
 
 from pinch.common.errors import FormatError, PinchError, UnavailableError
 from pinch.common.transport.client import HttpClient
-from pinch.common.transport.failover import ConnectionFailedError
 from pinch.common.transport.tasks import capture_error, gather_all, run_for_each, wait_for_event
 from pinch.model.digest import ChunkReference
 from pinch.model.manifest import MAX_PAGE_BYTES, decode_page
@@ -25,6 +24,7 @@ FETCH_TIMEOUT_SECONDS = 30
 HEDGE_DELAY_SECONDS = 1
 INVENTORY_TIMEOUT_SECONDS = 10
 CATCH_UP_SLICE_COUNT = 16
+CATCH_UP_ATTEMPT_COUNT = 3
 COPY_CONCURRENCY = 4
 COPY_BATCH_BYTES = 2 << 20
 COPY_RETENTION_SECONDS = 60
@@ -89,26 +89,36 @@ class ManifestStore:
             raise error
 
     async def copy_peer_pages(self) -> None:
-        """Copy every page of every running peer. Needs no quorum, so it can precede a join."""
+        """Copy every page of each peer that works, at least one. Needs no quorum, so it can precede a join.
+
+        A peer that is silent or has lost its disk counts as dead. `verify_versions` fetches any page that
+        only such a peer has from the storage nodes.
+        """
         peers = [ChunkClient(self._http, address) for address in self._peer_addresses]
         for index in range(CATCH_UP_SLICE_COUNT):
             selection = InventoryRequest(index, CATCH_UP_SLICE_COUNT)
-            results = await gather_all(
-                capture_error(peer.list_chunks(selection, timeout_seconds=INVENTORY_TIMEOUT_SECONDS))
-                for peer in peers
-            )
-            inventories = {
-                peer: result
-                for peer, result in zip(peers, results, strict=True)
-                if isinstance(result, Inventory)
+            inventories = await gather_all(capture_error(_list_pages(peer, selection)) for peer in peers)
+            errors = {
+                peer: await self._copy_inventory(peer, selection, inventory)
+                for peer, inventory in zip(peers, inventories, strict=True)
             }
-            for result in results:
-                if isinstance(result, PinchError) and not (
-                    inventories and isinstance(result, ConnectionFailedError)
-                ):
-                    raise UnavailableError(f"cannot copy manifest pages from a peer: {result}")
-            await pull_missing_chunks(self._store, inventories)
-            peers = list(inventories)
+            peers = [peer for peer, error in errors.items() if error is None]
+            if errors and not peers:
+                reasons = "; ".join(map(str, errors.values()))
+                raise UnavailableError(f"cannot copy manifest pages from a peer: {reasons}")
+
+    async def _copy_inventory(
+        self, peer: ChunkClient, selection: InventoryRequest, inventory: Inventory | PinchError
+    ) -> PinchError | None:
+        """Return the error, if peer cannot list its pages or repeatedly fails to send them."""
+        for attempt_index in range(CATCH_UP_ATTEMPT_COUNT):
+            if attempt_index:  # Garbage collection may have deleted a listed page.
+                inventory = await capture_error(_list_pages(peer, selection))
+            if isinstance(inventory, PinchError):
+                return inventory
+            if not (error := await capture_error(pull_missing_chunks(self._store, {peer: inventory}))):
+                break
+        return error
 
     async def verify_versions(self, catalog: Catalog) -> None:
         """Copy the manifests of new versions, and verify all after damage and in each scrub interval."""
@@ -246,3 +256,7 @@ class ManifestStore:
             if reference not in pages:
                 raise UnavailableError(f"no node supplied the manifest page {reference.digest.hex()}")
         return pages
+
+
+async def _list_pages(peer: ChunkClient, selection: InventoryRequest) -> Inventory:
+    return await peer.list_chunks(selection, timeout_seconds=INVENTORY_TIMEOUT_SECONDS)

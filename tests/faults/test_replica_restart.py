@@ -1,0 +1,34 @@
+"""A clean restart of one metadata replica while another runs but is of no use."""
+
+import pytest
+
+from pinch.tools.cluster.processes import find_process
+from tests.support.waiting import wait_until
+from tests.support.wire import send_request
+
+
+def request_path(cluster, name, path):
+    try:
+        return send_request(cluster.config, cluster.get_node(name).address, "GET", path)
+    except ConnectionError:
+        return None, b""
+
+
+@pytest.mark.parametrize("fault", ["paused", "unmounted disk"])
+def test_replica_restarts_while_another_is_silent_or_without_its_disk(create_cluster, tmp_path, fault):
+    cluster = create_cluster(2, embedded_metadata=False)
+    version = cluster.publish_files({"file": b"content" * 1000})
+    if fault == "paused":
+        cluster.pause_node("metadata-2")
+    else:
+        etcd_processes = find_process(cluster.get_node("metadata-2")).children()
+        cluster.get_data_directory("metadata-2").rename(tmp_path / "disk")
+        wait_until(lambda: not any(process.is_running() for process in etcd_processes), "the disk's failure")
+    wait_until(lambda: request_path(cluster, "metadata-1", "/v1/datasets")[0] == 200, "a quorum")
+
+    find_process(cluster.get_node("metadata-1")).terminate()
+    wait_until(lambda: find_process(cluster.get_node("metadata-1")) is None, "the exit")
+    cluster.start_node("metadata-1")
+
+    wait_until(lambda: request_path(cluster, "metadata-1", "/v1/datasets")[0] == 200, "a quorum", 240)
+    assert version.dataset_name.encode() in request_path(cluster, "metadata-1", "/v1/datasets")[1]
