@@ -85,17 +85,20 @@ def write_backup(path: Path) -> None:
 def restore_catalog(file: Path | None, lost_names: tuple[str, ...]) -> None:
     """Load a backup into three replicas that were bootstrapped with empty data directories.
 
-    Without FILE, continue with the records of the one replica whose disk survived. The storage nodes must be
-    running: they supply the latest placement and revocations.
+    If one replica's disk survived, pass the latest backup all the same: it is refused if that disk is later.
+    Without FILE, continue with the records of that disk. The storage nodes must be running: they supply the
+    latest placement and revocations.
     """
     with report_file_errors():
         saved = read_checked_file(file, Backup) if file else None
     backup, placement = call_cluster(lambda metadata: restore_backup(metadata, saved, lost_names))
+    source = "" if file else ", when the surviving disk's newest version was published"
     click.echo(
-        f"Restored {backup.describe_content()}.\n"
+        f"Restored {backup.describe_content()}{source}.\n"
         "Later versions are not listed, and later changes of tags are undone.\n"
         f"New versions are numbered from {get_first_version_number(placement.epoch)}.\n"
         "Versions deleted later are listed, but may lack chunks: check them with `pinch verify`.\n"
+        "Jobs from before the restore may be unregistered, so deleting a restored version needs --force.\n"
         "Garbage collection is refused until you run `pinch metadata allow-gc`."
     )
 

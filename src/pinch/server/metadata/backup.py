@@ -13,6 +13,8 @@ class Backup(msgspec.Struct, frozen=True):
     created_at: int  # Unix time.
     records: dict[str, bytes]
     format_version: Literal[1] = 1
+    revision: int = 0
+    """Of the last write before the backup, or before a recovery from one disk. 0 if it is unknown."""
 
     @property
     def date(self) -> str:

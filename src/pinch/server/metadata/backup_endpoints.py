@@ -10,7 +10,7 @@ from pinch.common.transport.status import ConflictError
 from pinch.server.metadata.backup import Backup
 from pinch.server.metadata.catalog import PLACEMENT_KEY
 from pinch.server.metadata.deduplication import REQUEST_PREFIX, get_request_guard
-from pinch.server.metadata.restores import COLLECTION_HOLD_KEY
+from pinch.server.metadata.restores import COLLECTION_HOLD_KEY, UNCONFIRMED_PLACEMENT_KEY
 from pinch.server.metadata.store.interface import ABSENT, MAX_TRANSACTION_BYTES, KeyValueStore, Transaction
 
 logger = logging.getLogger(__name__)
@@ -30,12 +30,15 @@ class BackupEndpoints:
         )
 
     async def _export_records(self, request: web.Request) -> web.Response:
-        records = {
-            record.key: record.value
-            for record in await self._store.get_range("")
-            if not record.key.startswith(REQUEST_PREFIX)
-        }
-        return create_response(Backup(self._cluster_id, int(time.time()), records))
+        created_at = int(time.time())  # The records include every write that was acknowledged by then.
+        stored = await self._store.get_range("")
+        records = {record.key: record.value for record in stored if not record.key.startswith(REQUEST_PREFIX)}
+        # The first write after a recovery from one disk renames the placement.
+        revision = next(
+            (record.revision - 1 for record in stored if record.key == UNCONFIRMED_PLACEMENT_KEY),
+            max((record.revision for record in stored), default=0),
+        )
+        return create_response(Backup(self._cluster_id, created_at, records, revision=revision))
 
     async def _import_records(self, request: web.Request) -> web.Response:
         """A value of nil deletes its key."""

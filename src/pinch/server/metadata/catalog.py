@@ -26,7 +26,11 @@ from pinch.model.messages import CommitRequest, CommitResult, TagRequest
 from pinch.model.ownership import Placement
 from pinch.model.protocol import RENEWAL_INTERVAL_SECONDS, Version
 from pinch.server.metadata.deduplication import REQUEST_PREFIX, Outcome, RequestGuard, encode_outcome
-from pinch.server.metadata.restores import check_collection_hold, get_first_version_number
+from pinch.server.metadata.restores import (
+    check_collection_hold,
+    check_deletion_hold,
+    get_first_version_number,
+)
 from pinch.server.metadata.store.interface import (
     ABSENT,
     MAX_TRANSACTION_KEYS,
@@ -346,6 +350,7 @@ class Catalog:
                 )
             expected_revisions = {dataset.key: dataset.revision}
             if not force:
+                await check_deletion_hold(self._store, name, number)
                 expected_revisions[admission_key] = admission.revision if admission else ABSENT
             if await self._commit(
                 guard, expected_revisions, {dataset.key: dataset.record}, [dataset.get_version_key(number)]

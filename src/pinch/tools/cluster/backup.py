@@ -1,5 +1,6 @@
 """Backs up and restores the catalog. journal/backup-and-restore.md has the safety argument."""
 
+import time
 from collections.abc import Collection, Iterator, Mapping
 
 import msgspec
@@ -11,10 +12,14 @@ from pinch.common.transport.tasks import run_for_each
 from pinch.common.transport.tokens import Revocations
 from pinch.model.ownership import Member, Placement
 from pinch.server.metadata.backup import Backup
-from pinch.server.metadata.catalog import PLACEMENT_KEY, DatasetRecord
+from pinch.server.metadata.catalog import PLACEMENT_KEY, DatasetRecord, VersionRecord
 from pinch.server.metadata.restores import (
     COLLECTION_HOLD_KEY,
+    DELETION_HOLD_KEY,
     UNCONFIRMED_PLACEMENT_KEY,
+    DeletionHold,
+    decode_generation,
+    get_first_version_number,
     get_next_generation_epoch,
 )
 from pinch.server.metadata.store.interface import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS
@@ -47,24 +52,23 @@ async def restore_backup(
 ) -> tuple[Backup, Placement]:
     """Fill a catalog that has no placement. The placement is written last, so a retry is safe.
 
-    Without `backup`, use the records that a recovery from one disk left. The storage nodes in lost_names need
-    not answer.
+    Without `backup`, use the records that a recovery from one disk left, dated by their newest version. The
+    storage nodes in lost_names need not answer.
     """
     current = await fetch_backup(metadata)
-    backup = backup or current
-    if current.cluster_id != backup.cluster_id:
+    if backup is not None and current.cluster_id != backup.cluster_id:
         raise UsageError("the backup is of another cluster")
     if PLACEMENT_KEY in current.records:
         raise ConflictError("the catalog is in use: a restore needs replicas with empty data directories")
-    if backup is not current and UNCONFIRMED_PLACEMENT_KEY in current.records:
-        raise ConflictError(
-            "the catalog has the records of a surviving disk: omit FILE to keep them, "
-            "or start again with three empty data directories"
-        )
-    if not (
-        saved_placement := backup.records.get(PLACEMENT_KEY) or backup.records.get(UNCONFIRMED_PLACEMENT_KEY)
-    ):
+    if backup is None:
+        backup = msgspec.structs.replace(current, created_at=_get_last_publish_time(current))
+    if not (saved_placement := _get_placement_record(backup)):
         raise UsageError("no replica's disk has survived: pass a backup as FILE")
+    if UNCONFIRMED_PLACEMENT_KEY in current.records and _has_later_writes(current, backup):
+        raise ConflictError(
+            "the catalog has the records of a surviving disk, which are later than the backup: omit FILE to "
+            "keep them, or start again with three empty data directories"
+        )
     revocations = {
         key.removeprefix(REVOCATION_PREFIX): decode_message(value, int)
         for source in (backup, current)
@@ -88,11 +92,14 @@ async def restore_backup(
         **backup.records,
         **encode_revocations(latest.revocations),
         COLLECTION_HOLD_KEY: backup.date.encode(),
+        DELETION_HOLD_KEY: msgspec.msgpack.encode(
+            DeletionHold(time.time(), get_first_version_number(placement.epoch))
+        ),
     }
     # Replicas cache versions and revocations by the revisions of these keys, which therefore follow them.
     indexes = {**datasets, REVOCATION_REVISION_KEY: b""}
-    contents = {key: value for key, value in records.items() if key != PLACEMENT_KEY and key not in indexes}
     last_batch = {PLACEMENT_KEY: msgspec.msgpack.encode(placement), UNCONFIRMED_PLACEMENT_KEY: None}
+    contents = {key: value for key, value in records.items() if key not in last_batch and key not in indexes}
     for batch in (*_split_into_transactions(contents), *_split_into_transactions(indexes)):
         await metadata.send_request("POST", "/v1/records", batch)
     await wait_for_lease_expiry()
@@ -142,6 +149,35 @@ async def collect_checkpoints(
     if all(errors.values()):
         raise UnavailableError("no storage node of the backup answered: start them, or use a later backup")
     return Checkpoint(placement, revocations)
+
+
+def _get_placement_record(backup: Backup) -> bytes:
+    return backup.records.get(PLACEMENT_KEY) or backup.records.get(UNCONFIRMED_PLACEMENT_KEY, b"")
+
+
+def _get_last_publish_time(backup: Backup) -> int:
+    """A surviving disk may have been down for any time, and its newest version is its last dated write."""
+    records = (decode_message(value, VersionRecord) for value in backup.select_records("versions/").values())
+    return int(max((record.version.published_at for record in records), default=0))
+
+
+def _has_later_writes(survivor: Backup, backup: Backup) -> bool:
+    """Return True if survivor is known to have a write that backup lacks. Clocks are not compared."""
+    survivor_generation, generation = (
+        decode_generation(_get_placement_record(item)) for item in (survivor, backup)
+    )
+    if survivor_generation != generation:
+        return survivor_generation > generation
+    if survivor.revision and backup.revision:
+        return survivor.revision > backup.revision
+    survivor_numbers, numbers = (
+        {
+            key: decode_message(value, DatasetRecord).next_number
+            for key, value in item.select_records("datasets/").items()
+        }
+        for item in (survivor, backup)
+    )
+    return any(number > numbers.get(key, 0) for key, number in survivor_numbers.items())
 
 
 def _fence_publishes(value: bytes, epoch: int) -> bytes:

@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator
 from functools import cached_property
 from typing import NamedTuple
 
-from pinch.common.errors import ChunkUnavailableError, PinchError, UnavailableError
+from pinch.common.errors import ChunkUnavailableError, NotFoundError, PinchError, UnavailableError
 from pinch.common.transport.client import HttpClient, MetadataClient, decode_message
 from pinch.common.transport.tasks import capture_error
 from pinch.model.digest import BLOCK_BYTES, ChunkReference, count_blocks
@@ -73,6 +73,7 @@ class ChunkFetcher:
         self.dataset_id = self.version.dataset_id
         self.capability = registration.admission.capability
         self.cluster_map = registration.admission.cluster_map
+        self._user_metadata = metadata
         self._metadata = MetadataClient(metadata.http.with_token(self.capability), metadata.addresses)
         self.progress_time = self._renewed_at = time.monotonic()
         self._fetch_count = 0
@@ -92,10 +93,21 @@ class ChunkFetcher:
         if self.registration.run_id and time.monotonic() - self._renewed_at > RENEWAL_INTERVAL_SECONDS:
             self._renewed_at = time.monotonic()
             with contextlib.suppress(UnavailableError):
-                body = await self._metadata.send_request("POST", f"{self.registration.path}/renew")
-                self.capability = decode_message(body, Renewal).capability
+                self.capability = await self._renew_capability()
                 self._metadata.http = self._metadata.http.with_token(self.capability)
         return self._metadata.http
+
+    async def _renew_capability(self) -> str:
+        with contextlib.suppress(NotFoundError):  # A restore of the metadata removes registrations.
+            body = await self._metadata.send_request("POST", f"{self.registration.path}/renew")
+            return decode_message(body, Renewal).capability
+        name, number = self.version.dataset_name, self.version.number
+        request = AdmissionRequest(name, str(number), self.registration.run_id, None)
+        try:
+            body = await self._user_metadata.send_request("POST", "/v1/runs", request)
+        except NotFoundError:  # The version is deleted, or later than the backup. Its chunks may remain.
+            return self.capability
+        return decode_message(body, Admission).capability
 
     async def end_run(self) -> None:
         await capture_error(self._metadata.send_request("DELETE", self.registration.path, retry_seconds=10))
