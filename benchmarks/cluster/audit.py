@@ -3,6 +3,7 @@
 DIRECTORY needs two entries for each chunk: mount a tmpfs with `-o nr_inodes=0`.
 """
 
+import math
 import os
 import subprocess
 import sys
@@ -13,6 +14,7 @@ from functools import partial
 from pathlib import Path
 
 import click
+import msgspec
 import psutil
 from blake3 import blake3
 
@@ -22,7 +24,8 @@ from benchmarks.cluster.synthetic_version import LAYOUTS, locate_chunk
 from pinch.model.messages import ClusterStatus
 from pinch.model.ownership import Placement
 from pinch.server.storage.client import fetch_placement
-from pinch.tools.cluster.administration import call_cluster, fetch_status, fetch_versions
+from pinch.server.storage.inspection import DIRECTORY_NAME, HashRecord
+from pinch.tools.cluster.administration import call_cluster, fetch_versions, probe_cluster
 from pinch.tools.cluster.launcher import start_cluster
 from pinch.tools.cluster.processes import load_local_cluster, stop_processes
 
@@ -77,13 +80,19 @@ def main(directory: Path, layout: str, chunk_count: int) -> None:
         with ProcessPoolExecutor(8) as pool:
             list(pool.map(partial(create_links, list_paths, cluster_directory), tasks))
 
+        for node in storage_nodes:  # The files count as hashed, or the nodes would quarantine them.
+            (path := Path(node.data_directory, DIRECTORY_NAME)).mkdir(exist_ok=True)
+            (path / version.dataset_id).write_bytes(msgspec.json.encode(HashRecord(time.time())))
+
         def measure_status(
             label: str, condition: Callable[[ClusterStatus], object], action: Callable[[], object]
         ) -> None:
             storage = [psutil.Process(node.pid) for node in storage_nodes]
             started_at, cpu_seconds = time.monotonic(), sum(sum(node.cpu_times()[:2]) for node in storage)
             action()
-            while not condition(call_cluster(fetch_status, config)):
+            while not condition(
+                call_cluster(partial(probe_cluster, audit_timeout_seconds=math.inf), config)[0]
+            ):
                 time.sleep(1)
             cpu_seconds = sum(sum(node.cpu_times()[:2]) for node in storage) - cpu_seconds
             pids = [

@@ -18,8 +18,9 @@ STATES_BY_URGENCY = ("dead", "unreachable", "reconciling", "draining", "drained"
 
 
 def print_cluster_status(status: ClusterStatus, show_all: bool) -> None:
+    verdict = "healthy" if status.is_healthy else "unconfirmed" if status.is_audit_running else "degraded"
     click.echo(
-        f"{'healthy' if status.is_healthy else 'degraded'}: epoch {status.epoch}, "
+        f"{verdict}: epoch {status.epoch}, "
         f"{status.group_count} groups, {status.under_replicated_group_count} under-replicated, "
         f"{status.migrating_group_count} migrating"
     )
@@ -44,6 +45,18 @@ def print_cluster_status(status: ClusterStatus, show_all: bool) -> None:
         )
     for warning in status.warnings[: None if show_all else MAX_WARNING_COUNT]:
         click.echo(f"warning: {warning}")
+    failures = [
+        *(
+            (replica.name, failure)
+            for replica in status.metadata_replicas
+            for failure in replica.task_failures
+        ),
+        *((node.name, failure) for node in nodes for failure in node.task_failures),
+    ]
+    for name, failure in failures[: None if show_all else MAX_NODE_ROW_COUNT]:
+        click.echo(f"{name}: {failure}")
+    if status.is_audit_running:
+        click.echo("a new audit is still running: `--check` waits for it")
     _print_audit(status.audit, show_all)
     click.echo()
     print_replicas(status)
@@ -89,7 +102,7 @@ def print_replicas(status: ClusterStatus) -> None:
 
 def _print_audit(audit: AuditReport | None, show_all: bool) -> None:
     if audit is None:
-        click.echo("the chunks have not been audited since the metadata replica started")
+        click.echo("the metadata replica has no result of an audit of the chunks")
         return
     click.echo(
         f"{audit.lost_chunk_count} chunks lost, {audit.single_copy_chunk_count} with one copy, "

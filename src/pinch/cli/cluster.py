@@ -1,5 +1,6 @@
 """`pinch cluster`."""
 
+import math
 import shlex
 import sys
 import time
@@ -133,8 +134,11 @@ def print_status(
     """
     config = load_client_config(directory and directory / CLIENT_CONFIG_FILE_NAME)
     deadline = time.monotonic() + (wait_seconds or 0)
+    audit_deadline = math.inf if check and wait_seconds is None else deadline
     while True:
-        status, error = call_cluster(probe_cluster, config)
+        status, error = call_cluster(
+            lambda metadata: probe_cluster(metadata, audit_deadline - time.monotonic()), config
+        )
         if status.is_healthy or time.monotonic() >= deadline:
             break
         time.sleep(STATUS_POLL_SECONDS + len(status.storage_nodes) / 100)

@@ -4,6 +4,7 @@ import sys
 
 import click
 
+from pinch.common.errors import FormatError
 from pinch.common.transport.client import MetadataClient
 from pinch.common.transport.status import ConflictError
 from pinch.model.names import format_size
@@ -29,7 +30,7 @@ def command(names: tuple[str, ...], force: bool) -> None:
                 result = await collect_garbage(metadata, name, force)
                 file_count, size, errors = result.deleted_file_count, result.deleted_bytes, result.errors
                 click.echo(f"{name}: deleted {file_count} chunk files, {format_size(size)}")
-            except ConflictError as error:
+            except (ConflictError, FormatError) as error:
                 errors = [str(error)]
             for message in errors:
                 click.echo(f"pinch: garbage remains in {name}: {message}", err=True)

@@ -1,5 +1,6 @@
 """Messages among publishers, administrators and nodes. docs/formats.md lists their endpoints."""
 
+from enum import IntEnum
 from typing import Annotated, Literal
 
 import msgspec
@@ -54,6 +55,14 @@ class Inventory(msgspec.Struct, frozen=True):
     quarantined_digests: list[bytes] = []
 
 
+class Inspection(IntEnum):
+    """How a node examines its chunk files before an audit counts them."""
+
+    NONE = 0
+    STATUS = 1  # It hashes the files that have changed since they were last hashed.
+    CONTENT = 2  # It also hashes the others, if they are few enough.
+
+
 class Heartbeat(msgspec.Struct, frozen=True):
     """A storage node's answer to a probe."""
 
@@ -66,6 +75,7 @@ class Heartbeat(msgspec.Struct, frozen=True):
     error: str
     machine_id: str = ""  # Empty from release 0.1.0.
     device_number: int | None = None  # Of the data directory's file system.
+    task_failures: list[str] = []
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True):
@@ -76,6 +86,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     detail: str = ""
     is_failing: bool = False  # As in StoreState.
     machine_id: str = ""
+    task_failures: list[str] = []  # Of periodic tasks whose last run has failed.
 
 
 class NodeStatus(msgspec.Struct, frozen=True):
@@ -90,6 +101,7 @@ class NodeStatus(msgspec.Struct, frozen=True):
     error: str
     machine_id: str = ""
     device_number: int | None = None
+    task_failures: list[str] = []
 
 
 class CacheStatus(msgspec.Struct, frozen=True):
@@ -104,7 +116,7 @@ class CacheStatus(msgspec.Struct, frozen=True):
 
 class ChunkDamage(msgspec.Struct, frozen=True):
     chunk_count: int = 0  # A chunk counts once for each use. Includes manifest pages.
-    paths: list[str] = []  # Up to MAX_DAMAGED_PATH_COUNT of the files.
+    paths: list[str] = []  # Of the files: all if there are fewer than MAX_DAMAGED_PATH_COUNT.
 
 
 class VersionDamage(msgspec.Struct, frozen=True):
@@ -134,7 +146,10 @@ class ReplicationStatus(msgspec.Struct, frozen=True):
     under_replicated_group_count: int
     lost: ChunkDamage
     single_copy: ChunkDamage
-    is_audit_current: bool  # The audit that found the damage began after the request.
+    is_audit_current: bool  # The result is certain, and its audit began within `max_audit_age_ms`.
+    is_audit_running: bool = False  # Such an audit has not finished yet.
+    error: str = ""  # Why the manifest is unreadable.
+    encoded_paths: dict[str, bytes] = {}  # Of those in `lost` and `single_copy` that are not UTF-8.
 
 
 class ClusterStatus(msgspec.Struct, frozen=True):
@@ -148,6 +163,7 @@ class ClusterStatus(msgspec.Struct, frozen=True):
     warnings: list[str] = []  # Weaknesses of the layout, which do not affect is_healthy.
     audit: AuditReport | None = None  # None until the replica has finished its first.
     cache_nodes: list[CacheStatus] = []
+    is_audit_running: bool = False  # `audit` is older than the request permits, so is_healthy is false.
 
 
 class PublishRegistration(msgspec.Struct, frozen=True):

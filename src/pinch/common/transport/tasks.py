@@ -6,11 +6,13 @@ import logging
 import time
 import weakref
 from collections.abc import Awaitable, Callable, Coroutine, Iterable
+from functools import partial
 from typing import Any, Generic, TypeVar
 
 from pinch.common.errors import PinchError, UnavailableError
 
 TRANSIENT_FAILURE_SECONDS = 30
+MAX_FAILURE_CHARACTERS = 1000
 
 T = TypeVar("T")
 
@@ -61,7 +63,7 @@ async def wait_for_event(event: asyncio.Event, timeout_seconds: float) -> None:
 
 
 class FailureLog:
-    """Logs a retried operation's errors, each once, and its recovery.
+    """Logs a retried operation's errors, each once, and its recovery. list_task_failures has them meanwhile.
 
     Peers are briefly unavailable at every start, so an UnavailableError is logged only if it persists.
     """
@@ -76,25 +78,46 @@ class FailureLog:
             if self._logged_message:
                 logger.info("%s works again", self._operation)
             self._failing_since, self._logged_message = None, ""
+            _failures.pop(self, None)
             return
         self._failing_since = self._failing_since or time.monotonic()
         is_transient = (
             isinstance(error, UnavailableError)
             and time.monotonic() - self._failing_since < TRANSIENT_FAILURE_SECONDS
         )
-        if not is_transient and str(error) != self._logged_message:
-            logger.warning("%s failed and will be retried: %s", self._operation, error)
-            self._logged_message = str(error)
+        is_expected = isinstance(error, PinchError | OSError)
+        message = (str(error) if is_expected else repr(error))[:MAX_FAILURE_CHARACTERS]
+        if not is_transient and message != self._logged_message:
+            summary = f"{self._operation} failed and will be retried: {message}"
+            logger.warning("%s", summary, exc_info=None if is_expected else error)
+            self._logged_message = message
+            _failures[self] = summary.encode(errors="backslashreplace").decode()
+
+
+_failures: weakref.WeakKeyDictionary[FailureLog, str] = weakref.WeakKeyDictionary()
+
+
+def list_task_failures() -> list[str]:
+    """Describe this process's retried operations whose last attempt has failed."""
+    return sorted(set(_failures.values()))
+
+
+def clear_task_failures() -> None:
+    _failures.clear()
 
 
 async def repeat_forever(function: Callable[[], Awaitable[object]], interval_seconds: float) -> None:
-    """Call `function`, sleep, and repeat."""
-    failures = FailureLog("a background task")
+    """Call `function`, sleep, and repeat.
+
+    No exception ends it: all replicas read the same records, so one bad record would end them all.
+    """
+    name = getattr(function.func if isinstance(function, partial) else function, "__name__", "").strip("_")
+    failures = FailureLog(f"the background task {name}" if name else "a background task")
     while True:
         try:
             await function()
             failures.record_outcome(None)
-        except (PinchError, OSError) as error:
+        except Exception as error:
             failures.record_outcome(error)
         await asyncio.sleep(interval_seconds)
 

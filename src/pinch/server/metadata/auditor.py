@@ -7,211 +7,272 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from functools import partial
-from typing import TypeVar
+from types import MappingProxyType
+from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import NDArray
 
-from pinch.common.errors import NotFoundError, PinchError, UnavailableError
-from pinch.common.transport.client import HttpClient, decode_message
-from pinch.common.transport.tasks import CoalescedCall, capture_error, repeat_forever, run_for_each
-from pinch.model.digest import DIGEST_PREFIX_BYTES, ChunkReference
-from pinch.model.messages import AuditReport, Chunk, VersionDamage
+from pinch.common.errors import PinchError, UnavailableError
+from pinch.common.transport.status import ConflictError
+from pinch.common.transport.tasks import (
+    CoalescedCall,
+    FailureLog,
+    capture_error,
+    repeat_forever,
+    run_for_each,
+)
+from pinch.model.digest import DIGEST_PREFIX_BYTES
+from pinch.model.messages import AuditReport, Inspection
 from pinch.model.ownership import REPLICA_COUNT, Member, Placement
 from pinch.model.protocol import Version
+from pinch.server.metadata.audit_client import AuditClient, Fingerprints, get_group_indexes
 from pinch.server.metadata.catalog import Catalog, DatasetSnapshot
-from pinch.server.metadata.dataset_audit import CopyCounts, DatasetIndex
+from pinch.server.metadata.dataset_audit import CopyCounts, DamagedVersion, DatasetIndex
 from pinch.server.metadata.manifests import ManifestStore
-from pinch.server.metadata.references import Prefixes, decode_prefixes, get_prefixes
-from pinch.server.storage.client import ChunkClient, group_by_owner, split_into_batches
+from pinch.server.metadata.references import Prefixes, get_prefixes
 from pinch.server.storage.epoch import EpochFence
 
 MIN_INTERVAL_SECONDS = 15
 INTERVAL_SECONDS_PER_NODE = 0.05
 LISTED_FILES_PER_SECOND = 100_000  # The mean over time, in the whole cluster.
+INSPECTED_FILES_PER_SECOND = 10_000  # Likewise, for audits that nobody has requested.
 MAX_BURST_SECONDS = 1
-FILES_PER_LISTING = 1 << 16
-NODE_CONCURRENCY = 32
-SILENCE_CHECK_SECONDS = 2
+DATASET_CONCURRENCY = 4
+MAX_ATTEMPT_COUNT = 3
 REPAIR_DELAY_SECONDS = 10  # Most damage is under repair already.
 REPAIR_INTERVAL_SECONDS = 60
 
-T = TypeVar("T")
+
+class DatasetAudit(NamedTuple):
+    started_at: float = -math.inf  # Monotonic.
+    damage: Mapping[str, DamagedVersion] = MappingProxyType({})  # By label.
+    is_complete: bool = False  # Every live holder has answered.
 
 
 @dataclass
 class _DatasetState:
     index: DatasetIndex
+    lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+    revision: int = 0  # Of the dataset's snapshot that `index` has.
+    started_at: float = -math.inf  # The monotonic start of the latest audit that has used the state.
     inputs: object = None  # While they are unchanged, so is the result.
-    damage: list[VersionDamage] = field(default_factory=list)
-    audited_number: int = 0  # The latest version that `damage` covers.
-    lost_count: int = 0
+    damage: dict[str, DamagedVersion] = field(default_factory=dict)
+    is_complete: bool = False
+    lost_prefixes: Prefixes = field(default_factory=lambda: np.empty(0, np.uint64))
     single_copy_count: int = 0
     repairs: dict[Member, list[bytes]] = field(default_factory=dict)  # A digest prefix for each group.
     repair_time: float = math.inf
+    requested_audit: DatasetAudit = field(default_factory=DatasetAudit)  # The last for a publisher.
+    requested_task: asyncio.Task[PinchError | None] | None = None
 
 
 class Auditor:
     def __init__(
-        self,
-        catalog: Catalog,
-        fence: EpochFence,
-        manifests: ManifestStore,
-        http: HttpClient,
-        is_responsive: Callable[[str], bool],
+        self, catalog: Catalog, fence: EpochFence, manifests: ManifestStore, client: AuditClient
     ) -> None:
-        """is_responsive tells whether the named node has answered its last probe."""
         self.report: AuditReport | None = None  # Of the last audit.
         self._catalog = catalog
         self._fence = fence
         self._manifests = manifests
-        self._http = http
-        self._is_responsive = is_responsive
+        self._client = client
         self._states: dict[str, _DatasetState] = {}  # By dataset ID.
-        self._refresh_report = CoalescedCall(self._audit_cluster)
+        self._refresh_report = CoalescedCall(self._try_audit)
+        self._failures = FailureLog("the audit")
         self._audited_at = 0.0  # Unix time.
         self._next_listing_time = -math.inf
+        # Monotonic: the start of the last audit with an inspection, and the latest start that is asked for.
+        self._inspected_at = self._requested_since = -math.inf
+        # The earliest with the current members and groups. Garbage collection changes only the epoch.
+        self._layout = Placement()
+        self._rescue_task: asyncio.Task[None] | None = None
 
     async def run(self) -> None:
         async def audit_and_wait() -> None:
-            await self._refresh_report()
+            await capture_error(self._refresh_report())
             await asyncio.sleep(len(self._fence.placement.members) * INTERVAL_SECONDS_PER_NODE)
 
         await repeat_forever(audit_and_wait, MIN_INTERVAL_SECONDS)
 
-    async def fetch_report(self, timeout_seconds: float) -> AuditReport | None:
-        """Return the result of a new audit or, after timeout_seconds, of the last."""
+    async def update_report(self, since: float, timeout_seconds: float) -> bool:
+        """Return False if an audit that began after the monotonic time `since` has yet to end."""
+        self._requested_since = max(self._requested_since, since)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_seconds):
-                await self._refresh_report()
-        return self.report
+                if self._inspected_at < since or self.report is None:
+                    await self._refresh_report()
+                    return self._inspected_at >= since or self.report is None
+        return self._inspected_at >= since
 
-    def find_damage(self, version: Version, dataset: DatasetSnapshot) -> VersionDamage | None:
-        """Return the last audit's result for `version` or, if it is newer, for its nearest audited base."""
-        if (state := self._states.get(version.dataset_id)) is None:
-            return None
-        while version.number > state.audited_number and (
-            base := dataset.versions.get(version.base_number or 0)
-        ):
-            version = base.version
-        return next((row for row in state.damage if row.version == version.label), None)
+    async def update_dataset(
+        self, dataset: DatasetSnapshot, since: float, timeout_seconds: float
+    ) -> DatasetAudit:
+        """Return an audit that began after `since` or, after timeout_seconds, an older result.
+
+        The audit continues after a timeout. Its nodes hash as much as Inspection.CONTENT permits.
+        """
+        state = self._get_state(dataset)
+        deadline = time.monotonic() + timeout_seconds
+        while state.requested_audit.started_at < since:
+            state.requested_task = task = state.requested_task or asyncio.create_task(
+                capture_error(self._audit_for_publisher(dataset.name, state))
+            )
+            if not (await asyncio.wait([task], timeout=deadline - time.monotonic()))[0]:
+                return DatasetAudit(damage=state.damage)
+            if state.requested_task is task:
+                state.requested_task = None
+            if error := task.result():
+                raise UnavailableError(f"cannot audit {dataset.name!r}: {error}")
+        return state.requested_audit
+
+    def _get_state(self, dataset: DatasetSnapshot) -> _DatasetState:
+        if (dataset_id := dataset.record.dataset_id) not in self._states:
+            self._states[dataset_id] = _DatasetState(
+                DatasetIndex(partial(self._manifests.load_pages, dataset_id))
+            )
+        return self._states[dataset_id]
+
+    async def _audit_for_publisher(self, name: str, state: _DatasetState) -> None:
+        started_at = time.monotonic()
+        dataset = await self._catalog.load_dataset(name)
+        results = await self._audit_datasets([dataset], Inspection.CONTENT, started_at)
+        state.requested_audit = results.get(name, state.requested_audit)
+
+    async def _try_audit(self) -> None:
+        try:
+            await self._audit_cluster()
+        except Exception as error:
+            self._failures.record_outcome(error)
+            if isinstance(error, UnavailableError):
+                raise
+            self.report = None  # The status then shows the failure, and is not healthy.
+        else:
+            self._failures.record_outcome(None)
 
     async def _audit_cluster(self) -> None:
-        datasets = {
-            dataset.record.dataset_id: [record.version for record in dataset.versions.values()]
-            for dataset in await self._catalog.list_datasets()
-            if dataset.versions
-        }
-        self._states = {
-            dataset_id: self._states.get(dataset_id)
-            or _DatasetState(DatasetIndex(partial(self._manifests.load_pages, dataset_id)))
-            for dataset_id in datasets
-        }
-        if time.monotonic() > self._next_listing_time - MAX_BURST_SECONDS:
-            started_at = time.time()
+        started_at, started_at_unix = time.monotonic(), time.time()
+        datasets = await self._catalog.list_datasets()
+        for dataset in datasets:
+            if not dataset.versions:
+                self._states.pop(dataset.record.dataset_id, None)
+        datasets = [dataset for dataset in datasets if dataset.versions]
+        states = [self._get_state(dataset) for dataset in datasets]
+        inspected_at = self._inspected_at
+        if started_at > self._next_listing_time - MAX_BURST_SECONDS:
+            self._next_listing_time = started_at
+            file_count = REPLICA_COUNT * sum(len(state.index.prefixes) for state in states)
+            due_time = inspected_at + file_count / INSPECTED_FILES_PER_SECOND
+            inspects = inspected_at < self._requested_since or started_at > due_time
             if datasets:
-                await self._audit_datasets(datasets)
-            self._audited_at = started_at
-        labels = {version.label for versions in datasets.values() for version in versions}
-        states = [item for item in self._states.values() if any(row.version in labels for row in item.damage)]
-        damage = [row for state in states for row in state.damage if row.version in labels]
+                await self._audit_datasets(
+                    datasets, Inspection.STATUS if inspects else Inspection.NONE, started_at
+                )
+            self._audited_at, inspected_at = started_at_unix, started_at if inspects else inspected_at
+        damage = [(state.damage, len(state.lost_prefixes), state.single_copy_count) for state in states]
+        if any(state.damage for state in states):
+            # A version that was deleted and collected during the listing has not lost its chunks.
+            datasets = await self._catalog.list_datasets()
+        labels = {record.version.label for dataset in datasets for record in dataset.versions.values()}
+        damage = [item for item in damage if not labels.isdisjoint(item[0])]
+        summaries = (row.summary for rows, _, _ in damage for label, row in rows.items() if label in labels)
+        self._inspected_at = inspected_at
         self.report = AuditReport(
             self._audited_at,
-            sum(state.lost_count for state in states),
-            sum(state.single_copy_count for state in states),
-            sorted(damage, key=lambda row: row.is_readable),
+            sum(lost_count for _, lost_count, _ in damage),
+            sum(single_copy_count for _, _, single_copy_count in damage),
+            sorted(summaries, key=lambda row: row.is_readable),
         )
+        if self._rescue_task is None or self._rescue_task.done():
+            self._rescue_task = asyncio.create_task(self._request_rescues())
 
-    async def _audit_datasets(self, datasets: dict[str, list[Version]]) -> None:
-        placement = await self._fence.refresh_placement()
-        fingerprints: dict[int, dict[str, bytes]] = {}  # By member index.
-        unlisted_indexes = set()
+    async def _audit_datasets(
+        self, datasets: list[DatasetSnapshot], inspection: Inspection, started_at: float
+    ) -> dict[str, DatasetAudit]:
+        """Return the results by name, except of a dataset for which a later snapshot has been audited."""
+        results: dict[str, DatasetAudit] = {}
 
-        async def fetch_fingerprints(index: int) -> None:
-            member = placement.members[index]
-            try:
-                fingerprints[index] = await self._call_node(member, "fingerprints", dict[str, bytes])
-            except NotFoundError:  # Release 0.1.0, during a rolling upgrade.
-                unlisted_indexes.add(index)
-            except PinchError:
-                pass
-
-        holders = {index for group in placement.groups for index in group.holders}
-        await run_for_each(
-            fetch_fingerprints,
-            (index for index in holders if placement.members[index].is_live),
-            NODE_CONCURRENCY,
-        )
-        listed_count = 0
-        for dataset_id, versions in datasets.items():
-            state = self._states[dataset_id]
-            sources = {index: item[dataset_id] for index, item in fingerprints.items() if dataset_id in item}
-            inputs = (versions, placement.epoch, sources, unlisted_indexes)
-            if inputs != state.inputs:
-                await state.index.update_versions(versions)
-                counts, is_complete = await self._count_copies(
-                    dataset_id, placement, [*sources], unlisted_indexes
-                )
-                await self._record_counts(dataset_id, versions, placement, counts)
-                is_final = is_complete and not any(row.error for row in state.damage)
-                state.inputs = inputs if is_final else None
-                listed_count += REPLICA_COUNT * len(counts)
+        async def audit_dataset(dataset: DatasetSnapshot) -> None:
+            state = self._get_state(dataset)
+            async with state.lock:
+                if dataset.revision >= state.revision or started_at >= state.started_at:
+                    state.started_at = max(state.started_at, started_at)
+                    listed_count = await self._update_state(state, dataset, fingerprints, layout_epoch)
+                    if inspection != Inspection.CONTENT:  # Publishers do not postpone the cluster's audit.
+                        self._next_listing_time += listed_count / LISTED_FILES_PER_SECOND
+                    is_complete = state.is_complete and fingerprints.is_complete
+                    results[dataset.name] = DatasetAudit(started_at, state.damage, is_complete)
             await self._request_repairs(state)
-        self._next_listing_time = time.monotonic() + listed_count / LISTED_FILES_PER_SECOND
 
-    async def _count_copies(
-        self, dataset_id: str, placement: Placement, member_indexes: list[int], unlisted_indexes: set[int]
-    ) -> tuple[CopyCounts, bool]:
-        """Count only the files on a group's holders, where readers look. Return also whether all answered."""
-        index = self._states[dataset_id].index
-        group_count = len(placement.groups)
-        held_groups: dict[int, list[int]] = {}
-        for group_index, group in enumerate(placement.groups):
-            for holder in group.holders:
-                held_groups.setdefault(holder, []).append(group_index)
-        counts = np.zeros(len(index.prefixes), np.uint8)
-        if unlisted_indexes:
-            assumed_counts = [len(unlisted_indexes & group.owners.keys()) for group in placement.groups]
-            counts = np.array(assumed_counts, np.uint8)[_get_group_indexes(index.prefixes, group_count)]
-        mean_file_count = REPLICA_COUNT * len(counts) // max(len(member_indexes), 1)
-        step = max(256 * FILES_PER_LISTING // max(mean_file_count, FILES_PER_LISTING), 1)
-        is_complete = True
+        placement = await self._refresh_placement()
+        if not placement.groups:
+            raise ConflictError("the catalog has versions but no placement: finish `pinch metadata restore`")
+        for _ in range(MAX_ATTEMPT_COUNT):
+            layout_epoch = self._layout.epoch
+            dataset_id = datasets[0].record.dataset_id if len(datasets) == 1 else None
+            fingerprints = await self._client.fetch_fingerprints(placement, inspection, dataset_id)
+            await run_for_each(audit_dataset, datasets, DATASET_CONCURRENCY)
+            # After a change of the placement, the listed nodes may have handed their chunks off.
+            datasets = [dataset for dataset in datasets if len(self._get_state(dataset).lost_prefixes)]
+            if not datasets:
+                break
+            placement = await self._refresh_placement()
+            if self._layout.epoch == layout_epoch:
+                break
+        return results
 
-        async def count_files(member_index: int) -> None:
-            nonlocal is_complete
-            is_held = np.zeros(group_count, bool)
-            is_held[held_groups[member_index]] = True
-            try:
-                for start in range(0, 256, step):
-                    target = f"digests/{dataset_id}?start={start}&stop={start + step}"
-                    listed = decode_prefixes(
-                        await self._call_node(placement.members[member_index], target, bytes)
-                    )
-                    index.add_copies(counts, listed[is_held[_get_group_indexes(listed, group_count)]])
-            except PinchError:
-                is_complete = False
+    async def _refresh_placement(self) -> Placement:
+        await self._fence.refresh_placement()
+        placement = self._fence.placement
+        if (placement.members, placement.groups) != (self._layout.members, self._layout.groups):
+            self._layout = placement
+        return placement
 
-        await run_for_each(count_files, member_indexes, NODE_CONCURRENCY)
-        return counts, is_complete
+    async def _update_state(
+        self, state: _DatasetState, dataset: DatasetSnapshot, fingerprints: Fingerprints, layout_epoch: int
+    ) -> int:
+        """Return the number of files that were listed."""
+        dataset_id, versions = dataset.record.dataset_id, [item.version for item in dataset.versions.values()]
+        inputs = (
+            versions,
+            layout_epoch,
+            fingerprints.by_dataset.get(dataset_id),
+            fingerprints.unlisted_indexes,
+        )
+        if inputs == state.inputs:
+            return 0
+        state.revision, state.inputs = dataset.revision, None
+        await state.index.update_versions(versions)
+        counts, state.is_complete = await self._client.count_copies(dataset_id, state.index, fingerprints)
+        await self._record_counts(state, dataset_id, versions, fingerprints.placement, counts)
+        if state.is_complete and not any(row.summary.error for row in state.damage.values()):
+            state.inputs = inputs
+        return REPLICA_COUNT * len(counts)
 
     async def _record_counts(
-        self, dataset_id: str, versions: list[Version], placement: Placement, counts: CopyCounts
+        self,
+        state: _DatasetState,
+        dataset_id: str,
+        versions: list[Version],
+        placement: Placement,
+        counts: CopyCounts,
     ) -> None:
-        state = self._states[dataset_id]
         prefixes, pages = state.index.prefixes, list(state.index.pages)
         page_indexes = prefixes.searchsorted(get_prefixes(page.digest for page in pages))
         absent = np.flatnonzero(counts[page_indexes] == 0)
         counts[page_indexes[absent]] = 1  # This replica has a copy, which readers fall back on.
-        await self._restore_pages(dataset_id, placement, [pages[index] for index in absent])
-        state.damage = await state.index.describe_damage(versions, counts)
-        state.audited_number = max(version.number for version in versions)
+        load_pages = partial(self._manifests.load_pages, dataset_id)
+        await self._client.restore_pages(
+            dataset_id, placement, [pages[index] for index in absent], load_pages
+        )
+        state.damage = {
+            row.summary.version: row for row in await state.index.describe_damage(versions, counts)
+        }
         single_copies = prefixes[counts == 1]
-        state.lost_count, state.single_copy_count = int((counts == 0).sum()), len(single_copies)
+        state.lost_prefixes, state.single_copy_count = prefixes[counts == 0], len(single_copies)
         group_indexes, first_indexes = await asyncio.to_thread(
-            lambda: np.unique(_get_group_indexes(single_copies, len(placement.groups)), return_index=True)
+            lambda: np.unique(get_group_indexes(single_copies, len(placement.groups)), return_index=True)
         )
         state.repairs = {}
         for group_index, prefix in zip(group_indexes, single_copies[first_indexes].tolist(), strict=True):
@@ -220,21 +281,6 @@ class Auditor:
                 state.repairs.setdefault(placement.members[owner], []).append(
                     prefix.to_bytes(DIGEST_PREFIX_BYTES)
                 )
-
-    async def _restore_pages(
-        self, dataset_id: str, placement: Placement, pages: list[ChunkReference]
-    ) -> None:
-        """A new publish of the source does not restore these if its modification times differ."""
-        for index, owned in group_by_owner(placement, pages).items():
-            if self._is_responsive((member := placement.members[index]).name):
-                with contextlib.suppress(PinchError, OSError):
-                    for batch in split_into_batches(owned):
-                        contents = await self._manifests.load_pages(dataset_id, batch)
-                        chunks = {page: Chunk(page, memoryview(data)) for page, data in contents.items()}
-                        node = ChunkClient(self._http, member.address)
-                        await self._wait_for_node(
-                            member, node.write_chunks(dataset_id, chunks, placement.epoch)
-                        )
 
     async def _request_repairs(self, state: _DatasetState) -> None:
         """A node notices a file that was deleted from outside only when it is read, or after an hour."""
@@ -245,31 +291,9 @@ class Auditor:
             state.repair_time = now + REPAIR_DELAY_SECONDS
         elif now >= state.repair_time:
             state.repair_time = now + REPAIR_INTERVAL_SECONDS
-            await run_for_each(
-                lambda member: capture_error(
-                    self._call_node(member, "repairs", object, state.repairs[member])
-                ),
-                (member for member in state.repairs if member.is_live),
-                NODE_CONCURRENCY,
-            )
+            await self._client.request_repairs(state.repairs)
 
-    async def _call_node(self, member: Member, target: str, reply_type: type[T], message: object = None) -> T:
-        method = "GET" if message is None else "POST"
-        request = self._http.send_request(member.address, method, f"/v1/audit/{target}", message)
-        return decode_message(await self._wait_for_node(member, request), reply_type)
-
-    async def _wait_for_node(self, member: Member, request: Coroutine[None, None, T]) -> T:
-        """A listing may take long on a cold disk, so wait while the node answers its probes."""
-        task = asyncio.create_task(request)
-        try:
-            while not (await asyncio.wait([task], timeout=SILENCE_CHECK_SECONDS))[0]:
-                if not self._is_responsive(member.name):
-                    raise UnavailableError(f"{member.name} does not answer")
-            return task.result()
-        finally:
-            task.cancel()
-
-
-def _get_group_indexes(prefixes: Prefixes, group_count: int) -> NDArray[np.intp]:
-    """get_group_index for an array."""
-    return ((prefixes >> np.uint64(32)) * np.uint64(group_count) >> np.uint64(32)).astype(np.intp)
+    async def _request_rescues(self) -> None:
+        for dataset_id, state in list(self._states.items()):
+            if len(state.lost_prefixes):
+                await self._client.request_rescues(dataset_id, self._fence.placement, state.lost_prefixes)

@@ -18,7 +18,7 @@ from pinch.common.transport.server import (
     read_message,
     require_role,
 )
-from pinch.common.transport.tasks import gather_all
+from pinch.common.transport.tasks import gather_all, list_task_failures
 from pinch.model.membership import add_nodes, remove_node, set_draining
 from pinch.model.messages import ChunkDamage, ReplicaStatus, ReplicationStatus
 from pinch.model.ownership import Member, Placement
@@ -35,7 +35,9 @@ from pinch.server.node.settings import NodeSettings
 from pinch.server.storage.epoch import EpochFence
 
 AUDIT_TIMEOUT_SECONDS = 8
-PUBLISH_AUDIT_TIMEOUT_SECONDS = 0.5  # An audit's time follows the dataset's size, which an append's must not.
+PUBLISH_AUDIT_TIMEOUT_SECONDS = (
+    0.5  # Below a client's hedge delay, so that one replica audits. It asks again.
+)
 
 logger = logging.getLogger(__name__)
 
@@ -81,39 +83,57 @@ class ClusterEndpoints:
         return create_response(await self._fence.refresh_placement())
 
     async def _get_status(self, request: web.Request) -> web.Response:
+        since = _get_earliest_audit_start(request)
         placement = await self._fence.refresh_placement()
         if not placement.members:
             await check_placement_confirmed(self._store)
-        heartbeats, replicas, audit = await asyncio.gather(
+        heartbeats, replicas, has_audit_ended = await asyncio.gather(
             self._monitor.probe_nodes(placement),
             gather_all(
                 probe_replica(self._http, replica.name, replica.address)
                 for replica in self._settings.replicas
             ),
-            self._auditor.fetch_report(AUDIT_TIMEOUT_SECONDS),
+            self._auditor.update_report(since, AUDIT_TIMEOUT_SECONDS),
         )
-        status = create_cluster_status(placement, heartbeats, self._monitor.disk_failures, replicas, audit)
+        status = create_cluster_status(
+            placement,
+            heartbeats,
+            self._monitor.disk_failures,
+            replicas,
+            self._auditor.report,
+            not has_audit_ended,
+        )
         return create_response(replace(status, cache_nodes=self._caches.list_nodes()))
 
     async def _get_replication(self, request: web.Request) -> web.Response:
         get_claims(request).require_dataset_name("publish", name := request.match_info["name"])
-        started_at = time.time()
+        since = _get_earliest_audit_start(request)
         dataset = await self._catalog.load_dataset(name)
         version = dataset.find_version(request.match_info["number"]).version
+        # A publisher of an earlier release accepts an old audit, and does not ask again.
+        is_polling = "max_audit_age_ms" in request.query
+        timeout_seconds = PUBLISH_AUDIT_TIMEOUT_SECONDS if is_polling else AUDIT_TIMEOUT_SECONDS
         placement = await self._fence.refresh_placement()
-        heartbeats, audit = await asyncio.gather(
-            self._monitor.probe_nodes(placement), self._auditor.fetch_report(PUBLISH_AUDIT_TIMEOUT_SECONDS)
-        )
-        damage = self._auditor.find_damage(version, dataset)
-        return create_response(
-            ReplicationStatus(
-                placement.epoch,
-                count_under_replicated_groups(placement, heartbeats),
-                damage.lost if damage else ChunkDamage(),
-                damage.single_copy if damage else ChunkDamage(),
-                audit is not None and audit.started_at >= started_at,
+        if count := count_under_replicated_groups(placement, await self._monitor.probe_nodes(placement)):
+            return create_response(
+                ReplicationStatus(placement.epoch, count, ChunkDamage(), ChunkDamage(), False)
             )
+        audit = await self._auditor.update_dataset(dataset, since, timeout_seconds)
+        is_running = audit.started_at < since
+        status = ReplicationStatus(
+            placement.epoch, 0, ChunkDamage(), ChunkDamage(), not is_running, is_running
         )
+        if damage := audit.damage.get(version.label):
+            (await self._catalog.load_dataset(name)).find_version(str(version.number))  # Unless collected.
+            status = replace(
+                status,
+                lost=damage.summary.lost,
+                single_copy=damage.summary.single_copy,
+                is_audit_current=audit.is_complete,
+                error=damage.summary.error,
+                encoded_paths=damage.encoded_paths,
+            )
+        return create_response(status)
 
     async def _add_nodes(self, request: web.Request) -> web.Response:
         members = await read_message(request, list[Member], 1 << 20)
@@ -152,8 +172,14 @@ class ClusterEndpoints:
                 state.detail,
                 state.is_failing,
                 self._settings.resolve_machine_id(),
+                list_task_failures(),
             )
         )
 
     async def _list_responsive_nodes(self, request: web.Request) -> web.Response:
         return create_response(self._monitor.list_responsive_names())
+
+
+def _get_earliest_audit_start(request: web.Request) -> float:
+    """Return a monotonic time. A client that polls states an age, so that the clocks need not agree."""
+    return time.monotonic() - get_integer_parameter(request, "max_audit_age_ms", 0) / 1000

@@ -1,15 +1,22 @@
 """Compares one dataset's manifests with the chunk files that the storage nodes list."""
 
 import asyncio
-from collections.abc import Iterable
 from itertools import accumulate
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from pinch.common.errors import PinchError
 from pinch.model.digest import DIGEST_BYTES, ChunkReference
-from pinch.model.manifest import SEGMENT_PREFIX, Page, parse_entry_key, parse_segment_path
+from pinch.model.manifest import (
+    MAX_LEVEL,
+    SEGMENT_PREFIX,
+    Page,
+    decode_page,
+    parse_entry_key,
+    parse_segment_path,
+)
 from pinch.model.messages import MAX_DAMAGED_PATH_COUNT, ChunkDamage, VersionDamage
 from pinch.model.ownership import REPLICA_COUNT
 from pinch.model.protocol import Version
@@ -23,7 +30,20 @@ from pinch.server.metadata.references import (
 )
 
 CopyCounts = NDArray[np.uint8]  # For each item of `DatasetIndex.prefixes`.
-Damage = tuple[ChunkDamage, ChunkDamage]  # Of the chunks with no copy, and of those with one.
+MAX_USE_COUNT = 1 << 60  # A crafted manifest can use one page more often than a message can state.
+
+
+class DamagedVersion(NamedTuple):
+    summary: VersionDamage
+    encoded_paths: dict[str, bytes]  # As in ReplicationStatus.
+
+
+class _SubtreeDamage(NamedTuple):
+    """Each list has an item for the chunks with no copy, and one for those with one."""
+
+    chunk_counts: list[int]
+    has_damaged_file: list[bool]
+    children: list[ChunkReference]
 
 
 class DatasetIndex:
@@ -50,7 +70,9 @@ class DatasetIndex:
         for version in versions:
             self._numbers.add(version.number)
             try:
-                self.pages |= await walk_pages(self._load_pages, [version.root.chunk], add_page, self.pages)
+                self.pages |= await walk_pages(
+                    self._load_pages, [version.root.chunk], add_page, self.pages, MAX_LEVEL
+                )
             except (PinchError, OSError) as error:
                 self.errors[version.number] = str(error)
         if pending:
@@ -64,66 +86,99 @@ class DatasetIndex:
             indexes = self.prefixes.searchsorted(listed).clip(max=len(self.prefixes) - 1)
             counts[indexes[self.prefixes[indexes] == listed]] += 1
 
-    async def describe_damage(self, versions: list[Version], counts: CopyCounts) -> list[VersionDamage]:
-        """Name the damaged versions and their files. A page that versions share is read once."""
-        page_damage: dict[ChunkReference, Damage] = {}
-        children: dict[ChunkReference, list[ChunkReference]] = {}
-        remaining_path_counts: list[int] = []
-
-        def visit_page(reference: ChunkReference, page: Page) -> None:
-            items = [(b"", reference.digest), *iterate_chunk_items(page)]
-            prefixes = get_prefixes(content for _, content in items)
-            copy_counts = counts[self.prefixes.searchsorted(prefixes)]
-            damage = []
-            for copy_count in range(REPLICA_COUNT):
-                indexes = np.flatnonzero(copy_counts == copy_count)
-                paths = _find_paths(items, indexes, remaining_path_counts[copy_count])
-                remaining_path_counts[copy_count] -= len(paths)
-                damage.append(ChunkDamage(len(indexes), paths))
-            new_damage[reference] = damage[0], damage[1]
-            children[reference] = [child.chunk for child in page.children]
-
-        def sum_subtree(reference: ChunkReference) -> Damage:
-            if reference not in page_damage:
-                parts = [new_damage[reference], *map(sum_subtree, children.pop(reference))]
-                lost, single = map(_merge_damage, zip(*parts, strict=True))
-                page_damage[reference] = lost, single
-            return page_damage[reference]
-
+    async def describe_damage(self, versions: list[Version], counts: CopyCounts) -> list[DamagedVersion]:
+        """Name the damaged versions and their files."""
         has_damage = bool((counts < REPLICA_COUNT).any())
+        search = _DamageSearch(self._load_pages, self.prefixes, counts)
         results = []
         for version in versions:
-            damage, error = (ChunkDamage(), ChunkDamage()), self.errors.get(version.number, "")
-            if has_damage and not error:
-                new_damage: dict[ChunkReference, Damage] = {}
-                remaining_path_counts[:] = [MAX_DAMAGED_PATH_COUNT] * REPLICA_COUNT
-                try:
-                    await walk_pages(self._load_pages, [version.root.chunk], visit_page, page_damage)
-                    damage = sum_subtree(version.root.chunk)
-                except (PinchError, OSError) as page_error:
-                    error = str(page_error)
+            error = self.errors.get(version.number, "")
+            damage = [ChunkDamage()] * REPLICA_COUNT
+            encoded_paths: dict[str, bytes] = {}
+            try:
+                if has_damage and not error:
+                    for copy_count, chunk_count in enumerate(await search.count_chunks(version.root.chunk)):
+                        paths = await search.list_paths(version.root.chunk, copy_count)
+                        names = [path.decode(errors="backslashreplace") for path in paths]
+                        damage[copy_count] = ChunkDamage(chunk_count, names)
+                        encoded_paths |= {
+                            name: path
+                            for name, path in zip(names, paths, strict=True)
+                            if name.encode() != path
+                        }
+            except (PinchError, OSError) as page_error:
+                error = str(page_error)
             if error or any(item.chunk_count for item in damage):
-                results.append(VersionDamage(version.label, *damage, error))
+                summary = VersionDamage(version.label, damage[0], damage[1], error)
+                results.append(DamagedVersion(summary, encoded_paths))
         return results
 
 
-def _find_paths(items: list[tuple[bytes, bytes]], indexes: NDArray[np.intp], max_count: int) -> list[str]:
-    """Return the paths of the items that have the digests at `indexes`. An item without a key has none."""
-    if not (max_count and len(indexes)):
-        return []
+class _DamageSearch:
+    """Remembers each page's result, which no version's limit on paths affects, for the other versions."""
+
+    def __init__(self, load_pages: PageLoader, prefixes: Prefixes, counts: CopyCounts) -> None:
+        self._load_pages = load_pages
+        self._prefixes = prefixes
+        self._counts = counts
+        self._subtrees: dict[ChunkReference, _SubtreeDamage] = {}
+        self._leaf_paths: dict[tuple[ChunkReference, int], list[bytes]] = {}
+
+    async def count_chunks(self, root: ChunkReference) -> list[int]:
+        """Return how often the manifest uses chunks with no copy, and with one."""
+        unsummed: dict[ChunkReference, _SubtreeDamage] = {}
+
+        def visit_page(reference: ChunkReference, page: Page) -> None:
+            copy_counts = self._get_copy_counts([(b"", reference.digest), *iterate_chunk_items(page)])
+            unsummed[reference] = _SubtreeDamage(
+                [int((copy_counts == count).sum()) for count in range(REPLICA_COUNT)],
+                [bool((copy_counts[1:] == count).any()) for count in range(REPLICA_COUNT)],
+                [child.chunk for child in page.children],
+            )
+
+        await walk_pages(self._load_pages, [root], visit_page, self._subtrees)
+        stack = [root]  # No recursion, since the depth of a stored manifest is its publisher's choice.
+        while stack:
+            if (damage := unsummed.get(stack[-1])) is None:
+                stack.pop()
+            elif pending := [child for child in damage.children if child in unsummed]:
+                stack += pending
+            else:
+                parts = [unsummed.pop(stack[-1]), *(self._subtrees[child] for child in damage.children)]
+                for kind in range(REPLICA_COUNT):
+                    damage.chunk_counts[kind] = min(sum(p.chunk_counts[kind] for p in parts), MAX_USE_COUNT)
+                    damage.has_damaged_file[kind] = any(part.has_damaged_file[kind] for part in parts)
+                self._subtrees[stack.pop()] = damage
+        return self._subtrees[root].chunk_counts
+
+    async def list_paths(self, root: ChunkReference, copy_count: int) -> list[bytes]:
+        """Return up to MAX_DAMAGED_PATH_COUNT files of a manifest that count_chunks has seen."""
+        paths: set[bytes] = set()
+        stack, visited = [root], set()
+        while stack and len(paths) < MAX_DAMAGED_PATH_COUNT:
+            damage = self._subtrees[reference := stack.pop()]
+            if reference in visited or not damage.has_damaged_file[copy_count]:
+                continue
+            visited.add(reference)
+            stack += reversed(damage.children)
+            if not damage.children:
+                if (reference, copy_count) not in self._leaf_paths:
+                    page = decode_page((await self._load_pages([reference]))[reference])
+                    items = list(iterate_chunk_items(page))
+                    indexes = np.flatnonzero(self._get_copy_counts(items) == copy_count)
+                    self._leaf_paths[reference, copy_count] = _find_paths(items, indexes)
+                paths.update(self._leaf_paths[reference, copy_count])
+        return sorted(paths)[:MAX_DAMAGED_PATH_COUNT]
+
+    def _get_copy_counts(self, items: list[tuple[bytes, bytes]]) -> CopyCounts:
+        return self._counts[self._prefixes.searchsorted(get_prefixes(content for _, content in items))]
+
+
+def _find_paths(items: list[tuple[bytes, bytes]], indexes: NDArray[np.intp]) -> list[bytes]:
+    """Return up to MAX_DAMAGED_PATH_COUNT paths of the items that have the digests at `indexes`."""
     stops = list(accumulate(len(content) // DIGEST_BYTES for _, content in items))
     keys = (items[index][0] for index in np.unique(np.searchsorted(stops, indexes, "right")))
     paths = dict.fromkeys(
-        parse_segment_path(key) if key.startswith(SEGMENT_PREFIX) else parse_entry_key(key)
-        for key in keys
-        if key
+        parse_segment_path(key) if key.startswith(SEGMENT_PREFIX) else parse_entry_key(key) for key in keys
     )
-    return [path.decode(errors="backslashreplace") for path in paths][:max_count]
-
-
-def _merge_damage(parts: Iterable[ChunkDamage]) -> ChunkDamage:
-    chunk_count, paths = 0, set()
-    for part in parts:
-        chunk_count += part.chunk_count
-        paths.update(part.paths)
-    return ChunkDamage(chunk_count, sorted(paths)[:MAX_DAMAGED_PATH_COUNT])
+    return list(paths)[:MAX_DAMAGED_PATH_COUNT]

@@ -14,6 +14,7 @@ def create_cluster_status(
     disk_failures: dict[str, str],
     replicas: list[ReplicaStatus],
     audit: AuditReport | None,
+    is_audit_running: bool = False,
 ) -> ClusterStatus:
     under_replicated_count = count_under_replicated_groups(placement, heartbeats)
     migrating_count = sum(bool(group.sources) for group in placement.groups)
@@ -33,6 +34,7 @@ def create_cluster_status(
         bool(placement.groups)
         and under_replicated_count == migrating_count == 0
         and all(node.state in ("live", "drained") for node in nodes)
+        and not is_audit_running
         and audit is not None
         and not audit.damaged_versions
         and all(replica.phase == "serving" for replica in replicas)
@@ -47,6 +49,7 @@ def create_cluster_status(
         nodes,
         _list_layout_warnings(placement, replicas),
         audit,
+        is_audit_running=is_audit_running,
     )
 
 
@@ -77,6 +80,8 @@ def _is_replicated(placement: Placement, group_index: int, heartbeats: dict[str,
     """A migrating group is fully replicated as long as no holder has lost what it acknowledged."""
     if count_reconciled_owners(placement, group_index, heartbeats) == REPLICA_COUNT:
         return True
+    if not placement.groups[group_index].sources:  # No former owner has what an unreconciled one lacks.
+        return False
     holders = (
         heartbeats.get(placement.members[index].name) for index in placement.groups[group_index].holders
     )
@@ -110,4 +115,5 @@ def _create_node_status(
         heartbeat.error if heartbeat else disk_failure,
         member.machine_id,
         heartbeat.device_number if heartbeat else None,
+        heartbeat.task_failures if heartbeat else [],
     )

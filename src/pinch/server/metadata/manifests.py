@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from collections import deque
 from collections.abc import Sequence
@@ -11,7 +12,7 @@ from pinch.common.errors import FormatError, PinchError, UnavailableError
 from pinch.common.transport.client import HttpClient
 from pinch.common.transport.tasks import capture_error, gather_all, run_for_each, wait_for_event
 from pinch.model.digest import ChunkReference
-from pinch.model.manifest import MAX_PAGE_BYTES, decode_page
+from pinch.model.manifest import MAX_LEVEL, MAX_PAGE_BYTES, decode_page
 from pinch.model.messages import CommitRequest, Inventory, InventoryRequest
 from pinch.server.metadata.catalog import Catalog
 from pinch.server.node.settings import Tuning
@@ -158,7 +159,7 @@ class ManifestStore:
             is_verified = (dataset_id, base.number) in self._verified_versions
             if is_verified or (commit.collection_epoch, base.root.chunk) in copied_roots:
                 stored_root = base.root.chunk
-        await self._copy_tree(dataset_id, commit.root.chunk, set(), stored_root)
+        await self._copy_tree(dataset_id, commit.root.chunk, set(), stored_root, MAX_LEVEL)
         copied_roots.append((commit.collection_epoch, commit.root.chunk))
 
     async def _list_pages(self, dataset_id: str, root: ChunkReference) -> set[ChunkReference]:
@@ -182,6 +183,7 @@ class ManifestStore:
         root: ChunkReference,
         visited: set[ChunkReference],
         stored_root: ChunkReference | None,
+        max_level_count: float = math.inf,
     ) -> None:
         """Skip the subtrees in `visited`, and those of the complete manifest at stored_root."""
         if stored_root and stored_root not in visited:
@@ -196,7 +198,10 @@ class ManifestStore:
             if await asyncio.to_thread(self._store.confirm_chunks, dataset_id, batch):
                 raise UnavailableError(f"a page of manifest {root.digest.hex()} was deleted during the copy")
 
+        level_count = 0
         while level:
+            if (level_count := level_count + 1) > max_level_count:
+                raise FormatError(f"manifest {root.digest.hex()} has more than {max_level_count} levels")
             if any(reference.size > MAX_PAGE_BYTES for reference in level):
                 raise FormatError(f"manifest {root.digest.hex()} has a page of over {MAX_PAGE_BYTES} bytes")
             visited |= level

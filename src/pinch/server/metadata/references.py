@@ -1,6 +1,7 @@
 """The chunks that manifests reference, for garbage collection and audits."""
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable, Container, Iterable, Iterator, Mapping
 
 import numpy as np
@@ -24,10 +25,12 @@ async def walk_pages(
     roots: Iterable[ChunkReference],
     visit_page: Callable[[ChunkReference, Page], None],
     excluded: Container[ChunkReference] = (),
+    max_level_count: float = math.inf,
 ) -> set[ChunkReference]:
     """Visit each page at or below `roots` once, without the subtrees in `excluded`. Return the pages."""
     visited: set[ChunkReference] = set()
     children = set(roots)
+    level_count = 0
 
     async def visit_batch(batch: list[ChunkReference]) -> None:
         for reference, data in (await load_pages(batch)).items():
@@ -37,6 +40,8 @@ async def walk_pages(
             await asyncio.sleep(0)  # Decoding a whole batch would delay a replica's admissions.
 
     while level := {child for child in children if child not in visited and child not in excluded}:
+        if (level_count := level_count + 1) > max_level_count:
+            raise FormatError(f"the manifest has more than {max_level_count} levels")
         visited |= level
         children.clear()
         await run_for_each(visit_batch, split_into_batches(level, PAGE_BATCH_BYTES), PAGE_CONCURRENCY)

@@ -13,6 +13,7 @@ from pinch.common.transport.metrics import MetricSource
 from pinch.common.transport.tasks import repeat_forever
 from pinch.common.transport.tokens import TokenSigner, TokenVerifier
 from pinch.model.chunk_request import RangeRequest
+from pinch.server.metadata.audit_client import AuditClient
 from pinch.server.metadata.auditor import Auditor
 from pinch.server.metadata.backup_endpoints import BackupEndpoints
 from pinch.server.metadata.cache_endpoints import CacheEndpoints
@@ -127,7 +128,8 @@ async def serve_metadata(settings: NodeSettings, bootstrap: bool, disk: DiskMoni
         manifests: ManifestStore = ManifestStore(pages, fence, http, peer_addresses, settings.tuning)
         traces = TraceStore(data_directory / "traces", settings.tuning)
         monitor = Monitor(catalog, fence, http, peer_addresses, settings)
-        auditor = Auditor(catalog, fence, manifests, http, lambda name: name in monitor.heartbeats)
+        audit_client = AuditClient(http, lambda name: name in monitor.heartbeats, monitor.disk_failures)
+        auditor = Auditor(catalog, fence, manifests, audit_client)
         reader = ChunkReader(pages, verifier, partial(create_missing_error, store))
         registry = RunRegistry(store, catalog)
         trace_endpoints = TraceEndpoints(traces, http, peer_addresses)

@@ -20,7 +20,7 @@ import uvloop
 from pinch.common.errors import PinchError, UsageError
 from pinch.common.system.allocator import release_free_memory, retain_large_buffers
 from pinch.common.system.files import lock_directory, sync_path, write_private_file
-from pinch.common.transport.tasks import repeat_forever
+from pinch.common.transport.tasks import clear_task_failures, repeat_forever
 from pinch.server.node.disk import DiskMonitor
 from pinch.server.node.logs import configure_logging
 from pinch.server.node.settings import NodeSettings
@@ -71,6 +71,7 @@ def _check_identity(settings: NodeSettings, data_directory: Path) -> None:
 
 async def _serve_until_signal(serve: Coroutine[Any, Any, None]) -> bool:
     """Return whether a signal ended it."""
+    clear_task_failures()  # Of the start before a disk failure.
     loop = asyncio.get_running_loop()
     loop.set_default_executor(ThreadPoolExecutor(DISK_THREAD_COUNT, "disk"))
     release_memory = partial(asyncio.to_thread, release_free_memory)

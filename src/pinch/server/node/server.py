@@ -20,6 +20,7 @@ from pinch.server.node.settings import NodeSettings
 KEEPALIVE_SECONDS = 3600
 # Readers verify chunks, and a failed disk may hold the last copy of one. The others are answered from memory.
 _DISK_EXEMPT_GET_PATHS = ("/v1/chunks/", "/v1/map", "/v1/checkpoint")
+_RESCUE_PATH = "/v1/audit/rescues/"
 
 
 def _require_working_disk(disk: DiskMonitor, route: web.RouteDef) -> web.RouteDef:
@@ -27,7 +28,7 @@ def _require_working_disk(disk: DiskMonitor, route: web.RouteDef) -> web.RouteDe
         disk.check_health()
         return await route.handler(request)
 
-    if route.method == "GET" and route.path.startswith(_DISK_EXEMPT_GET_PATHS):
+    if route.path.startswith(_DISK_EXEMPT_GET_PATHS if route.method == "GET" else _RESCUE_PATH):
         return route
     return web.route(route.method, route.path, handle_request, **route.kwargs)
 

@@ -1,4 +1,4 @@
-"""Tells an auditor which chunk files exist, from directories alone (journal/audit.md)."""
+"""Tells an auditor which chunk files exist (journal/audit.md)."""
 
 import asyncio
 import contextlib
@@ -18,17 +18,18 @@ from pinch.common.transport.server import (
     require_role,
 )
 from pinch.model.digest import DIGEST_PREFIX_BYTES
+from pinch.model.messages import Inspection
 from pinch.model.ownership import MAX_GROUP_COUNT
 from pinch.server.storage.chunk_store import DIGEST_PATTERN, ChunkStore
+from pinch.server.storage.inspection import TIMESTAMP_RESOLUTION_SECONDS, Inspector
 
-# A second change within the file system's timestamp resolution leaves a directory's ctime as it is.
-TIMESTAMP_RESOLUTION_SECONDS = 2
 FINGERPRINT_BYTES = 16
 
 
 class AuditEndpoints:
     def __init__(self, store: ChunkStore) -> None:
         self._store = store
+        self._inspector = Inspector(store)
         self._lock = asyncio.Lock()  # The audits of all replicas together occupy one disk thread.
 
     def get_routes(self) -> list[web.RouteDef]:
@@ -40,12 +41,17 @@ class AuditEndpoints:
         )
 
     async def _get_fingerprints(self, request: web.Request) -> web.Response:
-        """Return for each dataset ID a value that changes whenever a chunk file is added or removed."""
-        root = Path(self._store.root)
+        """Return for each dataset ID a value that changes whenever a chunk file is added or removed.
+
+        An `inspection` first removes the damaged files that it finds.
+        """
+        inspection = get_integer_parameter(request, "inspection", Inspection.NONE.value)
+        dataset_ids = await asyncio.to_thread(self._store.list_dataset_ids)
+        dataset_ids = [item for item in dataset_ids if request.query.get("dataset", item) == item]
+        for dataset_id in dataset_ids if inspection else ():
+            await self._inspector.inspect_dataset(dataset_id, inspection == Inspection.CONTENT)
         return await self._respond_from_thread(
-            lambda: {
-                path.name: _compute_fingerprint(path) for path in root.glob("[0-9a-f]" * 32) if path.is_dir()
-            }
+            lambda: {item: _compute_fingerprint(Path(self._store.root, item)) for item in dataset_ids}
         )
 
     async def _list_digest_prefixes(self, request: web.Request) -> web.Response:
@@ -75,7 +81,7 @@ class AuditEndpoints:
 def _compute_fingerprint(directory: Path) -> bytes:
     now = time.time()
     statuses = []
-    with contextlib.suppress(FileNotFoundError), os.scandir(directory) as entries:
+    with contextlib.suppress(FileNotFoundError, NotADirectoryError), os.scandir(directory) as entries:
         statuses = [entry.stat() for entry in entries]
     if any(abs(now - status.st_ctime) < TIMESTAMP_RESOLUTION_SECONDS for status in statuses):
         return os.urandom(FINGERPRINT_BYTES)

@@ -63,6 +63,7 @@ class ChunkStore:
         self.root = str(data_directory / "chunks")
         self.on_quarantine: Callable[[bytes], object] = lambda digest: None
         self.on_missing: Callable[[bytes], object] = lambda digest: None  # A reader expected the chunk here.
+        self.on_write: Callable[[str, os.stat_result], object] = lambda dataset_id, status: None
         self._incoming_directory = data_directory / "incoming"
         self._quarantine_directory = data_directory / "quarantine"
         for directory in (Path(self.root), self._incoming_directory, self._quarantine_directory):
@@ -92,7 +93,7 @@ class ChunkStore:
         for name in tuple(self._quarantined_names):
             dataset_id, digest_hex = name.split("-")
             with contextlib.suppress(OSError):
-                if chunk := self._load_chunk(
+                if chunk := self.load_chunk(
                     f"{self._quarantine_directory}/{name}", bytes.fromhex(digest_hex)
                 ):
                     self.write_chunks(dataset_id, [chunk])
@@ -128,6 +129,8 @@ class ChunkStore:
                 for temporary_path, path in paths.items():
                     with self.disk.guard_operation("write", path), self._rename_lock:
                         os.rename(temporary_path, path)
+                        with contextlib.suppress(FileNotFoundError):  # A collection has deleted it.
+                            self.on_write(dataset_id, os.stat(path))
             except BaseException:
                 self._durable_directories.clear()  # One may have been deleted from outside.
                 for temporary_path in paths:
@@ -183,7 +186,7 @@ class ChunkStore:
         start, stop = (256 * (request.group_index + offset) for offset in (0, 1))
         first_bytes = range(start // request.group_count, min(-(-stop // request.group_count), 256))
         chunks: dict[str, list[ChunkReference]] = {}
-        dataset_ids = [request.dataset_id] if request.dataset_id else self._list_dataset_ids()
+        dataset_ids = [request.dataset_id] if request.dataset_id else self.list_dataset_ids()
         for first_byte in range(max(first_bytes.start, request.start_byte), first_bytes.stop):
             for dataset_id in dataset_ids:
                 for reference in self._list_directory(f"{self.root}/{dataset_id}/{first_byte:02x}"):
@@ -194,18 +197,26 @@ class ChunkStore:
         self.disk.check_directories()
         return chunks
 
+    def iterate_file_statuses(self, dataset_id: str) -> Iterator[tuple[bytes, os.stat_result]]:
+        """Yield the digest and the status of each of the dataset's chunk files."""
+        for prefix in self._list_prefix_names(dataset_id):
+            directory = f"{self.root}/{dataset_id}/{prefix}"
+            for name in filter(DIGEST_PATTERN.fullmatch, self._list_names(directory)):
+                if name.startswith(prefix) and (status := self._get_file_status(f"{directory}/{name}")):
+                    yield bytes.fromhex(name), status
+
     def list_first_bytes(self) -> set[int]:
         """Return a superset of the first bytes of all stored digests."""
         return {
             int(name, 16)
-            for dataset_id in self._list_dataset_ids()
+            for dataset_id in self.list_dataset_ids()
             for name in self._list_prefix_names(dataset_id)
         }
 
     def probe_random_chunk(self) -> None:
         """Read one sector of stored data, which may be unreadable on a disk that accepts new writes."""
         with contextlib.suppress(IndexError):  # A directory is empty.
-            dataset_id = random.choice(self._list_dataset_ids())
+            dataset_id = random.choice(self.list_dataset_ids())
             directory = f"{self.root}/{dataset_id}/{random.choice(self._list_prefix_names(dataset_id))}"
             name = random.choice(self._list_names(directory))
             if DIGEST_PATTERN.fullmatch(name):
@@ -222,7 +233,7 @@ class ChunkStore:
             if re.fullmatch("[0-9a-f]{2}", name)
         ]
 
-    def _list_dataset_ids(self) -> list[str]:
+    def list_dataset_ids(self) -> list[str]:
         return [name for name in self._list_names(self.root) if _DATASET_ID_PATTERN.fullmatch(name)]
 
     def _list_names(self, directory: str) -> list[str]:
@@ -238,14 +249,17 @@ class ChunkStore:
         return references
 
     def _get_file_size(self, path: str) -> int | None:
+        return status.st_size if (status := self._get_file_status(path)) else None
+
+    def _get_file_status(self, path: str) -> os.stat_result | None:
         with self.disk.guard_operation("read", path), contextlib.suppress(FileNotFoundError):
-            return os.stat(path).st_size
+            return os.stat(path)
         return None
 
     def _verify_file(self, dataset_id: str, digest: bytes, is_direct: bool) -> Chunk | None:
         path = self.get_path(dataset_id, digest.hex())
         try:
-            if chunk := self._load_chunk(path, digest, is_direct):
+            if chunk := self.load_chunk(path, digest, is_direct):
                 return chunk
         except FileNotFoundError:
             return None
@@ -254,7 +268,7 @@ class ChunkStore:
         # A writer may have replaced the file since, so only this second read can quarantine it.
         with self._rename_lock, contextlib.suppress(FileNotFoundError):
             try:
-                if chunk := self._load_chunk(path, digest, is_direct):
+                if chunk := self.load_chunk(path, digest, is_direct):
                     return chunk
             except OSError as error:
                 if not is_disk_fault(error):
@@ -263,8 +277,8 @@ class ChunkStore:
             self._quarantine_chunk(dataset_id, digest)
         return None
 
-    def _load_chunk(self, path: str, digest: bytes, is_direct: bool = False) -> Chunk | None:
-        """Return None if the content is damaged."""
+    def load_chunk(self, path: str, digest: bytes, is_direct: bool = False) -> Chunk | None:
+        """Return None if the content is damaged. It quarantines nothing, and works on a failed disk too."""
         with self.disk.track_operation("read", path):
             content = _read_chunk_file(path, is_direct)
         size = get_data_size(len(content))
@@ -344,5 +358,7 @@ def _read_chunk_file(path: str, is_direct: bool, max_bytes: int = get_file_size(
             os.close(descriptor)
     except OSError as error:
         if is_direct and error.errno == errno.EINVAL:  # The file system has no direct I/O.
+            with open(path, "rb") as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
             return _read_chunk_file(path, False, max_bytes)
         raise

@@ -12,6 +12,7 @@ from pinch.common.transport.tasks import (
     RateLimiter,
     capture_error,
     gather_all,
+    list_task_failures,
     run_for_each,
     wait_for_event,
 )
@@ -92,6 +93,7 @@ class Reconciler:
             self._store.disk.usage.free,
             sum(index in self._held_groups for index in quarantined_groups),
             self._error,
+            task_failures=list_task_failures(),
         )
 
     def create_missing_error(self, request: RangeRequest) -> PinchError:
@@ -120,7 +122,8 @@ class Reconciler:
             finally:
                 self._current_pass.cancel()
             if not self._current_pass.cancelled():
-                self._current_pass.result()
+                if isinstance(error := self._current_pass.exception(), Exception):
+                    self._failures.record_outcome(error)
                 await asyncio.sleep(RETRY_SECONDS)
             if self._pending_groups or self._has_surplus:
                 self._has_work.set()
@@ -150,12 +153,27 @@ class Reconciler:
         self._held_groups = held_groups
         self._damaged_groups &= held_groups
         self._reconciled_groups = dict(self._reconciled_groups.items() & self._owned_groups.items())
+        if previous.groups:
+            self._record_removals(previous)
         self._pending_groups &= self._owned_groups.keys()
         self._pending_groups |= self._owned_groups.keys() - self._reconciled_groups.keys()
         # The pass may be waiting for a node that is now dead. Its copies are on disk, so little is lost.
         if self._current_pass is not None and placement.members != previous.members:
             self._current_pass.cancel()
         self._has_work.set()
+
+    def _record_removals(self, previous: Placement) -> None:
+        """A removed holder takes its acknowledged copies along, so its successor counts as damaged."""
+        placement = self._fence.placement
+        removed = {
+            index for name, index in previous.member_indexes.items() if name not in placement.member_indexes
+        }
+        # A removal takes up to 2 epochs. In those that this node has missed, any group may have had the node.
+        has_gap = placement.epoch > previous.epoch + 2
+        for index in self._owned_groups.keys() - self._reconciled_groups.keys() if removed else ():
+            group = previous.groups[index * len(previous.groups) // len(placement.groups)]
+            if has_gap or not removed.isdisjoint(group.holders):
+                self._damaged_groups.add(index)
 
     def _record_damage(self, digest: bytes) -> None:
         index = get_group_index(digest, len(self._fence.placement.groups))

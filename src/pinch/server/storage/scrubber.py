@@ -12,6 +12,8 @@ from pinch.model.messages import InventoryRequest
 from pinch.server.node.settings import Tuning
 from pinch.server.storage.chunk_store import ChunkStore
 
+POSITION_FILE_NAME = "scrub.json"
+
 
 class ScrubPosition(msgspec.Struct):
     """Stored, so that a node that restarts often still finishes its passes."""
@@ -21,14 +23,20 @@ class ScrubPosition(msgspec.Struct):
     format_version: int = 1
 
 
+def load_scrub_position(store: ChunkStore) -> ScrubPosition:
+    try:
+        return msgspec.json.decode(
+            (store.data_directory / POSITION_FILE_NAME).read_bytes(), type=ScrubPosition
+        )
+    except (OSError, ValueError):
+        return ScrubPosition()
+
+
 async def run_scrub_pass(store: ChunkStore, tuning: Tuning) -> None:
     """Finish the interrupted pass, or wait until the next one is due and run it."""
     await asyncio.to_thread(store.restore_quarantined_chunks)
-    path = store.data_directory / "scrub.json"
-    try:
-        position = msgspec.json.decode(await asyncio.to_thread(path.read_bytes), type=ScrubPosition)
-    except (FileNotFoundError, ValueError):
-        position = ScrubPosition()
+    path = store.data_directory / POSITION_FILE_NAME
+    position = await asyncio.to_thread(load_scrub_position, store)
     if position.next_first_byte >= 256:
         interval = tuning.scrub_interval_seconds
         await asyncio.sleep(min(position.started_at + interval - time.time(), interval))

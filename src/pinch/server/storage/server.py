@@ -35,6 +35,7 @@ from pinch.server.storage.read_protocol import ReadProtocol
 from pinch.server.storage.reader import ChunkReader
 from pinch.server.storage.reconciler import Reconciler
 from pinch.server.storage.remote_cache import RemoteCache
+from pinch.server.storage.rescue import RescueEndpoints
 from pinch.server.storage.scrubber import run_scrub_pass
 
 CACHE_BYTES = 64 << 20  # Of memory, for other nodes' blocks.
@@ -116,6 +117,7 @@ async def serve_storage(settings: NodeSettings, disk: DiskMonitor) -> None:
             *endpoints.get_routes(),
             *endpoints.get_upload_routes(),
             *AuditEndpoints(store).get_routes(),
+            *RescueEndpoints(store, fence, metadata.http).get_routes(),
             web.get("/v1/heartbeat", get_heartbeat),
             web.get("/v1/map", get_cluster_map),
             web.get("/v1/checkpoint", get_checkpoint),

@@ -5,6 +5,7 @@ The node reads its own files, so a false report deletes nothing.
 
 import asyncio
 import time
+from functools import partial
 
 from aiohttp import web
 
@@ -52,7 +53,9 @@ class ChunkVerifier:
         failed = []
         size = 0  # Of the files, since the sizes in the request may be wrong.
         for reference in references:
-            if chunk := self._store.read_chunk(dataset_id, reference.digest):
+            # Readers get the page cache's copy now and the disk's later, and either may be corrupt alone.
+            read_chunk = partial(self._store.read_chunk, dataset_id, reference.digest)
+            if chunk := read_chunk(is_direct=False) and read_chunk(is_direct=True):
                 size += chunk.reference.size
                 if size > MAX_VERIFICATION_BYTES:
                     raise UsageError(f"a verification may name at most {MAX_VERIFICATION_BYTES} bytes")

@@ -1,5 +1,7 @@
 """An administrator's requests to a running cluster."""
 
+import asyncio
+import time
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
@@ -8,6 +10,7 @@ import uvloop
 from pinch.common.config import ClientConfig, load_client_config
 from pinch.common.errors import UnavailableError, UsageError
 from pinch.common.system.interruption import cancel_on_sigterm
+from pinch.common.system.notices import print_notice
 from pinch.common.transport.client import MetadataClient, connect_cluster, decode_message
 from pinch.common.transport.tasks import gather_all
 from pinch.common.transport.tokens import create_token_id
@@ -17,6 +20,7 @@ from pinch.model.protocol import Version
 from pinch.server.metadata.client import probe_replica
 
 STATUS_TIMEOUT_SECONDS = 15  # Probing 2,048 nodes takes up to 9 s if some are silent.
+AUDIT_POLL_SECONDS = 1
 
 T = TypeVar("T")
 
@@ -41,19 +45,36 @@ def call_cluster(function: Callable[[MetadataClient], Awaitable[T]], config: Cli
 
 
 async def fetch_status(
-    metadata: MetadataClient, retry_seconds: float = STATUS_TIMEOUT_SECONDS
+    metadata: MetadataClient, retry_seconds: float = STATUS_TIMEOUT_SECONDS, max_audit_age_seconds: float = 0
 ) -> ClusterStatus:
-    body = await metadata.send_request("GET", "/v1/status", retry_seconds=retry_seconds)
+    body = await metadata.send_request(
+        "GET",
+        "/v1/status",
+        query={"max_audit_age_ms": int(1000 * max_audit_age_seconds)},
+        retry_seconds=retry_seconds,
+    )
     return decode_message(body, ClusterStatus)
 
 
-async def probe_cluster(metadata: MetadataClient) -> tuple[ClusterStatus, UnavailableError | None]:
-    """Return the status and None or, without a quorum, only the replicas' states and the error."""
+async def probe_cluster(
+    metadata: MetadataClient, audit_timeout_seconds: float = 0
+) -> tuple[ClusterStatus, UnavailableError | None]:
+    """Return the status and None or, without a quorum, only the replicas' states and the error.
+
+    Wait up to audit_timeout_seconds for an audit that began during this call.
+    """
     replicas = await gather_all(probe_replica(metadata.http, "?", address) for address in metadata.addresses)
     error = UnavailableError("the metadata replicas have no quorum")
     if any(replica.phase == "serving" and not replica.detail for replica in replicas):
         try:
-            return await fetch_status(metadata), None
+            started_at = time.monotonic()
+            status = await fetch_status(metadata)
+            if audit_timeout_seconds > 0 and status.is_audit_running:
+                print_notice("waiting for a new audit of the chunks")
+            while status.is_audit_running and time.monotonic() - started_at < audit_timeout_seconds:
+                await asyncio.sleep(AUDIT_POLL_SECONDS)
+                status = await fetch_status(metadata, max_audit_age_seconds=time.monotonic() - started_at)
+            return status, None
         except UnavailableError as status_error:
             error = status_error
     return ClusterStatus(False, 0, 0, 0, 0, replicas, []), error

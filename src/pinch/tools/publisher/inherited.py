@@ -1,4 +1,4 @@
-"""Confirms the chunks that a version inherits from its base, by placement group instead of one by one."""
+"""Confirms the chunks that a version inherits from its base, through an audit of its dataset."""
 
 import asyncio
 import math
@@ -20,32 +20,47 @@ async def wait_for_inherited_chunks(
     allows_damage: bool,
     timeout_seconds: float,
 ) -> int:
-    """Return an epoch in which every group has 2 replicas, and the audit finds no inherited file damaged."""
+    """Return an epoch in which every group has 2 replicas, and a new audit finds no inherited file damaged.
+
+    timeout_seconds limits the wait for a repair that makes no progress, but not the audit itself.
+    """
 
     def find_inherited_path(damage: ChunkDamage) -> str | None:
-        paths = [path for path in damage.paths if is_inherited(path.encode())]
+        paths = [path for path in damage.paths if is_inherited(status.encoded_paths.get(path, path.encode()))]
         if paths or len(damage.paths) >= MAX_DAMAGED_PATH_COUNT:
             return repr((paths or damage.paths)[0])
         return None  # Manifest pages have no path, and are on the metadata replicas too.
 
     deadline, least_count = math.inf, math.inf
+    since = time.monotonic()
+    max_audit_age_ms = 0
     while True:
         is_last_attempt = time.monotonic() > deadline
         body = await metadata.send_request(
             "GET",
             f"/v1/datasets/{base.dataset_name}/versions/{base.number}/replication",
+            query={"max_audit_age_ms": max_audit_age_ms},
             retry_seconds=timeout_seconds,
         )
         status = decode_message(body, ReplicationStatus)
         remedy = "publish that file again, --remove it, or pass --allow-damage"
         if count := status.under_replicated_group_count:
             problem = f"{count} placement groups await repair"
-        elif not allows_damage and (path := find_inherited_path(status.lost)):
+        elif allows_damage:
+            return status.epoch
+        elif status.is_audit_running:
+            max_audit_age_ms = int(1000 * (time.monotonic() - since))
+            continue
+        elif status.error:
+            problem = f"its manifest cannot be audited: {status.error}"
+        elif path := find_inherited_path(status.lost):
             problem = f"no storage node has a chunk of {path}: {remedy}"
             if status.is_audit_current:
                 raise ChunkUnavailableError(f"cannot derive a version from {base.label}: {problem}")
-        elif not allows_damage and (path := find_inherited_path(status.single_copy)):
+        elif path := find_inherited_path(status.single_copy):
             problem = f"a chunk of {path} has one copy: {remedy}"
+        elif not status.is_audit_current:
+            problem = "no audit has confirmed them: a storage node is silent, or a replica needs an upgrade"
         else:
             return status.epoch
         if (remaining_count := count + status.single_copy.chunk_count) < least_count:
@@ -54,4 +69,7 @@ async def wait_for_inherited_chunks(
             raise UnavailableError(
                 f"the chunks of {base.label} are not on 2 nodes after {timeout_seconds:g} s: {problem}"
             )
+        if count or not status.is_audit_current:  # Only this replica may be cut off from a storage node.
+            metadata.addresses.append(metadata.addresses.pop(0))
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
+        since, max_audit_age_ms = time.monotonic(), 0

@@ -1,0 +1,177 @@
+"""An audit's requests to the storage nodes."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Collection, Coroutine, Mapping
+from dataclasses import dataclass, field
+from typing import TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from pinch.common.errors import NotFoundError, PinchError, UnavailableError
+from pinch.common.transport.client import HttpClient, decode_message
+from pinch.common.transport.tasks import capture_error, run_for_each
+from pinch.model.digest import DIGEST_PREFIX_BYTES, ChunkReference
+from pinch.model.messages import MAX_REFERENCE_COUNT, Chunk, Inspection
+from pinch.model.ownership import REPLICA_COUNT, Member, Placement
+from pinch.server.metadata.dataset_audit import CopyCounts, DatasetIndex
+from pinch.server.metadata.references import PageLoader, Prefixes, decode_prefixes
+from pinch.server.storage.client import ChunkClient, group_by_owner, split_into_batches
+
+FILES_PER_LISTING = 1 << 16
+NODE_CONCURRENCY = 32
+SILENCE_CHECK_SECONDS = 2
+INSPECTION_TIMEOUT_SECONDS = 86400  # A node whose files were copied hashes its whole disk.
+RESCUE_TIMEOUT_SECONDS = 600
+
+T = TypeVar("T")
+
+
+@dataclass
+class Fingerprints:
+    """Nodes are indexes into `placement.members`."""
+
+    placement: Placement
+    by_dataset: dict[str, dict[int, bytes]] = field(default_factory=dict)  # Dataset ID -> node -> value.
+    unlisted_indexes: set[int] = field(default_factory=set)  # Release 0.1.0, during a rolling upgrade.
+    is_complete: bool = True  # Every live holder has answered.
+
+
+class AuditClient:
+    def __init__(
+        self, http: HttpClient, is_responsive: Callable[[str], bool], failed_names: Collection[str]
+    ) -> None:
+        """is_responsive tells whether the named node has answered its last probe.
+
+        failed_names is a live view of the nodes that report a failed disk.
+        """
+        self._http = http
+        self._is_responsive = is_responsive
+        self._failed_names = failed_names
+
+    async def fetch_fingerprints(
+        self, placement: Placement, inspection: Inspection, dataset_id: str | None
+    ) -> Fingerprints:
+        """A dataset_id of None selects all datasets."""
+        fingerprints = Fingerprints(placement)
+        target = f"fingerprints?inspection={inspection.value}" + (
+            f"&dataset={dataset_id}" if dataset_id else ""
+        )
+
+        async def fetch_from_node(index: int) -> None:
+            member = placement.members[index]
+            request = self._http.send_request(
+                member.address, "GET", f"/v1/audit/{target}", timeout_seconds=INSPECTION_TIMEOUT_SECONDS
+            )
+            try:
+                values = decode_message(await self._wait_for_node(member, request), dict[str, bytes])
+            except NotFoundError:
+                fingerprints.unlisted_indexes.add(index)
+            except PinchError:
+                fingerprints.is_complete = False
+            else:
+                for key, value in values.items():
+                    fingerprints.by_dataset.setdefault(key, {})[index] = value
+
+        holders = {index for group in placement.groups for index in group.holders}
+        live_holders = (index for index in holders if placement.members[index].is_live)
+        await run_for_each(fetch_from_node, live_holders, NODE_CONCURRENCY)
+        return fingerprints
+
+    async def count_copies(
+        self, dataset_id: str, index: DatasetIndex, fingerprints: Fingerprints
+    ) -> tuple[CopyCounts, bool]:
+        """Count only the files on a group's holders, where readers look. Return also whether all answered."""
+        placement, unlisted_indexes = fingerprints.placement, fingerprints.unlisted_indexes
+        member_indexes = list(fingerprints.by_dataset.get(dataset_id, ()))
+        group_count = len(placement.groups)
+        held_groups: dict[int, list[int]] = {}
+        for group_index, group in enumerate(placement.groups):
+            for holder in group.holders:
+                held_groups.setdefault(holder, []).append(group_index)
+        counts = np.zeros(len(index.prefixes), np.uint8)
+        if unlisted_indexes:
+            assumed_counts = [len(unlisted_indexes & group.owners.keys()) for group in placement.groups]
+            counts = np.array(assumed_counts, np.uint8)[get_group_indexes(index.prefixes, group_count)]
+        mean_file_count = REPLICA_COUNT * len(counts) // max(len(member_indexes), 1)
+        step = max(256 * FILES_PER_LISTING // max(mean_file_count, FILES_PER_LISTING), 1)
+        is_complete = True
+
+        async def count_files(member_index: int) -> None:
+            nonlocal is_complete
+            is_held = np.zeros(group_count, bool)
+            is_held[held_groups[member_index]] = True
+            try:
+                for start in range(0, 256, step):
+                    target = f"digests/{dataset_id}?start={start}&stop={start + step}"
+                    listed = decode_prefixes(
+                        await self._call_node(placement.members[member_index], target, bytes)
+                    )
+                    index.add_copies(counts, listed[is_held[get_group_indexes(listed, group_count)]])
+            except PinchError:
+                is_complete = False
+
+        await run_for_each(count_files, member_indexes, NODE_CONCURRENCY)
+        return counts, is_complete
+
+    async def restore_pages(
+        self, dataset_id: str, placement: Placement, pages: list[ChunkReference], load_pages: PageLoader
+    ) -> None:
+        """A new publish of the source does not restore these if its modification times differ."""
+        for index, owned in group_by_owner(placement, pages).items():
+            if self._is_responsive((member := placement.members[index]).name):
+                with contextlib.suppress(PinchError, OSError):
+                    for batch in split_into_batches(owned):
+                        contents = await load_pages(batch)
+                        chunks = {page: Chunk(page, memoryview(data)) for page, data in contents.items()}
+                        node = ChunkClient(self._http, member.address)
+                        await self._wait_for_node(
+                            member, node.write_chunks(dataset_id, chunks, placement.epoch)
+                        )
+
+    async def request_repairs(self, repairs: Mapping[Member, list[bytes]]) -> None:
+        """Have each node reconcile the groups of its digest prefixes."""
+        await run_for_each(
+            lambda member: capture_error(self._call_node(member, "repairs", object, repairs[member])),
+            (member for member in repairs if member.is_live),
+            NODE_CONCURRENCY,
+        )
+
+    async def request_rescues(self, dataset_id: str, placement: Placement, prefixes: Prefixes) -> None:
+        """Have each node with a failed disk send those of these chunks that it can read to their owners."""
+
+        async def request_from_node(member: Member) -> None:
+            for start in range(0, len(prefixes), MAX_REFERENCE_COUNT):
+                batch = prefixes[start : start + MAX_REFERENCE_COUNT].tolist()
+                await self._http.send_request(
+                    member.address,
+                    "POST",
+                    f"/v1/audit/rescues/{dataset_id}",
+                    [prefix.to_bytes(DIGEST_PREFIX_BYTES) for prefix in batch],
+                    timeout_seconds=RESCUE_TIMEOUT_SECONDS,
+                )
+
+        members = [member for member in placement.members if member.name in self._failed_names]
+        await run_for_each(lambda member: capture_error(request_from_node(member)), members, NODE_CONCURRENCY)
+
+    async def _call_node(self, member: Member, target: str, reply_type: type[T], message: object = None) -> T:
+        method = "GET" if message is None else "POST"
+        request = self._http.send_request(member.address, method, f"/v1/audit/{target}", message)
+        return decode_message(await self._wait_for_node(member, request), reply_type)
+
+    async def _wait_for_node(self, member: Member, request: Coroutine[None, None, T]) -> T:
+        """A listing may take long on a cold disk, so wait while the node answers its probes."""
+        task = asyncio.create_task(request)
+        try:
+            while not (await asyncio.wait([task], timeout=SILENCE_CHECK_SECONDS))[0]:
+                if not self._is_responsive(member.name):
+                    raise UnavailableError(f"{member.name} does not answer")
+            return task.result()
+        finally:
+            task.cancel()
+
+
+def get_group_indexes(prefixes: Prefixes, group_count: int) -> NDArray[np.intp]:
+    """get_group_index for an array."""
+    return ((prefixes >> np.uint64(32)) * np.uint64(group_count) >> np.uint64(32)).astype(np.intp)

@@ -1,0 +1,171 @@
+"""A chunk counts as a copy, for the status and for an append, only with current evidence."""
+
+import json
+import os
+import time
+
+import msgspec
+import pytest
+
+from pinch.common.errors import ChunkUnavailableError, UnavailableError, UsageError
+from pinch.common.transport.client import decode_message
+from pinch.model.digest import create_chunk_reference
+from pinch.model.manifest import MAX_LEVEL, Entry, Page, PageReference, create_entry_key
+from pinch.model.messages import Chunk, CommitRequest, PublishRegistration
+from pinch.tools.cluster.administration import call_cluster
+from pinch.tools.publisher.derivation import Derivation
+from pinch.tools.publisher.uploader import Uploader
+from tests.support.faults import count_replicas, list_chunks, wait_for_node_state
+from tests.support.trees import create_random_files
+from tests.support.waiting import TIMEOUT_SECONDS, wait_until
+
+FILES = create_random_files(20, 5000, 0)
+DIGEST = create_chunk_reference(FILES["file-00007"]).digest
+
+
+def corrupt_file(path):
+    """Keep the size and the modification time."""
+    status = path.stat()
+    with path.open("r+b") as file:
+        file.seek(-8, os.SEEK_END)
+        file.write(b"corrupt!")
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+
+
+def truncate_file(path):
+    os.truncate(path, 0)
+
+
+def rot_file(path):
+    """Corrupt the file and move the node's evidence past the change, as if its status had not changed."""
+    corrupt_file(path)
+    record_path = path.parents[3] / "hashed" / path.parents[1].name
+    record_path.parent.mkdir(exist_ok=True)
+    record_path.write_text(json.dumps({"hashed_before": time.time()}))
+
+
+def append_file(cluster, name, derivation=None, **options):
+    return cluster.publish_files({"new": b"new"}, name, derivation=derivation or Derivation(), **options)
+
+
+@pytest.mark.parametrize("damage_file", [corrupt_file, truncate_file, rot_file])
+def test_append_repairs_one_damaged_replica_and_refuses_two(create_cluster, damage_file):
+    cluster = create_cluster(2)
+    base = cluster.publish_files(FILES, "study")
+    cluster.wait_until_healthy()
+    damage_file(cluster.find_chunk_files(base.dataset_id, DIGEST)["storage-0"][0])
+    version = append_file(cluster, "study")
+    assert count_replicas(cluster, version, list_chunks(cluster, version)) == {2}
+    cluster.kill_nodes(*cluster.storage_names)
+    for (path,) in cluster.find_chunk_files(base.dataset_id, DIGEST).values():
+        damage_file(path)
+    cluster.start_nodes()
+    with pytest.raises(ChunkUnavailableError, match="file-00007"):
+        cluster.publish_files({"other": b"other"}, "study", derivation=Derivation())
+
+
+@pytest.mark.parametrize("damage_file", [corrupt_file, truncate_file])
+def test_first_check_after_the_damage_names_the_file(create_cluster, damage_file):
+    cluster = create_cluster(2)
+    version = cluster.publish_files(FILES, "study")
+    cluster.wait_until_healthy()
+    for (path,) in cluster.find_chunk_files(version.dataset_id, DIGEST).values():
+        damage_file(path)
+    result = cluster.run_pinch("cluster", "status", "--check", check=False)
+    assert result.returncode == 1 and "  file-00007\n" in result.stdout
+
+
+def test_append_removes_a_lost_file_whose_name_is_not_utf8(create_cluster):
+    cluster = create_cluster(2)
+    base = cluster.publish_files({os.fsdecode(b"\xff"): FILES["file-00007"], "a": b"a"}, "study")
+    for (path,) in cluster.find_chunk_files(base.dataset_id, DIGEST).values():
+        path.unlink()
+    derivation = Derivation(removed_paths=frozenset([b"\xff"]))
+    assert append_file(cluster, "study", derivation).file_count == 2
+
+
+def test_append_waits_for_the_repair_after_a_forced_removal(create_cluster):
+    cluster = create_cluster(3, repair_bytes_per_second=100)
+    cluster.publish_files(create_random_files(60, 5000, 0), "study")
+    cluster.kill_nodes("storage-2")
+    cluster.run_pinch("node", "remove", "storage-2", "--force")
+    assert cluster.get_status().under_replicated_group_count
+    with pytest.raises(UnavailableError, match="placement groups await repair"):
+        append_file(cluster, "study", timeout_seconds=3)
+
+
+def test_forced_removal_keeps_a_silent_last_holder(create_cluster):
+    cluster = create_cluster(4, failure_timeout_seconds=2)
+    files = create_random_files(60, 5000, 0)
+    version = cluster.publish_files(files, "study")
+    cluster.wait_until_healthy()
+    cluster.kill_nodes("storage-2", "storage-3")
+    cluster.run_pinch("node", "remove", "storage-3", "--force")
+    cluster.wait_for_status(
+        lambda status: any("waiting for storage-2" in node.error for node in status.storage_nodes)
+    )
+    cluster.run_pinch("node", "drain", "storage-2")
+    assert "may hold chunks" in cluster.run_pinch("node", "remove", "storage-2", check=False).stderr
+    cluster.start_node("storage-2")
+    wait_for_node_state(cluster, "storage-2", "drained")
+    assert cluster.read_files(version.label) == files
+
+
+def test_last_copy_is_rescued_from_a_failed_disk(create_cluster):
+    cluster = create_cluster(3, disk_timeout_seconds=3)
+    version = cluster.publish_files(FILES, "study")
+    cluster.wait_until_healthy()
+    (failed_name, _), (_, (other_path,)) = cluster.find_chunk_files(version.dataset_id, DIGEST).items()
+    # The node cannot write its probe any more, but its chunks stay readable.
+    probe_path = cluster.get_data_directory(failed_name) / "probe"
+    (link_path := probe_path.with_name("link")).symlink_to(".")
+    link_path.replace(probe_path)
+    wait_for_node_state(cluster, failed_name, "dead")
+    cluster.wait_for_status(
+        lambda status: not (status.migrating_group_count or status.audit.damaged_versions)
+    )
+    for name, (path,) in cluster.find_chunk_files(version.dataset_id, DIGEST).items():
+        if name != failed_name:
+            path.unlink()
+    wait_until(lambda: cluster.get_status() and other_path.exists(), "the rescue")
+    cluster.kill_nodes(failed_name)
+    assert cluster.read_files(version.label) == FILES
+
+
+@pytest.mark.parametrize("level_count", [MAX_LEVEL, MAX_LEVEL + 1])
+def test_manifest_depth_is_limited(create_cluster, level_count):
+    cluster = create_cluster(2)
+
+    async def commit_version(metadata):
+        body = await metadata.send_request("PUT", f"/v1/datasets/deep/publishes/{'0' * 32}")
+        registration = decode_message(body, PublishRegistration)
+        page, chunks = Page(2, [create_entry_key(b"")], [Entry(0o40755, 0, 0)], []), {}
+        for _ in range(level_count):
+            data = msgspec.msgpack.encode(page)
+            root = PageReference(create_chunk_reference(data), 1)
+            chunks[root.chunk] = Chunk(root.chunk, memoryview(data))
+            page = Page(2, page.keys, [], [root])
+        await Uploader(metadata, registration, TIMEOUT_SECONDS).upload_chunks(chunks)
+        request = CommitRequest(root, 0, 0, registration.placement.epoch, registration.collection_epoch, 1)
+        await metadata.send_request("POST", "/v1/datasets/deep/versions", request)
+
+    if level_count > MAX_LEVEL:
+        with pytest.raises(UsageError, match=f"more than {MAX_LEVEL} levels"):
+            call_cluster(commit_version, cluster.config)
+    else:
+        call_cluster(commit_version, cluster.config)
+        cluster.run_pinch("ls", "deep")
+    cluster.wait_until_healthy()
+
+
+def test_failing_task_shows_in_the_status_until_it_works_again(create_cluster):
+    cluster = create_cluster(2, scrub_interval_seconds=0.2)
+    path = cluster.get_data_directory("storage-0") / "scrub.json"
+    cluster.kill_nodes("storage-0")
+    path.unlink(missing_ok=True)
+    path.mkdir()
+    cluster.start_nodes()
+    cluster.wait_for_status(lambda status: status.storage_nodes[0].task_failures)
+    assert "storage-0: the background task run_scrub_pass" in cluster.run_pinch("cluster", "status").stdout
+    path.rmdir()
+    cluster.wait_for_status(lambda status: status.is_healthy and not status.storage_nodes[0].task_failures)
