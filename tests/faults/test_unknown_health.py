@@ -6,18 +6,25 @@ import time
 
 import msgspec
 import pytest
+from click.testing import CliRunner
 
+from pinch.cli import verify
 from pinch.common.errors import ChunkUnavailableError, UnavailableError, UsageError
 from pinch.common.transport.client import decode_message
 from pinch.model.digest import create_chunk_reference
 from pinch.model.manifest import MAX_LEVEL, Entry, Page, PageReference, create_entry_key
-from pinch.model.messages import Chunk, CommitRequest, PublishRegistration
+from pinch.model.messages import CacheStatus, Chunk, CommitRequest, PublishRegistration
+from pinch.server.node.settings import Enrollment
+from pinch.server.storage.client import fetch_placement
 from pinch.tools.cluster.administration import call_cluster
+from pinch.tools.cluster.provisioning import write_node_directory
+from pinch.tools.datasets import replicas
 from pinch.tools.publisher.derivation import Derivation
 from pinch.tools.publisher.uploader import Uploader
 from tests.support.faults import count_replicas, list_chunks, wait_for_node_state
 from tests.support.trees import create_random_files
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
+from tests.support.wire import call_metadata, create_range_path, send_request
 
 FILES = create_random_files(20, 5000, 0)
 DIGEST = create_chunk_reference(FILES["file-00007"]).digest
@@ -169,3 +176,35 @@ def test_failing_task_shows_in_the_status_until_it_works_again(create_cluster):
     assert "storage-0: the background task run_scrub_pass" in cluster.run_pinch("cluster", "status").stdout
     path.rmdir()
     cluster.wait_for_status(lambda status: status.is_healthy and not status.storage_nodes[0].task_failures)
+
+
+def test_verification_follows_chunks_that_move_meanwhile(create_cluster, monkeypatch):
+    cluster = create_cluster(3)
+    version = cluster.publish_files(FILES, "study")
+    stale_placements = [call_cluster(fetch_placement, cluster.config)]
+    cluster.run_pinch("node", "drain", "storage-0")
+    wait_until(lambda: "storage-0" not in cluster.find_chunk_files(version.dataset_id), "the handoff")
+
+    async def fetch_stale_placement_once(metadata):
+        return stale_placements.pop() if stale_placements else await fetch_placement(metadata)
+
+    monkeypatch.setattr(replicas, "fetch_placement", fetch_stale_placement_once)
+    monkeypatch.setenv("PINCH_CONFIG", str(cluster.config_file))
+    result = CliRunner().invoke(verify.command, ["study@1"])
+    assert (result.exit_code, stale_placements) == (0, []), result.output
+
+
+def test_cache_token_grants_no_chunks(create_cluster):
+    cluster = create_cluster(2)
+    version = cluster.publish_files(FILES, "study")
+    message = CacheStatus("cache", "127.0.0.1:1", "east", 1 << 20)
+    enrolled = decode_message(call_metadata(cluster.config, "POST", "/v1/caches", message)[1], Enrollment)
+    directory = write_node_directory(cluster.directory, cluster.credentials, "added", "cache", "127.0.0.1:1")
+    added = msgspec.toml.decode((directory / "node.toml").read_bytes())
+    address, path = cluster.get_node("storage-0").address, f"/v1/chunks/{version.dataset_id}"
+    for token in (enrolled.settings.token, added["token"]):
+        for target in (f"{path}/write?epoch=1", f"{path}/fetch", "/v1/inventory"):
+            assert send_request(cluster.config, address, "POST", target, [], token)[0] == 403
+        target = create_range_path(version.dataset_id, version.root.chunk, 1)
+        assert send_request(cluster.config, address, "GET", target, None, token)[0] == 403
+        assert call_metadata(cluster.config, "GET", "/v1/revocations", token=token)[0] == 200

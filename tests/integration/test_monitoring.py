@@ -45,6 +45,24 @@ def test_configuration_lists_every_node_and_its_alerts_use_exported_metrics(clus
     assert (tmp_path / "token").read_text() == token
 
 
+def test_dead_node_fires_an_alert_although_prometheus_reaches_it(cluster, tmp_path):
+    cluster.run_pinch("cluster", "monitoring", tmp_path)
+    series = ['up{job="pinch", role="storage"}', 'pinch_storage_nodes{state="dead"}']
+    case = {
+        "input_series": [{"series": name, "values": "1x10"} for name in series],
+        "promql_expr_test": [
+            {
+                "expr": 'count(ALERTS{alertname="PinchStorageNodesDown", alertstate="firing"})',
+                "eval_time": "8m",
+                "exp_samples": [{"labels": "{}", "value": 1}],
+            }
+        ],
+        "interval": "1m",
+    }
+    (tmp_path / "test.yml").write_text(json.dumps({"rule_files": ["alerts.yml"], "tests": [case]}))
+    subprocess.run(["promtool", "test", "rules", "test.yml"], cwd=tmp_path, check=True)
+
+
 def test_log_record_is_one_line_of_json_without_tokens(cluster):
     record = logging.makeLogRecord(
         {"msg": f"a\n\udcff {cluster.config.token} b", "levelname": "INFO", "epoch": 3}

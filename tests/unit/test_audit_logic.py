@@ -17,7 +17,7 @@ from pinch.server.metadata.auditor import Auditor
 from pinch.server.metadata.catalog import Catalog
 from pinch.server.metadata.dataset_audit import DatasetIndex
 from pinch.server.metadata.references import get_prefixes
-from pinch.server.storage import chunk_store
+from pinch.server.storage import chunk_store, inspection
 from pinch.server.storage.chunk_store import ChunkStore
 from pinch.server.storage.epoch import EpochFence
 from pinch.server.storage.verification import ChunkVerifier
@@ -83,8 +83,6 @@ def test_verification_reads_the_page_cache_and_the_disk(tmp_path, monkeypatch, i
 
 
 async def test_inspection_hashes_only_what_has_changed_also_after_a_restart(tmp_path, monkeypatch):
-    from pinch.server.storage import inspection
-
     files, read_file, read_paths = ChunkStore(tmp_path), chunk_store._read_chunk_file, []
     monkeypatch.setattr(
         chunk_store, "_read_chunk_file", lambda path, *rest: read_paths.append(path) or read_file(path, *rest)

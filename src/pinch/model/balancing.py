@@ -150,8 +150,11 @@ def _assign_owners(
     candidates = [index for index, member in enumerate(members) if member.is_live and not member.is_draining]
     live_partitions = {partitions[index] for index in candidates}
     # When most nodes are dead, the cause is usually the network, and the rest cannot hold all the data.
+    # A node that was added and has never run has taken no capacity away.
+    holders = {index for group in groups for index in group.holders}
     can_substitute = len(live_partitions) >= REPLICA_COUNT and 2 * len(candidates) >= sum(
-        not member.is_draining for member in members
+        not member.is_draining and bool(member.is_live or member.machine_id or index in holders)
+        for index, member in enumerate(members)
     )
     table = _LoadTable(partitions, [], [], seed)
     owners = []

@@ -1,5 +1,6 @@
 """The request for a range of blocks, and the redirect that may answer it. See `protocol` for the endpoint."""
 
+import hmac
 import ipaddress
 import re
 from functools import lru_cache
@@ -14,6 +15,7 @@ from pinch.model.digest import Digest
 REDIRECT_STATUS = 307
 TOO_EARLY_STATUS = 425
 BAD_GATEWAY_STATUS = 502
+TICKET_LIFETIME_SECONDS = 10  # With a node's revocation interval, the 20 s in which a revocation applies.
 MAX_HOLDER_COUNT = 3
 SMALL_REQUEST_BLOCKS = 2
 MAX_PEER_REQUEST_BLOCKS = 16
@@ -102,6 +104,7 @@ class Offer(msgspec.Struct, frozen=True, array_like=True):
     port: Annotated[int, msgspec.Meta(ge=1, le=65535)]
     fingerprint: Digest  # The SHA-256 of its certificate.
     ticket_key: Digest
+    checks_ticket_age: bool = False  # False from earlier releases, whose tickets have no time.
 
     def __post_init__(self) -> None:
         if "%" in self.host:
@@ -111,10 +114,21 @@ class Offer(msgspec.Struct, frozen=True, array_like=True):
     def format_header(self) -> str:
         return f"{OFFER_HEADER}: {msgspec.json.encode(self).decode()}\r\n"
 
-    def create_ticket(self, request: RangeRequest) -> str:
-        """Return the token that lets its bearer read the request's chunk, and no other, from this worker."""
-        return blake3(f"{request.dataset_id}/{request.digest_hex}".encode(), key=self.ticket_key).hexdigest(
-            16
+    def create_ticket(self, request: RangeRequest, issued_at: int | None = None) -> str:
+        """Return the token that lets its bearer read the request's chunk, and no other, from this worker.
+
+        With the Unix time issued_at, it is valid for TICKET_LIFETIME_SECONDS.
+        """
+        suffix = f"_{issued_at}" if issued_at is not None and self.checks_ticket_age else ""
+        subject = f"{request.dataset_id}/{request.digest_hex}{suffix}"
+        return blake3(subject.encode(), key=self.ticket_key).hexdigest(16) + suffix
+
+    def is_ticket_valid(self, ticket: bytes, request: RangeRequest, now: float) -> bool:
+        """Only a storage node of an earlier release issues a ticket without a time."""
+        suffix = ticket.partition(b"_")[2]
+        issued_at = int(suffix) if suffix.isdigit() and len(suffix) < 19 else None
+        return hmac.compare_digest(ticket, self.create_ticket(request, issued_at).encode()) and (
+            issued_at is None or abs(now - issued_at) <= TICKET_LIFETIME_SECONDS
         )
 
 

@@ -4,6 +4,7 @@ import asyncio
 import io
 import math
 import resource
+import socket
 import ssl
 import time
 from collections.abc import AsyncIterator, Callable, Mapping
@@ -28,6 +29,7 @@ from pinch.common.transport.tls import create_client_context, requires_tls
 
 CONNECT_TIMEOUT_SECONDS = 10
 REQUEST_TIMEOUT_SECONDS = 120.0
+PROBE_INTERVAL_SECONDS = 5
 MAX_WRITE_BYTES = 256 << 10
 FAILOVER_DELAY_SECONDS = 1.0
 UNKNOWN_OUTCOME_NOTICE = "the outcome is unknown: check whether the command took effect, or run it again"
@@ -193,6 +195,15 @@ class MetadataClient:
         return body
 
 
+def create_probing_socket(address_info: aiohttp.AddrInfoType) -> socket.socket:
+    """A machine that has restarted after a power loss resets a connection only when it receives a packet."""
+    connection = socket.socket(*address_info[:3])
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
+        connection.setsockopt(socket.IPPROTO_TCP, option, PROBE_INTERVAL_SECONDS)
+    return connection
+
+
 @asynccontextmanager
 async def connect_cluster(
     config: ClientConfig, keepalive_seconds: float = 60
@@ -207,7 +218,9 @@ async def connect_cluster(
     if not (config.token.isascii() and config.token.isprintable()):
         raise UsageError("token has characters that no token contains")
     async with aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(ssl=context, limit=0, keepalive_timeout=keepalive_seconds),
+        connector=aiohttp.TCPConnector(
+            ssl=context, limit=0, keepalive_timeout=keepalive_seconds, socket_factory=create_probing_socket
+        ),
         timeout=aiohttp.ClientTimeout(sock_connect=CONNECT_TIMEOUT_SECONDS),
         cookie_jar=aiohttp.DummyCookieJar(),
         skip_auto_headers=("Accept", "Accept-Encoding", "User-Agent"),

@@ -10,19 +10,25 @@ from pinch.model.digest import ChunkReference
 
 MAX_RESPONSE_BYTES = 4096
 MAX_REPORT_COUNT = 4
+MAX_WAITING_REPORT_COUNT = 4096
 REPORT_TIMEOUT_SECONDS = 30
 
 
 class CorruptionReporter:
-    """Reports are best effort: nothing waits for one, and those beyond MAX_REPORT_COUNT are dropped."""
+    """Sends up to MAX_REPORT_COUNT reports at a time. No read waits for one."""
 
     def __init__(self, tls_context: ssl.SSLContext) -> None:
         self._tls_context = tls_context
         self._reports: dict[tuple[str, bytes], Connection] = {}
+        self._waiting: dict[tuple[str, bytes], tuple[str, str, ChunkReference, str]] = {}
 
     def report_chunk(self, address: str, dataset_id: str, chunk: ChunkReference, token: str) -> None:
         key = (address, chunk.digest)
-        if key in self._reports or len(self._reports) >= MAX_REPORT_COUNT:
+        if key in self._reports:
+            return
+        if len(self._reports) >= MAX_REPORT_COUNT:
+            if len(self._waiting) < MAX_WAITING_REPORT_COUNT:
+                self._waiting[key] = (address, dataset_id, chunk, token)
             return
         # On the read connection, the request would delay the pipelined reads behind it.
         connection = self._reports[key] = Connection(address, self._tls_context)
@@ -32,6 +38,8 @@ class CorruptionReporter:
             future.exception()
             timer.cancel()
             self._reports.pop(key).close("closed")
+            if self._waiting:
+                self.report_chunk(*self._waiting.popitem()[1])
 
         response = BufferedResponse(MAX_RESPONSE_BYTES)
         response.future.add_done_callback(end_report)

@@ -33,6 +33,7 @@ class RevocationResult(msgspec.Struct, frozen=True):
 class RevocationUpdate(msgspec.Struct, frozen=True):
     digest: str
     revocations: Revocations  # Empty if the request had this digest.
+    cluster_time: float | None = None  # Unix time.
 
 
 class RevocationFollower:
@@ -52,3 +53,5 @@ class RevocationFollower:
         update = decode_message(body, RevocationUpdate)
         self._verifier.add_revocations(update.revocations)
         self._digest = update.digest
+        if update.cluster_time is not None:
+            self._verifier.clock.set_time(update.cluster_time)

@@ -41,10 +41,10 @@ def get_claims(request: web.Request) -> Claims:
     return request.app[_VERIFIER].verify_header(request.headers.get("Authorization", ""))
 
 
-def require_role(role: Role, *routes: web.RouteDef) -> list[web.RouteDef]:
+def require_role(role: Role, *routes: web.RouteDef, permits_cache: bool = False) -> list[web.RouteDef]:
     def wrap_route(route: web.RouteDef) -> web.RouteDef:
         async def handle_request(request: web.Request) -> web.StreamResponse:
-            get_claims(request).require_role(role)
+            get_claims(request).require_role(role, permits_cache)
             return await route.handler(request)
 
         return web.route(route.method, route.path, handle_request)

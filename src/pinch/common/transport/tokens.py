@@ -15,6 +15,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from jwt.algorithms import OKPAlgorithm
 
 from pinch.common.errors import AuthorizationError
+from pinch.common.transport.clock import ClusterClock
 from pinch.common.transport.status import ForbiddenError
 from pinch.model.messages import Role
 
@@ -50,13 +51,17 @@ class Claims(msgspec.Struct, frozen=True, omit_defaults=True):
     token_id: str = msgspec.field(name="i", default="")
     issued_at: int = msgspec.field(name="t", default=0)
     token_expires_at: int | None = msgspec.field(name="e", default=None)
+    # Restricts the role `node` to what a cache node needs. Earlier releases ignore it, unlike a new role.
+    is_cache: bool = msgspec.field(name="c", default=False)
 
     def is_revoked(self, revocations: Revocations) -> bool:
         get_subject_key = get_node_key if self.role == "node" else get_user_key
         revoked_at = revocations.get(get_subject_key(self.subject), -1)
         return self.token_id in revocations or self.issued_at <= revoked_at
 
-    def require_role(self, role: Role) -> None:
+    def require_role(self, role: Role, permits_cache: bool = False) -> None:
+        if self.is_cache and not permits_cache:
+            raise ForbiddenError("a cache node's token does not grant this operation")
         if role not in _GRANTED_ROLES[self.role]:
             raise ForbiddenError(f"the token has the role {self.role!r}; this operation needs {role!r}")
 
@@ -70,7 +75,7 @@ class Claims(msgspec.Struct, frozen=True, omit_defaults=True):
 
     def require_dataset_id(self, role: Role, dataset_id: str) -> None:
         """Require a capability for dataset_id, or a node's or administrator's token."""
-        if self.role not in ("node", "admin"):
+        if self.is_cache or self.role not in ("node", "admin"):
             self.require_role(role)
             if self.dataset_id != dataset_id:
                 raise ForbiddenError(f"the token is not a capability for the dataset ID {dataset_id}")
@@ -92,13 +97,16 @@ def create_token_id() -> str:
     return secrets.token_hex(TOKEN_ID_BYTES)
 
 
-def create_claims(role: Role, subject: str) -> Claims:
+def create_claims(role: Role, subject: str, is_cache: bool = False) -> Claims:
     """Return the claims of a new token that does not expire."""
-    return Claims(role, subject=subject, token_id=create_token_id(), issued_at=int(time.time()))
+    return Claims(
+        role, subject=subject, token_id=create_token_id(), issued_at=int(time.time()), is_cache=is_cache
+    )
 
 
 class TokenSigner:
-    def __init__(self, signing_key: str) -> None:
+    def __init__(self, signing_key: str, clock: ClusterClock | None = None) -> None:
+        self._clock = clock or ClusterClock()
         key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(signing_key))
         self.public_key = key.public_key().public_bytes_raw().hex()
         self._key = _convert_key(key)
@@ -112,7 +120,7 @@ class TokenSigner:
         """`holder` is the requester. The capability ends when that token expires or is revoked."""
         holder = holder or Claims(role)
         token_expires_at = holder.token_expires_at if holder.dataset_id else holder.expires_at
-        expires_at = int(time.time()) + CAPABILITY_LIFETIME_SECONDS
+        expires_at = int(self._clock.get_time()) + CAPABILITY_LIFETIME_SECONDS
         capability = msgspec.structs.replace(
             holder,
             role=role,
@@ -129,6 +137,7 @@ class TokenVerifier:
     def __init__(self, public_key: str) -> None:
         self._key = _convert_key(Ed25519PublicKey.from_public_bytes(bytes.fromhex(public_key)))
         self._get_claims = lru_cache(VERIFICATION_CACHE_SIZE)(self._decode_header)
+        self.clock = ClusterClock()
         self.revocations: Revocations = {}  # Replaced, never modified.
 
     def add_revocations(self, revocations: Revocations) -> None:
@@ -139,7 +148,7 @@ class TokenVerifier:
     def verify_header(self, authorization: str) -> Claims:
         """Return the claims of an Authorization header's value."""
         claims = self._get_claims(authorization)
-        if claims.expires_at is not None and claims.expires_at < time.time():
+        if claims.expires_at is not None and claims.expires_at < self.clock.get_time():
             raise AuthorizationError("the token has expired")
         return claims
 

@@ -25,7 +25,7 @@ class CacheEndpoints:
     def get_routes(self) -> list[web.RouteDef]:
         return [
             web.get("/v1/caches", self._get_addresses),
-            *require_role("node", web.put("/v1/caches", self._record_announcement)),
+            *require_role("node", web.put("/v1/caches", self._record_announcement), permits_cache=True),
             *require_role("admin", web.post("/v1/caches", self._enroll_node)),
         ]
 
@@ -60,7 +60,7 @@ class CacheEndpoints:
             address=node.address,
             public_key=own.public_key,
             first_public_key=own.first_public_key,
-            token=self._signer.sign_claims(create_claims("node", node.name)),
+            token=self._signer.sign_claims(create_claims("node", node.name, is_cache=True)),
             replicas=own.replicas,
             tuning=own.tuning,
             site=node.site,

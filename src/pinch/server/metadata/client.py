@@ -1,8 +1,12 @@
 """Requests to one metadata replica, without failover."""
 
+import time
+
 from pinch.common.errors import UnavailableError
 from pinch.common.transport.client import HttpClient, decode_message
+from pinch.common.transport.clock import ClusterClock
 from pinch.common.transport.status import DiskFailedError
+from pinch.common.transport.tasks import capture_error, gather_all
 from pinch.model.messages import ReplicaStatus
 
 REPLICA_PROBE_TIMEOUT_SECONDS = 2
@@ -18,3 +22,18 @@ async def probe_replica(http: HttpClient, name: str, address: str) -> ReplicaSta
     except UnavailableError as error:
         return ReplicaStatus(name, address, "unreachable", detail=str(error))
     return decode_message(body, ReplicaStatus)
+
+
+async def synchronize_clock(clock: ClusterClock, http: HttpClient, peer_addresses: list[str]) -> None:
+    """Set `clock` to the median of the replicas' machine clocks."""
+
+    async def fetch_offset(address: str) -> float:
+        body = await http.send_request(
+            address, "GET", "/v1/replica/clock", timeout_seconds=REPLICA_PROBE_TIMEOUT_SECONDS
+        )
+        return decode_message(body, int) / 1000 - time.monotonic()
+
+    offsets = await gather_all(capture_error(fetch_offset(address)) for address in peer_addresses)
+    peer_times = [time.monotonic() + offset for offset in offsets if isinstance(offset, float)]
+    if peer_times:
+        clock.set_median(peer_times)

@@ -114,7 +114,7 @@ class Deduplicator:
         self._observed_at, self._observed_revision = -math.inf, ABSENT
 
     def get_routes(self) -> list[web.RouteDef]:
-        return [web.get("/v1/clock", self._get_clock)]
+        return [web.get("/v1/clock", self._get_clock), web.get("/v1/replica/clock", self._get_clock)]
 
     def guard_route(self, route: web.RouteDef) -> web.RouteDef:
         async def call_handler(request: web.Request, guard: RequestGuard) -> web.StreamResponse:

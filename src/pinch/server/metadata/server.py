@@ -18,6 +18,7 @@ from pinch.server.metadata.auditor import Auditor
 from pinch.server.metadata.backup_endpoints import BackupEndpoints
 from pinch.server.metadata.cache_endpoints import CacheEndpoints
 from pinch.server.metadata.catalog import PLACEMENT_KEY, Catalog
+from pinch.server.metadata.client import synchronize_clock
 from pinch.server.metadata.cluster_endpoints import ClusterEndpoints
 from pinch.server.metadata.dataset_endpoints import DatasetEndpoints
 from pinch.server.metadata.deduplication import Deduplicator
@@ -49,6 +50,7 @@ from pinch.server.storage.metrics import collect_node_metrics
 from pinch.server.storage.read_protocol import ReadProtocol
 from pinch.server.storage.reader import ChunkReader
 
+CLOCK_INTERVAL_SECONDS = 1
 MANIFEST_CHECK_INTERVAL_SECONDS = 2
 RUN_EXPIRY_INTERVAL_SECONDS = 3600
 STATE_POLL_SECONDS = 0.1
@@ -108,8 +110,8 @@ async def serve_metadata(settings: NodeSettings, bootstrap: bool, disk: DiskMoni
     data_directory = disk.data_directory
     if settings.signing_key is None:
         raise UsageError(f"the configuration of {settings.name} has no signing_key")
-    signer = TokenSigner(settings.signing_key)
     verifier = TokenVerifier(settings.public_key)
+    signer = TokenSigner(settings.signing_key, verifier.clock)
     peer_addresses = [replica.address for replica in settings.replicas if replica.name != settings.name]
     bootstrap_file = data_directory / BOOTSTRAP_FILE_NAME
     bootstrap = (bootstrap and not disk.failure_count) or bootstrap_file.exists()
@@ -178,6 +180,10 @@ async def serve_metadata(settings: NodeSettings, bootstrap: bool, disk: DiskMoni
                         monitor.run(),
                         auditor.run(),
                         tokens.run(),
+                        repeat_forever(
+                            partial(synchronize_clock, verifier.clock, http, peer_addresses),
+                            CLOCK_INTERVAL_SECONDS,
+                        ),
                         checkpoints.run(),
                         trace_endpoints.run(),
                         live_trace_endpoints.run(),

@@ -87,7 +87,7 @@ class TokenEndpoints:
                 web.get("/v1/tokens", self._list_tokens),
                 web.post("/v1/revocations", self._revoke_tokens),
             ),
-            *require_role("node", web.get("/v1/revocations", self._get_revocations)),
+            *require_role("node", web.get("/v1/revocations", self._get_revocations), permits_cache=True),
         ]
 
     def require_lease(self, route: web.RouteDef) -> web.RouteDef:
@@ -122,7 +122,8 @@ class TokenEndpoints:
 
     async def _get_revocations(self, request: web.Request) -> web.Response:
         is_known = request.query.get("base") == self._digest
-        return create_response(RevocationUpdate(self._digest, {} if is_known else self._verifier.revocations))
+        revocations = {} if is_known else self._verifier.revocations
+        return create_response(RevocationUpdate(self._digest, revocations, self._verifier.clock.get_time()))
 
     async def _create_token(self, request: web.Request) -> web.Response:
         """A retry that has the same `id` gets the same token."""
@@ -134,7 +135,7 @@ class TokenEndpoints:
             raise UsageError(f"a token with the role {message.role!r} cannot be limited to datasets")
         if message.subject in self._replica_names or not message.subject.isprintable():
             raise UsageError(f"the user {message.subject!r} is unprintable, or names a metadata replica")
-        now = int(time.time())
+        now = int(self._verifier.clock.get_time())
         claims = Claims(
             message.role,
             message.dataset_names,
@@ -179,7 +180,7 @@ class TokenEndpoints:
             raise UsageError("the token to revoke was not issued by this cluster") from None
         members = (await self._catalog.read_placement()).member_indexes
         revocations = {}
-        now = int(time.time())
+        now = int(self._verifier.clock.get_time())
         for subject in message.subjects:
             # Another replica's clock may be ahead.
             issue_times = (claims.issued_at for claims in listed.values() if claims.subject == subject)

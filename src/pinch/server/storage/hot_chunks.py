@@ -1,6 +1,7 @@
 """Detects the chunks that many runs read at once, and redirects their readers (journal/hot-chunks.md)."""
 
 import random
+import time
 from collections import OrderedDict
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -107,7 +108,9 @@ class HotChunks:
         self._holder_count += len(demand.holders)
         holders = [
             Holder(
-                format_address(source.host, source.port), source.fingerprint, source.create_ticket(request)
+                format_address(source.host, source.port),
+                source.fingerprint,
+                source.create_ticket(request, int(time.time())),
             )
             for source in (worker.offer for worker in sources)
         ]

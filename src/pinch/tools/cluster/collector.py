@@ -63,23 +63,39 @@ class DigestSet:
             self._pending = bytearray()
 
 
+@dataclass
+class _Progress:
+    """What an attempt keeps from the earlier ones, since a migration changes the epoch every few seconds.
+
+    Both the digests of a version that was deleted meanwhile and a range that is skipped only retain garbage.
+    """
+
+    live_digests: DigestSet = field(default_factory=DigestSet)
+    marked_pages: set[ChunkReference] = field(default_factory=set)
+    start_bytes: dict[str, int | None] = field(default_factory=dict)  # By address. None after the last page.
+
+
 async def collect_garbage(
     metadata: MetadataClient, dataset_name: str, force: bool = False
 ) -> CollectionResult:
     """Delete the chunks that no version references. With `force`, unfinished publishes lose theirs too."""
-    result = CollectionResult()
+    result, progress = CollectionResult(), _Progress()
     errors: list[PinchError] = []
-    for _ in range(MAX_ATTEMPT_COUNT):
+    failed_attempt_count = 0  # Since the last that made progress.
+    while failed_attempt_count < MAX_ATTEMPT_COUNT:
+        previous_state = (dict(progress.start_bytes), result.deleted_file_count)
         try:
             collection = await begin_collection(metadata, dataset_name, force)
         except StaleEpochError as error:  # Another copy of the request began it, in an earlier epoch.
-            errors, force = [error], False
-            continue
-        live_digests = await find_live_digests(metadata, collection)
-        errors = await sweep_nodes(metadata, collection, live_digests, result)
+            errors = [error]
+        else:
+            live_digests = await find_live_digests(metadata, collection, progress)
+            errors = await sweep_nodes(metadata, collection, live_digests, result, progress.start_bytes)
         if not any(isinstance(error, StaleEpochError) for error in errors):
             break
         force = False  # A publish that registered since then keeps its chunks.
+        has_progress = previous_state != (progress.start_bytes, result.deleted_file_count)
+        failed_attempt_count = 0 if has_progress else failed_attempt_count + 1
     result.errors = [str(error) for error in errors]
     return result
 
@@ -91,23 +107,32 @@ async def begin_collection(metadata: MetadataClient, dataset_name: str, force: b
     return decode_message(body, Collection)
 
 
-async def find_live_digests(metadata: MetadataClient, collection: Collection) -> DigestSet:
+async def find_live_digests(
+    metadata: MetadataClient, collection: Collection, progress: _Progress | None = None
+) -> DigestSet:
     """Return the digests of every version's pages and chunks, or raise if any page cannot be verified."""
-    live_digests = DigestSet()
+    progress = progress or _Progress()
+    live_digests = progress.live_digests
 
     def mark_page(reference: ChunkReference, page: Page) -> None:
         live_digests.add_digests([reference.digest, *(content for _, content in iterate_chunk_items(page))])
 
     load_pages = partial(_fetch_pages, metadata, list(metadata.addresses), collection.dataset_id)
-    await walk_pages(load_pages, (version.root.chunk for version in collection.versions), mark_page)
+    roots = (version.root.chunk for version in collection.versions)
+    progress.marked_pages |= await walk_pages(load_pages, roots, mark_page, progress.marked_pages)
     return live_digests
 
 
 async def sweep_nodes(
-    metadata: MetadataClient, collection: Collection, live_digests: DigestSet, result: CollectionResult
+    metadata: MetadataClient,
+    collection: Collection,
+    live_digests: DigestSet,
+    result: CollectionResult,
+    start_bytes: dict[str, int | None] | None = None,
 ) -> list[PinchError]:
     """Count the deleted files in `result`, and return the errors of the nodes that failed."""
     epoch = collection.placement.epoch
+    positions = {} if start_bytes is None else start_bytes
     errors: list[PinchError] = [
         UnavailableError(f"{member.name} is dead")
         for member in collection.placement.members
@@ -129,10 +154,9 @@ async def sweep_nodes(
         return stored[-1].digest[0] + 1 if len(stored) >= INVENTORY_PAGE_SIZE else None
 
     async def sweep_node(address: str) -> None:
-        start_byte: int | None = 0
         try:
-            while start_byte is not None:
-                start_byte = await sweep_page(ChunkClient(metadata.http, address), start_byte)
+            while (start_byte := positions.get(address, 0)) is not None:
+                positions[address] = await sweep_page(ChunkClient(metadata.http, address), start_byte)
         except PinchError as error:
             errors.append(error)
 

@@ -183,7 +183,9 @@ def write_node_directory(
         public_key=signer.public_key,
         first_public_key=credentials.first_public_key,
         signing_key=credentials.signing_key if role == "metadata" else None,
-        token=signer.sign_claims(create_claims("admin" if role == "metadata" else "node", name)),
+        token=signer.sign_claims(
+            create_claims("admin" if role == "metadata" else "node", name, role == "cache")
+        ),
         replicas=credentials.replicas,
         tuning=tuning or credentials.tuning,
         directory=str(node_directory),

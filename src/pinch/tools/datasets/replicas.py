@@ -20,7 +20,7 @@ from pinch.tools.datasets.symlinks import Origin, iterate_contained_pieces
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.publisher.spool import ChunkTable, open_spool
 from pinch.tools.publisher.transfer import ProgressCallback
-from pinch.tools.publisher.uploader import NODE_CONCURRENCY, get_bucket_group
+from pinch.tools.publisher.uploader import NODE_CONCURRENCY, Buckets, create_buckets, get_bucket_group
 
 RETRY_DELAY_SECONDS = 1
 
@@ -68,7 +68,7 @@ async def verify_replicas(
             lambda done_bytes: report_progress("verifying", done_bytes, REPLICA_COUNT * size),
         )
         placement = await fetch_placement(metadata)
-        await verification.verify_storage_nodes(placement, tree.loaded_pages)
+        await verification.verify_storage_nodes(metadata, placement, tree.loaded_pages)
         await verification.verify_metadata_replicas(metadata.addresses, tree.loaded_pages)
         return ReplicaReport(
             verification.replica_count,
@@ -76,6 +76,12 @@ async def verify_replicas(
             verification.unchecked_nodes,
             count_machines(placement.members) == 1,
         )
+
+
+def _describe_holders(placement: Placement, reference: ChunkReference) -> dict[str, int | None]:
+    """Return each holder's name and, for an owner, the epoch since which it has been one."""
+    group = placement.get_group(reference.digest)
+    return {placement.members[index].name: group.owners.get(index) for index in group.holders}
 
 
 class _Verification:
@@ -93,7 +99,30 @@ class _Verification:
         self._record_problem = record_problem
         self._report_bytes = report_bytes
 
-    async def verify_storage_nodes(self, placement: Placement, pages: set[ChunkReference]) -> None:
+    async def verify_storage_nodes(
+        self, metadata: MetadataClient, placement: Placement, pages: set[ChunkReference]
+    ) -> None:
+        """Chunks move during a long verification. One that is missing is sought again if its group has."""
+        buckets: Buckets = self._chunks
+        while buckets:
+            problems = await self._verify_buckets(placement, buckets, pages)
+            previous, moved = placement, set()
+            if problems:
+                placement = await fetch_placement(metadata)
+                moved = {
+                    reference
+                    for _, _, reference in problems
+                    if _describe_holders(placement, reference) != _describe_holders(previous, reference)
+                }
+            for kind, node, reference in problems:
+                if kind == "damaged" or reference not in moved:
+                    self._record_problems(kind, node, [reference])
+            buckets = create_buckets(moved)
+
+    async def _verify_buckets(
+        self, placement: Placement, chunks: Buckets, pages: set[ChunkReference]
+    ) -> list[tuple[ProblemKind, str | None, ChunkReference]]:
+        problems: list[tuple[ProblemKind, str | None, ChunkReference]] = []
         failure_counts: Counter[ChunkReference] = Counter()
 
         async def verify_member(work: tuple[int, Iterable[ChunkReference]]) -> None:
@@ -103,19 +132,19 @@ class _Verification:
                 return
             damaged, missing = await self._verify_node(member.name, member.address, work[1])
             failure_counts.update(damaged + missing)
-            self._record_problems("damaged", member.name, damaged)
-            self._record_problems(
-                "missing",
-                member.name,
-                (item for item in missing if work[0] in placement.get_group(item.digest).owners),
+            problems.extend(("damaged", member.name, item) for item in damaged)
+            problems.extend(
+                ("missing", member.name, item)
+                for item in missing
+                if work[0] in placement.get_group(item.digest).owners
             )
 
         buckets: dict[int, list[int]] = {}
-        for bucket in self._chunks:
+        for bucket in chunks:
             for index in get_bucket_group(placement, bucket).owners:
                 buckets.setdefault(index, []).append(bucket)
         owned = (
-            (index, (item for bucket in owned_buckets for item in self._chunks[bucket]))
+            (index, (item for bucket in owned_buckets for item in chunks[bucket]))
             for index, owned_buckets in buckets.items()
         )
         await run_for_each(verify_member, owned, NODE_CONCURRENCY)
@@ -125,12 +154,12 @@ class _Verification:
             for index in placement.get_group(reference.digest).sources if count == REPLICA_COUNT else ():
                 suspects.setdefault(index, []).append(reference)
         await run_for_each(verify_member, suspects.items(), NODE_CONCURRENCY)
-        lost = (
-            reference
+        problems.extend(
+            ("lost", None, reference)
             for reference, count in failure_counts.items()
             if count == len(placement.get_group(reference.digest).holders) and reference not in pages
         )
-        self._record_problems("lost", None, lost)
+        return problems
 
     async def verify_metadata_replicas(self, addresses: list[str], pages: set[ChunkReference]) -> None:
         """A minority of the replicas may still be copying a page."""

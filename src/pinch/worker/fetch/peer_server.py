@@ -3,12 +3,12 @@
 import asyncio
 import contextlib
 import hashlib
-import hmac
 import os
 import random
 import re
 import socket
 import ssl
+import time
 import weakref
 from functools import partial
 
@@ -52,7 +52,7 @@ class PeerServer:
         self._tls_context = create_server_context_from_pem(invitation.certificate_pem + invitation.key_pem)
         self._listener = open_listener(host, ports)
         fingerprint = hashlib.sha256(ssl.PEM_cert_to_DER_cert(invitation.certificate_pem)).digest()
-        self.offer = Offer(host, self._listener.getsockname()[1], fingerprint, os.urandom(32))
+        self.offer = Offer(host, self._listener.getsockname()[1], fingerprint, os.urandom(32), True)
         self._tasks: dict[ssl.SSLSocket, asyncio.Task[None]] = {}  # Least recently authorized first.
         self._authorized: weakref.WeakSet[ssl.SSLSocket] = weakref.WeakSet()
         self._response_slots = asyncio.Semaphore(MAX_RESPONSE_COUNT)
@@ -96,7 +96,7 @@ class PeerServer:
             request
             and ticket
             and 1 <= request.block_count <= MAX_PEER_REQUEST_BLOCKS
-            and hmac.compare_digest(ticket[1], self.offer.create_ticket(request).encode())
+            and self.offer.is_ticket_valid(bytes(ticket[1]), request, time.time())
         ):
             await send_response(connection, 403, [])
             raise PermissionError("the request is malformed, or its ticket is not valid")

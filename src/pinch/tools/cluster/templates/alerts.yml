@@ -14,7 +14,7 @@ groups:
         annotations:
           summary: "{{ $labels.node }} is not serving. The loss of another replica stops new runs."
       - alert: PinchStorageNodesDown
-        expr: count(up{job="pinch", role="storage"} == 0) > 0
+        expr: count(up{job="pinch", role="storage"} == 0) > 0 or max(pinch_storage_nodes{state="dead"}) > 0
         for: 5m
         labels: {severity: warning}
         annotations:
