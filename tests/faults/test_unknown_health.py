@@ -14,9 +14,11 @@ from pinch.common.transport.client import decode_message
 from pinch.model.digest import create_chunk_reference
 from pinch.model.manifest import MAX_LEVEL, Entry, Page, PageReference, create_entry_key
 from pinch.model.messages import CacheStatus, Chunk, CommitRequest, PublishRegistration
+from pinch.model.protocol import AdmissionRequest
 from pinch.server.node.settings import Enrollment
 from pinch.server.storage.client import fetch_placement
 from pinch.tools.cluster.administration import call_cluster
+from pinch.tools.cluster.processes import find_process
 from pinch.tools.cluster.provisioning import write_node_directory
 from pinch.tools.datasets import replicas
 from pinch.tools.publisher.derivation import Derivation
@@ -208,3 +210,42 @@ def test_cache_token_grants_no_chunks(create_cluster):
         target = create_range_path(version.dataset_id, version.root.chunk, 1)
         assert send_request(cluster.config, address, "GET", target, None, token)[0] == 403
         assert call_metadata(cluster.config, "GET", "/v1/revocations", token=token)[0] == 200
+
+
+def test_append_examines_more_lost_files_than_the_status_names(create_cluster):
+    cluster = create_cluster(2)
+    files = {f"lost/{path}": content for path, content in create_random_files(150, 2100, 1).items()}
+    base = cluster.publish_files(files | {"other/last": FILES["file-00007"]}, "study")
+    for content in (*files.values(), FILES["file-00007"]):
+        for (path,) in cluster.find_chunk_files(
+            base.dataset_id, create_chunk_reference(content).digest
+        ).values():
+            path.unlink()
+    with pytest.raises(ChunkUnavailableError, match="other/last"):
+        append_file(cluster, "study", Derivation(removed_paths=frozenset([b"lost"])))
+    assert (
+        append_file(cluster, "study", Derivation(removed_paths=frozenset([b"lost", b"other"]))).file_count
+        == 1
+    )
+
+
+def test_run_that_is_refused_for_a_lost_manifest_is_not_registered(create_cluster):
+    cluster = create_cluster(2)
+    version = cluster.publish_files(FILES, "study")
+    cluster.wait_until_healthy()
+    cluster.kill_nodes("metadata-0")
+    for (path,) in cluster.find_chunk_files(version.dataset_id, version.root.chunk.digest).values():
+        path.unlink()
+    cluster.start_node("metadata-0")
+    cluster.wait_until_reconciled()
+    request, address = AdmissionRequest("study", "", "0" * 32, None), cluster.get_node("metadata-0").address
+    assert send_request(cluster.config, address, "POST", "/v1/runs", request)[0] == 503
+    cluster.run_pinch("delete", "study@1")
+
+
+def test_replica_without_a_leader_is_not_healthy(create_cluster):
+    cluster = create_cluster(2, embedded_metadata=False)
+    cluster.wait_until_healthy()
+    for process in find_process(cluster.get_node("metadata-2")).children():
+        process.suspend()
+    assert not cluster.wait_for_status(lambda status: status.metadata_replicas[2].detail).is_healthy

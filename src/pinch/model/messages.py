@@ -15,6 +15,7 @@ MAX_BATCH_CHUNK_COUNT = 512
 MAX_REFERENCE_COUNT = 8192
 MAX_VERIFICATION_BYTES = 16 * CHUNK_BYTES
 MAX_DAMAGED_PATH_COUNT = 100  # For each version and kind of damage.
+MAX_REQUESTED_PATH_COUNT = 1_000_000  # Likewise, if a publisher asks for more.
 
 Role = Literal["read", "publish", "admin", "node", "metrics"]
 NodeState = Literal["live", "reconciling", "unreachable", "dead", "draining", "drained"]
@@ -88,6 +89,10 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     machine_id: str = ""
     task_failures: list[str] = []  # Of periodic tasks whose last run has failed.
 
+    @property
+    def has_quorum(self) -> bool:
+        return self.phase == "serving" and not self.detail
+
 
 class NodeStatus(msgspec.Struct, frozen=True):
     name: str
@@ -150,6 +155,7 @@ class ReplicationStatus(msgspec.Struct, frozen=True):
     is_audit_running: bool = False  # Such an audit has not finished yet.
     error: str = ""  # Why the manifest is unreadable.
     encoded_paths: dict[str, bytes] = {}  # Of those in `lost` and `single_copy` that are not UTF-8.
+    max_path_count: int = MAX_DAMAGED_PATH_COUNT  # A list of so many paths may be incomplete.
 
 
 class ClusterStatus(msgspec.Struct, frozen=True):

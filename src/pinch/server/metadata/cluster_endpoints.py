@@ -20,7 +20,13 @@ from pinch.common.transport.server import (
 )
 from pinch.common.transport.tasks import gather_all, list_task_failures
 from pinch.model.membership import add_nodes, remove_node, set_draining
-from pinch.model.messages import ChunkDamage, ReplicaStatus, ReplicationStatus
+from pinch.model.messages import (
+    MAX_DAMAGED_PATH_COUNT,
+    MAX_REQUESTED_PATH_COUNT,
+    ChunkDamage,
+    ReplicaStatus,
+    ReplicationStatus,
+)
 from pinch.model.ownership import Member, Placement
 from pinch.server.metadata.auditor import Auditor
 from pinch.server.metadata.cache_endpoints import CacheEndpoints
@@ -125,6 +131,10 @@ class ClusterEndpoints:
         )
         if damage := audit.damage.get(version.label):
             (await self._catalog.load_dataset(name)).find_version(str(version.number))  # Unless collected.
+            max_path_count = get_integer_parameter(request, "max_path_count", MAX_DAMAGED_PATH_COUNT)
+            max_path_count = min(max(max_path_count, MAX_DAMAGED_PATH_COUNT), MAX_REQUESTED_PATH_COUNT)
+            if damage.search and not is_running:
+                damage = await damage.search.describe_version(version, max_path_count)
             status = replace(
                 status,
                 lost=damage.summary.lost,
@@ -132,6 +142,7 @@ class ClusterEndpoints:
                 is_audit_current=audit.is_complete,
                 error=damage.summary.error,
                 encoded_paths=damage.encoded_paths,
+                max_path_count=MAX_DAMAGED_PATH_COUNT if is_running else max_path_count,
             )
         return create_response(status)
 

@@ -36,6 +36,7 @@ MAX_USE_COUNT = 1 << 60  # A crafted manifest can use one page more often than a
 class DamagedVersion(NamedTuple):
     summary: VersionDamage
     encoded_paths: dict[str, bytes]  # As in ReplicationStatus.
+    search: "DamageSearch | None" = None  # Lists further paths.
 
 
 class _SubtreeDamage(NamedTuple):
@@ -89,32 +90,26 @@ class DatasetIndex:
     async def describe_damage(self, versions: list[Version], counts: CopyCounts) -> list[DamagedVersion]:
         """Name the damaged versions and their files."""
         has_damage = bool((counts < REPLICA_COUNT).any())
-        search = _DamageSearch(self._load_pages, self.prefixes, counts)
+        search = DamageSearch(self._load_pages, self.prefixes, counts)
         results = []
         for version in versions:
             error = self.errors.get(version.number, "")
-            damage = [ChunkDamage()] * REPLICA_COUNT
-            encoded_paths: dict[str, bytes] = {}
+            row = None
             try:
                 if has_damage and not error:
-                    for copy_count, chunk_count in enumerate(await search.count_chunks(version.root.chunk)):
-                        paths = await search.list_paths(version.root.chunk, copy_count)
-                        names = [path.decode(errors="backslashreplace") for path in paths]
-                        damage[copy_count] = ChunkDamage(chunk_count, names)
-                        encoded_paths |= {
-                            name: path
-                            for name, path in zip(names, paths, strict=True)
-                            if name.encode() != path
-                        }
+                    row = await search.describe_version(version, MAX_DAMAGED_PATH_COUNT)
             except (PinchError, OSError) as page_error:
                 error = str(page_error)
-            if error or any(item.chunk_count for item in damage):
-                summary = VersionDamage(version.label, damage[0], damage[1], error)
-                results.append(DamagedVersion(summary, encoded_paths))
+            if error:
+                results.append(
+                    DamagedVersion(VersionDamage(version.label, ChunkDamage(), ChunkDamage(), error), {})
+                )
+            elif row and (row.summary.lost.chunk_count or row.summary.single_copy.chunk_count):
+                results.append(row)
         return results
 
 
-class _DamageSearch:
+class DamageSearch:
     """Remembers each page's result, which no version's limit on paths affects, for the other versions."""
 
     def __init__(self, load_pages: PageLoader, prefixes: Prefixes, counts: CopyCounts) -> None:
@@ -124,7 +119,18 @@ class _DamageSearch:
         self._subtrees: dict[ChunkReference, _SubtreeDamage] = {}
         self._leaf_paths: dict[tuple[ChunkReference, int], list[bytes]] = {}
 
-    async def count_chunks(self, root: ChunkReference) -> list[int]:
+    async def describe_version(self, version: Version, max_path_count: int) -> DamagedVersion:
+        damage, encoded_paths = [], {}
+        for copy_count, chunk_count in enumerate(await self._count_chunks(version.root.chunk)):
+            paths = await self._list_paths(version.root.chunk, copy_count, max_path_count)
+            names = [path.decode(errors="backslashreplace") for path in paths]
+            damage.append(ChunkDamage(chunk_count, names))
+            for name, path in zip(names, paths, strict=True):
+                if name.encode() != path:
+                    encoded_paths[name] = path
+        return DamagedVersion(VersionDamage(version.label, damage[0], damage[1], ""), encoded_paths, self)
+
+    async def _count_chunks(self, root: ChunkReference) -> list[int]:
         """Return how often the manifest uses chunks with no copy, and with one."""
         unsummed: dict[ChunkReference, _SubtreeDamage] = {}
 
@@ -151,11 +157,11 @@ class _DamageSearch:
                 self._subtrees[stack.pop()] = damage
         return self._subtrees[root].chunk_counts
 
-    async def list_paths(self, root: ChunkReference, copy_count: int) -> list[bytes]:
-        """Return up to MAX_DAMAGED_PATH_COUNT files of a manifest that count_chunks has seen."""
+    async def _list_paths(self, root: ChunkReference, copy_count: int, max_count: int) -> list[bytes]:
+        """Return up to max_count files of a manifest that _count_chunks has seen."""
         paths: set[bytes] = set()
         stack, visited = [root], set()
-        while stack and len(paths) < MAX_DAMAGED_PATH_COUNT:
+        while stack and len(paths) < max_count:
             damage = self._subtrees[reference := stack.pop()]
             if reference in visited or not damage.has_damaged_file[copy_count]:
                 continue
@@ -168,17 +174,17 @@ class _DamageSearch:
                     indexes = np.flatnonzero(self._get_copy_counts(items) == copy_count)
                     self._leaf_paths[reference, copy_count] = _find_paths(items, indexes)
                 paths.update(self._leaf_paths[reference, copy_count])
-        return sorted(paths)[:MAX_DAMAGED_PATH_COUNT]
+        return sorted(paths)[:max_count]
 
     def _get_copy_counts(self, items: list[tuple[bytes, bytes]]) -> CopyCounts:
         return self._counts[self._prefixes.searchsorted(get_prefixes(content for _, content in items))]
 
 
 def _find_paths(items: list[tuple[bytes, bytes]], indexes: NDArray[np.intp]) -> list[bytes]:
-    """Return up to MAX_DAMAGED_PATH_COUNT paths of the items that have the digests at `indexes`."""
+    """Return the paths of the items that have the digests at `indexes`."""
     stops = list(accumulate(len(content) // DIGEST_BYTES for _, content in items))
     keys = (items[index][0] for index in np.unique(np.searchsorted(stops, indexes, "right")))
     paths = dict.fromkeys(
         parse_segment_path(key) if key.startswith(SEGMENT_PREFIX) else parse_entry_key(key) for key in keys
     )
-    return list(paths)[:MAX_DAMAGED_PATH_COUNT]
+    return list(paths)

@@ -37,7 +37,7 @@ def create_cluster_status(
         and not is_audit_running
         and audit is not None
         and not audit.damaged_versions
-        and all(replica.phase == "serving" for replica in replicas)
+        and all(replica.has_quorum for replica in replicas)
     )
     return ClusterStatus(
         is_healthy,

@@ -62,15 +62,18 @@ class RunEndpoints:
 
         async with self._queue.hold_slot(admission.run_id):
             guard = get_request_guard(replay_result)
-            record = await self._registry.admit_run(admission, claims.subject, guard)
+            record = await self._registry.admit_run(admission, claims.subject, guard, self._load_root_page)
             return create_response(await self._create_admission(admission, claims, record))
+
+    async def _load_root_page(self, record: VersionRecord) -> bytes:
+        await self._fence.reach_epoch(record.epoch)
+        return await self._manifests.get_root_page(record.version.dataset_id, record.version.root.chunk)
 
     async def _create_admission(
         self, admission: AdmissionRequest, claims: Claims, record: VersionRecord
     ) -> Admission:
         dataset_id = record.version.dataset_id
-        await self._fence.reach_epoch(record.epoch)
-        root_page = await self._manifests.get_root_page(dataset_id, record.version.root.chunk)
+        root_page = await self._load_root_page(record)
         traces = []
         if admission.trace_query is not None:
             with contextlib.suppress(UnavailableError, OSError):  # Traces only affect speed.

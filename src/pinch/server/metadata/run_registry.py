@@ -1,10 +1,11 @@
 """The registrations of running jobs, which keep their versions from being deleted."""
 
 import time
+from collections.abc import Awaitable, Callable
 
 import msgspec
 
-from pinch.common.errors import NotFoundError
+from pinch.common.errors import NotFoundError, UnavailableError
 from pinch.common.transport.status import ForbiddenError
 from pinch.common.transport.tokens import CAPABILITY_LIFETIME_SECONDS
 from pinch.model.protocol import AdmissionRequest
@@ -30,12 +31,18 @@ class RunRegistry:
         self._first_seen: dict[tuple[str, int], float] = {}
 
     async def admit_run(
-        self, request: AdmissionRequest, subject: str, guard: RequestGuard | None = None
+        self,
+        request: AdmissionRequest,
+        subject: str,
+        guard: RequestGuard | None = None,
+        check_version: Callable[[VersionRecord], Awaitable[object]] | None = None,
     ) -> VersionRecord:
         """Resolve the version and register the run, in one round trip while the dataset is unchanged.
 
         Once the snapshot was read during this call, only the version must still exist. Comparing the
         dataset's revision again would starve the runs of a dataset that changes often.
+
+        check_version raises if the version cannot be served. A run that it refuses is not registered.
         """
         guard = guard or RequestGuard(self._store)
         name = request.dataset_name
@@ -44,7 +51,9 @@ class RunRegistry:
         while True:
             try:
                 record = dataset.find_version(request.version)
-            except NotFoundError:
+                if check_version:
+                    await check_version(record)
+            except (NotFoundError, UnavailableError):
                 if is_current:
                     raise
             else:

@@ -65,7 +65,7 @@ async def probe_cluster(
     """
     replicas = await gather_all(probe_replica(metadata.http, "?", address) for address in metadata.addresses)
     error = UnavailableError("the metadata replicas have no quorum")
-    if any(replica.phase == "serving" and not replica.detail for replica in replicas):
+    if any(replica.has_quorum for replica in replicas):
         try:
             started_at = time.monotonic()
             status = await fetch_status(metadata)

@@ -7,10 +7,16 @@ from collections.abc import Callable
 
 from pinch.common.errors import ChunkUnavailableError, UnavailableError
 from pinch.common.transport.client import MetadataClient, decode_message
-from pinch.model.messages import MAX_DAMAGED_PATH_COUNT, ChunkDamage, ReplicationStatus
+from pinch.model.messages import (
+    MAX_DAMAGED_PATH_COUNT,
+    MAX_REQUESTED_PATH_COUNT,
+    ChunkDamage,
+    ReplicationStatus,
+)
 from pinch.model.protocol import Version
 
 POLL_INTERVAL_SECONDS = 0.5
+PATH_COUNT_FACTOR = 100
 
 
 async def wait_for_inherited_chunks(
@@ -25,21 +31,19 @@ async def wait_for_inherited_chunks(
     timeout_seconds limits the wait for a repair that makes no progress, but not the audit itself.
     """
 
-    def find_inherited_path(damage: ChunkDamage) -> str | None:
-        paths = [path for path in damage.paths if is_inherited(status.encoded_paths.get(path, path.encode()))]
-        if paths or len(damage.paths) >= MAX_DAMAGED_PATH_COUNT:
-            return repr((paths or damage.paths)[0])
-        return None  # Manifest pages have no path, and are on the metadata replicas too.
+    def list_inherited_paths(damage: ChunkDamage) -> list[str]:
+        """Manifest pages have no path, and are on the metadata replicas too."""
+        return [path for path in damage.paths if is_inherited(status.encoded_paths.get(path, path.encode()))]
 
     deadline, least_count = math.inf, math.inf
     since = time.monotonic()
-    max_audit_age_ms = 0
+    max_audit_age_ms, max_path_count = 0, MAX_DAMAGED_PATH_COUNT
     while True:
         is_last_attempt = time.monotonic() > deadline
         body = await metadata.send_request(
             "GET",
             f"/v1/datasets/{base.dataset_name}/versions/{base.number}/replication",
-            query={"max_audit_age_ms": max_audit_age_ms},
+            query={"max_audit_age_ms": max_audit_age_ms, "max_path_count": max_path_count},
             retry_seconds=timeout_seconds,
         )
         status = decode_message(body, ReplicationStatus)
@@ -53,12 +57,20 @@ async def wait_for_inherited_chunks(
             continue
         elif status.error:
             problem = f"its manifest cannot be audited: {status.error}"
-        elif path := find_inherited_path(status.lost):
-            problem = f"no storage node has a chunk of {path}: {remedy}"
+        elif paths := list_inherited_paths(status.lost):
+            problem = f"no storage node has a chunk of {paths[0]!r}: {remedy}"
             if status.is_audit_current:
                 raise ChunkUnavailableError(f"cannot derive a version from {base.label}: {problem}")
-        elif path := find_inherited_path(status.single_copy):
-            problem = f"a chunk of {path} has one copy: {remedy}"
+        elif paths := list_inherited_paths(status.single_copy):
+            problem = f"a chunk of {paths[0]!r} has one copy: {remedy}"
+        elif max(len(status.lost.paths), len(status.single_copy.paths)) >= status.max_path_count:
+            if status.max_path_count == max_path_count < MAX_REQUESTED_PATH_COUNT:
+                max_audit_age_ms = int(1000 * (time.monotonic() - since))
+                max_path_count *= PATH_COUNT_FACTOR
+                continue
+            problem = (
+                f"over {status.max_path_count} files are damaged, and may be inherited: see `pinch verify`"
+            )
         elif not status.is_audit_current:
             problem = "no audit has confirmed them: a storage node is silent, or a replica needs an upgrade"
         else:
