@@ -4,6 +4,7 @@ import hashlib
 import re
 import socket
 import sys
+from functools import partial
 
 import msgspec
 import pytest
@@ -11,11 +12,16 @@ import pytest
 from pinch.common.transport.addresses import parse_address
 from pinch.model.chunk_request import ACCEPTS_PEERS, RangeRequest, Redirect
 from pinch.model.digest import BLOCK_BYTES, create_chunk_reference, hash_blocks
+from pinch.policy.routing.router import Route
 from pinch.server.storage.hot_chunks import HOT_RUN_COUNT
+from pinch.tools.cluster.administration import call_cluster
+from pinch.tools.datasets.fetcher import open_fetcher
+from tests.faults.test_unknown_health import rot_file
 from tests.support import runs
 from tests.support.cluster import Cluster
+from tests.support.faults import count_replicas
 from tests.support.trees import create_random_bytes, create_random_files
-from tests.support.waiting import wait_until
+from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 from tests.support.wire import Run, read_response, send_request
 
 DISTANT_WORKER_COMMAND = """
@@ -161,6 +167,34 @@ def test_corrupt_bytes_from_a_proxy_are_fetched_again_and_a_lost_chunk_is_named(
     for (path,) in cluster.find_chunk_files(version.dataset_id, chunk.digest).values():
         path.unlink()
     assert chunk.digest.hex() in start_reader(version.label, "--stall-timeout", "5").finish(69).stderr
+
+
+def test_corrupt_bytes_from_a_proxy_are_reported_to_the_replicas(create_cluster):
+    cluster = create_cluster(3)
+
+    async def read_through_proxy(metadata):
+        async with open_fetcher(metadata, version.label, TIMEOUT_SECONDS) as origin:
+            fetcher, choose_route = origin._fetcher, origin._fetcher._choose_route
+            routes = [Route(fetcher._sources.get_source(proxy_address), replica_index=0)]
+            fetcher._choose_route = lambda *arguments: routes.pop() if routes else choose_route(*arguments)
+            fetcher._router.choose_route = partial(choose_intact_replica, fetcher)
+            return await origin.fetch_chunk(chunk, b"file")
+
+    def choose_intact_replica(fetcher, *arguments, excluded, **options):
+        source = fetcher._sources.get_source(intact_node.address)
+        return None if source in excluded else Route(source, replica_name=intact_node.name)
+
+    content = create_random_bytes(3 * BLOCK_BYTES, 2)
+    version, chunk = cluster.publish_files({"file": content}), create_chunk_reference(content)
+    with Run(cluster.config, version.label) as run:
+        corrupt_node, intact_node = run.cluster_map.get_read_nodes(chunk.digest)
+        proxy_address = next(
+            node.address for node in run.cluster_map.nodes if node not in (corrupt_node, intact_node)
+        )
+    (path,) = cluster.find_chunk_files(version.dataset_id, chunk.digest)[corrupt_node.name]
+    rot_file(path)
+    assert call_cluster(read_through_proxy, cluster.config) == content
+    wait_until(lambda: count_replicas(cluster, version, [chunk]) == {2}, "the repair")
 
 
 def test_proxy_fails_over_from_a_silent_replica(cluster):

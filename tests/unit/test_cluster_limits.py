@@ -131,9 +131,11 @@ async def test_every_corrupt_chunk_of_a_burst_is_reported(monkeypatch):
     for index in range(20):
         reporter.report_chunk("node:1", "0" * 32, ChunkReference(bytes([index]) * 32, 1), "token")
     assert len(responses) == corruption.MAX_REPORT_COUNT
+    final_wait = asyncio.create_task(reporter.wait_for_reports())
     for response in responses:
         response.future.set_result((200, b""))
         await asyncio.sleep(0)
+    await final_wait
     assert len(responses) == 20
 
 

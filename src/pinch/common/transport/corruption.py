@@ -2,6 +2,7 @@
 
 import asyncio
 import ssl
+import time
 
 import msgspec
 
@@ -12,6 +13,8 @@ MAX_RESPONSE_BYTES = 4096
 MAX_REPORT_COUNT = 4
 MAX_WAITING_REPORT_COUNT = 4096
 REPORT_TIMEOUT_SECONDS = 30
+FINAL_TIMEOUT_SECONDS = 2
+FINAL_POLL_SECONDS = 0.01
 
 
 class CorruptionReporter:
@@ -21,6 +24,12 @@ class CorruptionReporter:
         self._tls_context = tls_context
         self._reports: dict[tuple[str, bytes], Connection] = {}
         self._waiting: dict[tuple[str, bytes], tuple[str, str, ChunkReference, str]] = {}
+
+    async def wait_for_reports(self) -> None:
+        """Call this before the process exits. It waits for at most FINAL_TIMEOUT_SECONDS."""
+        deadline = time.monotonic() + FINAL_TIMEOUT_SECONDS
+        while self._reports and time.monotonic() < deadline:
+            await asyncio.sleep(FINAL_POLL_SECONDS)
 
     def report_chunk(self, address: str, dataset_id: str, chunk: ChunkReference, token: str) -> None:
         key = (address, chunk.digest)

@@ -235,7 +235,7 @@ def _describe_unready_node(status: ClusterStatus, names: set[str]) -> str:
     problems = [
         f"{replica.name} is {replica.phase}: {replica.detail}"
         for replica in status.metadata_replicas
-        if replica.phase != "serving"
+        if not replica.has_quorum
     ] + [
         f"{node.name} is {node.state}"
         for node in status.storage_nodes

@@ -122,6 +122,7 @@ class Agent:
                 *(session.close(is_complete) for session in self._sessions),
                 self._free_memory_tier(),
                 self._fetch_processes.close(),
+                self._services.fetcher.corruption_reporter.wait_for_reports(),
                 *([asyncio.to_thread(self._scratch_file.discard_content)] if self._scratch_file else []),
             )
 

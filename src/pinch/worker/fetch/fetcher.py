@@ -68,7 +68,7 @@ class Fetcher:
         self.site = read_site()
         self.tier = create_tier()
         self._router = Router(self.tier, self._sources.get_source)
-        self._corruption_reporter = CorruptionReporter(tls_context)
+        self.corruption_reporter = CorruptionReporter(tls_context)
         self._stall_timeout = stall_timeout
         self._on_transfer = on_transfer
         self._loop = asyncio.get_running_loop()
@@ -251,9 +251,11 @@ class Fetcher:
         if outcome.is_transient:
             source.record_failure(now)
         elif outcome.status == 200:
-            self._corruption_reporter.report_chunk(
-                source.address, transfer.origin.dataset_id, transfer.chunk, transfer.origin.capability
-            )
+            self._report_corruption(transfer, source.address)
+
+    def _report_corruption(self, transfer: Transfer, address: str) -> None:
+        origin = transfer.origin
+        self.corruption_reporter.report_chunk(address, origin.dataset_id, transfer.chunk, origin.capability)
 
     def _record_cache_outcome(self, attempt: Attempt, outcome: Outcome, now: float) -> None:
         if attempt.route.is_cached:
@@ -264,9 +266,14 @@ class Fetcher:
             attempt.route.source.failure_count = 0
             self.tier.record_response(attempt.route.source.address, now - attempt.start_time, now)
             return
-        attempt.transfer.origin.refresh_map()
+        transfer = attempt.transfer
+        transfer.origin.refresh_map()
+        if outcome.status == 200 and not outcome.is_transient:
+            # A forwarding node verifies nothing, and may have used any replica. Each hashes its own file.
+            for node in transfer.origin.cluster_map.get_read_nodes(transfer.chunk.digest):
+                self._report_corruption(transfer, node.address)
         if outcome.status == BAD_GATEWAY_STATUS:
-            attempt.transfer.may_use_caches = False
+            transfer.may_use_caches = False
         else:
             attempt.route.source.record_failure(now)
 
