@@ -42,5 +42,6 @@ The largest replica peaked at 411 MiB.
 
 ## What it misses
 
-A corrupt or truncated file counts as a copy until a read, `verify` or the scrub quarantines it. A node of release 0.1.0
+Files are [inspected](bug-K2-damaged-file-counts-as-copy.md) since these measurements. Damage that leaves a file's status as it is
+counts as a copy until a read, `verify` or the scrub quarantines it. A node of release 0.1.0
 cannot list, and is assumed to have its groups' chunks.

@@ -20,10 +20,11 @@ from pinch.model.balancing import update_placement
 from pinch.model.chunk_request import TICKET_LIFETIME_SECONDS, Offer, RangeRequest
 from pinch.model.digest import ChunkReference
 from pinch.model.membership import add_nodes
-from pinch.model.messages import Collection, Inventory
+from pinch.model.messages import ChunkDamage, Collection, Inventory, ReplicationStatus
 from pinch.model.ownership import Member, Placement
 from pinch.server.metadata.client import synchronize_clock
 from pinch.tools.cluster import collector
+from pinch.tools.publisher.inherited import wait_for_inherited_chunks
 
 DAY_SECONDS = 86400
 
@@ -143,3 +144,13 @@ def test_idle_connections_are_probed():
     with create_probing_socket((socket.AF_INET, socket.SOCK_STREAM, 0, "", ("", 0))) as connection:
         assert connection.getsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE)
         assert connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE) <= 10
+
+
+async def test_append_asks_another_replica_than_one_that_is_cut_off():
+    async def send_request(*arguments, **options):
+        count = 128 if metadata.addresses[0] == "cut off" else 0
+        return msgspec.msgpack.encode(ReplicationStatus(7, count, ChunkDamage(), ChunkDamage(), True))
+
+    metadata = SimpleNamespace(addresses=["cut off", "connected"], send_request=send_request)
+    base = SimpleNamespace(dataset_name="study", number=1, label="study@1")
+    assert await wait_for_inherited_chunks(metadata, base, lambda path: True, False, 0) == 7
