@@ -73,3 +73,9 @@ writes the ways out to its log and to the reader's standard error, if that is a 
 A later run with the same `--mount-path` first replaced a background mount that had no reader. A descendant that had not read yet
 then got the other run's version, or absent files, with status 0. Such a run is now refused. The cost is that a daemon which an
 analysis leaves behind blocks the path until it exits.
+
+## A read that failed when the server was killed
+
+In a promise check, a reader under `pinch mount` got `EIO` instead of blocking. A killed thread still takes a pending request, but
+the kernel no longer faults its buffer in, and fails the request. New threads now touch their buffers first. A buffer that has been
+swapped out, or the data of a `WRITE`, can still cause it.

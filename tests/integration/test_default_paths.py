@@ -1,4 +1,4 @@
-"""{data} is the same from run to run, and one run can mount several datasets."""
+"""{data} names one version, is the same in its next run, and one run can mount several datasets."""
 
 import os
 import shlex
@@ -46,22 +46,79 @@ def finish_run(process):
 
 
 @pytest.mark.parametrize("is_root", [True, False])
-def test_concurrent_runs_have_one_path_and_their_own_content(cluster, tmp_path, start_run, is_root):
+def test_path_names_one_version_for_every_process(cluster, tmp_path, on_node, start_run, is_root):
+    """The user has no passwd entry, so fusermount3 fails and the run needs a namespace."""
     first = publish_value(cluster, tmp_path / "source", b"one\n")
     name = first.partition("@")[0]
     second = publish_value(cluster, tmp_path / "source", b"second\n", name)
     prefix = [] if is_root else create_user_prefix(has_user_namespaces=True)
-    nested = f"{shlex.join(PINCH_COMMAND)} run {name} -- sh -c 'cat $PINCH_DATA/value'"
+    nested = f"{shlex.join(PINCH_COMMAND)} run {name} -- sh -c 'cat $PINCH_DATA/value $0/value' $PINCH_DATA"
     runs = [
         start_run(prefix, first, f"touch {{data}}/written; {READ_TWICE}; {nested}"),
         start_run(prefix, first, READ_TWICE),
         start_run(prefix, second, READ_TWICE),
     ]
-    expected_path = f"/tmp/pinch-mounts-{0 if is_root else USER_ID}/{name}"
-    assert not os.path.exists(expected_path)
+    paths = [path for _, path in runs]
+    assert len(set(paths)) == 3
+    as_user = [] if is_root else ["setpriv", f"--reuid={USER_ID}", f"--regid={USER_ID}", "--clear-groups"]
+    outside = subprocess.check_output(
+        [*on_node, *as_user, "cat", *(f"{path}/value" for path in paths)], text=True
+    )
+    assert outside.split() == ["one", "one", "second"]
     outputs = [finish_run(process) for process, _ in runs]
-    assert outputs == [["one", "value", "written", "one"], ["one", "value"], ["second", "value"]]
-    assert {path for _, path in runs} == {expected_path}
+    assert outputs == [["one", "value", "written", "one", "one"], ["one", "value"], ["second", "value"]]
+    assert not any(map(os.path.exists, paths))
+    process, path = start_run(prefix, first, READ_TWICE)
+    assert finish_run(process) == ["one", "value"]
+    assert path == paths[0] and f"/{first}-" in path
+
+
+@pytest.mark.parametrize("is_root", [True, False])
+def test_write_beside_the_mount_lasts_or_fails(cluster, tmp_path, start_run, is_root):
+    label = publish_value(cluster, tmp_path / "source", b"one\n")
+    prefix = [] if is_root else create_user_prefix(has_user_namespaces=True)
+    script = 'realpath "$PINCH_DATA"; read line; if echo result > "$PINCH_DATA.csv"; then echo written; fi'
+    process, path = start_run(prefix, label, script)
+    assert finish_run(process) == ["written"] * is_root
+    if is_root:
+        assert Path(f"{path}.csv").read_text() == "result\n"
+        os.unlink(f"{path}.csv")
+
+
+def test_runs_inside_a_run_see_its_mounts(cluster, tmp_path):
+    first = publish_value(cluster, tmp_path / "source", b"one\n")
+    second = publish_value(cluster, tmp_path / "source", b"second\n", first.partition("@")[0])
+    other = publish_value(cluster, tmp_path / "other", b"other\n")
+    pinch = shlex.join(PINCH_COMMAND)
+    inner = f"env -u PINCH_AGENT -u PINCH_VERSION {pinch} run {second} -- sh -c"
+    script = f"""cd "$0"; {inner} 'cat "$0/value" "$1/value" "$PINCH_DATA/value"' "$0" "$1"
+        {pinch} run {first} -- cat "$1/value" """
+    for options in ([], ["--mount-path", tmp_path / "data"]):
+        arguments = ["sh", "-ec", script, "{data}", f"{{data:{other.partition('@')[0]}}}"]
+        result = cluster.run_pinch("run", first, "--with", other, *options, "--", *arguments)
+        assert result.stdout.split() == ["one", "other", "second", "other"]
+
+
+def test_stat_differs_between_versions_under_one_path(cluster, tmp_path):
+    (source := tmp_path / "source").mkdir()
+    arguments, outputs = [], []
+    for content in ("gain 1", "gain 2"):
+        (source / "value").write_text(content)
+        os.utime(source / "value", (1000, 1000))
+        label = cluster.publish_directory(source, *arguments).label
+        arguments = [label.partition("@")[0]]
+        command = [
+            "run",
+            label,
+            "--mount-path",
+            tmp_path / "data",
+            "stat",
+            "-c",
+            "%n %s %y %z %i",
+            "{data}/value",
+        ]
+        outputs.append({cluster.run_pinch(*command).stdout for _ in range(2)})
+    assert len(outputs[0]) == len(outputs[1]) == 1 and outputs[0] != outputs[1]
 
 
 def test_path_names_the_version_without_user_namespaces(cluster, tmp_path, start_run):
@@ -89,10 +146,16 @@ def test_run_that_follows_a_stored_path_into_another_run_fails(cluster, tmp_path
     prefix = ["env", "PINCH_MOUNT_NAMESPACE=off"]
     nested = f'{shlex.join(PINCH_COMMAND)} run {label} -- cat "$PINCH_DATA/value"'
     first, first_path = start_run(prefix, label, f"{READ_TWICE}; {nested}")
-    second, _ = start_run(prefix, label, f"echo; read line; cat {first_path}/value || true")
+    script = (
+        f"echo; read line; cat {first_path}/value; mkdir {first_path}/new || rm {first_path}/value || true"
+    )
+    second, _ = start_run(prefix, label, script)
     stdout, stderr = second.communicate("\n", timeout=TIMEOUT_SECONDS)
     assert finish_run(first) == ["one", "value", "one"]
-    assert (second.returncode, stdout) == (69, "") and f"{first_path}, the mount of another run" in stderr
+    assert (second.returncode, stdout) == (
+        69,
+        "one\n",
+    ) and f"{first_path}, the mount of another run" in stderr
 
 
 def test_several_datasets_have_one_budget(cluster, tmp_path):

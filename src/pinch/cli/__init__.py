@@ -6,6 +6,7 @@ import os
 import sys
 
 from pinch.common.errors import AdmissionError, PinchError, UnavailableError
+from pinch.common.system.notices import print_notice
 
 # An analysis may depend on their output. For `verify` and `cluster status`, unavailability is a result.
 READING_COMMANDS = ("cat", "ls", "export", "diff", "mount", "run")
@@ -37,7 +38,7 @@ def main() -> None:
     try:
         group(prog_name="pinch")
     except PinchError as error:
-        print(f"pinch: {error}", file=sys.stderr)
+        print_notice(str(error))  # An unwritable standard error must not change the status.
         if sys.argv[1] in READING_COMMANDS:
             fail_enclosing_run(error)
         sys.exit(error.exit_status)

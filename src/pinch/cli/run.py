@@ -1,5 +1,6 @@
 """`pinch run`."""
 
+import contextlib
 import math
 import os
 import time
@@ -128,7 +129,8 @@ def command(
         report = Report(exit_status=error.exit_status, failure=Failure.from_error(error).text)
         write_report(record_run(report, analysis, started_at, run_id), report_file)
         raise
-    click.echo(report.format_summary(), err=True)
+    with contextlib.suppress(OSError):  # Standard error is closed or full.
+        click.echo(report.format_summary(), err=True)
     if report.status == "unavailable":
         fail_enclosing_run(UnavailableError(f"a nested run has failed: {report.failure}"))
     is_written = write_report(record_run(report, analysis, started_at, run_id), report_file)

@@ -1,6 +1,7 @@
 """The run inside which a `pinch` command has started. Its agent resolves the command's references."""
 
 import os
+import socket
 from typing import NamedTuple
 
 import msgspec
@@ -9,9 +10,25 @@ from pinch.common.config import ClientConfig
 from pinch.common.errors import AuthorizationError, NotFoundError, PinchError, UnavailableError, UsageError
 from pinch.model.names import parse_reference
 from pinch.worker.ipc.channel import AgentLostError, Channel
-from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE, Done, GetFailure, OpenedVersion, OpenVersion
+from pinch.worker.ipc.credentials import is_same_user
+from pinch.worker.ipc.messages import (
+    AGENT_ADDRESS_VARIABLE,
+    MAX_MESSAGE_BYTES,
+    Done,
+    GetFailure,
+    OpenedVersion,
+    OpenVersion,
+)
 
 VERSION_VARIABLE = "PINCH_VERSION"
+# The agent addresses of all runs from whose analyses a process descends, the outermost first.
+RUNS_VARIABLE = "PINCH_RUNS"
+
+
+class LauncherStatus(msgspec.Struct):
+    failure: str | None = None
+    is_running: bool = False  # The analysis has not ended, so the agent must answer.
+    input_versions: dict[str, str] = {}  # The manifest digest of each mounted version, by label.
 
 
 class PinnedReference(NamedTuple):
@@ -47,17 +64,51 @@ class EnclosingRun(msgspec.Struct, frozen=True):
 
     def check_failure(self) -> None:
         """Raise UnavailableError if the run has failed: its analysis may have ignored a failed read."""
-        if not self.agent_address:
-            return
+        if self.agent_address:
+            check_runs([*list_enclosing_addresses(), self.agent_address])
+
+
+def list_enclosing_addresses() -> list[str]:
+    return os.environ.get(RUNS_VARIABLE, "").split()
+
+
+def check_runs(agent_addresses: list[str]) -> None:
+    """Raise UnavailableError if one of these runs has failed. An ended or unreachable one passes."""
+    for address in dict.fromkeys(agent_addresses):
+        failure, is_agent_lost = None, False
         try:
-            channel = Channel(self.agent_address)
-        except UnavailableError:  # The run has ended or is on another machine.
-            return
-        channel.close_descriptors()
+            channel = Channel(address)
+        except UnavailableError as error:
+            is_agent_lost = isinstance(error, AgentLostError)
+        else:
+            channel.close_descriptors()
+            try:
+                channel.call(GetFailure(), Done)
+            except AgentLostError:
+                is_agent_lost = True
+            except PinchError as error:
+                failure = str(error)
+        if failure is None:
+            status = request_launcher_status(address)
+            failure = "its agent has exited" if is_agent_lost and status.is_running else status.failure
+        if failure is not None:
+            raise UnavailableError(f"the run that started this command has failed: {failure}")
+
+
+def get_launcher_address(agent_address: str) -> str:
+    return f"\0{agent_address}-launcher"
+
+
+def request_launcher_status(agent_address: str) -> LauncherStatus:
+    """Return an empty status if the run has no launcher, or no longer has one."""
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as connection:
+        connection.settimeout(None)
         try:
-            channel.call(GetFailure(), Done)
-        except PinchError as error:
-            raise UnavailableError(f"the run that started this command has failed: {error}") from None
+            connection.connect(get_launcher_address(agent_address))
+            packet = connection.recv(MAX_MESSAGE_BYTES) if is_same_user(connection) else b""
+        except ConnectionError:
+            packet = b""
+    return msgspec.msgpack.decode(packet, type=LauncherStatus) if packet else LauncherStatus()
 
 
 def find_enclosing_run() -> EnclosingRun:

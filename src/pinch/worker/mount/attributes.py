@@ -5,6 +5,7 @@ import os
 
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.manifest import File
+from pinch.model.protocol import Version
 from pinch.worker.mount import kernel
 from pinch.worker.mount.nodes import Node
 
@@ -18,18 +19,21 @@ def get_mode(file: File | Node) -> int:
     return file.mode if isinstance(file, Node) else file.entry.mode
 
 
-def pack_attributes(file: File | Node) -> bytes:
+def get_version_ctime(version: Version) -> int:
+    """Two versions of a file may agree in everything else that `stat` shows, and caches rely on it."""
+    return int(version.published_at * 10**9)
+
+
+def pack_attributes(file: File | Node, version_ctime_ns: int) -> bytes:
     if isinstance(file, Node):
         node_id, size, mode, link_count = file.node_id, file.size, file.mode, len(file.links) or file.exists
-        mtime_ns, ctime_ns = file.mtime_ns, file.ctime_ns
+        mtime_ns, ctime_ns = file.mtime_ns, version_ctime_ns if file.ctime_ns is None else file.ctime_ns
     else:
         ordinal, _, entry = file
         node_id, size, mode, link_count = ordinal + 1, entry.size or entry.stat_size, entry.mode, 1
-        mtime_ns = ctime_ns = entry.mtime_ns
+        mtime_ns, ctime_ns = entry.mtime_ns, version_ctime_ns
     seconds, nanoseconds = divmod(mtime_ns, 10**9)
-    ctime_seconds, ctime_nanoseconds = (
-        (seconds, nanoseconds) if ctime_ns == mtime_ns else divmod(ctime_ns, 10**9)
-    )
+    ctime_seconds, ctime_nanoseconds = divmod(ctime_ns, 10**9)
     return kernel.ATTRIBUTES.pack(
         node_id,
         size,
@@ -50,15 +54,17 @@ def pack_attributes(file: File | Node) -> bytes:
     )
 
 
-def pack_attributes_reply(file: File | Node) -> bytes:
-    return kernel.ATTRIBUTES_OUT.pack(LIFETIME_SECONDS) + pack_attributes(file)
+def pack_attributes_reply(file: File | Node, version_ctime_ns: int) -> bytes:
+    return kernel.ATTRIBUTES_OUT.pack(LIFETIME_SECONDS) + pack_attributes(file, version_ctime_ns)
 
 
-def pack_entry(file: File | Node | None) -> bytes:
+def pack_entry(file: File | Node | None, version_ctime_ns: int) -> bytes:
     if file is None:
         return ABSENT_ENTRY
     node_id = file.node_id if isinstance(file, Node) else file.ordinal + 1
-    return kernel.ENTRY_OUT.pack(node_id, 0, LIFETIME_SECONDS, LIFETIME_SECONDS) + pack_attributes(file)
+    return kernel.ENTRY_OUT.pack(node_id, 0, LIFETIME_SECONDS, LIFETIME_SECONDS) + pack_attributes(
+        file, version_ctime_ns
+    )
 
 
 def pack_directory_entry(file: File | Node, name: bytes, next_offset: int) -> bytes:

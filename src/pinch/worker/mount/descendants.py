@@ -4,7 +4,9 @@ import contextlib
 import os
 import signal
 
-from pinch.common.system.procfs import read_process_file
+from pinch.common.system.procfs import read_descriptor_links, read_process_file, read_process_status
+from pinch.worker.ipc.enclosing_run import RUNS_VARIABLE
+from pinch.worker.ipc.memory_access import is_infrastructure
 from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE
 from pinch.worker.mount.processes import iterate_pids, read_start_time
 
@@ -25,14 +27,41 @@ class Descendants:
 
 def find_descendants(agent_address: str) -> list[int]:
     """Return the processes that have inherited the environment of the run with this agent."""
-    entry = os.fsencode(f"{AGENT_ADDRESS_VARIABLE}={agent_address}")
-    return [pid for pid in iterate_pids() if entry in read_process_file(pid, "environ").split(b"\0")]
+    return [pid for pid in iterate_pids() if agent_address in read_agent_addresses(pid)]
+
+
+def read_agent_addresses(pid: int) -> list[str]:
+    """Return those of the runs from which the process descends, the outermost first."""
+    variables = dict(entry.partition(b"=")[::2] for entry in read_process_file(pid, "environ").split(b"\0"))
+    values = (variables.get(name.encode(), b"") for name in (RUNS_VARIABLE, AGENT_ADDRESS_VARIABLE))
+    return os.fsdecode(b" ".join(values)).split()
+
+
+def add_children(pids: list[int]) -> set[int]:
+    """Add the descendants of `pids`, which may have started with another environment."""
+    parent_pids = {pid: read_process_status(pid).parent_pid for pid in iterate_pids()}
+    result = set(pids)
+    while added_pids := {pid for pid, parent_pid in parent_pids.items() if parent_pid in result} - result:
+        result |= added_pids
+    return result
+
+
+def is_mount_server(pid: int) -> bool:
+    with contextlib.suppress(OSError):
+        return (
+            os.getsid(pid) == pid
+            and is_infrastructure(pid)
+            and "/dev/fuse" in read_descriptor_links(pid).values()
+        )
+    return False
 
 
 def kill_descendants(agent_address: str) -> None:
+    """The server of a nested mount is spared, so that it removes that mount."""
     killed_pids: set[int] = set()
-    while pids := set(find_descendants(agent_address)) - killed_pids:
+    while pids := add_children(find_descendants(agent_address)) - killed_pids:
         for pid in pids:
             with contextlib.suppress(ProcessLookupError, PermissionError):
-                os.kill(pid, signal.SIGKILL)
+                if not is_mount_server(pid):
+                    os.kill(pid, signal.SIGKILL)
         killed_pids |= pids

@@ -24,7 +24,7 @@ READ_IN = struct.Struct("<QQII")  # handle, offset, size, flags
 OPEN_IN = ACCESS_IN = struct.Struct("<I")  # flags
 FALLOCATE_IN = struct.Struct("<8xQQI4x")  # offset, length, mode
 HANDLE = NODE_ID = struct.Struct("<Q")
-CREATE_IN = struct.Struct("<4xI8x")  # mode; the name follows
+CREATE_IN = struct.Struct("<II8x")  # flags, mode; the name follows
 MKNOD_IN = struct.Struct("<I12x")  # mode; the name follows
 MKDIR_IN = struct.Struct("<I4x")  # mode; the name follows
 WRITE_IN = struct.Struct("<8xQI20x")  # offset, size; the data follows

@@ -11,12 +11,13 @@ from collections.abc import Callable
 import msgspec
 
 from pinch.common.system.notices import print_notice
+from pinch.common.system.procfs import read_process_status
 from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES
 from pinch.worker.mount.descendants import Descendants, kill_descendants
 from pinch.worker.mount.guard import MountGuard, is_standard_error_a_pipe
 from pinch.worker.mount.messages import Detach, Stop
 from pinch.worker.mount.mountpoint import MountPoint, is_mounted
-from pinch.worker.mount.processes import describe_processes
+from pinch.worker.mount.processes import describe_processes, has_fatal_signal
 from pinch.worker.mount.server import FuseServer
 
 SAVE_INTERVAL_SECONDS = 1.0
@@ -34,7 +35,10 @@ class MountLifetime:
         mount_point: MountPoint,
         guard: MountGuard,
         address: str,
+        on_unmount: Callable[[], None],
     ) -> None:
+        """`on_unmount` is called before the mount is removed."""
+        self._on_unmount = on_unmount
         self._server = server
         self._mount_point = mount_point
         self._guard = guard
@@ -79,27 +83,36 @@ class MountLifetime:
 
     def serve_run(self) -> bool:
         """Serve until the analysis and its descendants have exited. Return False after a foreign unmount."""
-        server, message = self._server, None
+        server, message, launcher_pid = self._server, None, os.getppid()
+        caller_pid = read_process_status(launcher_pid).parent_pid
         while message is None and self._has_owner and not server.is_unmounted:
             message = self._receive_message(SAVE_INTERVAL_SECONDS)
             server.save_changes()
             if message is None and len(server.readers.thread_ids) > MAX_UNPRUNED_THREAD_COUNT:
                 server.readers.list_running()
-        was_mounted = self._is_mounted()
-        pids, is_needed = [], False
+        pids, is_needed, has_active_writers = [], False, False
         if isinstance(message, Detach):
             self._ignored_pids.add(message.caller_pid)
+            if message.exit_status is not None and not server.reader.client.arena.failure_flag[0]:
+                is_complete = server.wait_for_writers(message.pids, launcher_pid)
+                has_active_writers = not is_complete and message.exit_status == 0
             pids = message.pids
-            is_needed = bool(pids) or server.readers.has_running_member(self._ignored_pids)
+            if server.reader.client.arena.failure_flag[0]:  # The launcher kills its descendants.
+                is_needed = not all(map(server.other_runs.is_descendant, self._list_readers()))
+            else:
+                is_needed = bool(pids) or server.readers.has_running_member(self._ignored_pids)
         elif not self._has_owner:  # Their reads may fail, and no exit status could tell.
             kill_descendants(self._agent_address)
-        server.retries_failures = is_needed and not server.reader.client.arena.failure_flag[0]
-        server.close()
-        if server.retries_failures:
+            self._ignored_pids.add(caller_pid)
+            is_needed = not all(map(has_fatal_signal, self._list_readers()))
+        was_mounted = self._is_mounted()
+        server.retries_failures = is_needed
+        server.close(has_active_writers)
+        if is_needed:
             self._serve_remaining_processes(pids)
         elif was_mounted:
             self._owner.close()  # It can finish the run while the unmount frees the mapped pages.
-            self._mount_point.remove()
+            self._remove_mount()
         return was_mounted
 
     def _serve_remaining_processes(self, orphan_pids: list[int]) -> None:
@@ -123,7 +136,7 @@ class MountLifetime:
             self._serve_in_background(is_unused)
         # After a foreign unmount, a new mount may have the directory and even the device number.
         elif self._is_mounted() or not is_mounted(self._mount_point.directory):
-            self._mount_point.remove()
+            self._remove_mount()
         self._guard.stop()
         if not self._has_owner or self._server.recovery.has_started_agent:
             self._server.recovery.release_agent()
@@ -148,9 +161,9 @@ class MountLifetime:
         release_time = time.monotonic() + AGENT_IDLE_SECONDS
         while self._is_mounted():
             if is_unused():
-                self._mount_point.remove()
+                self._remove_mount()
                 return
-            had_owner = self._has_owner
+            had_owner = self._has_owner or not server.recovery.is_allowed.is_set()
             self._receive_message(poll_seconds)
             poll_seconds = min(1.2 * poll_seconds, SAVE_INTERVAL_SECONDS)
             if server.readers.thread_ids or self._list_readers():
@@ -160,6 +173,10 @@ class MountLifetime:
                 server.recovery.release_agent()
                 server.recovery.is_allowed.set()
                 gc.collect()  # The cache's memory is freed with its last mapping.
+
+    def _remove_mount(self) -> None:
+        self._on_unmount()
+        self._mount_point.remove()
 
     def _list_readers(self) -> list[int]:
         return [pid for pid in self._server.readers.list_running() if pid not in self._ignored_pids]

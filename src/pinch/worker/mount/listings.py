@@ -6,10 +6,13 @@ from collections.abc import Callable, Iterator
 from pinch.model.manifest import File
 from pinch.worker.client.reader import VersionReader
 from pinch.worker.mount import kernel
-from pinch.worker.mount.attributes import pack_directory_entry, pack_entry
+from pinch.worker.mount.attributes import get_version_ctime, pack_directory_entry, pack_entry
 from pinch.worker.mount.nodes import Node
 
 DIRECTORY_CACHE_SIZE = 16
+# An offset's higher bits have the number of added names at the start of the listing. A loop that writes into
+# the directory that it lists must not get its own files.
+INDEX_BITS = 32
 
 
 class Listings:
@@ -17,13 +20,16 @@ class Listings:
         self, reader: VersionReader, nodes: dict[int, Node], get_file: Callable[[int], File]
     ) -> None:
         self._reader = reader
+        self._ctime_ns = get_version_ctime(reader.version)
         self._nodes = nodes
         self._get_file = get_file
         self._get_child_ordinals = functools.lru_cache(DIRECTORY_CACHE_SIZE)(
             reader.manifest.get_child_ordinals
         )
 
-    def _iterate_directory(self, node_id: int, offset: int) -> Iterator[tuple[bytes, File | Node | None]]:
+    def _iterate_directory(
+        self, node_id: int, offset: int, added_count: int
+    ) -> Iterator[tuple[bytes, File | Node | None]]:
         """Yield one name for each offset from `offset` on, with None if that entry is deleted."""
         manifest, node = self._reader.manifest, self._nodes.get(node_id)
         source = node.source if node else self._get_file(node_id)
@@ -40,7 +46,7 @@ class Listings:
             name = file.path.rpartition(b"/")[2]
             yield name, node.children[name] if node and name in node.children else file
         if node:
-            for added_index in range(max(index - len(ordinals), 0), len(node.added_names)):
+            for added_index in range(max(index - len(ordinals), 0), min(added_count, len(node.added_names))):
                 yield node.added_names[added_index], node.children[node.added_names[added_index]]
 
     def read_directory(
@@ -48,13 +54,18 @@ class Listings:
     ) -> bytes:
         self._reader.client.check_run()
         _, offset, size, _ = kernel.READ_IN.unpack_from(arguments)
-        reply = bytearray()
-        for next_offset, (name, file) in enumerate(self._iterate_directory(node_id, offset), offset + 1):
+        added_count, index = divmod(offset, 1 << INDEX_BITS)
+        if not offset and (node := self._nodes.get(node_id)):
+            added_count = len(node.added_names)
+            while added_count and node.children[node.added_names[added_count - 1]] is None:
+                added_count -= 1
+        reply, entries = bytearray(), self._iterate_directory(node_id, index, added_count)
+        for next_offset, (name, file) in enumerate(entries, (added_count << INDEX_BITS) + index + 1):
             if file is None:
                 continue
             record = pack_directory_entry(file, name, next_offset)
             if has_attributes:  # The kernel ignores those of "." and "..".
-                record = pack_entry(file) + record
+                record = pack_entry(file, self._ctime_ns) + record
             if len(reply) + len(record) > size:
                 break
             reply += record

@@ -24,3 +24,4 @@ class Detach(Message):
 
     pids: list[int]
     caller_pid: int  # The owner's parent, which learns of the end of a run from its exit status.
+    exit_status: int | None = None  # The analysis's, if its background processes may finish their writes.

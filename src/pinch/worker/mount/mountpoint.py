@@ -22,9 +22,7 @@ FUSE_REMEDY = (
     "(in a container: --device /dev/fuse --cap-add SYS_ADMIN)"
 )
 APPARMOR_REMEDY = "Choose a mount point below your home directory, /tmp, /mnt or /media, as AppArmor requires"
-NAMESPACE_REMEDY = (
-    f"fusermount3 cannot work in a user namespace: start an enclosing run with {NAMESPACE_VARIABLE}=off"
-)
+NAMESPACE_REMEDY = "fusermount3 cannot work in a user namespace: make it work for the enclosing run"
 REMEDY = "or pass --no-mount and read through pinch.open"
 
 libc = ctypes.CDLL(None, use_errno=True)

@@ -1,4 +1,4 @@
-"""A mount namespace for one run, in which a path can differ from other runs' (journal/stable-paths.md)."""
+"""A mount namespace for one run, in which it can mount without fusermount3 (journal/stable-paths.md)."""
 
 import contextlib
 import os

@@ -37,7 +37,8 @@ class Node:
 
     def __init__(self, node_id: int, mode: int, size: int, mtime_ns: int, source: File | None = None) -> None:
         self.node_id, self.mode, self.size, self.mtime_ns, self.source = node_id, mode, size, mtime_ns, source
-        self.ctime_ns = mtime_ns  # The output directory does not keep it.
+        # The output directory does not keep it. None stands for the time at which the version was published.
+        self.ctime_ns = None if source else mtime_ns
         self.links: list[tuple[Node, bytes]] = []  # Parent and name; empty for the root and once deleted.
         self.is_at_source_path = False  # Its parent inherits it from the version.
         self.is_stored = False  # It exists at its path in the output directory.

@@ -10,7 +10,7 @@ from pinch.model.digest import BLOCK_BYTES
 from pinch.model.manifest import File, join_path
 from pinch.worker.client.reader import VersionReader
 from pinch.worker.mount import kernel
-from pinch.worker.mount.attributes import get_mode, pack_attributes_reply, pack_entry
+from pinch.worker.mount.attributes import get_mode, get_version_ctime, pack_attributes_reply, pack_entry
 from pinch.worker.mount.kernel import Opcode, Operation, OperationError
 from pinch.worker.mount.listings import Listings
 from pinch.worker.mount.nodes import FIRST_CREATED_NODE_ID
@@ -18,7 +18,7 @@ from pinch.worker.mount.readahead import Readahead
 from pinch.worker.mount.reads import ReadOperation
 from pinch.worker.mount.replies import MAX_READ_BYTES
 from pinch.worker.mount.threads import LeaderPool
-from pinch.worker.mount.writes import COUNTED_HANDLE, CREATED_FILE_FLAGS, WriteOperations
+from pinch.worker.mount.writes import COUNTED_HANDLE, CREATED_FILE_FLAGS, WRITABLE_HANDLE, WriteOperations
 
 MAX_WRITE_BYTES = 256 << 10
 # The kernel's readahead on a buffered mount. The predictors, not the kernel, hide the network's latency.
@@ -40,6 +40,7 @@ class Operations:
     ) -> None:
         self._tracks_listings = tracks_listings
         self._reader = reader
+        self._ctime_ns = get_version_ctime(reader.version)
         self._writes = writes
         self._nodes = writes.overlay.nodes
         self._allows_direct_io = allows_direct_io
@@ -125,11 +126,11 @@ class Operations:
             file = self._writes.overlay.find_child(directory, name)
         else:
             file = self._reader.manifest.find_file(join_path(self._get_file(node_id).path, name))
-        return pack_entry(self._remember_file(file) if isinstance(file, File) else file)
+        return pack_entry(self._remember_file(file) if isinstance(file, File) else file, self._ctime_ns)
 
     def _get_attributes(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         self._reader.client.check_run()
-        return pack_attributes_reply(self._nodes.get(node_id) or self._get_file(node_id))
+        return pack_attributes_reply(self._nodes.get(node_id) or self._get_file(node_id), self._ctime_ns)
 
     def _check_access(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         """Report what the kernel enforces: only a file with an execute bit can be run."""
@@ -147,11 +148,13 @@ class Operations:
 
     def _open_file(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         self._reader.client.check_run()
-        if node_id not in self._nodes and not kernel.OPEN_IN.unpack_from(arguments)[0] & os.O_ACCMODE:
+        is_writable = bool(kernel.OPEN_IN.unpack_from(arguments)[0] & os.O_ACCMODE)
+        if node_id not in self._nodes and not is_writable:
             return kernel.OPEN_OUT.pack(0, self._open_flags)
-        self._writes.open_file(node_id, bool(kernel.OPEN_IN.unpack_from(arguments)[0] & os.O_ACCMODE))
-        flags = CREATED_FILE_FLAGS if node_id >= FIRST_CREATED_NODE_ID else self._open_flags
-        return kernel.OPEN_OUT.pack(COUNTED_HANDLE, flags)
+        self._writes.open_file(node_id, is_writable)
+        # A direct write bypasses the pages of a shared mapping, whose writeback would then overwrite it.
+        flags = CREATED_FILE_FLAGS if is_writable or node_id >= FIRST_CREATED_NODE_ID else self._open_flags
+        return kernel.OPEN_OUT.pack(WRITABLE_HANDLE if is_writable else COUNTED_HANDLE, flags)
 
     def _open_directory(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         return kernel.OPEN_OUT.pack(0, kernel.FOPEN_CACHE_DIR | kernel.FOPEN_KEEP_CACHE)
@@ -172,8 +175,8 @@ class Operations:
         )
 
     def _release(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
-        if kernel.HANDLE.unpack_from(arguments)[0] == COUNTED_HANDLE:
-            self._writes.release_file(node_id)
+        if handle := kernel.HANDLE.unpack_from(arguments)[0]:
+            self._writes.release_file(node_id, handle == WRITABLE_HANDLE)
         return b""
 
     def _forget_node(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:

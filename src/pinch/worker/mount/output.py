@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import os
 import time
+from urllib.parse import unquote_to_bytes
 
 import msgspec
 
@@ -33,6 +34,16 @@ class Change(msgspec.Struct, omit_defaults=True):
     has_patch: bool = False
 
 
+class PendingStep(msgspec.Struct):
+    """A change that takes effect with one rename or deletion in the output directory."""
+
+    removed_path: (
+        str  # Relative and percent-encoded. Once it is absent, the other fields replace the state's.
+    )
+    changes: list[Change]
+    directory_times: dict[str, int]
+
+
 class State(msgspec.Struct, omit_defaults=True):
     """Earlier releases ignore the fields that have defaults, and drop them when they rewrite the state."""
 
@@ -42,6 +53,12 @@ class State(msgspec.Struct, omit_defaults=True):
     changes: list[Change]
     writer_run_id: str = ""  # Of the last run or `pinch mount` that has changed anything.
     input_versions: dict[str, str] = {}  # The manifest digest by label, for each dataset of any writer.
+    directory_times: dict[str, int] = {}  # The changed mtime_ns of the version's directories, by path.
+    pending_step: PendingStep | None = None
+
+
+def describe_overlap(path: str, mount_directory: str) -> str:
+    return f"neither the output directory {path} nor the mount point {mount_directory} may contain the other"
 
 
 class OutputDirectory:
@@ -52,7 +69,7 @@ class OutputDirectory:
 
         No read of a standalone mount fails, so its writes are valid, even after a crash, unless one fails.
         """
-        self._is_standalone = is_standalone
+        self.is_standalone = is_standalone
         self._run_id = run_id
         self.input_versions: dict[str, str] = {}  # As in State, with those of this mount's run.
         self._has_snapshot = False
@@ -62,18 +79,22 @@ class OutputDirectory:
             parent = os.path.dirname(parent) if parent == mount_directory else parent
             path = f"{parent}/pinch-output-{snapshot.create_unique_suffix()}"
         self.path = os.path.realpath(path)
-        if mount_directory and os.path.commonpath([self.path, mount_directory]) in (
-            self.path,
-            mount_directory,
-        ):
-            raise UsageError(
-                f"neither the output directory {self.path} nor the mount point {mount_directory} "
-                "may contain the other"
-            )
+        if mount_directory and os.path.commonpath([self.path, mount_directory]) == self.path:
+            raise UsageError(describe_overlap(self.path, mount_directory))
+        if mount_directory:
+            self.check_outside_mount(mount_directory)
         self.state_directory = f"{self.path}/{STATE_DIRECTORY_NAME}"
         self._state_path = f"{self.state_directory}/changes.json"
-        self._existed = os.path.exists(self.path)
+        self._existing_ancestor = self.path
+        while not os.path.exists(self._existing_ancestor):
+            self._existing_ancestor = os.path.dirname(self._existing_ancestor)
+        self._existed = self._existing_ancestor == self.path
         self.lock: int | None = None  # The descriptor, which a mount's owner shares with its server.
+
+    def check_outside_mount(self, mount_directory: str) -> None:
+        """The server would wait for its own mount."""
+        if os.path.commonpath([self.path, mount_directory]) == mount_directory:
+            raise UsageError(describe_overlap(self.path, mount_directory))
 
     @property
     def has_state(self) -> bool:
@@ -162,10 +183,14 @@ class OutputDirectory:
         if self.lock is None:
             self._lock_directory()
         os.makedirs(self.state_directory, 0o700, exist_ok=True)
+        path = self.path
+        while path != self._existing_ancestor:
+            with contextlib.suppress(PermissionError):  # It cannot be listed.
+                sync_path(path := os.path.dirname(path))
         if not snapshot.has_unfinished_writes(self.path):
             snapshot.create_snapshot(self.path)
             self._has_snapshot = True
-            if not self._is_standalone:
+            if not self.is_standalone:
                 snapshot.mark_unfinished(self.path)
 
     def record_write_failure(self) -> None:
@@ -175,7 +200,7 @@ class OutputDirectory:
 
     def end_writes(self) -> None:
         """The server's last step. Under a launcher, the run's final record decides about the writes."""
-        if self._is_standalone and not snapshot.has_unfinished_writes(self.path):
+        if self.is_standalone and not snapshot.has_unfinished_writes(self.path):
             self.accept_writes()
 
     def accept_writes(self) -> None:
@@ -212,10 +237,22 @@ class OutputDirectory:
         if not self.has_state:
             return None
         with open(self._state_path, "rb") as file:
-            return msgspec.json.decode(file.read(), type=State)
+            state = msgspec.json.decode(file.read(), type=State)
+        step, state.pending_step = state.pending_step, None
+        if step and not os.path.lexists(os.fsencode(f"{self.path}/") + unquote_to_bytes(step.removed_path)):
+            state.changes, state.directory_times = step.changes, step.directory_times
+        return state
 
-    def save_state(self, version: Version, changes: list[Change]) -> None:
-        self._write_state(State(FORMAT_VERSION, version.label, version.manifest_digest, changes))
+    def save_state(
+        self,
+        version: Version,
+        changes: list[Change],
+        directory_times: dict[str, int],
+        pending_step: PendingStep | None = None,
+    ) -> None:
+        state = State(FORMAT_VERSION, version.label, version.manifest_digest, changes)
+        state.directory_times, state.pending_step = directory_times, pending_step
+        self._write_state(state)
 
     def record_writer(self, version: Version) -> None:
         """Call this after `begin_writes`, so that a rollback restores the earlier writer."""
@@ -234,7 +271,7 @@ class OutputDirectory:
     def remove_state(self) -> None:
         os.unlink(self._state_path)
         with contextlib.suppress(OSError):  # The snapshot has earlier content, or a failed run's is kept.
-            name = snapshot.TEMPORARY_NAME if self._is_standalone else snapshot.SNAPSHOT_NAME
+            name = snapshot.TEMPORARY_NAME if self.is_standalone else snapshot.SNAPSHOT_NAME
             os.rmdir(f"{self.state_directory}/{name}")
             os.rmdir(self.state_directory)
             if self._is_default:

@@ -11,13 +11,22 @@ import os
 import stat
 import time
 from collections.abc import Callable
+from urllib.parse import quote_from_bytes
 
 from pinch.model.manifest import File, Manifest, join_path
 from pinch.model.protocol import Version
 from pinch.worker.mount.kernel import MAX_NAME_BYTES, OperationError
 from pinch.worker.mount.nodes import FIRST_CREATED_NODE_ID, ROOT_NODE_ID, Node
-from pinch.worker.mount.output import OutputDirectory
-from pinch.worker.mount.snapshot import STATE_DIRECTORY_NAME, copy_file, create_unique_suffix, link_file
+from pinch.worker.mount.output import Change, OutputDirectory, PendingStep
+from pinch.worker.mount.records import get_directory_times, iterate_changes
+from pinch.worker.mount.retained_files import RetainedFiles
+from pinch.worker.mount.snapshot import (
+    STATE_DIRECTORY_NAME,
+    copy_file,
+    create_unique_suffix,
+    link_file,
+    sync_path,
+)
 
 
 class Overlay:
@@ -33,7 +42,12 @@ class Overlay:
         self.has_changes = False  # By this mount.
         self.has_unsaved_changes = False
         self.has_outdated_state = False  # A killed server left it. A mount that only reads leaves it too.
+        self.has_unsaved_times = False
+        self.has_set_directory_time = False  # Explicitly, for a directory of the version.
+        self._has_unsaved_renames = False
         self.unsynced_patches: set[Node] = set()
+        self.unsynced_directories: set[Node] = set()
+        self.retained_files: RetainedFiles | None = None  # Set once the output directory is released.
         self._node_ids = itertools.count(FIRST_CREATED_NODE_ID)
 
     def get_node(self, node_id: int) -> Node:
@@ -68,6 +82,11 @@ class Overlay:
         node.is_stored = True
         return self.add_node(node)
 
+    def add_unstored_directory(self, parent: Node, name: bytes) -> Node:
+        node = self.add_node(Node(next(self._node_ids), stat.S_IFDIR | 0o700, 0, time.time_ns()))
+        parent.attach_child(name, node)
+        return node
+
     def forget_node(self, node_id: int) -> None:
         """The kernel has dropped the inode, so a deleted file can no longer be read."""
         node = self.nodes.get(node_id)
@@ -86,7 +105,7 @@ class Overlay:
             os.close(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, get_stored_mode(mode)))
         else:
             raise OperationError(errno.EPERM)
-        node = self.add_stored_node(os.lstat(path), mode)
+        node = self.add_stored_node(undo_umask(path, mode), mode)
         self._link_node(parent, name, node)
         return node
 
@@ -99,36 +118,112 @@ class Overlay:
     def remove_child(self, parent: Node, name: bytes) -> None:
         node = self._get_existing_child(parent, name)
         self._prepare_removal(node)
+        if node.is_stored or node.has_patch:
+            self._save_renames()
+        self.begin_change(node)
         if node.is_stored:
             (os.rmdir if node.is_directory else os.unlink)(self._get_child_path(parent, name))
-        self._unlink_node(parent, name, node)
+        if node.has_patch:
+            os.unlink(self.get_stored_path(node))
+        parent.detach_child(name)
+        node.ctime_ns = self._touch_directory(parent)
+        self.release_descriptor(node)  # It may have another name.
 
     def rename_child(self, parent: Node, name: bytes, new_parent: Node, new_name: bytes) -> None:
         node, replaced = self._get_existing_child(parent, name), self.get_child(new_parent, new_name)
         new_path = self._get_child_path(new_parent, new_name)
+        if replaced:
+            self._prepare_removal(replaced)
         self.begin_change(node)
+        removed_path = None  # Of the one step on disk that completes the rename.
         if node.is_stored:
-            if replaced:
-                self._prepare_removal(replaced)
+            self._save_renames()
             self._store_directory(new_parent)
-            os.rename(self._get_child_path(parent, name), new_path)
+            removed_path = self._get_child_path(parent, name)
+        elif replaced and (replaced.is_stored or replaced.has_patch):
+            removed_path = self.get_stored_path(replaced) if replaced.has_patch else new_path
+        is_recorded = has_version_node(node)
+        is_pending = is_recorded and removed_path is not None and self.output.is_standalone
+        earlier_records = self._list_records() if is_pending else None
+
+        def rename_node() -> None:
             if replaced:
-                self._unlink_node(new_parent, new_name, replaced)
-        elif replaced:
-            self.remove_child(new_parent, new_name)
-        parent.detach_child(name)
-        parent.mtime_ns = parent.ctime_ns = time.time_ns()
-        self._link_node(new_parent, new_name, node)
-        self.has_unsaved_changes |= node.is_directory  # It may contain entries of the version.
+                new_parent.detach_child(new_name)
+                replaced.ctime_ns = time.time_ns()
+            parent.detach_child(name)
+            self._touch_directory(parent)
+            self._link_node(new_parent, new_name, node)
+
+        if earlier_records and removed_path:  # A kill must leave the records that fit the disk.
+            self._sync_patches()
+            rename_node()
+            relative_path = quote_from_bytes(removed_path[len(os.fsencode(self.output.path)) + 1 :])
+            step = PendingStep(relative_path, *self._list_records())
+            self.output.save_state(self.version, *earlier_records, step)
+        if node.is_stored and removed_path:
+            os.rename(removed_path, new_path)
+        elif replaced and removed_path:
+            (os.rmdir if replaced.is_directory else os.unlink)(removed_path)
+        if replaced and replaced.has_patch and node.is_stored:
+            os.unlink(self.get_stored_path(replaced))
+        self.has_unsaved_changes |= is_recorded or bool(replaced and replaced.source)
+        if earlier_records and removed_path:
+            for path in (removed_path, new_path) if node.is_stored else (removed_path,):
+                sync_path(os.path.dirname(path))
+            self.save_changes()
+        else:
+            rename_node()
+            self._has_unsaved_renames |= is_recorded
+        if replaced:
+            self.release_descriptor(replaced)
+
+    def save_changes(self, includes_times: bool = False) -> None:
+        """Unless `includes_times`, the mtime of a directory alone is no reason to write the state."""
+        if self.has_unsaved_changes or (includes_times and self.has_unsaved_times):
+            self._sync_patches()
+            self.output.save_state(self.version, *self._list_records())
+            self.has_unsaved_changes = self.has_unsaved_times = self._has_unsaved_renames = False
+
+    def _list_records(self) -> tuple[list[Change], dict[str, int]]:
+        nodes = self.version_nodes.values()
+        return list(iterate_changes(nodes)), get_directory_times(nodes)
+
+    def _sync_patches(self) -> None:
+        """After a power failure, a range that is recorded as written must not read as zeros."""
+        while self.unsynced_patches:
+            if (node := self.unsynced_patches.pop()).has_patch and node.exists:
+                os.fsync(self.get_descriptor(node))
+                self.release_descriptor(node)
+
+    def _save_renames(self) -> None:
+        """Call this before a name changes on disk, where it could hide an entry under its recorded name.
+
+        A run needs no such order, since a kill rolls back all of its writes.
+        """
+        if self._has_unsaved_renames and self.output.is_standalone:
+            self.save_changes()
+
+    def read_link(self, node: Node) -> bytes:
+        if self.retained_files:
+            return self.retained_files.link_targets[node]
+        return os.readlink(self.get_stored_path(node))
 
     def read_pieces(self, node: Node, offset: int, length: int) -> list[bytes | tuple[File, int, int]]:
         """Return the written pieces of a range, and the file, offset and length of the inherited ones."""
         return [
             (node.source, start, size)
             if is_inherited and node.source
-            else os.pread(self.get_descriptor(node), size, start).ljust(size, b"\0")
+            else self._read_stored(node, start, size)
             for start, size, is_inherited in node.split_range(offset, min(offset + length, node.size))
         ]
+
+    def _read_stored(self, node: Node, offset: int, length: int) -> bytes:
+        data = os.pread(self.get_descriptor(node), length, offset)
+        if len(data) < length:
+            raise OSError(
+                errno.EIO, "something else has truncated it", os.fsdecode(self.get_stored_path(node))
+            )
+        return data
 
     def write_file(self, node: Node, offset: int, data: memoryview) -> None:
         self._prepare_write(node, node.size)
@@ -141,7 +236,13 @@ class Overlay:
 
     def truncate_file(self, node: Node, size: int) -> None:
         if size != node.size:
-            self._prepare_write(node, min(size, node.size))
+            is_recorded_first = node.has_patch and size < node.size and self.output.is_standalone
+            self._prepare_write(node, node.size if is_recorded_first else min(size, node.size))
+            if is_recorded_first:  # Otherwise a kill would leave zeros in place of the patch's end.
+                node.remove_inherited_range(size, node.size)
+                node.size, node.mtime_ns = size, time.time_ns()
+                self.save_changes()
+                self._prepare_write(node, size)
             os.ftruncate(self.get_descriptor(node), size)
             node.remove_inherited_range(size, max(size, node.size))
             self._finish_write(node, size)
@@ -155,19 +256,32 @@ class Overlay:
     def set_attributes(self, node: Node, mode: int, mtime_ns: int) -> None:
         if (mode, mtime_ns) != (node.mode, node.mtime_ns):
             self.begin_change(node)
+            self.has_set_directory_time |= bool(
+                node.source and node.is_directory and mtime_ns != node.mtime_ns
+            )
             node.mode, node.mtime_ns, node.ctime_ns = mode, mtime_ns, time.time_ns()
             if node.links and not node.source:
+                if node.is_directory:
+                    self._store_directory(node)
                 self._copy_from_snapshot(node, node.size)
                 self.release_descriptor(node)
                 self._store_attributes(node)
 
     def get_descriptor(self, node: Node) -> int:
         if node.descriptor is None:
-            node.descriptor = os.open(self.get_stored_path(node), os.O_RDWR | os.O_NOFOLLOW)
+            path = self.get_stored_path(node)
+            if self.retained_files:
+                node.descriptor = self.retained_files.reopen_file(node, path)
+            else:
+                node.descriptor = os.open(path, os.O_RDWR | os.O_NOFOLLOW)
         return node.descriptor
 
     def release_descriptor(self, node: Node) -> None:
-        if node.exists and not node.open_count:
+        if (
+            node.exists
+            and not node.open_count
+            and (not self.retained_files or self.retained_files.can_reopen(node))
+        ):
             node.close_descriptor()
 
     def get_stored_path(self, node: Node) -> bytes:
@@ -207,7 +321,10 @@ class Overlay:
     def _store_directory(self, directory: Node) -> None:
         if directory.links and not directory.is_stored:
             self._store_directory(directory.links[0][0])
-            os.mkdir(self.get_stored_path(directory), get_stored_mode(directory.mode))
+            os.mkdir(path := self.get_stored_path(directory), get_stored_mode(directory.mode))
+            self.unsynced_directories.add(directory.links[0][0])
+            if not directory.source:
+                undo_umask(path, directory.mode)
             directory.is_stored = True
 
     def _store_attributes(self, node: Node) -> None:
@@ -221,6 +338,7 @@ class Overlay:
         if self.find_child(parent, name):
             raise OperationError(errno.EEXIST)
         self.begin_change()
+        self._save_renames()
         self._store_directory(parent)
         return path
 
@@ -235,13 +353,14 @@ class Overlay:
 
     def _link_node(self, parent: Node, name: bytes, node: Node) -> None:
         parent.attach_child(name, node)
-        parent.mtime_ns = parent.ctime_ns = node.ctime_ns = time.time_ns()
+        node.ctime_ns = self._touch_directory(parent)
 
-    def _unlink_node(self, parent: Node, name: bytes, node: Node) -> None:
-        if node.has_patch:
-            os.unlink(self.get_stored_path(node))
-        parent.detach_child(name)
-        parent.mtime_ns = parent.ctime_ns = node.ctime_ns = time.time_ns()
+    def _touch_directory(self, directory: Node) -> int:
+        """Record that its names have changed, and return the time."""
+        directory.mtime_ns = directory.ctime_ns = time.time_ns()
+        self.has_unsaved_times |= directory.source is not None
+        self.unsynced_directories.add(directory)
+        return directory.mtime_ns
 
     def _copy_from_snapshot(self, node: Node, kept_bytes: int) -> None:
         """Replace a file that the snapshot has a hard link to by a copy of its first `kept_bytes`."""
@@ -263,6 +382,7 @@ class Overlay:
             node.descriptor = os.open(copy_path, os.O_RDWR)
             if paths:
                 os.rename(copy_path, paths[0])
+            self.unsynced_directories.update(parent for parent, _ in node.links)
         finally:
             with contextlib.suppress(FileNotFoundError):
                 os.unlink(copy_path)
@@ -290,12 +410,32 @@ class Overlay:
         node.mtime_ns = node.ctime_ns = time.time_ns()
         if node.source and node.exists and not node.inherited:  # The patch has become the whole file.
             os.ftruncate(self.get_descriptor(node), size)
+            if size and self.output.is_standalone:  # After a power failure, zeros must not replace the file.
+                os.fsync(self.get_descriptor(node))
+            self._save_renames()
             self._store_directory(node.links[0][0])
+            self.unsynced_directories.add(node.links[0][0])
+            self.has_unsaved_changes = True
             os.rename(self.get_stored_path(node), self._get_child_path(*node.links[0]))
             node.hide_source()
             node.source, node.has_patch, node.is_stored = None, False, True
             del self.version_nodes[node.node_id]
             self._store_attributes(node)
+
+
+def has_version_node(node: Node) -> bool:
+    """Whether `node` is or contains an entry of the version, whose place the state records."""
+    children = node.children.values() if node.is_directory else ()
+    return node.source is not None or any(map(has_version_node, filter(None, children)))
+
+
+def undo_umask(path: bytes, mode: int) -> os.stat_result:
+    """Return the status of a new entry. The kernel has applied the writer's umask to `mode` already."""
+    status = os.lstat(path)
+    if missing_bits := get_stored_mode(mode) & ~status.st_mode:
+        with contextlib.suppress(PermissionError):  # The file system has fixed modes.
+            os.chmod(path, stat.S_IMODE(status.st_mode) | missing_bits)
+    return status
 
 
 def get_stored_mode(mode: int) -> int:

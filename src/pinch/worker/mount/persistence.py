@@ -1,5 +1,6 @@
 """Saves an overlay's changes in the output directory, and restores them for a later mount."""
 
+import contextlib
 import os
 import stat
 from collections.abc import Iterator
@@ -10,60 +11,71 @@ from pinch.model.manifest import join_path
 from pinch.worker.mount.nodes import ROOT_NODE_ID, Node
 from pinch.worker.mount.output import Change
 from pinch.worker.mount.overlay import Overlay
+from pinch.worker.mount.records import iterate_changes
+from pinch.worker.mount.retained_files import RetainedFiles
 from pinch.worker.mount.snapshot import STATE_DIRECTORY_NAME, sync_path
 
-
-def iterate_changes(overlay: Overlay) -> Iterator[Change]:
-    for node in overlay.version_nodes.values():
-        if not node.exists or node.source is None:
-            continue
-        path, entry = node.path, node.source.entry
-        for name in node.hidden_names if node.is_directory else ():
-            yield Change(quote_from_bytes(join_path(path, name)))
-        is_modified = not node.is_directory and (node.has_patch or node.mtime_ns != entry.mtime_ns)
-        if path and (is_modified or not node.is_at_source_path or node.mode != entry.mode):
-            yield Change(
-                quote_from_bytes(path),
-                quote_from_bytes(node.source.path),
-                node.mode,
-                node.size,
-                node.mtime_ns,
-                node.inherited,
-                node.has_patch,
-            )
-
-
-def save_changes(overlay: Overlay) -> None:
-    if overlay.has_unsaved_changes:
-        overlay.begin_change()
-        # After a power failure, a range that is recorded as written must not read as zeros.
-        while overlay.unsynced_patches:
-            if (node := overlay.unsynced_patches.pop()).has_patch and node.exists:
-                os.fsync(overlay.get_descriptor(node))
-                overlay.release_descriptor(node)
-        overlay.output.save_state(overlay.version, list(iterate_changes(overlay)))
-        overlay.has_unsaved_changes = False
+SYNC_THREAD_COUNT = 16  # A file system commits concurrent syncs together.
 
 
 def sync_node(overlay: Overlay, node: Node) -> None:
     if not node.is_directory and (node.is_stored or node.has_patch):
         os.fsync(overlay.get_descriptor(node))
     directory = node if node.is_directory else node.links[0][0] if node.links else None
-    if directory and directory.exists and overlay.has_state and (directory.is_stored or not directory.links):
-        sync_path(overlay.get_stored_path(directory))
-    save_changes(overlay)
+    while directory and directory.exists and overlay.has_state:
+        if directory in overlay.unsynced_directories and (directory.is_stored or not directory.links):
+            sync_path(overlay.get_stored_path(directory))
+            overlay.unsynced_directories.remove(directory)
+        directory = directory.links[0][0] if directory.links else None
+    overlay.save_changes()
 
 
-def close_overlay(overlay: Overlay) -> str | None:
-    """Save everything and return a summary. If nothing differs from the version, leave nothing."""
+def sync_output(overlay: Overlay) -> None:
+    """Give the files and directories that this mount has changed their exact mtime, and sync them."""
+    from concurrent.futures import ThreadPoolExecutor
+
+    def sync_nodes(nodes: list[Node]) -> None:
+        for node in nodes:
+            path = overlay.get_stored_path(node)
+            if not node.source:
+                with contextlib.suppress(PermissionError):  # The directory has another owner.
+                    os.utime(path, ns=(node.mtime_ns, node.mtime_ns))
+            sync_path(path)
+
+    nodes = [
+        node
+        for node in overlay.nodes.values()
+        if node.exists
+        and (node.is_stored or node.node_id == ROOT_NODE_ID)
+        and not (node.is_in_snapshot or stat.S_ISLNK(node.mode))
+    ]
+    shares = [nodes[index::SYNC_THREAD_COUNT] for index in range(min(SYNC_THREAD_COUNT, len(nodes)))]
+    with ThreadPoolExecutor(SYNC_THREAD_COUNT) as executor:
+        list(executor.map(sync_nodes, shares))
+
+
+def close_overlay(overlay: Overlay, syncs_output: bool, retains_files: bool) -> str | None:
+    """Save everything and return a summary. If nothing differs from the version, leave nothing.
+
+    With `retains_files`, readers can continue after the output directory is released.
+    """
     if not overlay.has_state:
         return None
-    save_changes(overlay)
+    overlay.save_changes(includes_times=True)
     for node in overlay.nodes.values():
-        node.close_descriptor()
+        if node.exists:
+            node.close_descriptor()
+    if overlay.has_changes and syncs_output:
+        sync_output(overlay)
+    if retains_files:
+        overlay.retained_files = RetainedFiles(overlay.nodes.values(), overlay.get_stored_path)
     stored = [node for node in overlay.nodes.values() if node.is_stored and node.exists]
-    changes = list(iterate_changes(overlay))
-    if overlay.has_changes and not changes and all(node.source for node in stored):
+    changes = list(iterate_changes(overlay.version_nodes.values()))
+    if (
+        overlay.has_changes
+        and not (changes or overlay.has_set_directory_time)
+        and all(node.source for node in stored)
+    ):
         for path in sorted(map(overlay.get_stored_path, stored), reverse=True):
             os.rmdir(path)
         overlay.output.remove_state()
@@ -92,14 +104,11 @@ def restore_overlay(overlay: Overlay) -> None:
     items += [(path, 2, status) for path, status in walk_tree(os.fsencode(overlay.output.path), b"")]
     linked_nodes: dict[int, Node] = {}
     for path, _, item in sorted(items, key=lambda item: item[:2]):
-        *directory_names, name = path.split(b"/")
-        parent = overlay.get_node(ROOT_NODE_ID)
-        for directory_name in directory_names:
-            child = overlay.get_child(parent, directory_name)
-            if child is None or not child.is_directory:
-                raise FormatError(f"the parent directory of {os.fsdecode(path)} is missing")
-            parent = child
-        if isinstance(item, Change):
+        directory, _, name = path.rpartition(b"/")
+        parent = find_directory(overlay, directory, isinstance(item, Change) and item.source is not None)
+        if parent is None:  # The server died after removing the directory, and before saving the state.
+            overlay.has_outdated_state = True
+        elif isinstance(item, Change):
             restore_change(overlay, parent, name, item)
         elif (node := overlay.get_child(parent, name)) and node.is_directory and stat.S_ISDIR(item.st_mode):
             node.is_stored = True
@@ -109,8 +118,24 @@ def restore_overlay(overlay: Overlay) -> None:
                 linked_nodes[item.st_ino] = node
             parent.detach_child(name)
             parent.attach_child(name, node)
+    for quoted_path, mtime_ns in state.directory_times.items():
+        if (node := find_directory(overlay, unquote_to_bytes(quoted_path), False)) and node.source:
+            node.mtime_ns = node.ctime_ns = mtime_ns
     for node in overlay.nodes.values():
         node.is_in_snapshot = node.has_patch or (node.is_stored and stat.S_ISREG(node.mode))
+
+
+def find_directory(overlay: Overlay, path: bytes, creates_missing: bool) -> Node | None:
+    """A crash can lose a new directory after the state has recorded a file of the version in it."""
+    directory = overlay.get_node(ROOT_NODE_ID)
+    for name in path.split(b"/") if path else ():
+        child = overlay.get_child(directory, name)
+        if child is None and creates_missing:
+            child = overlay.add_unstored_directory(directory, name)
+        if child is None or not child.is_directory:
+            return None
+        directory = child
+    return directory
 
 
 def restore_change(overlay: Overlay, parent: Node, name: bytes, change: Change) -> None:
@@ -126,6 +151,8 @@ def restore_change(overlay: Overlay, parent: Node, name: bytes, change: Change) 
         node = overlay.add_node(Node.from_file(source))
         parent.attach_child(name, node)
     node.mode, node.size, node.mtime_ns = change.mode, change.size, change.mtime_ns
+    if change.mtime_ns != source.entry.mtime_ns:
+        node.ctime_ns = change.mtime_ns
     node.inherited, node.has_patch = change.inherited, change.has_patch
     # The server died between deleting the file, or making its patch an ordinary file, and saving the state.
     if node.has_patch and not os.path.lexists(overlay.get_stored_path(node)):

@@ -6,6 +6,7 @@ import os
 import select
 import signal
 import socket
+import sys
 
 import msgspec
 
@@ -21,6 +22,7 @@ from pinch.worker.mount.default_paths import DefaultPaths
 from pinch.worker.mount.messages import Detach, Serve, Stop
 from pinch.worker.mount.mountpoint import MountPoint, create_mount
 from pinch.worker.mount.output import OutputDirectory
+from pinch.worker.mount.path_locks import PathLocks
 
 BUFFERED_MOUNT_VARIABLE = "PINCH_BUFFERED_MOUNT"
 MAX_FAILURE_BYTES = 16 << 10
@@ -29,6 +31,7 @@ REJECTED_STATUSES = (os.EX_UNAVAILABLE, os.EX_IOERR, 128 + signal.SIGKILL)
 # Helpers such as multiprocessing's resource tracker exit a few milliseconds after the analysis.
 DETACH_GRACE_MILLISECONDS = 100
 FAILED_RUN_GRACE_MILLISECONDS = 2000
+RECURSION_LIMIT = 20_000  # Directory trees are walked recursively, and a path can have 2,048 names.
 MAX_DESCENDANT_COUNT = 10_000  # So that a Detach fits into one packet.
 
 
@@ -51,6 +54,8 @@ class Mount:
         run_id: str = "",
     ) -> None:
         mount_path = None if mount_path is None else os.path.realpath(mount_path)
+        sys.setrecursionlimit(RECURSION_LIMIT)
+        self._owner_pid = os.getpid()
         self._agent_address = agent_address
         self._settings = settings
         self._agent_connection = standalone_agent and standalone_agent.connection
@@ -81,10 +86,16 @@ class Mount:
         self._output.acquire(version)
         self._output.add_inputs({version.label: version.manifest_digest} | (input_versions or {}))
         self.point, self._descriptor = (
-            default_paths.create_mount(version, is_read_only)
+            default_paths.create_mount(version, is_read_only, self.server.pid)
             if default_paths
             else create_mount(self._mount_path, is_read_only)
         )
+        try:
+            self._output.check_outside_mount(self.directory)
+        except UsageError:
+            os.close(self._descriptor)
+            self.point.remove()
+            raise
         message = Serve(
             version.label, os.fsencode(self.directory), *self.point[1:], self._output.input_versions
         )
@@ -105,14 +116,29 @@ class Mount:
         """Make a standalone server exit once all readers other than `sender_pid` have exited."""
         self.server.send(encode_packet(Stop(sender_pid)))
 
-    def detach(self, descendant_pids: list[int]) -> None:
+    def find_failure(self) -> str | None:
+        """Return why reads or writes may have failed without the agent's knowledge. Call before `detach`."""
+        poller = select.poll()
+        poller.register(self.server.connection, select.POLLHUP)
+        if poller.poll(0) or not self.point.is_mounted():
+            return f"the mount at {self.directory} has lost its server or was unmounted"
+        return self._get_write_failure()
+
+    def _get_write_failure(self) -> str | None:
+        return self._write_failure[:].rstrip(b"\0").decode(errors="replace") or None
+
+    def detach(self, descendant_pids: list[int], exit_status: int | None = None) -> None:
         """Save what was written and unmount. Further calls do nothing.
 
         While `descendant_pids` or a standalone mount's readers run, the mount stays, read-only.
+        With the analysis's `exit_status`, its background processes get some time to finish their writes.
         """
         if self._is_serving and self._is_detached is None:
             self._is_detached = False
-            self.server.send(encode_packet(Detach(descendant_pids[:MAX_DESCENDANT_COUNT], os.getppid())))
+            if exit_status in REJECTED_STATUSES or (exit_status or 0) > 128:  # A signal asks for a quick end.
+                exit_status = None
+            message = Detach(descendant_pids[:MAX_DESCENDANT_COUNT], os.getppid(), exit_status)
+            self.server.send(encode_packet(message))
             with contextlib.suppress(ConnectionError):
                 self._is_detached = bool(self.server.connection.recv(1))
 
@@ -151,8 +177,8 @@ class Mount:
             report.mark_unavailable(
                 f"the mount server exited with status {self._exit_status}, so reads may have failed"
             )
-        if (failure := self._write_failure[:].rstrip(b"\0")) and report.failure is None:
-            report.mark_write_failure(failure.decode(errors="replace"))
+        if (failure := self._get_write_failure()) and report.failure is None:
+            report.mark_write_failure(failure)
         try:
             self._output.add_inputs(report.input_versions)  # It includes the datasets of handles.
         except UsageError as error:
@@ -188,6 +214,16 @@ class Mount:
         self._descriptor, *locks = descriptors
         if locks:
             self._output.lock = locks[0]
+        path_locks = None
+        if self._mount_path is None:
+            with contextlib.suppress(OSError):  # The mount then has a temporary path.
+                path_locks = PathLocks()
+                path_locks.set_serving(self.directory, True)
+
+        def release_path() -> None:
+            if path_locks:
+                path_locks.set_serving(self.directory, False)
+
         # After a failure the mount stays, so that the analysis gets errors and not an empty directory.
         try:
             server = FuseServer(
@@ -200,7 +236,7 @@ class Mount:
                 not os.environ.get(BUFFERED_MOUNT_VARIABLE),
                 self._settings,
                 AgentHandle(self._agent_connection) if self._agent_connection else None,
-                has_default_path=self._mount_path is None,
+                self._owner_pid,
             )
         except (PinchError, OperationError):  # The run has ended already, or its failure is recorded.
             os.close(self._descriptor)
@@ -212,7 +248,7 @@ class Mount:
             server.threads.start_thread()
             run_address = None if self._agent_connection else self._agent_address
             guard = MountGuard(self.point, self._descriptor, run_address)
-            lifetime = MountLifetime(server, owner, self.point, guard, self._agent_address)
+            lifetime = MountLifetime(server, owner, self.point, guard, self._agent_address, release_path)
             if self._agent_connection:
                 lifetime.serve_standalone()
             elif not lifetime.serve_run():  # The analysis may have found no files.

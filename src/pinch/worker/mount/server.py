@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import functools
 import gc
 import itertools
 import math
@@ -14,19 +15,19 @@ from collections.abc import Callable
 
 from pinch.common.errors import PinchError
 from pinch.common.system.notices import print_notice
-from pinch.common.system.procfs import iterate_ancestor_pids
 from pinch.worker.client.reader import AgentClient, VersionReader
 from pinch.worker.ipc.launch import AgentHandle
 from pinch.worker.ipc.settings import AgentSettings
 from pinch.worker.mount import kernel
 from pinch.worker.mount.interrupts import explain_interrupt, explain_wait
-from pinch.worker.mount.kernel import Opcode, OperationError
+from pinch.worker.mount.kernel import Opcode, Operation, OperationError
+from pinch.worker.mount.late_writers import wait_for_writers
 from pinch.worker.mount.mountpoint import IDLE_BLOCK_BYTES, libc
 from pinch.worker.mount.operations import MAX_WRITE_BYTES, Operations
-from pinch.worker.mount.other_runs import fail_run_of_thread
+from pinch.worker.mount.other_runs import OtherRuns
 from pinch.worker.mount.output import OutputDirectory
 from pinch.worker.mount.overlay import Overlay
-from pinch.worker.mount.persistence import close_overlay, restore_overlay, save_changes
+from pinch.worker.mount.persistence import close_overlay, restore_overlay
 from pinch.worker.mount.polling import RequestReader
 from pinch.worker.mount.processes import ProcessSet, get_pending_signals, has_fatal_signal
 from pinch.worker.mount.readahead import Readahead
@@ -39,6 +40,7 @@ LONG_WAIT_SECONDS = 5
 # Manifest pages average 24 KiB, so the server keeps about 1/64 of the memory tier's size (journal/mount.md).
 SLOTS_PER_MANIFEST_PAGE, MAX_MANIFEST_PAGE_COUNT = 24, 2048
 REQUEST_BUFFER_BYTES = MAX_WRITE_BYTES + mmap.PAGESIZE
+RESIDENT_REQUEST_BYTES = 8 << 10  # Only a WRITE request is longer.
 IN_HEADER_BYTES, unpack_in_header = kernel.IN_HEADER.size, kernel.IN_HEADER.unpack_from
 OUT_HEADER_BYTES, pack_out_header = kernel.OUT_HEADER.size, kernel.OUT_HEADER.pack
 # A process that sends one of these is a reader. File managers and shells send the others all the time.
@@ -61,7 +63,7 @@ class FuseServer:
         allows_direct_io: bool,
         settings: AgentSettings,
         standalone_agent: AgentHandle | None,
-        has_default_path: bool,
+        launcher_pid: int,
     ) -> None:
         """`standalone_agent` is the agent of `pinch mount`, or None under a launcher."""
         # With one heap for all threads, the replies' buffers are reused and memory does not grow with them.
@@ -73,12 +75,14 @@ class FuseServer:
         self._is_standalone = standalone_agent is not None
         # True while no exit status could report a failed request, which Zarr takes for an absent file.
         self.retries_failures = self._is_standalone
-        self._private_directory = directory if has_default_path else None
         self.readers = ProcessSet()
         # Whether a process that the analysis has left is running. It may not have read yet.
         self.has_descendants: Callable[[], bool] = lambda: True
         threads = self.threads = LeaderPool(self._serve_requests)
         self._state = threads.state
+        self.other_runs = OtherRuns(
+            directory, launcher_pid, agent_address, settings.enclosing_run.agent_address, threads.pass_lead
+        )
         self._is_closing = False
         self.is_unmounted = False
         client = AgentClient(agent_address, self._handle_wait)
@@ -92,6 +96,12 @@ class FuseServer:
             reader, self._writes, threads, readahead, allows_direct_io, tracks_listings=self._is_standalone
         )
         self._operations = operations.table
+        if not self._is_standalone:
+            # A WRITE needs an open file, and may come from the kernel.
+            for opcode in {Opcode.OPEN, *self._writes.table} - {Opcode.WRITE, Opcode.FSYNC, Opcode.FSYNCDIR}:
+                self._operations[opcode] = functools.partial(
+                    self._refuse_other_writer, opcode, self._operations[opcode]
+                )
         self._requests = RequestReader(descriptor, operations.prepare_reply)
         self._get_active_statistics = self._operations[Opcode.STATFS]
         self._operations[Opcode.STATFS] = self._get_statistics
@@ -99,12 +109,18 @@ class FuseServer:
             restore_overlay(self._overlay)
 
     def save_changes(self) -> None:
-        if self._overlay.has_unsaved_changes:
+        if self._overlay.has_unsaved_changes or (self._is_standalone and self._overlay.has_unsaved_times):
             with contextlib.suppress(OperationError), self._writes.lock_overlay():
-                save_changes(self._overlay)
+                self._overlay.save_changes(includes_times=True)
 
-    def close(self) -> None:
-        """Save what has been written. Later writes fail with EROFS."""
+    def wait_for_writers(self, orphan_pids: list[int], launcher_pid: int) -> bool:
+        return wait_for_writers(self._writes, orphan_pids, launcher_pid)
+
+    def close(self, has_active_writers: bool = False) -> None:
+        """Save what has been written. Later writes fail with EROFS.
+
+        `has_active_writers` counts as a failed write.
+        """
         self._is_closing = True
         for node in list(self._overlay.nodes.values()):
             if node.open_count:  # Invalidation makes the kernel write back a mapping's dirty pages.
@@ -115,7 +131,10 @@ class FuseServer:
                     os.write(self._descriptor, header + arguments)
         with contextlib.suppress(OperationError), self._writes.lock_overlay():
             self._writes.is_closed = True
-            if summary := close_overlay(self._overlay):
+            if has_active_writers:
+                self._writes.report_active_writers()
+            is_kept = self._is_standalone or self.other_runs.has_launcher()  # Otherwise it is rolled back.
+            if summary := close_overlay(self._overlay, is_kept, self.retries_failures):
                 print_notice(summary)
             self._overlay.output.end_writes()
         self._overlay.output.unlock()
@@ -124,6 +143,8 @@ class FuseServer:
     def _serve_requests(self) -> None:
         state, read_request = self._state, self._requests.read_request
         buffer = state.request = memoryview(mmap.mmap(-1, REQUEST_BUFFER_BYTES, mmap.MAP_PRIVATE))
+        # If this process is killed as a request arrives, an absent page would fail the request with EIO.
+        buffer[:RESIDENT_REQUEST_BYTES] = bytes(RESIDENT_REQUEST_BYTES)
         buffers = [buffer]
         for term in itertools.count():
             self.threads.wait_for_lead(is_new_thread=not term)
@@ -151,8 +172,8 @@ class FuseServer:
                     and opcode in READER_OPCODES
                     and thread_id not in self.threads.thread_ids
                 ):
-                    if self._private_directory and opcode != Opcode.READ and not self.retries_failures:
-                        self._refuse_other_run(thread_id, self._private_directory)
+                    if not self._is_standalone and opcode != Opcode.READ:
+                        self.other_runs.fail_run_of_thread(thread_id)
                     self.readers.add_thread(thread_id)
                 reply, error_number = operation(node_id, buffer[IN_HEADER_BYTES:length], thread_id), 0
             except OperationError as error:
@@ -167,17 +188,23 @@ class FuseServer:
                 if error.errno not in (errno.ENOENT, errno.ENODEV):  # Withdrawn, or unmounted.
                     raise
 
-    def _refuse_other_run(self, thread_id: int, directory: str) -> None:
-        if os.getppid() not in iterate_ancestor_pids(thread_id):  # This process's parent is the launcher.
-            self.threads.pass_lead()  # Reading `environ` can wait for a page fault on this mount.
-            if fail_run_of_thread(thread_id, directory):
-                raise OperationError(errno.EACCES)
+    def _refuse_other_writer(
+        self, opcode: int, operation: Operation, node_id: int, arguments: memoryview, thread_id: int
+    ) -> bytes | memoryview:
+        is_write = opcode != Opcode.OPEN or kernel.OPEN_IN.unpack_from(arguments)[0] & os.O_ACCMODE
+        if is_write and self.other_runs.fail_run_of_thread(thread_id):
+            raise OperationError(errno.EACCES)
+        return operation(node_id, arguments, thread_id)
 
     def _retry_request(
         self, request: memoryview, client: AgentClient, error: Exception
     ) -> tuple[bytes | memoryview, int]:
         """Return the reply and the errno for a request that has failed with `error` on `client`."""
         opcode, _, node_id, thread_id = unpack_in_header(request)
+        if not self.other_runs.has_launcher():
+            self.retries_failures = True
+        elif not self.retries_failures and opcode != Opcode.READ and thread_id not in self.threads.thread_ids:
+            self.other_runs.fail_run_of_thread(thread_id)  # It may have opened no file.
         while self.retries_failures:
             self.threads.pass_lead()
             try:

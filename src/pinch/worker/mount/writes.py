@@ -2,21 +2,25 @@
 
 import contextlib
 import errno
+import math
 import os
 import stat
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator
 
 from pinch.common.errors import FormatError
+from pinch.common.system.notices import print_notice
 from pinch.worker.mount import kernel
-from pinch.worker.mount.attributes import pack_attributes_reply, pack_entry
+from pinch.worker.mount.attributes import get_version_ctime, pack_attributes_reply, pack_entry
 from pinch.worker.mount.kernel import Opcode, Operation, OperationError
 from pinch.worker.mount.overlay import Overlay
 from pinch.worker.mount.persistence import sync_node
 
 # A handle with this number counts in its node's `open_count`.
 COUNTED_HANDLE = 1
+WRITABLE_HANDLE = 2  # It also counts in `writer_counts`.
 # New files use the page cache, since their reads need no trace.
 CREATED_FILE_FLAGS = kernel.FOPEN_KEEP_CACHE | kernel.FOPEN_NOFLUSH
 
@@ -28,8 +32,11 @@ class WriteOperations:
         """`pass_lead` is called before blocking, so that another thread serves requests meanwhile."""
         self.overlay = overlay
         self.is_closed = False  # The output directory is released, so the mount is read-only.
+        self.writer_counts: Counter[int] = Counter()  # The positive ones, by node ID.
+        self.change_time = -math.inf  # Of the last change, on the monotonic clock.
         self._pass_lead = pass_lead
         self._on_failure = on_failure
+        self._ctime_ns = get_version_ctime(overlay.version)
         self._lock = threading.Lock()
         operations: dict[int, Operation] = {
             Opcode.CREATE: self._create_file,
@@ -56,8 +63,12 @@ class WriteOperations:
         try:
             yield self.overlay
         except (OSError, FormatError) as error:
-            self.overlay.output.record_write_failure()
-            self._on_failure(f"cannot use the output directory {self.overlay.output.path}: {error}")
+            text = f"cannot use the output directory {self.overlay.output.path}: {error}"
+            if self.overlay.retained_files is None:
+                self.overlay.output.record_write_failure()
+                self._on_failure(text)
+            else:  # Another run may have the directory.
+                print_notice(text)
             error_number = None if self.is_closed else getattr(error, "errno", None)
             raise OperationError(error_number or errno.EIO) from None
         finally:
@@ -68,9 +79,26 @@ class WriteOperations:
             if is_writable and self.is_closed:
                 raise OperationError(errno.EROFS)
             overlay.get_node(node_id).open_count += 1
+            if is_writable:
+                self.writer_counts[node_id] += 1
 
-    def release_file(self, node_id: int) -> None:
+    def report_active_writers(self) -> None:
+        """Fail the run, unless the only files that are open for writing are deleted. Needs the lock."""
+        nodes = [self.overlay.nodes[node_id] for node_id in self.writer_counts]
+        paths = [os.fsdecode(node.path) for node in nodes if node.exists]
+        if paths or not nodes:
+            self._on_failure(
+                f"a background process was still writing {paths[0] if paths else 'files'} at the end of the "
+                "run, so the output may be incomplete. Make the analysis wait for that process, or have the "
+                "process write outside {data}"
+            )
+
+    def release_file(self, node_id: int, is_writable: bool) -> None:
         with self.lock_overlay() as overlay:
+            if is_writable:
+                self.writer_counts[node_id] -= 1
+                if not self.writer_counts[node_id]:
+                    del self.writer_counts[node_id]
             node = overlay.nodes[node_id]
             node.open_count -= 1
             overlay.release_descriptor(node)
@@ -80,43 +108,53 @@ class WriteOperations:
             with self.lock_overlay():
                 if self.is_closed:
                     raise OperationError(errno.EROFS)
+                self.change_time = time.monotonic()
                 return operation(node_id, arguments, thread_id)
 
         return run_operation
 
     def _create_file(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
-        (mode,) = kernel.CREATE_IN.unpack_from(arguments)
+        flags, mode = kernel.CREATE_IN.unpack_from(arguments)
         name = bytes(arguments[kernel.CREATE_IN.size : -1])
         node = self.overlay.create_node(self.overlay.get_node(node_id), name, mode)
         node.open_count += 1
-        return pack_entry(node) + kernel.OPEN_OUT.pack(COUNTED_HANDLE, CREATED_FILE_FLAGS)
+        if is_writable := flags & os.O_ACCMODE:
+            self.writer_counts[node.node_id] += 1
+        handle = WRITABLE_HANDLE if is_writable else COUNTED_HANDLE
+        return pack_entry(node, self._ctime_ns) + kernel.OPEN_OUT.pack(handle, CREATED_FILE_FLAGS)
 
     def _create_node(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         (mode,) = kernel.MKNOD_IN.unpack_from(arguments)
         name = bytes(arguments[kernel.MKNOD_IN.size : -1])
-        return pack_entry(self.overlay.create_node(self.overlay.get_node(node_id), name, mode))
+        return pack_entry(
+            self.overlay.create_node(self.overlay.get_node(node_id), name, mode), self._ctime_ns
+        )
 
     def _create_directory(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         mode = stat.S_IFDIR | kernel.MKDIR_IN.unpack_from(arguments)[0]
         name = bytes(arguments[kernel.MKDIR_IN.size : -1])
-        return pack_entry(self.overlay.create_node(self.overlay.get_node(node_id), name, mode))
+        return pack_entry(
+            self.overlay.create_node(self.overlay.get_node(node_id), name, mode), self._ctime_ns
+        )
 
     def _create_symbolic_link(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         name, target = bytes(arguments[:-1]).split(b"\0")
         parent = self.overlay.get_node(node_id)
-        return pack_entry(self.overlay.create_node(parent, name, stat.S_IFLNK | 0o777, target))
+        return pack_entry(
+            self.overlay.create_node(parent, name, stat.S_IFLNK | 0o777, target), self._ctime_ns
+        )
 
     def _create_hard_link(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         node = self.overlay.get_node(kernel.NODE_ID.unpack_from(arguments)[0])
         name = bytes(arguments[kernel.NODE_ID.size : -1])
         self.overlay.create_hard_link(node, self.overlay.get_node(node_id), name)
-        return pack_entry(node)
+        return pack_entry(node, self._ctime_ns)
 
     def read_link(self, node_id: int) -> bytes:
         with self.lock_overlay() as overlay:
             if not (node := overlay.nodes[node_id]).exists:
                 raise OperationError(errno.ENOENT)
-            return os.readlink(overlay.get_stored_path(node))
+            return overlay.read_link(node)
 
     def _remove(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         self.overlay.remove_child(self.overlay.get_node(node_id), bytes(arguments[:-1]))
@@ -159,7 +197,7 @@ class WriteOperations:
         else:
             mtime_ns = seconds * 10**9 + nanoseconds if valid & kernel.FATTR_MTIME else node.mtime_ns
         self.overlay.set_attributes(node, mode if valid & kernel.FATTR_MODE else node.mode, mtime_ns)
-        return pack_attributes_reply(node)
+        return pack_attributes_reply(node, self._ctime_ns)
 
     def _sync(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         if node := self.overlay.nodes.get(node_id):

@@ -1,5 +1,6 @@
 """Runs the analysis as it is, with the launcher's standard streams, and passes signals on to it."""
 
+import contextlib
 import ctypes
 import os
 import signal
@@ -7,6 +8,7 @@ import subprocess
 from collections.abc import Callable
 
 from pinch.common.errors import PinchError
+from pinch.common.system.procfs import read_process_file
 from pinch.common.system.signals import JOB_SIGNALS
 
 PR_SET_PDEATHSIG = 1
@@ -18,21 +20,34 @@ class CommandError(PinchError):
     exit_status = 127
 
 
+def get_original_environment() -> dict[str, str]:
+    """Return `os.environ` without the LC_CTYPE that Python sets at its start in the C locale (PEP 538)."""
+    environment = dict(os.environ)
+    if entries := read_process_file(os.getpid(), "environ"):
+        environment.pop("LC_CTYPE", None)
+        for entry in entries.split(b"\0"):
+            if entry.startswith(b"LC_CTYPE="):
+                environment.setdefault("LC_CTYPE", os.fsdecode(entry.partition(b"=")[2]))
+    return environment
+
+
 def run_analysis(
     command: list[str],
     environment: dict[str, str],
     earlier_pids: set[int],
     on_start: Callable[[], None],
     on_interrupt: Callable[[], None],
+    on_input: Callable[[], None],
 ) -> tuple[int, list[int]]:
     """Return the exit status, or 128 + N after signal N, and the analysis's orphans that are running.
 
-    `earlier_pids` are the children that this process already has.
+    `earlier_pids` are the children that this process already has. `on_input` is called for SIGIO, which
+    is blocked from `on_start` on.
     """
     prctl = ctypes.CDLL(None).prctl
     prctl(PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
-    awaited_signals = {signal.SIGCHLD, *JOB_SIGNALS}
-    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+    awaited_signals = {signal.SIGCHLD, signal.SIGIO, *JOB_SIGNALS}
+    original_child_action = signal.signal(signal.SIGCHLD, signal.SIG_DFL)
     original_mask = signal.pthread_sigmask(signal.SIG_BLOCK, awaited_signals)
     launcher_pid = os.getpid()
 
@@ -41,6 +56,7 @@ def run_analysis(
         prctl(PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
         if os.getppid() != launcher_pid:
             os._exit(1)
+        signal.signal(signal.SIGCHLD, original_child_action)
         signal.pthread_sigmask(signal.SIG_SETMASK, original_mask)
 
     try:
@@ -48,16 +64,32 @@ def run_analysis(
     except OSError as error:
         raise CommandError(f"cannot run {command[0]!r}: {error.strerror}") from None
     on_start()
+    on_input()
     while (status := process.poll()) is None:
         received = signal.sigwaitinfo(awaited_signals)
         if received.si_signo == signal.SIGCHLD:
             reap_orphans({*earlier_pids, process.pid})
             continue
-        if received.si_code != SI_KERNEL:  # A terminal has signalled the analysis too.
-            process.send_signal(received.si_signo)
+        if received.si_signo == signal.SIGIO:
+            on_input()
+            continue
+        with contextlib.suppress(ProcessLookupError, PermissionError):
+            forward_signal(received, process.pid)
         if received.si_signo in (signal.SIGINT, signal.SIGTERM):
             on_interrupt()
     return status if status >= 0 else 128 - status, reap_orphans(earlier_pids)
+
+
+def forward_signal(received: signal.struct_siginfo, pid: int) -> None:
+    """Give the analysis the signal that it would have got in the launcher's place, once."""
+    number = received.si_signo
+    # A hangup signals only the session leader, and an inherited alarm only the launcher.
+    is_hangup = number == signal.SIGHUP and os.getsid(0) == os.getpid()
+    if received.si_code != SI_KERNEL or is_hangup or number == signal.SIGALRM:
+        os.kill(pid, number)
+    # A terminal has signalled the launcher's process group. SIGXCPU is about the launcher's own time.
+    elif number != signal.SIGXCPU and (group_id := os.getpgid(pid)) != os.getpgrp():
+        os.killpg(group_id, number)
 
 
 def list_children() -> set[int]:

@@ -1,0 +1,36 @@
+"""Describes an overlay's nodes as the records of an output directory's state."""
+
+from collections.abc import Iterable, Iterator
+from urllib.parse import quote_from_bytes
+
+from pinch.model.manifest import join_path
+from pinch.worker.mount.nodes import Node
+from pinch.worker.mount.output import Change
+
+
+def iterate_changes(version_nodes: Iterable[Node]) -> Iterator[Change]:
+    for node in version_nodes:
+        if not node.exists or node.source is None:
+            continue
+        path, entry = node.path, node.source.entry
+        for name in node.hidden_names if node.is_directory else ():
+            yield Change(quote_from_bytes(join_path(path, name)))
+        is_modified = not node.is_directory and (node.has_patch or node.mtime_ns != entry.mtime_ns)
+        if path and (is_modified or not node.is_at_source_path or node.mode != entry.mode):
+            yield Change(
+                quote_from_bytes(path),
+                quote_from_bytes(node.source.path),
+                node.mode,
+                node.size,
+                node.mtime_ns,
+                node.inherited,
+                node.has_patch,
+            )
+
+
+def get_directory_times(version_nodes: Iterable[Node]) -> dict[str, int]:
+    return {
+        quote_from_bytes(node.path): node.mtime_ns
+        for node in version_nodes
+        if node.is_directory and node.exists and node.source and node.mtime_ns != node.source.entry.mtime_ns
+    }

@@ -1,0 +1,129 @@
+"""A run's failure reaches everything that could pass its result on."""
+
+import contextlib
+import json
+import os
+import shlex
+import subprocess
+import sys
+
+import psutil
+import pytest
+
+from pinch.worker.mount.mountpoint import is_mounted
+from tests.support.cluster import PINCH_COMMAND, create_dataset_name
+from tests.support.runs import Analysis
+from tests.support.waiting import TIMEOUT_SECONDS, wait_until
+
+PINCH = shlex.join(PINCH_COMMAND)
+CONTENT = b"x" * 100_000
+SHELL = "import os, sys; os.execvp('sh', ['sh', '-c', *sys.argv[1:]])"
+
+
+@pytest.fixture
+def label(cluster):
+    return cluster.publish_files({"first": CONTENT, "second": CONTENT}).label
+
+
+def start_shell(cluster, label, directory, script, options=(), prefix=()):
+    """Return the run, once `script` has printed a line, and that line."""
+    analysis = Analysis(cluster, label, SHELL, directory, options, [script], prefix)
+    return analysis, analysis.process.stdout.readline().strip()
+
+
+def has_exited(pid):
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return psutil.Process(pid).status() == psutil.STATUS_ZOMBIE
+    return True
+
+
+def kill_child(analysis, index):
+    process = analysis.get_children()[index]
+    process.kill()
+    wait_until(lambda: has_exited(process.pid) and (not process.is_running() or process.num_threads() <= 1))
+
+
+@pytest.mark.parametrize("fault", ["agent", "mount server", "refused write", "none"])
+def test_publish_inside_a_failed_run_is_refused(cluster, label, tmp_path, fault):
+    (tmp_path / "results").mkdir()
+    name, output_directory = create_dataset_name(), tmp_path / "output"
+    script = f"""mkdir $PINCH_DATA/new; echo; read line; touch $PINCH_DATA/new/file
+        wc -c $PINCH_DATA/first > {tmp_path}/results/count
+        {PINCH} publish {tmp_path}/results {name}; echo $?"""
+    analysis, _ = start_shell(cluster, label, tmp_path, script, ["--output-directory", output_directory])
+    if fault == "refused write":
+        (output_directory / "new").rmdir()
+    elif fault != "none":
+        kill_child(analysis, ["agent", "mount server"].index(fault))
+    outcome = analysis.finish({"refused write": 74, "none": 0}.get(fault, 69), "\n")
+    assert outcome.stdout.split() == ([f"{name}@1", "0"] if fault == "none" else ["69"])
+    assert (cluster.run_pinch("cat", f"{name}/count", check=False).returncode == 0) == (fault == "none")
+
+
+@pytest.mark.parametrize("fault", ["failed read", "mount server"])
+@pytest.mark.parametrize("prefix", ["", "env -u PINCH_AGENT -u PINCH_VERSION"])
+def test_nested_run_fails_with_the_enclosing_run(cluster, label, tmp_path, fault, prefix):
+    inner_label = cluster.publish_files({"notes": b""}).label
+    inner = "echo; read line; cat $0/first $0/second > $PINCH_DATA/copy; true"
+    script = f"""{prefix} {PINCH} run {inner_label} --output-directory {tmp_path}/output \\
+        --report {tmp_path}/inner.json -- sh -c '{inner}' $PINCH_DATA"""
+    options = ["--max-fetch", "1", "--stall-timeout", "0.1"] if fault == "failed read" else []
+    analysis, _ = start_shell(cluster, label, tmp_path, script, options)
+    if fault == "mount server":
+        kill_child(analysis, 1)
+    analysis.finish(69, "\n")
+    assert json.loads((tmp_path / "inner.json").read_text())["exit_status"] == 69
+    assert not (tmp_path / "output/copy").exists()
+
+
+def test_nested_output_records_the_enclosing_version(cluster, label, tmp_path):
+    inner_label = cluster.publish_files({"notes": b""}).label
+    inner = ["run", inner_label, "--output-directory", tmp_path, "sh", "-c", "touch $PINCH_DATA/result"]
+    cluster.run_pinch("run", label, "--", *PINCH_COMMAND, *inner)
+    state = json.loads((tmp_path / ".pinch-overlay/changes.json").read_text())
+    assert state["input_versions"].keys() == {label, inner_label}
+
+
+def test_run_that_reads_under_another_mount_path_fails(cluster, label, tmp_path):
+    analysis, path = start_shell(
+        cluster, label, tmp_path, "echo $PINCH_DATA; read line", ["--mount-path", tmp_path / "data"]
+    )
+    result = cluster.run_pinch("run", label, "sh", "-c", f"cksum {path}/first; true", check=False)
+    assert result.returncode == 69 and "the mount of another run" in result.stderr
+    analysis.finish(0, "\n")
+
+
+@pytest.mark.parametrize("wrapper", ["nested run", "env -u PINCH_AGENT", "sh -c 'env -i \"$@\"; true' sh"])
+def test_kill_of_the_launcher_ends_all_descendants(cluster, label, tmp_path, wrapper):
+    if wrapper == "nested run":
+        inner_label = cluster.publish_files({"notes": b""}).label
+        wrapper = f"{PINCH} run {inner_label} -- sh -c '\"$@\"; true' sh"
+    script = f"{wrapper} sh -c 'echo $$ $PINCH_DATA; exec sleep {4 * TIMEOUT_SECONDS}'; true"
+    analysis, line = start_shell(cluster, label, tmp_path, script)
+    pid, *paths = line.split()
+    process = psutil.Process(int(pid))
+    analysis.process.kill()
+    try:
+        wait_until(lambda: has_exited(process.pid) and not any(map(is_mounted, paths)))
+    finally:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.kill()
+    analysis.process.communicate(timeout=TIMEOUT_SECONDS)
+
+
+@pytest.mark.parametrize("ending", ["killed launcher", "failed run"])
+def test_reader_from_outside_outlives_a_failed_run(cluster, label, tmp_path, ending):
+    script = f"echo $PINCH_DATA; read line; {PINCH} run {label} --cache-budget 1000TiB true; true"  # Refused.
+    analysis, path = start_shell(cluster, label, tmp_path, script, ["--mount-path", tmp_path / "data"])
+    code = """import os, sys
+open(sys.argv[1] + "/first").close(); print(flush=True); input()
+print(os.path.isfile(sys.argv[1] + "/second") and len(open(sys.argv[1] + "/second").read()))"""
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, "-c", code, path], text=True, **pipes) as reader:
+        reader.stdout.readline()
+        if ending == "killed launcher":
+            analysis.process.kill()
+        analysis.process.communicate("\n", timeout=TIMEOUT_SECONDS)
+        assert analysis.process.returncode == (69 if ending == "failed run" else -9)
+        assert reader.communicate("\n", timeout=TIMEOUT_SECONDS)[0] == f"{len(CONTENT)}\n"
+    wait_until(lambda: not os.path.exists(path))

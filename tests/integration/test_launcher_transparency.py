@@ -1,0 +1,89 @@
+"""The analysis gets the environment and the signals that it would get without Pinch."""
+
+import fcntl
+import json
+import os
+import pty
+import signal
+import subprocess
+import sys
+import termios
+
+import pytest
+
+from tests.support.cluster import PINCH_COMMAND
+from tests.support.waiting import TIMEOUT_SECONDS, wait_until
+
+# Arguments: a file that shows that it has started, and whether it leaves the launcher's process group.
+WAIT_FOR_SIGNAL = f"""
+import os, signal, sys
+signals = {{signal.SIGINT, signal.SIGHUP, signal.SIGALRM}}
+signal.pthread_sigmask(signal.SIG_BLOCK, signals)
+if sys.argv[2] == "True":
+    os.setpgid(0, 0)
+open(sys.argv[1], "w").close()
+sys.exit(signal.sigtimedwait(signals, {TIMEOUT_SECONDS / 2}).si_signo + 10)
+"""
+
+
+@pytest.fixture(scope="module")
+def label(cluster):
+    return cluster.publish_files({"value": b"1"}).label
+
+
+@pytest.mark.parametrize("variables", [{}, {"LANG": "C"}, {"LC_CTYPE": "POSIX"}, {"LC_CTYPE": "C.UTF-8"}])
+def test_locale_is_unchanged(cluster, label, variables):
+    environment = {
+        key: value for key, value in cluster.environment.items() if not key.startswith(("LC_", "LANG"))
+    }
+    command = [*PINCH_COMMAND, "run", label, "sh", "-c", "env | grep -E '^(LC_|LANG)'; true"]
+    lines = subprocess.check_output(command, env=environment | variables, text=True).split()
+    assert dict(line.split("=") for line in lines) == variables
+
+
+@pytest.mark.parametrize("has_own_group", [False, True])
+@pytest.mark.parametrize("number", [signal.SIGINT, signal.SIGHUP])
+def test_terminal_signal_reaches_the_analysis(cluster, label, tmp_path, number, has_own_group):
+    terminal, process_end = pty.openpty()
+    analysis = [sys.executable, "-c", WAIT_FOR_SIGNAL, tmp_path / "started", str(has_own_group)]
+    with (
+        subprocess.Popen(
+            [*PINCH_COMMAND, "run", label, *analysis],
+            env=cluster.environment,
+            stdin=process_end,
+            start_new_session=True,
+            preexec_fn=lambda: fcntl.ioctl(0, termios.TIOCSCTTY),
+        ) as launcher,
+        open(terminal, "wb", buffering=0) as keyboard,
+    ):
+        os.close(process_end)
+        wait_until((tmp_path / "started").exists)
+        keyboard.write(b"\x03") if number == signal.SIGINT else keyboard.close()
+        assert launcher.wait(TIMEOUT_SECONDS) == number + 10
+
+
+def test_inherited_alarm_reaches_the_analysis(cluster, label, tmp_path):
+    """The signal stays pending until the launcher waits for it."""
+
+    def set_alarm():
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGALRM])
+        signal.setitimer(signal.ITIMER_REAL, 0.01)
+
+    analysis = [sys.executable, "-c", WAIT_FOR_SIGNAL, tmp_path / "started", "False"]
+    result = cluster.run_pinch("run", label, *analysis, check=False, preexec_fn=set_alarm)
+    assert result.returncode == signal.SIGALRM + 10
+
+
+@pytest.mark.parametrize("kind", ["full", "broken pipe"])
+@pytest.mark.parametrize(("analysis", "expected_status"), [("true", 0), ("absent-program", 127)])
+def test_unwritable_standard_error_changes_no_status(
+    cluster, label, tmp_path, kind, analysis, expected_status
+):
+    read_end, write_end = os.pipe()
+    os.close(read_end)
+    with open("/dev/full", "wb") as full, open(write_end, "wb") as pipe:
+        options = {"capture_output": False, "stderr": full if kind == "full" else pipe, "check": False}
+        result = cluster.run_pinch("run", label, "--report", tmp_path / "report", analysis, **options)
+    assert (
+        result.returncode == json.loads((tmp_path / "report").read_text())["exit_status"] == expected_status
+    )

@@ -1,0 +1,234 @@
+"""Status 0 means that the output is whole and on disk, and it reads back as on a local copy."""
+
+import contextlib
+import gzip
+import os
+import shlex
+import subprocess
+import sys
+
+import psutil
+import pytest
+
+from pinch.worker.mount.mountpoint import is_mounted
+from tests.support.cluster import PINCH_COMMAND
+from tests.support.runs import Analysis
+from tests.support.trees import create_random_bytes
+from tests.support.waiting import TIMEOUT_SECONDS, wait_until
+
+FILES = {name: create_random_bytes(100_000, name) for name in ("first", "second", "sessions/third")}
+
+
+@pytest.fixture
+def label(cluster):
+    return cluster.publish_files(FILES).label
+
+
+@pytest.fixture
+def run_shell(cluster, label, tmp_path):
+    def run_script(script, **options):
+        arguments = ["--output-directory", tmp_path / "output", "bash", "-ec", f"cd $PINCH_DATA; {script}"]
+        return cluster.run_pinch("run", label, *arguments, **options)
+
+    return run_script
+
+
+def test_output_survives_a_power_failure(cluster, label, tmp_path):
+    """A copy of the disk's image has what a power failure would leave."""
+    analysis = "cd $PINCH_DATA; mkdir -p new/deep; cat first > new/deep/result; cat first > second"
+    script = f"""truncate -s 64M image; mkfs.ext4 -q image; mkdir disk; mount -o loop image disk
+        {shlex.join(PINCH_COMMAND)} run {label} --output-directory disk/jobs/output -- sh -ec '{analysis}'
+        cp image copy; umount disk; mount -o loop copy disk; cp -r disk/jobs/output output"""
+    command = ["unshare", "--mount", "sh", "-ec", script]
+    subprocess.run(command, cwd=tmp_path, env=cluster.environment, check=True, timeout=2 * TIMEOUT_SECONDS)
+    assert not (tmp_path / "output/.pinch-overlay/unfinished").exists()
+    for path in ("new/deep/result", "second"):
+        assert (tmp_path / "output" / path).read_bytes() == FILES["first"]
+
+
+def test_shared_mapping_keeps_concurrent_writes(cluster, tmp_path):
+    code = """
+        import mmap, os, sys, time
+        COUNT = 20_000
+        descriptor = os.open(sys.argv[1] + "/records", os.O_RDWR)
+        progress = memoryview(mmap.mmap(-1, 8)).cast("q")
+        if not os.fork():
+            for index in range(COUNT):
+                os.pwrite(descriptor, b"a" * 8, 16 * index)
+                progress[0] = index + 1
+            os._exit(0)
+        with mmap.mmap(descriptor, 0) as mapping:
+            for index in range(COUNT):
+                while progress[0] < index:
+                    os.sched_yield()
+                mapping[16 * index + 8 : 16 * index + 16] = b"b" * 8
+            assert os.wait()[1] == 0
+        assert os.pread(descriptor, 16 * COUNT, 0) == (b"a" * 8 + b"b" * 8) * COUNT
+    """
+    label = cluster.publish_files({"records": bytes(1 << 20)}).label
+    Analysis(cluster, label, code, tmp_path, ["--output-directory", tmp_path / "output"], ["{data}"]).finish()
+
+
+@pytest.mark.parametrize("consumer", ["exec > copy.gz; sleep 0.5; gzip", "sleep 0.5; gzip > copy.gz"])
+def test_process_substitution_finishes_its_file(run_shell, tmp_path, consumer):
+    run_shell(f"head -c 1000 first > >({consumer})")
+    assert gzip.decompress((tmp_path / "output/copy.gz").read_bytes()) == FILES["first"][:1000]
+
+
+def test_writer_that_is_cut_off_fails_the_run(run_shell, tmp_path):
+    script = (
+        f"exec 3> result; echo half >&3; (until [ -e {tmp_path}/stop ]; do sleep 0.1; done) &> /dev/null &"
+    )
+    try:
+        result = run_shell(script, check=False)
+    finally:
+        (tmp_path / "stop").touch()
+    assert result.returncode == 74 and "still writing result" in result.stderr
+    assert not (tmp_path / "output/result").exists()
+
+
+def test_background_reader_keeps_its_own_run_s_bytes(cluster, label, run_shell, tmp_path):
+    run_shell("echo patched | dd of=first conv=notrunc")
+    code = """
+        import os, sys
+        os.chdir(sys.argv[1])
+        for name in ("open", "closed", "deleted"):
+            with open(name, "w") as file:
+                file.write(name * 1000)
+        os.symlink("old", "link")
+        files = [open("open"), open("deleted")]
+        os.unlink("deleted")
+        if not os.fork():
+            input()
+            for file in [*files, open("closed")]:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                print(file.read() == file.name * 1000)
+            print(os.readlink("link"), open("first", "rb").read(7).decode())
+    """
+    analysis = Analysis(
+        cluster, label, code, tmp_path, ["--output-directory", tmp_path / "output"], ["{data}"]
+    )
+    assert analysis.process.wait(TIMEOUT_SECONDS) == 0
+    run_shell(
+        "echo B > new; mv new open; echo B > closed; ln -sfn new link; echo new | dd of=first conv=notrunc"
+    )
+    assert analysis.finish(0, "\n").stdout.split() == ["True"] * 3 + ["old", "patched"]
+
+
+def test_run_that_reads_a_background_mount_fails(run_shell, tmp_path):
+    script = f"echo 10 > value; pwd; (until [ -e {tmp_path}/stop ]; do sleep 0.1; done) &> /dev/null &"
+    try:
+        path = run_shell(script).stdout.strip()
+        result = run_shell(f"echo 250000 > value; cat {path}/value", check=False)
+    finally:
+        (tmp_path / "stop").touch()
+    assert result.returncode == 69 and "the mount of another run" in result.stderr
+
+
+def test_times_and_modes_continue_in_the_next_run(run_shell):
+    listing = "stat -c '%n %a %y' . sessions sessions/new new new/deep"
+    script = f"umask 002; mkdir -p new/deep; echo 1 > sessions/new; rm first; mv second new; {listing}"
+    expected = run_shell(script, umask=0o077).stdout
+    assert "new/deep 775" in expected and run_shell(listing).stdout == expected
+
+
+def test_time_of_a_directory_alone_is_kept(run_shell):
+    run_shell("touch -d @1000 sessions")
+    assert run_shell("stat -c %Y sessions").stdout == "1000\n"
+
+
+def test_listing_omits_the_files_of_its_own_loop(cluster, label, tmp_path):
+    code = """
+        import os, sys
+        for round_index in range(3):
+            expected, names = os.listdir(sys.argv[1]) if round_index else ["first", "second", "sessions"], []
+            for entry in os.scandir(sys.argv[1]):
+                names.append(entry.name)
+                for index in range(30 * (len(names) < 5)):
+                    open(f"{entry.path}-{round_index}-{index}", "w").close()
+                assert round_index < 2 or len(os.listdir(sys.argv[1])) > len(expected)
+            assert names == expected
+    """
+    Analysis(cluster, label, code, tmp_path, ["--output-directory", tmp_path / "output"], ["{data}"]).finish()
+
+
+def test_link_and_unlink_leak_no_descriptor(cluster, label, tmp_path):
+    code = """
+        import os, sys
+        os.chdir(sys.argv[1])
+        for index in range(600):
+            open("temporary", "w").close()
+            os.link("temporary", str(index))
+            os.unlink("temporary")
+    """
+    options, prefix = ["--output-directory", tmp_path / "output"], ["prlimit", "--nofile=400"]
+    Analysis(cluster, label, code, tmp_path, options, ["{data}"], prefix).finish()
+
+
+def test_deep_directory_is_continued(cluster, label, tmp_path):
+    code = """
+        import os, sys
+        os.chdir(sys.argv[1])
+        for _ in range(1100):
+            os.path.isdir("d") or os.mkdir("d")
+            os.chdir("d")
+        with open("value", "a+") as file:
+            file.write("x")
+            print(file.tell())
+    """
+    options = ["--output-directory", tmp_path / "output"]
+    try:
+        for expected in ("1\n", "2\n"):
+            assert Analysis(cluster, label, code, tmp_path, options, ["{data}"]).finish().stdout == expected
+    finally:  # It is too deep for pytest's cleanup.
+        subprocess.run(["rm", "-rf", tmp_path / "output"], check=True)
+
+
+PREPARATION = """
+for name in ("first", "second"):
+    descriptor = os.open(name, os.O_RDWR)
+    os.pwrite(descriptor, b"SYNCED", 50_000)
+os.mkdir("new")
+os.rename("sessions/third", "new/third")
+with open("new/notes", "w") as file:
+    file.write("notes")
+os.fsync(descriptor)
+"""
+STEPS = [
+    'os.rename("first", "backup"); open("first", "w").close()',
+    'os.truncate("second", 10_000)',
+    'os.rename("new", "renamed")',
+    'os.rename("first", "new/notes")',
+    'os.rename("first", "second")',
+    'os.rename("new/third", "third"); os.unlink("new/notes"); os.rmdir("new")',
+]
+DESCRIBE_TREE = "find . -type f | sort | xargs cksum"
+
+
+@pytest.mark.parametrize("steps", STEPS)
+def test_killed_mount_leaves_a_state_that_existed(cluster, label, run_shell, tmp_path, steps):
+    directory, local_copy = tmp_path / "data", tmp_path / "local"
+    cluster.run_pinch("export", label, local_copy)
+    states = []
+    for code in (PREPARATION, *steps.split("; ")):
+        subprocess.run([sys.executable, "-c", f"import os\n{code}"], cwd=local_copy, check=True)
+        states.append(subprocess.check_output(DESCRIBE_TREE, shell=True, cwd=local_copy, text=True))
+    command = [*PINCH_COMMAND, "mount", label, directory, "--output-directory", tmp_path / "output"]
+    with subprocess.Popen(command, env=cluster.environment, stdout=subprocess.PIPE) as mount:
+        try:
+            assert mount.stdout.readline()
+            server = max(psutil.Process(mount.pid).children(), key=has_fuse_descriptor)
+            code = f"import os\nos.chdir({str(directory)!r}){PREPARATION}{steps}\nos.kill({server.pid}, 9)"
+            subprocess.run([sys.executable, "-c", code], check=True, timeout=TIMEOUT_SECONDS)
+            assert mount.wait(TIMEOUT_SECONDS) == 69
+        finally:
+            mount.terminate()
+    wait_until(lambda: not is_mounted(str(directory)))
+    assert run_shell(DESCRIBE_TREE).stdout in states
+
+
+def has_fuse_descriptor(process):
+    with contextlib.suppress(OSError):
+        directory = f"/proc/{process.pid}/fd"
+        return any(os.path.realpath(f"{directory}/{name}") == "/dev/fuse" for name in os.listdir(directory))
+    return False
