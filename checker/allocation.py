@@ -1,7 +1,9 @@
 """Observes the processes, cache files and mounts of a run from outside, through /proc."""
 
 import contextlib
+import errno
 import os
+import subprocess
 from collections.abc import Callable
 from pathlib import Path
 
@@ -28,11 +30,23 @@ def find_script_agent(script_pid: int) -> psutil.Process | None:
     return next((process for parent_pid, process in agents if parent_pid not in pids), None)
 
 
+def is_abandoned_mount(directory: str) -> bool:
+    """Another run may have mounted the same default path, unless `directory` has no server."""
+    if f" {directory} " not in Path("/proc/mounts").read_text():
+        return False
+    if "/pinch-mounts-" not in directory:
+        return True
+    # A paused server blocks the request. If it is this run's, it is a leftover process.
+    result = subprocess.run(["timeout", "-sKILL", "1", "stat", "-f", directory], capture_output=True)
+    return os.strerror(errno.ENOTCONN).encode() in result.stderr
+
+
 class RunObserver:
     def __init__(self, launcher_pid: int, cache_directory: Path) -> None:
         self.cache_directory = cache_directory
         self.processes = {launcher_pid: psutil.Process(launcher_pid)}
         self.peak_allocated_bytes = 0
+        self._mount_devices: set[int] = set()
         self.disk_cache_paths: set[str] = set()
         self.memory_file_sizes: dict[str, int] = {}
 
@@ -52,7 +66,8 @@ class RunObserver:
     def sample_allocation(self, get_output_prefixes: Callable[[], tuple[str, ...]] = tuple) -> None:
         """Add up the allocated blocks of all memfds, unlinked files and files in the cache directory.
 
-        Deleted output files are outside the budget. Their prefixes may become known only during the sample.
+        Deleted output files are outside the budget. Their prefixes may become known only during the sample:
+        the output directory, and then the mount point.
         """
         allocated_bytes = {}
         for process in self.list_live_processes():
@@ -72,14 +87,19 @@ class RunObserver:
                         if is_on_disk:
                             self.disk_cache_paths.add(entry.path)
         prefixes = get_output_prefixes()
+        for (device, _), (target, _) in allocated_bytes.items():
+            if target.startswith(prefixes[1:]):  # Once the mount is detached, its files lose this prefix.
+                self._mount_devices.add(device)
         total_bytes = sum(
-            size for target, size in allocated_bytes.values() if not target.startswith(prefixes)
+            size
+            for (device, _), (target, size) in allocated_bytes.items()
+            if not target.startswith(prefixes) and device not in self._mount_devices
         )
         self.peak_allocated_bytes = max(self.peak_allocated_bytes, total_bytes)
 
     def list_leftovers(self, mount_point: str | None) -> list[str]:
         leftovers = [f"process {process.pid}" for process in self.list_live_processes()]
-        if mount_point and f" {mount_point} " in Path("/proc/mounts").read_text():
+        if mount_point and is_abandoned_mount(mount_point):
             return [*leftovers, f"mount {mount_point}"]
         for directory, _, names in os.walk(self.cache_directory):
             leftovers += [f"file {directory}/{name}" for name in names]
