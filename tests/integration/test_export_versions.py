@@ -5,17 +5,23 @@ import json
 import os
 import shutil
 import subprocess
+import tempfile
+from pathlib import Path
 
+import msgspec
 import pytest
 
-from pinch.common.errors import PinchError
+from pinch.common.errors import AuthorizationError, PinchError
 from pinch.common.system import synchronizer
-from pinch.model.digest import CHUNK_BYTES
-from pinch.tools.datasets import export, history
+from pinch.common.transport.tokens import Claims, TokenSigner
+from pinch.model.digest import CHUNK_BYTES, create_chunk_reference
+from pinch.tools.cluster.administration import call_cluster
+from pinch.tools.datasets import destination, export, history
+from pinch.tools.datasets.fetcher import open_fetcher
 from pinch.tools.publisher import batches
 from tests.support.cluster import PINCH_COMMAND, create_dataset_name
 from tests.support.exports import describe_tree, export_version
-from tests.support.trees import create_random_bytes, write_tree
+from tests.support.trees import create_random_bytes, create_random_files, write_tree
 
 OLD_FILES = {
     "same": b"1",
@@ -330,14 +336,35 @@ def test_another_users_copy_is_updated_or_left_whole(cluster, tmp_path, mode):
     )
 
 
-def test_partial_file_is_not_resumed_after_a_failed_sync(cluster, name, tmp_path, monkeypatch):
+def test_resumed_data_is_written_again_after_a_failed_sync(cluster, tmp_path, monkeypatch):
     def fail_sync(path):
         raise OSError(errno.EIO, os.strerror(errno.EIO))
 
+    label = cluster.publish_files({"a": create_random_bytes(5000, 0)}).label
     monkeypatch.setattr(synchronizer, "sync_path", fail_sync)
     with pytest.raises(PinchError, match="Input/output error"):
-        export_version(cluster, name, tmp_path)
-    assert [path.name for path in tmp_path.rglob("*.partial") if path.is_file()] == [".pinch-export.partial"]
+        export_version(cluster, label, tmp_path)
+    [partial_path] = set(tmp_path.iterdir()) - {tmp_path / ".pinch-export.partial"}
+    os.utime(partial_path, (0, 0))
+    synced_mtimes = {}
+    monkeypatch.setattr(
+        synchronizer, "sync_path", lambda path: synced_mtimes.update({path: os.stat(path).st_mtime})
+    )
+    assert export_version(cluster, label, tmp_path).downloaded_bytes == 0
+    assert synced_mtimes[str(partial_path)] > 0
+
+
+def test_last_copy_of_a_lost_chunk_is_removed_only_with_delete(cluster, tmp_path):
+    data = create_random_bytes(5000, 0)
+    version = cluster.publish_files({"a/lost": data, "a/other": data[::-1], "kept": b""})
+    cluster.run_pinch("export", version.label, tmp_path)
+    name = cluster.publish_files({"kept": b""}, version.dataset_name).dataset_name
+    chunk_files = cluster.find_chunk_files(version.dataset_id, create_chunk_reference(data).digest)
+    for [path] in chunk_files.values():
+        path.unlink()
+    assert_refused(cluster, tmp_path, "a/lost", name, tmp_path, "--overwrite")
+    cluster.run_pinch("export", name, tmp_path, "--delete")
+    cluster.run_pinch("delete", version.label)
 
 
 def test_verify_of_one_file_reports_the_rest_of_the_directory(cluster, name, tmp_path):
@@ -346,3 +373,32 @@ def test_verify_of_one_file_reports_the_rest_of_the_directory(cluster, name, tmp
     write_tree(tmp_path, {"unpublished": b"mine"})
     result = cluster.run_pinch("verify", f"{name}/a/changed", tmp_path, check=False)
     assert (result.returncode, result.stdout.split()) == (1, ["extra", "a/unpublished"])
+
+
+def test_path_with_a_parent_reference_replaces_the_earlier_version(cluster, name, tmp_path):
+    for number in (1, 2):
+        cluster.run_pinch("export", f"{name}@{number}/b/../a", tmp_path, "--overwrite")
+    assert sorted(read_files(tmp_path)) == ["changed", "large"]
+
+
+def test_files_on_another_file_system_are_synced(tmp_path, monkeypatch):
+    synced_paths = []
+    monkeypatch.setattr(destination, "sync_path", synced_paths.append)
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        paths = sorted(map(str, write_tree(Path(directory), create_random_files(20, 1, 0)).iterdir()))
+        with destination.DestinationSynchronizer(bytes(tmp_path)).begin_writes() as sync_paths:
+            sync_paths(paths)
+    assert sorted(synced_paths) == paths
+
+
+def test_token_that_is_revoked_during_an_export_is_named(cluster, name, tmp_path):
+    token = TokenSigner(cluster.credentials.signing_key).sign_claims(Claims("read", subject="exporter"))
+    config = msgspec.structs.replace(cluster.config, token=token)
+
+    async def fetch_after_revocation(metadata):
+        async with open_fetcher(metadata, name, 1) as fetcher:
+            cluster.run_pinch("token", "revoke", "--user", "exporter")
+            await fetcher.fetch_chunk(create_chunk_reference(b"absent"), b"absent")
+
+    with pytest.raises(AuthorizationError, match="revoked"):
+        call_cluster(fetch_after_revocation, config)

@@ -252,3 +252,18 @@ def test_import_ends_while_the_server_stalls(cluster, protocol, ending):
                 process.kill()
                 has_ended.set()
     assert len(stalled_requests) <= 3
+
+
+def test_interrupted_import_does_not_trust_a_web_servers_etag(cluster):
+    contents, name = [DATA], create_dataset_name()
+
+    def refuse_commit():
+        raise UsageError("interrupted")
+
+    with serve_responses(lambda request: (200, {"ETag": '"size-mtime"'}, contents[-1])) as port:
+        source = RemoteSource(f"http://127.0.0.1:{port}/a", (), False, b"", 60)
+        with pytest.raises(UsageError, match="interrupted"):
+            publish_source(cluster.config, source, name, PublishOptions(check_commit=refuse_commit))
+        contents.append(DATA[::-1])
+        publish_source(cluster.config, source, name, PublishOptions())
+    assert cluster.read_files(name) == {"a": DATA[::-1]}

@@ -1,12 +1,15 @@
 """Publishing, through the library and the command."""
 
+import ctypes
 import json
 import mmap
 import multiprocessing
 import os
 import socket
 import stat
+import subprocess
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
@@ -15,8 +18,9 @@ from pinch.common.errors import UsageError
 from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES
 from pinch.model.manifest import MAX_INLINE_BYTES
 from pinch.tools.publisher import batches
+from pinch.tools.publisher.local_source import LocalSource
 from pinch.tools.publisher.publish import publish_directory
-from tests.support.cluster import create_dataset_name
+from tests.support.cluster import call_at_step, create_dataset_name
 from tests.support.trees import create_random_bytes, create_random_files, write_tree
 from tests.support.wire import Run, call_metadata
 
@@ -238,3 +242,59 @@ def test_bad_input_gets_one_message(cluster, arguments, message):
     assert (result.returncode, result.stdout) == (2, "")
     assert message in result.stderr
     assert result.stderr.count("\n") == 1
+
+
+@pytest.fixture
+def overlay_directory(tmp_path):
+    """On overlayfs, in a private mount namespace of another process."""
+    options = "lowerdir=lower,upperdir=upper,workdir=work"
+    script = f"mkdir lower upper work merged; mount -t overlay overlay -o {options} merged; echo; cat"
+    command = ["unshare", "--mount", "sh", "-ec", script]
+    with subprocess.Popen(command, cwd=tmp_path, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        assert process.stdout.readline()
+        yield Path(f"/proc/{process.pid}/root{tmp_path}/merged")
+
+
+def test_write_through_mapping_without_descriptor_is_refused_on_overlayfs(cluster, overlay_directory):
+    library = ctypes.CDLL(None)
+    library.mmap.restype = ctypes.c_void_p
+    with (write_tree(overlay_directory, {"data": bytes(4096)}) / "data").open("r+b") as file:
+        protection = mmap.PROT_READ | mmap.PROT_WRITE
+        address = library.mmap(
+            None, ctypes.c_size_t(4096), protection, mmap.MAP_SHARED, file.fileno(), ctypes.c_long(0)
+        )
+    ctypes.memset(address, 1, 1)
+    change_source = call_at_step("saving the manifest", lambda: ctypes.memset(address, 2, 1))
+    try:
+        with pytest.raises(UsageError, match="/data: it changed during the publish"):
+            cluster.publish_directory(overlay_directory, report_progress=change_source)
+    finally:
+        library.munmap(ctypes.c_void_p(address), ctypes.c_size_t(4096))
+
+
+@pytest.mark.parametrize(
+    "parent",
+    [
+        "/var/tmp",
+        pytest.param("/dev/shm", marks=pytest.mark.xfail(strict=True, reason="tmpfs has no writeback")),
+    ],
+)
+def test_write_through_mapping_that_is_undone_is_refused(cluster, parent):
+    def change_and_undo():
+        mapping[0] = 2
+        mapping[0] = 1
+
+    with (
+        tempfile.TemporaryDirectory(dir=parent) as directory,
+        map_file(write_tree(Path(directory), {"data": bytes(10000)}) / "data") as mapping,
+    ):
+        mapping[0] = 1
+        change_source = call_at_step("saving the manifest", change_and_undo)
+        with pytest.raises(UsageError, match="/data: it changed during the publish"):
+            cluster.publish_directory(Path(directory), report_progress=change_source)
+
+
+def test_reads_wait_until_a_whole_second_timestamp_has_passed(tmp_path):
+    ctime_seconds = int(time.time())
+    LocalSource(tmp_path, (), False, False, b"").prepare_reads([], ctime_seconds * 10**9)
+    assert time.time() >= ctime_seconds + 2

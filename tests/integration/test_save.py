@@ -5,13 +5,14 @@ import json
 import os
 import shlex
 import shutil
+import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from tests.support.cluster import create_dataset_name
-from tests.support.trees import create_random_bytes
+from tests.support.cluster import PINCH_COMMAND, create_dataset_name
+from tests.support.trees import create_random_bytes, write_tree
 
 FILES = {f"sub-{index}/raw.bin": create_random_bytes(5000, index) for index in range(3)}
 
@@ -206,3 +207,47 @@ def test_array_is_not_merged_with_the_chunks_of_an_earlier_result(cluster, versi
     run_shell(cluster, cluster.list_versions(name)[-1], tmp_path / "c", f"{write_marker}; echo 2 > array/0")
     cluster.run_pinch("save", tmp_path / "c", name)
     assert [cluster.read_files(name)[f"array/{index}"] for index in range(2)] == [b"2\n", b"1\n"]
+
+
+def test_publish_from_a_mount_does_not_undo_a_later_version(cluster, version, tmp_path):
+    name = version.dataset_name
+    cluster.publish_files(FILES | {"appended": b"1"}, name)
+    arguments = ["run", version.label, "--max-fetch", "100%", "--", *PINCH_COMMAND, "publish", "{data}", name]
+    result = cluster.run_pinch(*arguments, check=False)
+    assert result.returncode == 2 and "would undo the change to 'appended'" in result.stderr, result.stderr
+    cluster.run_pinch(*arguments, "--allow-removal")
+    assert cluster.read_files(name) == FILES
+
+
+def test_base_tag_is_resolved_once_in_a_run(cluster, version, tmp_path):
+    name, pinch = version.dataset_name, shlex.join(PINCH_COMMAND)
+    cluster.publish_files(FILES | {"later": b"1"}, name)
+    cluster.run_pinch("tag", version.label, "stable")
+    script = f"""env -u PINCH_AGENT -u PINCH_VERSION {pinch} tag {name}@2 stable --force
+        {pinch} publish {name} --base {name}@stable --remove sub-0"""
+    cluster.run_pinch("run", f"{name}@stable", "--", "sh", "-ec", script)
+    assert sorted(cluster.read_files(name)) == ["sub-1/raw.bin", "sub-2/raw.bin"]
+
+
+@pytest.mark.parametrize(
+    ("ending", "status"),
+    [
+        ("", "succeeded"),
+        ("sys.exit()", "succeeded"),
+        ("try: sys.exit(3)\nexcept SystemExit: pass", "succeeded"),
+        ("with open(__file__): sys.exit(0)", "succeeded"),
+        ("sys.exit(3)", "failed"),
+        ("sys.exit('invalid trial')", "failed"),
+        ("raise SystemExit(3)", "unknown"),
+        ("try: sys.exit(0)\nexcept SystemExit: pass\nexit(3)", "unknown"),
+    ],
+)
+def test_script_without_a_launcher_is_saved_only_after_status_0(cluster, version, tmp_path, ending, status):
+    results = write_tree(tmp_path / "results", {"mean": b"1"})
+    (tmp_path / "script.py").write_text(f"import sys, pinch\npinch.open({version.label!r})\n{ending}")
+    environment = cluster.environment | {"XDG_STATE_HOME": str(tmp_path)}
+    subprocess.run([sys.executable, tmp_path / "script.py"], env=environment)
+    [report] = tmp_path.glob("pinch/runs/*.json")
+    assert json.loads(report.read_text())["status"] == status
+    result = cluster.run_pinch("save", report, create_dataset_name(), "--from", results, check=False)
+    assert result.returncode == (0 if status == "succeeded" else 2), result.stderr

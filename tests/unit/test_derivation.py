@@ -1,8 +1,11 @@
 """A derived manifest equals the one that is built from the whole tree, and costs only the change."""
 
+import os
 import random
 import stat
+import time
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
@@ -18,6 +21,7 @@ from pinch.tools.publisher.source import SourceFile
 from pinch.tools.publisher.spool import FileTable, open_spool
 
 DIRECTORY = Entry(stat.S_IFDIR | 0o755, 0, 0)
+NOW_NS = 10**18
 
 
 def create_entries(generator, file_count):
@@ -39,7 +43,7 @@ def create_tree(entries):
     async def fetch_chunk(chunk, path):
         return pages[chunk]
 
-    sizes = [entry.size for entry in entries.values() if entry != DIRECTORY]
+    sizes = [entry.size for entry in entries.values() if entry.mode != DIRECTORY.mode]
     version = Version("study", "0" * 32, 1, root, sum(sizes), len(sizes), 0)
     return VersionTree(SimpleNamespace(fetch_chunk=fetch_chunk), version), pages
 
@@ -56,14 +60,18 @@ async def check_derivation(base_entries, source_entries, derivation):
         async for piece in iterate_pieces(files.iterate_in_manifest_order()):
             content, start = source_entries[piece.file.path].content, piece.chunk_index * DIGEST_BYTES
             editor.add_piece(piece, content if piece.is_inline else content[start : start + DIGEST_BYTES])
-        actual = await editor.derive_manifest(base)
+        with mock.patch.object(time, "time_ns", return_value=NOW_NS):
+            actual = await editor.derive_manifest(base)
     entries = {
         path: entry
         for path, entry in base_entries.items()
         if derivation.removed_paths.isdisjoint(iterate_ancestors(path))
     }
+    kept_paths = set(entries)
     entries |= dict.fromkeys(iterate_ancestors(derivation.directory), DIRECTORY)
     entries |= {editor.get_version_path(path): entry for path, entry in source_entries.items()}
+    touched_paths = kept_paths & {os.path.dirname(path) for path in {*base_entries, *entries} - kept_paths}
+    entries |= dict.fromkeys(touched_paths, Entry(DIRECTORY.mode, 0, NOW_NS))
     expected = create_tree(entries)[0].version
     assert actual == (expected.root, expected.size, expected.file_count)
     return len(pages), len(base.loaded_pages), editor.pages.row_count

@@ -4,13 +4,16 @@ import asyncio
 from types import SimpleNamespace
 
 import msgspec
+import pytest
 
+from pinch.common.errors import UnavailableError
 from pinch.common.transport.status import StaleEpochError
 from pinch.model.digest import create_chunk_reference
 from pinch.model.membership import add_nodes
 from pinch.model.messages import Chunk
 from pinch.model.ownership import Member, Placement
 from pinch.tools.publisher.uploader import Uploader
+from tests.support.waiting import TIMEOUT_SECONDS
 
 PLACEMENT = add_nodes(Placement(), [Member(f"n{i}", f"host:{i + 1}", f"d{i}", True) for i in range(2)])
 CHUNK = Chunk(create_chunk_reference(b"data"), memoryview(b"data"))
@@ -51,3 +54,14 @@ async def test_recurring_chunk_is_verified_once():
     for _ in range(3):
         await uploader.upload_chunks({CHUNK.reference: CHUNK})
     assert cluster.node_request_count == 2
+
+
+async def test_publisher_that_is_cut_off_gives_up(monkeypatch):
+    async def drop_request(*arguments, **options):
+        await asyncio.Event().wait()
+
+    monkeypatch.setattr(FakeCluster, "send_request", drop_request)
+    monkeypatch.setattr(FakeCluster, "_answer_node", drop_request)
+    uploader = FakeCluster(PLACEMENT.epoch).create_uploader(0.1)
+    with pytest.raises(UnavailableError, match="no node of the cluster has answered"):
+        await asyncio.wait_for(uploader.upload_chunks({CHUNK.reference: CHUNK}), TIMEOUT_SECONDS)

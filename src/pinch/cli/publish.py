@@ -12,6 +12,7 @@ from pinch.cli._datasets import (
     timeout_option,
 )
 from pinch.cli._publishing import allow_damage_option, into_option, overwrite_option, publish_and_print
+from pinch.common.config import load_client_config
 from pinch.common.errors import UsageError
 from pinch.model.names import parse_reference
 from pinch.tools.cluster.administration import parse_dataset_name
@@ -19,6 +20,7 @@ from pinch.tools.publisher.derivation import Derivation, parse_version_path
 from pinch.tools.publisher.local_source import EmptySource, LocalSource
 from pinch.tools.publisher.publish import PublishOptions
 from pinch.tools.publisher.source import Source
+from pinch.worker.ipc.enclosing_run import pin_reference
 
 URL_PATTERN = re.compile(r"(?!file://)[a-z][a-z0-9+.-]*://")
 
@@ -33,6 +35,8 @@ def parse_derivation(
     base_name, base_version = parse_reference(base)
     if base_name != name:
         raise UsageError(f"--base must be a version of {name!r}, not {base!r}: datasets share no chunks")
+    if base_version and not base_version.isdigit():  # Inside a run, a tag is resolved once.
+        base_version = parse_reference(pin_reference(base, load_client_config()))[1]
     removed_paths = frozenset(parse_version_path(path, "--remove") for path in remove)
     if b"" in removed_paths:
         raise UsageError("--remove cannot remove the root directory: publish without --base")

@@ -70,7 +70,7 @@ def print_run(run: RecordedRun) -> None:
         ("Run", run.run_id and f"{run.run_id}, started {format_time(run.started_at)}"),
         ("Command", format_command(run.command)),
         ("Cite as", run.version and f"{run.version}, manifest digest {run.manifest_digest}"),
-        ("Status", f"{run.status}, exit status {run.exit_status}"),
+        ("Status", run.status + f", exit status {run.exit_status}" * (run.status != "unknown")),
         ("Failure", run.failure),
         ("Output", run.output_directory),
     ]

@@ -169,7 +169,7 @@ def command(
         if skip_replicas:
             return local
         printer.start_next_list("problems")
-        replicas = await print_bad_replicas(root, selection.exclusions, printer, pool, tree)
+        replicas = await print_bad_replicas(selection.root, selection.exclusions, printer, pool, tree)
         message = f"{local.message}\npinch: {replicas.message}"
         if replicas.exit_status:
             message += f"\npinch: do not delete {quote_path(os.fsencode(directory))} until this check passes"

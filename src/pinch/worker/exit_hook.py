@@ -8,7 +8,7 @@ import atexit
 import os
 import sys
 
-from pinch.worker.client import own_record
+from pinch.worker.client import own_record, script_status
 
 
 class ExitHook:
@@ -29,7 +29,9 @@ class ExitHook:
         if self.armed_pid != os.getpid() or own_record.is_multiprocessing_worker():
             return
         own_record.exiting_thread_id = _thread.get_ident()
-        if has_record_entries() or "pinch.worker.client.script_run" in sys.modules:
+        has_run = has_record_entries() or "pinch.worker.client.script_run" in sys.modules
+        script_status.finish_tracking(has_run)
+        if has_run:
             from pinch.worker.client.script_run import finish_script
 
             finish_script()
@@ -59,6 +61,7 @@ def guard_abrupt_exit(name: str) -> None:
     setattr(os, name, call_function)
 
 
+script_status.start_tracking()
 atexit.register(ExitHook())
 if own_record.name == own_record.SCRIPT_RECORD_NAME:
     for function_name in ("_exit", "execv", "execve"):  # The other exec functions call these.

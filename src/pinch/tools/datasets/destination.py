@@ -4,13 +4,14 @@ import contextlib
 import fcntl
 import os
 import struct
-from collections.abc import Iterator
+from collections.abc import Callable, Collection, Iterator
 from pathlib import Path
 
 import msgspec
 
 from pinch.common.errors import UsageError
 from pinch.common.system.files import lock_directory, sync_path
+from pinch.common.system.synchronizer import Synchronizer
 from pinch.common.transport.status import ConflictError
 from pinch.model.manifest import join_path
 from pinch.tools.datasets.directory import convert_os_errors
@@ -30,6 +31,25 @@ class ExportRecord(msgspec.Struct, frozen=True):
     root: bytes | None  # None if the directory may still have paths of an export that no manifest describes.
     format_version: int = 1
     exported_at_ns: int = 0  # 0 if it is unknown.
+
+
+class DestinationSynchronizer:
+    """A destination may contain mount points, which a syncfs of its own file system does not reach."""
+
+    def __init__(self, destination: bytes) -> None:
+        self._synchronizer = Synchronizer(Path(os.fsdecode(destination)))
+        self._device = os.stat(destination).st_dev
+
+    @contextlib.contextmanager
+    def begin_writes(self) -> Iterator[Callable[[Collection[str]], None]]:
+        def sync_paths(paths: Collection[str]) -> None:
+            other_paths = {path for path in paths if os.stat(path).st_dev != self._device}
+            for path in other_paths:
+                sync_path(path)
+            sync_own_paths(set(paths) - other_paths)
+
+        with self._synchronizer.begin_writes() as sync_own_paths:
+            yield sync_paths
 
 
 def load_record(destination: bytes) -> ExportRecord | None:

@@ -67,6 +67,10 @@ async def create_selection(
 ) -> Selection:
     """If `root` is a file, it corresponds to the file of that name in `directory`."""
     _, source_root, entry = await tree.resolve_file(root)
+    if b".." in (names := root.split(b"/")):  # Other versions and --exclude are searched by this path.
+        index = len(names) - names[::-1].index(b"..")
+        parent = (await tree.resolve_file(b"/".join(names[:index]))).path
+        root = b"/".join(filter(None, [parent, *names[index:]]))
     base = root if stat.S_ISDIR(entry.mode) else root.rpartition(b"/")[0]
     local_directory = LocalDirectory(os.path.realpath(directory), base)
     exclusions = Exclusions(exclude_patterns, local_directory.path, base, follows_symlinks)

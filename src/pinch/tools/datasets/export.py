@@ -14,19 +14,22 @@ import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass, field
 from functools import partial
-from pathlib import Path
 
 import msgspec
 from blake3 import blake3
 
 from pinch.common.errors import PinchError
 from pinch.common.system.files import sync_path
-from pinch.common.system.synchronizer import Synchronizer
 from pinch.common.transport.client import MetadataClient
 from pinch.common.transport.tasks import run_for_each
 from pinch.model.digest import CHUNK_BYTES
 from pinch.model.manifest import Entry
-from pinch.tools.datasets.destination import ExportRecord, lock_destination, save_record
+from pinch.tools.datasets.destination import (
+    DestinationSynchronizer,
+    ExportRecord,
+    lock_destination,
+    save_record,
+)
 from pinch.tools.datasets.directory import (
     FileState,
     Selection,
@@ -245,7 +248,7 @@ class _Export:
         directories = {local_path for local_path, signature in removals if signature is None}
         paths = [path for path in self._leftovers.partial_paths if os.path.dirname(path) in directories]
         paths += self._replaced_paths + [local_path for local_path, _ in removals]
-        with Synchronizer(Path(os.fsdecode(self._destination))).begin_writes() as sync_paths:
+        with DestinationSynchronizer(self._destination).begin_writes() as sync_paths:
             for local_path in paths:
                 with convert_os_errors("remove", local_path):
                     # Without the ctime, which changes when another hard link to the file is removed.
@@ -261,13 +264,15 @@ class _Export:
 
     def _finish_directories(self) -> None:
         """Make the renames durable, and restore attributes from the deepest directory up."""
-        with Synchronizer(Path(os.fsdecode(self._destination))).begin_writes() as sync_paths:
+        with DestinationSynchronizer(self._destination).begin_writes() as sync_paths:
             sync_paths(
                 [os.fsdecode(path) for path, _ in self._directories] or [os.fsdecode(self._destination)]
             )
         for local_path in self._leftovers.partial_paths:
             with convert_os_errors("remove", local_path), contextlib.suppress(FileNotFoundError):
                 os.unlink(local_path)
+        if self._leftovers.partial_paths:  # The marker must not return after a power cut.
+            sync_path(os.fsdecode(self._destination))
         for local_path, entry in reversed(self._directories):
             if local_path != self._destination or self._is_new:
                 with convert_os_errors("set the mode and time of", local_path):
@@ -349,7 +354,7 @@ def _create_downloader(
     registration: Registration, destination: bytes, metadata: MetadataClient
 ) -> Callable[[list[Download]], Awaitable[int]]:
     fetcher = ChunkFetcher(metadata, registration)
-    synchronizer = Synchronizer(Path(os.fsdecode(destination)))
+    synchronizer = DestinationSynchronizer(destination)
 
     async def download_batch(batch: list[Download]) -> int:
         downloaded_bytes = 0
@@ -361,8 +366,10 @@ def _create_downloader(
                 if piece.entry.is_symlink:
                     os.symlink(piece.content, download.partial_path)
                     return
-                if download.is_resumed and is_piece_equal(download.partial_path, piece):
-                    return
+                if download.is_resumed:
+                    _rewrite_piece(download)
+                    if is_piece_equal(download.partial_path, piece):
+                        return
                 chunk = piece.chunk
                 data = (
                     await fetcher.fetch_chunk(chunk, piece.path, piece.chunk_index)
@@ -377,21 +384,23 @@ def _create_downloader(
 
         with convert_os_errors("write in", destination), synchronizer.begin_writes() as sync_paths:
             await run_for_each(download_piece, batch, PIECE_CONCURRENCY)
-            paths = {os.fsdecode(item.partial_path) for item in batch if not item.piece.entry.is_symlink}
-            try:
-                sync_paths(paths)
-            except OSError:
-                # Linux marks the pages clean, so a resumed export would hash data that the disk lacks.
-                for path in paths:
-                    with contextlib.suppress(OSError):
-                        os.unlink(path)
-                raise
+            sync_paths({os.fsdecode(item.partial_path) for item in batch if not item.piece.entry.is_symlink})
         for download in batch:
             if download.piece.entry.size <= CHUNK_BYTES and not download.is_staged:
                 _finish_file(download)
         return downloaded_bytes
 
     return download_batch
+
+
+def _rewrite_piece(download: Download) -> None:
+    """After a failed writeback, Linux keeps the pages but marks them clean, so a sync skips them."""
+    offset = download.piece.chunk_index * CHUNK_BYTES
+    with open(download.partial_path, "r+b") as file:
+        file.seek(offset)
+        data = file.read(download.size)
+        file.seek(offset)
+        file.write(data)
 
 
 def _finish_file(download: Download) -> None:

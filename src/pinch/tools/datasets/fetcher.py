@@ -127,6 +127,8 @@ class ChunkFetcher:
         if is_complete:
             data, receiver.data = receiver.data, bytearray()  # The receiver is in a reference cycle.
             return data
+        with contextlib.suppress(UnavailableError):  # It raises AuthorizationError if the token is revoked.
+            await self._metadata.send_request("GET", "/v1/map", retry_seconds=1)
         subject = "a manifest page" if path is None else f"chunk {chunk_index} of {os.fsdecode(path)!r}"
         details = "; ".join(f"{name}: {error}" for name, error in receiver.transfer.errors.items())
         raise ChunkUnavailableError(

@@ -8,9 +8,11 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from pinch.model.manifest import MAX_PATH_BYTES, Entry, create_entry_key, parse_entry_key
+from pinch.model.ownership import REPLICA_COUNT
 from pinch.model.protocol import Version
 from pinch.tools.datasets.diff import iterate_changes
 from pinch.tools.datasets.directory import FileState, LocalDirectory, compare_pieces
+from pinch.tools.datasets.replicas import Problem, verify_replicas
 from pinch.tools.datasets.tree import KeyRanges, VersionPiece, VersionTree
 from pinch.tools.iteration import chain_items, map_in_order
 from pinch.tools.process_pool import ProcessPool
@@ -100,6 +102,20 @@ async def find_equal_files(
     if paths:
         await compare_pieces(pool, iterate_pieces(), directory, False, record_state, lambda done_bytes: None)
     return equal_paths
+
+
+async def find_lost_files(pool: ProcessPool, tree: VersionTree, paths: Collection[bytes]) -> set[bytes]:
+    """Return some of the files `paths`, unless all their chunks in `tree` have a valid replica."""
+    selected_paths = {item for path in paths for item in iterate_ancestors(path)}
+    problems: list[Problem] = []
+    root = os.path.commonpath([os.path.dirname(path) for path in paths])
+    report = await verify_replicas(
+        pool.metadata, tree, root, lambda path: path not in selected_paths, problems.append, lambda *_: None
+    )
+    unchecked_count = len(report.unchecked_nodes.keys() - set(pool.metadata.addresses))
+    if unchecked_count >= REPLICA_COUNT:
+        return set(paths)
+    return {item.path for item in problems if item.path and (item.kind == "lost" or unchecked_count)}
 
 
 def _iterate_neighbors(version: Version, versions: list[Version]) -> Iterator[tuple[Version, Version]]:

@@ -12,7 +12,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from pinch.common.transport.status import ConflictError
-from pinch.model.manifest import join_path
+from pinch.model.manifest import MAX_INLINE_BYTES, join_path
 from pinch.model.protocol import Version
 from pinch.tools.cluster.administration import fetch_versions
 from pinch.tools.datasets.directory import LocalDirectory, Selection, convert_os_errors
@@ -21,10 +21,12 @@ from pinch.tools.datasets.history import (
     Signature,
     find_entries,
     find_equal_files,
+    find_lost_files,
     find_other_paths,
     get_signature,
 )
 from pinch.tools.datasets.origins import OriginChecker
+from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.process_pool import ProcessPool
 from pinch.tools.publisher.bookkeeping import OVERLAY_NAME, is_partial_file
 from pinch.tools.publisher.exclusions import iterate_ancestors
@@ -95,6 +97,13 @@ async def plan_leftovers(
         f"are directories with other content where {label} has files",
         "move them, or pass --delete",
     )
+    for version in () if options.deletes_extra else versions:
+        if paths := planner.removed_copies.get(version.label):
+            refuse_paths(
+                await find_lost_files(pool, VersionTree(tree.fetcher, version), paths),
+                f"may be the last copy of data of {version.label}",
+                f"run `pinch verify {version.label}`, and publish or move what is lost",
+            )
     if options.keeps_extra:
         return planner.result
     refuse_paths(
@@ -146,6 +155,7 @@ class _Planner:
         self.result = Leftovers()
         self.other = other
         self.removed_paths: set[bytes] = set()
+        self.removed_copies: dict[str, list[bytes]] = {}  # The files with chunks, by their version's label.
         self.removable_paths: list[bytes] = []  # With --overwrite.
         self.edited_paths: list[bytes] = []
         self.unknown_paths: list[bytes] = []
@@ -185,5 +195,7 @@ class _Planner:
             self.result.kept_paths.append(local_path)
             return False
         self.removed_paths.add(path)
+        if is_copy and stat.S_ISREG(status.st_mode) and status.st_size > MAX_INLINE_BYTES:
+            self.removed_copies.setdefault(self.other.copies[path], []).append(path)
         self.result.removals.append(Removal(local_path, signature))
         return True

@@ -4,6 +4,8 @@ import heapq
 import os
 import sqlite3
 import stat
+import time
+from collections import Counter
 from collections.abc import AsyncIterator, Callable, Iterator
 from itertools import chain, groupby, islice
 from operator import itemgetter
@@ -103,6 +105,7 @@ class ManifestEditor(ManifestWriter):
         size, file_count = self._files.size, self._files.file_count
         self._removed_keys.delete_values()
         kept_keys = set()  # A directory that both have keeps the base's mode and time.
+        touched_directories: list[Edit] = []
         if base:
             size, file_count = size + base.version.size, file_count + base.version.file_count
             async for path, entry in self._iterate_displaced_entries(base):
@@ -112,6 +115,8 @@ class ManifestEditor(ManifestWriter):
                 size, file_count = size - entry.size, file_count - (not stat.S_ISDIR(entry.mode))
                 for key in _iterate_item_keys(path, entry):
                     self._removed_keys.add_value(key, b"")
+            touched_directories = await self._touch_directories(base)
+            kept_keys -= {key for key, _ in touched_directories}
         decode_entry = msgspec.msgpack.Decoder(Entry).decode
         additions: Iterator[Edit] = chain(
             ((create_entry_key(path), entry) for path, entry in self._list_parent_directories()),
@@ -119,11 +124,31 @@ class ManifestEditor(ManifestWriter):
             self._iterate_content_items(),
         )
         removals: Iterator[Edit] = ((key, None) for key, _ in self._removed_keys.iterate_items())
-        # The merge is stable, so an addition precedes the removal of its key.
-        groups = groupby(heapq.merge(additions, removals, key=itemgetter(0)), itemgetter(0))
+        # The merge is stable, so for one key a touched directory comes first, and the removal last.
+        groups = groupby(
+            heapq.merge(touched_directories, additions, removals, key=itemgetter(0)), itemgetter(0)
+        )
         builder = ManifestBuilder(self._add_page)
         await merge_edits(base, (next(edits) for key, edits in groups if key not in kept_keys), builder)
         return ManifestSummary(builder.finish_manifest(), size, file_count)
+
+    async def _touch_directories(self, base: VersionTree) -> list[Edit]:
+        """Return the base's directories that gain or lose an entry, with the current time as their mtime."""
+        paths = [path for path, _ in self._list_parent_directories()]
+        source_paths = (self.get_version_path(file.path) for file in self._files.iterate_in_manifest_order())
+        new_counts = Counter(os.path.dirname(path) for path in chain(paths, source_paths) if path)
+        async for path, _, _ in self._iterate_collisions(base):
+            new_counts[os.path.dirname(path)] -= bool(path)
+        removed_keys = await base.find_items(map(create_entry_key, self.derivation.removed_paths))
+        directories = {*+new_counts, *(os.path.dirname(parse_entry_key(key)) for key in removed_keys)}
+        entries = await base.find_items(
+            create_entry_key(path) for path in directories if not self._is_removed(path)
+        )
+        now_ns = time.time_ns()
+        return [
+            (key, msgspec.structs.replace(entry, mtime_ns=max(now_ns, entry.mtime_ns + 1)))
+            for key, entry in sorted(entries.items())
+        ]
 
     def is_inherited(self, path: bytes) -> bool:
         """Return whether the base's file at `path` is also in the derived version."""

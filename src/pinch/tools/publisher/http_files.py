@@ -13,10 +13,11 @@ from fsspec.asyn import sync
 from pinch.model.digest import CHUNK_BYTES
 from pinch.model.manifest import join_path
 from pinch.tools.publisher.listing_page import ListingPage
-from pinch.tools.publisher.remote_files import Details, Listing, RemoteFiles
+from pinch.tools.publisher.remote_files import TIME_TAG_PREFIX, Details, Listing, RemoteFiles
 from pinch.tools.publisher.source import Piece, SourceFile, create_directory, create_source_error
 
 HTML_TYPES = ("text/html", "application/xhtml+xml")
+OBJECT_STORE_HEADERS = ("x-amz-request-id", "x-goog-generation", "x-ms-request-id")
 MAX_LISTING_BYTES = 256 << 20
 # nginx and Apache serve these, but do not list them.
 ZARR_NODE_NAMES = (b".zarray", b".zgroup")
@@ -125,12 +126,15 @@ class HttpFiles(RemoteFiles):
         # Some servers answer HEAD with the length of its own empty body.
         if response is None or not response.content_length:
             response, _ = self._request_body("GET", url, 0)
+        etag = response.headers.get("ETag", "")
+        is_object_store = any(name in response.headers for name in OBJECT_STORE_HEADERS)
         is_encoded = response.headers.get("Content-Encoding", "identity") not in ("identity", "")
         return {
             "name": url,
             "type": "directory" if self._is_directory(url, response) else "file",
             "size": None if is_encoded else response.content_length,
-            **{name: response.headers.get(name) for name in ("ETag", "Last-Modified")},
+            "ETag": etag if is_object_store or not etag or etag.startswith("W/") else TIME_TAG_PREFIX + etag,
+            "Last-Modified": response.headers.get("Last-Modified"),
         }
 
     def _is_directory(self, url: str, response: aiohttp.ClientResponse) -> bool:

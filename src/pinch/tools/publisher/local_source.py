@@ -5,9 +5,13 @@ from collections.abc import Collection, Iterable, Iterator
 from functools import partial
 from pathlib import Path
 
+import psutil
+
 from pinch.tools.publisher.exclusions import Exclusions
 from pinch.tools.publisher.path_filter import PathFilter
 from pinch.tools.publisher.source import (
+    COARSE_TIMESTAMP_TICK_SECONDS,
+    TIMESTAMP_TICK_SECONDS,
     Piece,
     Source,
     SourceFile,
@@ -17,6 +21,7 @@ from pinch.tools.publisher.source import (
     wait_for_timestamp_tick,
 )
 from pinch.tools.publisher.source_filter import SourceFilter
+from pinch.worker.ipc.enclosing_run import find_enclosing_run
 
 
 class LocalSource(Source):
@@ -35,6 +40,7 @@ class LocalSource(Source):
         self.has_path = partial(_has_path, self.root)
         self.path_filter = self._filter = SourceFilter(self.root, patterns, includes_git, prefix)
         self._allows_hard_links = allows_hard_links
+        self.mounted_label = _find_mounted_label(directory)
 
     def scan_files(self) -> Iterator[SourceFile]:
         return self._filter.scan_source()
@@ -42,7 +48,10 @@ class LocalSource(Source):
     def prepare_reads(self, files: Iterable[SourceFile], latest_ctime_ns: int) -> None:
         if not self._allows_hard_links:
             self._filter.excluded_files.refuse_hard_links(files)
-        wait_for_timestamp_tick(latest_ctime_ns)
+        is_coarse = latest_ctime_ns % 10**9 == 0
+        wait_for_timestamp_tick(
+            latest_ctime_ns, COARSE_TIMESTAMP_TICK_SECONDS if is_coarse else TIMESTAMP_TICK_SECONDS
+        )
 
 
 class EmptySource(Source):
@@ -59,6 +68,16 @@ class EmptySource(Source):
 
     def prepare_reads(self, files: Iterable[SourceFile], latest_ctime_ns: int) -> None:
         """There is nothing to read."""
+
+
+def _find_mounted_label(directory: Path) -> str:
+    path = Path(os.path.realpath(directory))
+    mounts = [item for item in psutil.disk_partitions(all=True) if path.is_relative_to(item.mountpoint)]
+    mount = max(reversed(mounts), key=lambda item: len(item.mountpoint), default=None)
+    if mount is None or mount.fstype != "fuse.pinch":
+        return ""
+    is_run_mount = mount.mountpoint == os.path.realpath(os.environ.get("PINCH_DATA", "/"))
+    return find_enclosing_run().version_label if is_run_mount else mount.device
 
 
 def _has_path(root: bytes, path: bytes) -> bool:

@@ -34,6 +34,7 @@ from pinch.model.manifest import PageReference
 from pinch.model.messages import CommitRequest, CommitResult, PublishRegistration
 from pinch.model.protocol import Admission, Provenance, Version
 from pinch.tools.cluster.administration import call_cluster, parse_dataset_name
+from pinch.tools.datasets.diff import Change, iterate_changes
 from pinch.tools.datasets.fetcher import ChunkFetcher, Registration
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.process_pool import ProcessPool, get_default_process_count
@@ -310,7 +311,9 @@ class _Publish:
             self._changes = await summarize_changes(old_tree, new_tree, True, check_change)
         else:
             try:
-                self._changes = await summarize_changes(old_tree, new_tree, allows_removal, None)
+                self._changes = await summarize_changes(
+                    old_tree, new_tree, allows_removal, await self._create_mount_checker(versions)
+                )
             except ChunkUnavailableError as error:
                 if not allows_removal:
                     raise ChunkUnavailableError(
@@ -325,6 +328,24 @@ class _Publish:
                 f"pass --base {self._dataset_name} to add to the latest version"
             )
         return None
+
+    async def _create_mount_checker(self, versions: list[Version]) -> Callable[[Change], None] | None:
+        """Return a function that refuses to undo what was published since the source's mounted version."""
+        mounted = next((item for item in versions[:-1] if item.label == self._source.mounted_label), None)
+        if mounted is None or self._editor or self._options.allows_removal:
+            return None
+        changes = iterate_changes(self._open_tree(mounted), self._open_tree(versions[-1]), b"")
+        later_paths = {change.path async for change in changes if change.kind != "metadata"}
+
+        def check_change(change: Change) -> None:
+            if change.kind != "metadata" and change.path in later_paths:
+                raise UsageError(
+                    f"the source is a mount of {mounted.label}, so the new version would undo the change to "
+                    f"{os.fsdecode(change.path)!r} in {versions[-1].label}: copy the changed files, and add "
+                    f"them with --base {self._dataset_name}, or pass --allow-removal"
+                )
+
+        return check_change
 
     def _get_first_number(self, latest: Version | None) -> int:
         """A change to the latest version is complete only if the latest has it, not an earlier one."""

@@ -35,6 +35,7 @@ from pinch.tools.publisher.source import (
 THREAD_COUNT = 8
 MIN_BACKOFF_SECONDS = 0.1
 VALIDATOR_FIELDS = ("ETag", "etag")
+TIME_TAG_PREFIX = "time/"  # Marks a web server's ETag, which may stand for no more than a size and an mtime.
 TIME_FIELDS = ("LastModified", "Last-Modified", "last_modified", "mtime")
 
 T = TypeVar("T")
@@ -249,7 +250,8 @@ class RemoteFiles:
 def _get_tracking(piece: Piece) -> Tracking:
     if not piece.file.validator or piece.file.validator.startswith("W/"):
         return Tracking.NONE
-    return Tracking.PUBLISH if piece.is_inline else Tracking.PERSISTENT
+    is_time_tag = piece.file.validator.startswith(TIME_TAG_PREFIX)
+    return Tracking.PUBLISH if piece.is_inline or is_time_tag else Tracking.PERSISTENT
 
 
 def _parse_time(value: datetime | float | str) -> int:

@@ -25,9 +25,11 @@ from pinch.tools.publisher.symlinks import ExcludedTargetError
 
 MAX_LISTED_PLACEHOLDER_COUNT = 20
 TIMESTAMP_TICK_SECONDS = 0.02
+COARSE_TIMESTAMP_TICK_SECONDS = 2.02  # FAT has even seconds, and ext4 with 128-byte inodes whole ones.
 # ext4, XFS, Btrfs, ZFS and F2FS store a ctime that only this kernel sets. FAT, FUSE and network file systems
-# may invent or cache it, and a lease on overlayfs does not see the mappings of the underlying file.
+# may invent or cache it.
 PERSISTENT_CTIME_TYPES = {0xEF53, 0x58465342, 0x9123683E, 0x2FC12FC1, 0xF2F52010}
+OVERLAYFS_TYPE = 0x794C7630  # A lease there does not see the mappings of the underlying file.
 # The start of every token, which is {"alg":"EdDSA"} and {"r":" in Base64, and a part of credentials.json.
 CREDENTIALS_PATTERN = re.compile(rb'eyJhbGciOiJFZERTQSJ9\.eyJyIjoi|"authority":\{"certificate_pem":')
 
@@ -91,6 +93,7 @@ class Source(abc.ABC):
     read_pieces: PieceReader
     has_path: Callable[[bytes], bool]  # It is picklable too.
     batch_piece_count: int | None = None  # A lower limit than the default, if each read is costly.
+    mounted_label = ""  # NAME@NUMBER, if the source is in a mount of that version.
     is_sequential = False  # One process must read all pieces, in order.
     keeps_digests = True  # Otherwise, cached digests only resume an interrupted publish.
 
@@ -247,10 +250,14 @@ def read_chunk(root: bytes, file: SourceFile, chunk_index: int) -> tuple[bytes, 
 
 
 def _get_tracking(descriptor: int, file: SourceFile) -> Tracking:
-    if not _are_writes_tracked(descriptor):
+    file_system_type = get_file_system_type(descriptor)
+    if file_system_type == OVERLAYFS_TYPE or not _are_writes_tracked(descriptor):
+        # Writeback write-protects mapped pages, so any later write changes the ctime, even if it is undone.
+        with contextlib.suppress(OSError):
+            os.fdatasync(descriptor)
         return Tracking.NONE
     # ext4 with 128-byte inodes has whole seconds, which are longer than TIMESTAMP_TICK_SECONDS.
-    if file.ctime_ns % 10**9 and get_file_system_type(descriptor) in PERSISTENT_CTIME_TYPES:
+    if file.ctime_ns % 10**9 and file_system_type in PERSISTENT_CTIME_TYPES:
         return Tracking.PERSISTENT
     return Tracking.PUBLISH
 

@@ -1,6 +1,7 @@
 """Stores chunks on both of their owners, and follows the placement as nodes fail."""
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 
@@ -165,9 +166,18 @@ class Uploader:
     async def _wait_for_nodes(self, tasks: dict[asyncio.Task[PinchError | None], str]) -> list[PinchError]:
         """Return the errors. A silent node is abandoned as soon as the cluster declares it dead."""
         errors: list[PinchError] = []
+        silence_count = done_count = 0
         try:
             while tasks and (await asyncio.wait(tasks, timeout=PLACEMENT_CHECK_SECONDS))[1]:
-                await capture_error(self.refresh_placement())
+                is_answered = await self._try_refresh_placement()
+                earlier_count, done_count = done_count, sum(task.done() for task in tasks)
+                if is_answered or done_count > earlier_count:
+                    silence_count = 0
+                # Two attempts, since this process may have been paused during one.
+                elif (silence_count := silence_count + 1) == 2:
+                    raise UnavailableError(
+                        f"no node of the cluster has answered for {self._timeout_seconds:g} s"
+                    )
                 live_names = {member.name for member in self.placement.members if member.is_live}
                 for task, name in tasks.items():
                     if name not in live_names and task.cancel():
@@ -176,6 +186,15 @@ class Uploader:
             for task in tasks:
                 task.cancel()
         return errors + [error for task in tasks if not task.cancelled() and (error := task.result())]
+
+    async def _try_refresh_placement(self) -> bool:
+        """Return False if the metadata replicas give no answer for half of the timeout."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(self._timeout_seconds / 2):
+                while isinstance(await capture_error(self.refresh_placement()), UnavailableError):
+                    await asyncio.sleep(RETRY_DELAY_SECONDS)
+                return True
+        return False
 
     async def _refresh_placement(self) -> None:
         placement = await fetch_placement(self._metadata)

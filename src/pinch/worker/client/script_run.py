@@ -20,7 +20,7 @@ from pinch.common.system.notices import print_notice
 from pinch.common.system.process_exit import open_process
 from pinch.worker.agent.earlier_runs import describe_inputs
 from pinch.worker.agent.identity import create_trace_query
-from pinch.worker.client import failures
+from pinch.worker.client import failures, script_status
 from pinch.worker.client.process_tree import (
     find_main_pid,
     get_tree_address,
@@ -179,7 +179,9 @@ def finish_script() -> None:
 
 def finish_run(start: AgentStarted, agent: AgentHandle | None, failure: Failed | None) -> int:
     """Print and store the final record. Return the exit status of a failed run, or else 0."""
-    report = finish_agent(start.address, failure.exit_status if failure else int(hasattr(sys, "last_value")))
+    report = finish_agent(start.address, failure.exit_status if failure else script_status.exit_status or 0)
+    if script_status.exit_status is None and report.status == "succeeded":
+        report.status = "unknown"
     if agent is not None:
         agent.stop()
     if failure and report.failure is None:
