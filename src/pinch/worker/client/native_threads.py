@@ -1,8 +1,12 @@
 """Threads of a native library, such as pyarrow's, which may still read ahead when the script ends."""
 
+import os
 import sys
 import threading
 import time
+
+from pinch.common.system.os_errors import suppress_system_errors
+from pinch.common.system.procfs import read_process_file
 
 IDLE_SECONDS = 0.05
 TIMEOUT_SECONDS = 5
@@ -20,12 +24,23 @@ def register_reader_thread() -> None:
 
 
 def wait_for_native_readers() -> None:
-    """One that is in Python code when the interpreter ends hangs or aborts the process."""
+    """A native thread that needs the GIL while the interpreter ends hangs or aborts the process."""
     _reader_thread_ids.discard(threading.get_ident())
-    start_time = active_time = time.monotonic()
-    while _reader_thread_ids and time.monotonic() < min(
-        start_time + TIMEOUT_SECONDS, active_time + IDLE_SECONDS
-    ):
+    deadline = (active_time := time.monotonic()) + TIMEOUT_SECONDS
+    while _reader_thread_ids and time.monotonic() < deadline:
         time.sleep(IDLE_SECONDS / 10)
-        if _reader_thread_ids & sys._current_frames().keys():
+        if _reader_thread_ids & sys._current_frames().keys() or has_running_native_thread():
             active_time = time.monotonic()
+        elif time.monotonic() > active_time + IDLE_SECONDS:
+            return
+
+
+def has_running_native_thread() -> bool:
+    """One that decodes what another has read takes the GIL to release those bytes."""
+    python_ids = {
+        item.native_id for item in threading.enumerate() if type(item) is not threading._DummyThread
+    }
+    with suppress_system_errors:
+        native_ids = set(map(int, os.listdir("/proc/self/task"))) - python_ids - {threading.get_native_id()}
+        return any(b") R " in read_process_file(os.getpid(), f"task/{item}/stat") for item in native_ids)
+    return False
