@@ -2,11 +2,13 @@
 
 import json
 import pickle
+import shutil
 import subprocess
 import sys
 
 import pytest
 
+from tests.libraries.launching import run_command
 from tests.support.runs import Analysis, run_script, write_script
 from tests.support.waiting import TIMEOUT_SECONDS
 
@@ -155,3 +157,65 @@ def test_pool_ends_after_a_failure_although_its_tasks_have_handles(cluster, tmp_
     """
     result = run_script(cluster, code, tmp_path, publish_first_version(cluster), method)
     assert result.returncode == 69 and "chunk 0 of data.bin" in result.stderr, result.stderr
+
+
+@pytest.mark.parametrize("option", ["--nanny", "--no-nanny"])
+def test_independent_dask_worker_refuses_a_name_that_arrives_as_text(cluster, tmp_path, option):
+    name = publish_first_version(cluster)
+    publish_second_version(cluster, name)
+    code = """
+        import os, subprocess, sys, distributed, fsspec, pinch, pytest
+
+        name, option = sys.argv[1:]
+        read_url = lambda url: fsspec.open(url).open().read()
+        with distributed.Client(n_workers=0, dashboard_address=None, host="127.0.0.1") as client:
+            command = ["dask", "worker", client.scheduler.address, option, "--no-dashboard"]
+            worker = subprocess.Popen([sys.executable, "-m", *command, "--host=127.0.0.1"])
+            try:
+                pinch.open(f"{name}@1")
+                url = f"pinch://{name}/number"
+                for _ in range(2):
+                    with pytest.raises(pinch.UsageError, match=f"write {name}@NUMBER"):
+                        client.submit(read_url, url, pure=False).result()
+                    assert client.submit(lambda file: file.open().read(), fsspec.open(url)).result() == b"1"
+                assert client.submit(read_url, f"pinch://{name}@1/number").result() == b"1"
+            finally:
+                worker.terminate()
+                worker.wait()
+    """
+    result = run_script(cluster, code, tmp_path, name, option)
+    assert result.returncode == 0, result.stderr
+
+
+def test_child_with_the_configuration_of_another_cluster_is_refused(cluster, create_cluster, tmp_path):
+    name, other_cluster = publish_first_version(cluster), create_cluster(2)
+    other_cluster.publish_files({"number": b"other"}, name)
+    code = """
+        import os, subprocess, sys, pinch
+        pinch.open(sys.argv[1])
+        code = f"import pinch; print(pinch.open({sys.argv[1]!r}).open('number').read())"
+        for path in sys.argv[2:]:
+            subprocess.run([sys.executable, "-c", code], env=os.environ | {"PINCH_CONFIG": path})
+    """
+    copy_path = shutil.copy(cluster.config_file, tmp_path)
+    result = run_script(cluster, code, tmp_path, name, copy_path, other_cluster.config_file)
+    assert result.stdout == "b'1'\n" and "in another cluster" in result.stderr, result.stderr
+
+
+@pytest.mark.pinned
+def test_pool_ends_after_a_failure_although_zarr_2_reads_while_it_unpickles(cluster, tmp_path):
+    code = "import zarr; zarr.open('source').array('values', [1] * 99_999, compressor=None)"
+    run_command(cluster, [sys.executable, "-c", code], tmp_path, zarr_version=2)
+    label = cluster.publish_directory(tmp_path / "source").label
+    code = """
+        import multiprocessing, operator, pickle, sys, pinch, zarr
+
+        group = zarr.open(pinch.open(sys.argv[1], max_fetch="100kB", stall_timeout=0.1).get_store(), mode="r")
+        assert pickle.loads(pickle.dumps(group))["values"].shape == (99_999,)
+        assert pickle.loads(pickle.dumps(zarr.ones(3)))[:].sum() == 3
+        with multiprocessing.get_context("fork").Pool(1) as pool:
+            pool.starmap(operator.getitem, [(group["values"], 0), (group, "values")] * 2, chunksize=1)
+    """
+    command = [sys.executable, write_script(tmp_path, code), label]
+    result = run_command(cluster, command, tmp_path, zarr_version=2, expected_status=69)
+    assert "chunk 0 of values/0" in result.stderr

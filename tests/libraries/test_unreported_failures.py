@@ -79,7 +79,7 @@ PREAMBLE = """
 
 @pytest.fixture(scope="module")
 def name(cluster):
-    return cluster.publish_files({"data.bin": bytes(FILE_BYTES)}).dataset_name
+    return cluster.publish_files({"data.bin": bytes(FILE_BYTES)}).label  # `dask worker` needs the number.
 
 
 def create_script(body):

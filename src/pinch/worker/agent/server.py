@@ -107,7 +107,11 @@ class ReaderServer:
             self._logs[log_index] = AccessLog(self._log_memory, log_index)
         budget = self._budget
         greeting = Greeting(
-            budget.memory_slot_count, budget.max_request_blocks, log_index, READER_PROTOCOL_VERSION
+            budget.memory_slot_count,
+            budget.max_request_blocks,
+            log_index,
+            READER_PROTOCOL_VERSION,
+            os.environb.get(b"PINCH_CONFIG", b""),
         )
         with contextlib.suppress(ConnectionError):
             socket.send_fds(connection, [encode_packet((0, greeting))], self._descriptors)

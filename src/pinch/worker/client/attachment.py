@@ -16,6 +16,7 @@ from pinch.worker.client import failures, own_record
 from pinch.worker.client.deferred_reader import DeferredReader
 from pinch.worker.client.process_tree import find_main_pid, get_tree_address
 from pinch.worker.client.reader import AgentClient, VersionReader
+from pinch.worker.client.task_workers import check_reference
 from pinch.worker.ipc.channel import AgentLostError, Channel
 from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE, LIST_PINS_PROTOCOL_VERSION, ListPins, PinList
 from pinch.worker.ipc.pins import (
@@ -60,6 +61,7 @@ def get_reader(
 
     `pins` are those of a pickle. The result agrees with them, or UsageError is raised.
     """
+    check_reference(reference, pins or {})
     with _attachment.lock:
         reader = None if pins else _attachment.readers.get(reference)
         if reader is None:
@@ -168,7 +170,21 @@ def open_reader(reference: str, options: AgentOptions) -> VersionReader:
                 raise
             # Libraries take an OSError for an absent file.
             raise UnavailableError(f"cannot start or reach the agent: {error}") from error
-    return VersionReader(_attachment.client, reference)
+    return VersionReader(
+        _attachment.client, reference, ca_certificate=find_other_ca_certificate(_attachment.client)
+    )
+
+
+def find_other_ca_certificate(client: AgentClient) -> str | None:
+    """The agent checks the cluster of a process whose PINCH_CONFIG differs from its own."""
+    agent_config_path = client.get_thread_state().channel.greeting.config_path
+    if agent_config_path is None or os.environb.get(b"PINCH_CONFIG", agent_config_path) == agent_config_path:
+        return None
+    from pinch.common.config import load_client_config
+
+    with contextlib.suppress(UsageError):  # A reader needs no configuration.
+        return load_client_config().ca_certificate
+    return None
 
 
 def restore_reader(label: str, manifest_digest: str, run_pins: Pins | None = None) -> VersionReader:

@@ -27,6 +27,7 @@ from pinch.worker.client.callers import (
 from pinch.worker.client.dataset import Dataset, convert_to_seconds, parse_options
 from pinch.worker.client.file import LazyFile
 from pinch.worker.client.paths import create_os_error, is_path_error
+from pinch.worker.client.zarr2_pickles import register_reducers
 from pinch.worker.ipc.pins import Pin, Pins, create_pins
 
 # A path up to the end of its last component with a wildcard.
@@ -212,6 +213,7 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
         **kwargs: Any,
     ) -> Any:
         """Fetch several files concurrently. zarr 2 reads the chunks of a selection with this."""
+        register_reducers()
         patterns = self._strip_protocol(path if isinstance(path, list) else [path])
         if recursive:
             paths = list(filter(self.isfile, self.expand_path(patterns, recursive=True, **kwargs)))

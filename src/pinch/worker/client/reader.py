@@ -167,11 +167,17 @@ os.register_at_fork(after_in_child=forget_parent_threads)
 class VersionReader:
     """One pinned version. Reads are complete or raise; they are short only at the end of a file."""
 
-    def __init__(self, client: AgentClient, reference: str, encoded_page_count: int = 0) -> None:
+    def __init__(
+        self,
+        client: AgentClient,
+        reference: str,
+        encoded_page_count: int = 0,
+        ca_certificate: str | None = None,
+    ) -> None:
         """It keeps `encoded_page_count` manifest pages, each of which saves a round trip to the agent."""
         self.client = client
         self._get_page_data = functools.lru_cache(encoded_page_count)(self._fetch_page_data)
-        opened = client.get_thread_state().channel.call(OpenVersion(reference), OpenedVersion)
+        opened = client.get_thread_state().channel.call(OpenVersion(reference, ca_certificate), OpenedVersion)
         self.version = opened.version
         self.label, self.manifest_digest = opened.version.label, opened.version.manifest_digest
         self.run_id = opened.run_id

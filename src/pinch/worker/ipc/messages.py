@@ -34,6 +34,7 @@ class Greeting(Message):
     max_request_blocks: int
     log_index: int | None
     protocol_version: int = 0  # A reader may be of another release, and sends only what the agent knows.
+    config_path: bytes | None = None  # The PINCH_CONFIG of the run's owner.
 
 
 class OpenVersion(Message):
