@@ -1,0 +1,17 @@
+# Pickles and submitted jobs lost the run's version
+
+**Found by.** The handles tester.
+
+**Symptom.** A pickled `fsspec.open` file, mapper or store read version 2 in a run of version 1. One with a tag failed once the tag had
+moved. A submitted job failed with 69, or read the latest version.
+
+**Cause.** A pickle had only the labels that its own instance had read. Handles ignored `PINCH_VERSION`, and took an unreachable agent
+for a dead one.
+
+**Fix.** A pickle carries the agent's whole table, with tags, and first resolves the names in paths that were never read. An unpickled
+file system is an instance of its own. `PINCH_PINS` carries the table to jobs; it names its agent, so `env -u PINCH_AGENT -u
+PINCH_VERSION` still leaves the run. A process with no launcher among its ancestors starts an agent and reports its own failures. Each
+pickle costs a round trip to the agent. The environment cannot carry a pin that only another process of the run has made since the
+submitter's last open.
+
+**Test.** `test_travelling_pins.py`.
