@@ -5,9 +5,11 @@ import json
 import mmap
 import multiprocessing
 import os
+import shutil
 import socket
 import stat
 import subprocess
+import sys
 import tempfile
 import time
 from pathlib import Path
@@ -17,7 +19,8 @@ import pytest
 from pinch.common.errors import UsageError
 from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES
 from pinch.model.manifest import MAX_INLINE_BYTES
-from pinch.tools.publisher import batches
+from pinch.tools.publisher import batches, publish
+from pinch.tools.publisher.derivation import Derivation
 from pinch.tools.publisher.local_source import LocalSource
 from pinch.tools.publisher.publish import publish_directory
 from tests.support.cluster import call_at_step, create_dataset_name
@@ -298,3 +301,62 @@ def test_reads_wait_until_a_whole_second_timestamp_has_passed(tmp_path):
     ctime_seconds = int(time.time())
     LocalSource(tmp_path, (), False, False, b"").prepare_reads([], ctime_seconds * 10**9)
     assert time.time() >= ctime_seconds + 2
+
+
+@pytest.mark.parametrize("signal_name", ["SIGINT", "SIGTERM"])
+def test_signal_while_the_event_loop_closes_is_raised_after_it(cluster, signal_name):
+    script = f"""
+import asyncio, signal
+from pinch.common.system.interruption import interrupt_on_sigterm
+from pinch.tools.cluster.administration import call_cluster
+
+async def signal_when_cancelled():
+    try:
+        await asyncio.Event().wait()
+    finally:
+        signal.raise_signal(signal.{signal_name})
+        print("closed")
+
+async def start_task(metadata):
+    global task
+    task = asyncio.create_task(signal_when_cancelled())
+    await asyncio.sleep(0)
+
+signal.signal(signal.SIGINT, signal.default_int_handler)
+interrupt_on_sigterm()
+try:
+    call_cluster(start_task)
+except KeyboardInterrupt:
+    print("interrupted")
+"""
+    result = subprocess.run(
+        [sys.executable, "-c", script], env=cluster.environment, capture_output=True, text=True
+    )
+    assert (result.stdout, result.stderr) == ("closed\ninterrupted\n", "")
+
+
+def test_killed_publish_does_not_claim_another_commands_version(cluster, tmp_path, monkeypatch):
+    name, source = create_dataset_name(), write_tree(tmp_path / "rig", {"calibration": b"good"})
+    staging = write_tree(tmp_path / "staging", {"other": b""})
+
+    async def stay_registered(self):
+        """As if the process had been killed."""
+
+    with monkeypatch.context() as patches, pytest.raises(ZeroDivisionError):
+        patches.setattr(publish._Publish, "_end_publish", stay_registered)
+        cluster.publish_directory(staging, name, check_commit=lambda: 1 / 0)
+    cluster.publish_directory(source, name)
+    shutil.rmtree(staging)
+    shutil.copytree(source, staging)
+    cluster.publish_files({"calibration": b"corrupted"}, name)
+    assert cluster.publish_directory(staging, name).number == 3
+
+
+@pytest.mark.parametrize("derivation", [None, Derivation(base="1")])
+def test_repeat_of_a_killed_publish_finds_its_version_behind_a_later_one(cluster, tmp_path, derivation):
+    name, source = cluster.publish_files({"a": b"1"}).dataset_name, write_tree(tmp_path, {"b": b"2"})
+    with pytest.raises(ZeroDivisionError):
+        cluster.publish_directory(source, name, derivation=derivation, acknowledge=lambda result: 1 / 0)
+    cluster.publish_files({"c": b"3"}, name)
+    assert cluster.publish_directory(source, name, derivation=derivation).number == 2
+    assert cluster.publish_directory(source, name, derivation=derivation).number == 4

@@ -209,10 +209,22 @@ def test_array_is_not_merged_with_the_chunks_of_an_earlier_result(cluster, versi
     assert [cluster.read_files(name)[f"array/{index}"] for index in range(2)] == [b"2\n", b"1\n"]
 
 
-def test_publish_from_a_mount_does_not_undo_a_later_version(cluster, version, tmp_path):
+@pytest.mark.parametrize("prefix", [[], ["env", "-u", "PINCH_AGENT", "-u", "PINCH_VERSION"]])
+def test_publish_from_a_mount_does_not_undo_a_later_version(cluster, version, prefix):
     name = version.dataset_name
     cluster.publish_files(FILES | {"appended": b"1"}, name)
-    arguments = ["run", version.label, "--max-fetch", "100%", "--", *PINCH_COMMAND, "publish", "{data}", name]
+    arguments = [
+        "run",
+        version.label,
+        "--max-fetch",
+        "100%",
+        "--",
+        *prefix,
+        *PINCH_COMMAND,
+        "publish",
+        "{data}",
+        name,
+    ]
     result = cluster.run_pinch(*arguments, check=False)
     assert result.returncode == 2 and "would undo the change to 'appended'" in result.stderr, result.stderr
     cluster.run_pinch(*arguments, "--allow-removal")

@@ -3,7 +3,8 @@
 import asyncio
 import contextlib
 import signal
-from collections.abc import Iterator
+import threading
+from collections.abc import Callable, Iterator
 
 
 def interrupt_on_sigterm() -> None:
@@ -32,4 +33,37 @@ def cancel_on_sigterm() -> Iterator[None]:
         yield
     finally:
         if signal.signal(signal.SIGTERM, signal.default_int_handler) is not cancel_task:
+            raise KeyboardInterrupt
+
+
+@contextlib.contextmanager
+def defer_interrupts() -> Iterator[Callable[[], None]]:
+    """Yield a function after whose call the first KeyboardInterrupt is raised at the end of the block.
+
+    One that is raised in an event loop's callback or finalizer is printed with a traceback, and may be lost.
+    """
+    numbers = [
+        number
+        for number in (signal.SIGINT, signal.SIGTERM)
+        if signal.getsignal(number) is signal.default_int_handler
+        and threading.current_thread() is threading.main_thread()
+    ]
+    is_interrupted = False
+
+    def record_signal(*_: object) -> None:
+        nonlocal is_interrupted
+        if is_interrupted:
+            raise KeyboardInterrupt
+        is_interrupted = True
+
+    def start_deferring() -> None:
+        for number in numbers:
+            signal.signal(number, record_signal)
+
+    try:
+        yield start_deferring
+    finally:
+        for number in numbers:
+            signal.signal(number, signal.default_int_handler)
+        if is_interrupted:
             raise KeyboardInterrupt

@@ -33,8 +33,10 @@ def set_parent_death_signal(signal_number: int) -> None:
     _call_libc("prctl", _PR_SET_PDEATHSIG, signal_number)
 
 
-def mount_file_system(kind: str, directory: str, flags: int, options: str = "") -> None:
-    _call_libc("mount", b"pinch", os.fsencode(directory), kind.encode(), flags, options.encode())
+def mount_file_system(
+    kind: str, directory: str, flags: int, options: str = "", source: str = "pinch"
+) -> None:
+    _call_libc("mount", source.encode(), os.fsencode(directory), kind.encode(), flags, options.encode())
 
 
 def unshare_namespaces(flags: int) -> None:

@@ -9,7 +9,7 @@ import uvloop
 
 from pinch.common.config import ClientConfig, load_client_config
 from pinch.common.errors import UnavailableError, UsageError
-from pinch.common.system.interruption import cancel_on_sigterm
+from pinch.common.system.interruption import cancel_on_sigterm, defer_interrupts
 from pinch.common.system.notices import print_notice
 from pinch.common.transport.client import MetadataClient, connect_cluster, decode_message
 from pinch.common.transport.tasks import gather_all
@@ -37,11 +37,15 @@ def call_cluster(function: Callable[[MetadataClient], Awaitable[T]], config: Cli
     client_config = config or load_client_config()
 
     async def call_function() -> T:
-        with cancel_on_sigterm():
-            async with connect_cluster(client_config) as metadata:
-                return await function(metadata)
+        try:
+            with cancel_on_sigterm():
+                async with connect_cluster(client_config) as metadata:
+                    return await function(metadata)
+        finally:
+            start_deferring()
 
-    return uvloop.run(call_function())
+    with defer_interrupts() as start_deferring:  # While the event loop closes.
+        return uvloop.run(call_function())
 
 
 async def fetch_status(

@@ -61,6 +61,8 @@ class ManifestEditor(ManifestWriter):
     def __init__(self, database: sqlite3.Connection, files: FileTable, derivation: Derivation) -> None:
         super().__init__(database, derivation.directory)
         self.derivation = derivation
+        self.time_ns = 0  # The mtime of the directories that the last derivation changed.
+        self.repeated_time_ns = 0  # If it is set, the derivation repeats an earlier one with that time_ns.
         self._files = files
         self._entries = BlobTable(database, "entries")
         self._removed_keys = BlobTable(database, "removed")
@@ -144,9 +146,9 @@ class ManifestEditor(ManifestWriter):
         entries = await base.find_items(
             create_entry_key(path) for path in directories if not self._is_removed(path)
         )
-        now_ns = time.time_ns()
+        self.time_ns = self.repeated_time_ns or time.time_ns()
         return [
-            (key, msgspec.structs.replace(entry, mtime_ns=max(now_ns, entry.mtime_ns + 1)))
+            (key, msgspec.structs.replace(entry, mtime_ns=max(self.time_ns, entry.mtime_ns + 1)))
             for key, entry in sorted(entries.items())
         ]
 

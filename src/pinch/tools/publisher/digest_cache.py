@@ -1,5 +1,6 @@
 """The digests that earlier publishes of a source have computed on this machine (journal/appending.md).
 
+It also lists the commits that those publishes have attempted, so that a rerun recognizes its own version.
 It holds no content. Errors are ignored: without the cache, a publish reads the source.
 """
 
@@ -8,6 +9,7 @@ import os
 import sqlite3
 import time
 from collections.abc import Iterable
+from typing import NamedTuple
 
 import msgspec
 from blake3 import blake3
@@ -25,6 +27,14 @@ def get_cache_directory() -> str:
     return os.path.join(os.path.dirname(get_history_directory()), "digests")
 
 
+class CommitAttempt(NamedTuple):
+    """A commit request that was sent, and whose result the command may never have printed."""
+
+    root_digest: bytes
+    number: int  # The lowest that the version can have.
+    time_ns: int  # The mtime that a derived version gave to the directories that it changed.
+
+
 class DigestCache:
     def __init__(self, name: str) -> None:
         self._database: sqlite3.Connection | None = None
@@ -36,7 +46,8 @@ class DigestCache:
             )
             self._database.executescript(
                 "PRAGMA synchronous = OFF; CREATE TABLE IF NOT EXISTS digests (key BLOB, chunk_index INTEGER,"
-                " digest BLOB, checksum BLOB, PRIMARY KEY (key, chunk_index)) WITHOUT ROWID"
+                " digest BLOB, checksum BLOB, PRIMARY KEY (key, chunk_index)) WITHOUT ROWID;"
+                "CREATE TABLE IF NOT EXISTS attempts (key TEXT, root BLOB, number INTEGER, time_ns INTEGER)"
             )
             self._is_empty = not self._database.execute("SELECT 1 FROM digests LIMIT 1").fetchall()
             os.utime(path)
@@ -76,6 +87,23 @@ class DigestCache:
                     database.execute("CREATE TEMPORARY TABLE kept (key BLOB PRIMARY KEY)")
                     database.executemany("INSERT INTO kept VALUES (?)", zip(map(create_entry_key, paths)))
                     database.execute("DELETE FROM digests WHERE key NOT IN kept")
+
+    def list_attempts(self, key: str) -> list[CommitAttempt]:
+        if self._database:
+            with contextlib.suppress(sqlite3.Error):
+                rows = self._database.execute(
+                    "SELECT root, number, time_ns FROM attempts WHERE key = ?", (key,)
+                )
+                return [CommitAttempt(*row) for row in rows]
+        return []
+
+    def set_attempts(self, key: str, attempts: list[CommitAttempt]) -> None:
+        if self._database:
+            with contextlib.suppress(sqlite3.Error), self._database as database:
+                database.execute("DELETE FROM attempts WHERE key = ?", (key,))
+                database.executemany(
+                    "INSERT INTO attempts VALUES (?, ?, ?, ?)", ((key, *item) for item in attempts)
+                )
 
     def close(self) -> None:
         if self._database:

@@ -21,7 +21,6 @@ from pinch.tools.publisher.source import (
     wait_for_timestamp_tick,
 )
 from pinch.tools.publisher.source_filter import SourceFilter
-from pinch.worker.ipc.enclosing_run import find_enclosing_run
 
 
 class LocalSource(Source):
@@ -74,10 +73,7 @@ def _find_mounted_label(directory: Path) -> str:
     path = Path(os.path.realpath(directory))
     mounts = [item for item in psutil.disk_partitions(all=True) if path.is_relative_to(item.mountpoint)]
     mount = max(reversed(mounts), key=lambda item: len(item.mountpoint), default=None)
-    if mount is None or mount.fstype != "fuse.pinch":
-        return ""
-    is_run_mount = mount.mountpoint == os.path.realpath(os.environ.get("PINCH_DATA", "/"))
-    return find_enclosing_run().version_label if is_run_mount else mount.device
+    return mount.device if mount and mount.fstype == "fuse.pinch" else ""
 
 
 def _has_path(root: bytes, path: bytes) -> bool:

@@ -40,7 +40,7 @@ from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.process_pool import ProcessPool, get_default_process_count
 from pinch.tools.publisher.changes import ChangeSummary, check_file_count, summarize_changes
 from pinch.tools.publisher.derivation import Derivation, ManifestEditor
-from pinch.tools.publisher.digest_cache import DigestCache
+from pinch.tools.publisher.digest_cache import CommitAttempt, DigestCache
 from pinch.tools.publisher.inherited import wait_for_inherited_chunks
 from pinch.tools.publisher.local_source import LocalSource
 from pinch.tools.publisher.manifest_writer import ManifestSummary, ManifestWriter
@@ -174,6 +174,7 @@ class _Publish:
         self._timeout_seconds = options.timeout_seconds
         self._report_progress = options.report_progress
         self._registration_path = f"{self._dataset_path}/publishes/{publish_id}"
+        self._attempts = cache.list_attempts(self._registration_path)
         self._confirmations: set[Confirmation] = set()
         self._may_be_committed = False
         self._origin: Version | None = None  # See Derivation.origin.
@@ -220,6 +221,7 @@ class _Publish:
         )
         self._options.acknowledge(published)
         await self._end_publish()
+        self._cache.set_attempts(self._registration_path, [])
         return published
 
     async def _register_publish(self) -> None:
@@ -286,6 +288,10 @@ class _Publish:
             self._origin = latest if derivation.overwrites else earlier[0]
         if derivation.base:
             self._pinned_base, earlier = await self._find_version(versions, derivation.base), []
+            digests = {item.root.chunk.digest for item in versions if item.number >= self._first_number}
+            for attempt in self._attempts:
+                if attempt.root_digest in digests:
+                    self._editor.repeated_time_ns = attempt.time_ns
         if base := self._pinned_base or latest:
             await self._editor.check_removed_paths([self._open_tree(item) for item in (base, *earlier)])
             await self._editor.check_replacements(self._open_tree(base))
@@ -300,7 +306,7 @@ class _Publish:
             return None
         self._changes = ChangeSummary()
         for version in reversed(versions):
-            if version.number >= self._get_first_number(latest) and version.root == root:
+            if version.number >= self._get_first_number(latest, root) and version.root == root:
                 self._previous_version = version
                 return version
         old_tree, new_tree = map(self._open_tree, (latest, msgspec.structs.replace(latest, root=root)))
@@ -347,11 +353,18 @@ class _Publish:
 
         return check_change
 
-    def _get_first_number(self, latest: Version | None) -> int:
-        """A change to the latest version is complete only if the latest has it, not an earlier one."""
-        if latest and self._editor and not self._pinned_base:
+    def _get_first_number(self, latest: Version | None, root: PageReference) -> int:
+        """Return the lowest number of a version with `root` that completes this publish.
+
+        An earlier version than the latest does only if this command has sent its commit: a registration may
+        remain from other content. A change to the latest version is complete only if the latest has it.
+        """
+        if latest is None:
+            return self._first_number
+        numbers = [item.number for item in self._attempts if item.root_digest == root.chunk.digest]
+        if self._editor and not self._pinned_base:
             return latest.number
-        return self._first_number
+        return max(self._first_number, min(numbers, default=latest.number))
 
     async def _save_manifest(self, versions: list[Version]) -> ManifestSummary:
         """Build and upload the manifest, unless that is done for the same base."""
@@ -425,7 +438,7 @@ class _Publish:
             *manifest,
             epoch,
             self._registration.collection_epoch,
-            self._get_first_number(latest),
+            self._get_first_number(latest, manifest.root),
             latest.number if latest else 0,
             nonce,
             self._base,
@@ -446,6 +459,11 @@ class _Publish:
             self._report_progress("committing", 0, 0)
             copy_seconds = COMMIT_TIMEOUT_SECONDS_PER_PAGE * self._manifest.pages.row_count
             self._may_be_committed = True
+            time_ns = self._editor.time_ns if self._editor else 0
+            self._attempts.append(
+                CommitAttempt(request.root.chunk.digest, (request.latest_number or 0) + 1, time_ns)
+            )
+            self._cache.set_attempts(self._registration_path, self._attempts)
             try:
                 body = await self._metadata.send_request(
                     "POST",

@@ -57,17 +57,17 @@ class DefaultPaths:
                 raise AdmissionError(f"cannot mount {version.label} in a namespace: {error}") from None
         try:
             self._remove_stale_mounts()
-            return self._mount_visibly(f"{self._locks.parent}/{name}", is_read_only)
+            return self._mount_visibly(f"{self._locks.parent}/{name}", is_read_only, version.label)
         except (OSError, AdmissionError, UsageError) as error:
-            point, descriptor = mountpoint.create_mount(None, is_read_only)
+            point, descriptor = mountpoint.create_mount(None, is_read_only, version.label)
             print_notice(f"{version.label} is at {point.directory}, a path that no later run has: {error}")
             return point, descriptor
 
-    def _mount_visibly(self, path: str, is_read_only: bool) -> tuple[MountPoint, int]:
+    def _mount_visibly(self, path: str, is_read_only: bool, label: str) -> tuple[MountPoint, int]:
         if not self._reserve_path(path):
             raise UsageError(f"another run is using {path}")
         try:
-            point, descriptor = mountpoint.create_mount(path, is_read_only)
+            point, descriptor = mountpoint.create_mount(path, is_read_only, label)
         except AdmissionError:
             with contextlib.suppress(OSError):
                 os.rmdir(path)
@@ -92,13 +92,13 @@ class DefaultPaths:
         os.mkdir(path, 0o700)
         # A file that is written beside the mount would vanish with the tmpfs.
         mount_file_system("tmpfs", directory, MS_REMOUNT | MS_RDONLY | MS_NOSUID | MS_NODEV)
-        descriptor = mountpoint.mount_directly(path, is_read_only)
+        descriptor = mountpoint.mount_directly(path, is_read_only, label)
         return MountPoint(path, mountpoint.get_mount_device(path), keeps_directory=True), descriptor
 
     def _probe_namespace(self) -> None:
         parent = self._locks.parent
         enter_mount_namespace()
-        mountpoint.mount_directly(parent, is_read_only=True)
+        mountpoint.mount_directly(parent, is_read_only=True, label="pinch")
 
     def _reserve_path(self, path: str) -> bool:
         if not self._locks.reserve_path(path):

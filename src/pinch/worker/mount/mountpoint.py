@@ -49,21 +49,26 @@ class MountPoint(NamedTuple):
             remove_mount(self.directory, self.keeps_directory)
 
 
-def create_mount(path: str | None = None, is_read_only: bool = False) -> tuple[MountPoint, int]:
-    """Mount on `path`, or on a new private directory. Return the mount and the descriptor to serve."""
+def create_mount(
+    path: str | None = None, is_read_only: bool = False, label: str = "pinch"
+) -> tuple[MountPoint, int]:
+    """Mount on `path`, or on a new private directory. Return the mount and the descriptor to serve.
+
+    `label` is the source in the mount table, from which `pinch publish` learns the version.
+    """
     remove_stale_mounts()
     keeps_directory = path is not None and os.path.lexists(path)
     if path is None:
-        directory, descriptor = mount_private_directory(is_read_only)
+        directory, descriptor = mount_private_directory(is_read_only, label)
     else:
         try:
-            directory, descriptor = mount_directory(path, is_read_only)
+            directory, descriptor = mount_directory(path, is_read_only, label)
         except AdmissionError:  # The previous mount's server may remove the directory, once, meanwhile.
-            directory, descriptor = mount_directory(path, is_read_only)
+            directory, descriptor = mount_directory(path, is_read_only, label)
     return MountPoint(directory, get_mount_device(directory), keeps_directory), descriptor
 
 
-def mount_private_directory(is_read_only: bool) -> tuple[str, int]:
+def mount_private_directory(is_read_only: bool, label: str) -> tuple[str, int]:
     """fusermount3 refuses some file systems, and its AppArmor profile allows only a few directories."""
     candidates = (os.environ.get("TMPDIR"), "/tmp", os.environ.get("XDG_RUNTIME_DIR"), os.environ.get("HOME"))
     errors = []
@@ -76,14 +81,14 @@ def mount_private_directory(is_read_only: bool) -> tuple[str, int]:
             errors.append(AdmissionError(f"cannot create the mount point: {error}. {remedy}"))
             continue
         try:
-            return mount_directory(directory, is_read_only)
+            return mount_directory(directory, is_read_only, label)
         except AdmissionError as error:
             os.rmdir(directory)
             errors.insert(0, error)
     raise errors[0]
 
 
-def mount_directory(directory: str, is_read_only: bool) -> tuple[str, int]:
+def mount_directory(directory: str, is_read_only: bool, label: str) -> tuple[str, int]:
     try:
         if is_mounted(directory) and is_replaceable(directory):
             detach_mount(directory)
@@ -97,7 +102,9 @@ def mount_directory(directory: str, is_read_only: bool) -> tuple[str, int]:
         check_unmounted(directory)
         if os.listdir(lock):
             raise UsageError(f"the mount point {directory} is not empty")
-        return directory, (mount_directly if os.geteuid() == 0 else mount_as_user)(directory, is_read_only)
+        return directory, (mount_directly if os.geteuid() == 0 else mount_as_user)(
+            directory, is_read_only, label
+        )
     except OSError as error:
         remedy = APPARMOR_REMEDY if "mount failed: Permission denied" in str(error) else FUSE_REMEDY
         if os.geteuid() and has_single_user_namespace() and os.access("/dev/fuse", os.W_OK):
@@ -115,21 +122,23 @@ def check_unmounted(directory: str) -> None:
         )
 
 
-def mount_directly(directory: str, is_read_only: bool) -> int:
+def mount_directly(directory: str, is_read_only: bool, label: str) -> int:
     descriptor = os.open("/dev/fuse", os.O_RDWR)
     options = f"fd={descriptor},rootmode=40000,user_id={os.getuid()},group_id={os.getgid()}"
     try:
-        mount_file_system("fuse.pinch", directory, MS_NOSUID | MS_NODEV | MS_RDONLY * is_read_only, options)
+        mount_file_system(
+            "fuse.pinch", directory, MS_NOSUID | MS_NODEV | MS_RDONLY * is_read_only, options, label
+        )
     except OSError:
         os.close(descriptor)
         raise
     return descriptor
 
 
-def mount_as_user(directory: str, is_read_only: bool) -> int:
+def mount_as_user(directory: str, is_read_only: bool, label: str) -> int:
     import subprocess
 
-    options = "nosuid,nodev,fsname=pinch,subtype=pinch" + ",ro" * is_read_only
+    options = f"nosuid,nodev,fsname={label},subtype=pinch" + ",ro" * is_read_only
     receiver, sender = socket.socketpair()
     with receiver, sender:
         result = subprocess.run(

@@ -88,7 +88,7 @@ class Mount:
         self.point, self._descriptor = (
             default_paths.create_mount(version, is_read_only, self.server.pid)
             if default_paths
-            else create_mount(self._mount_path, is_read_only)
+            else create_mount(self._mount_path, is_read_only, version.label)
         )
         try:
             self._output.check_outside_mount(self.directory)
