@@ -98,7 +98,7 @@ def test_single_copy_is_named_and_repaired(create_cluster):
     chunks = list_chunks(cluster, version)
     cluster.wait_until_healthy()
     cluster.find_chunk_files(version.dataset_id, DIGEST)["storage-0"][0].unlink()
-    status = cluster.wait_for_status(lambda status: not status.is_healthy)
+    status = cluster.wait_for_status(lambda status: not (status.is_healthy or status.is_audit_running))
     assert status.audit.damaged_versions[0].single_copy.paths == ["sub-01/signal.bin"]
     cluster.wait_until_healthy()
     assert count_replicas(cluster, version, chunks) == {2}
@@ -109,7 +109,9 @@ def test_lost_manifest_fails_the_status(create_cluster):
     version = cluster.publish_files(FILES, "study")
     cluster.wait_until_healthy()
     delete_files(cluster, cluster.find_chunk_files(version.dataset_id, version.root.chunk.digest))
-    (damage,) = cluster.wait_for_status(lambda status: not status.is_healthy).audit.damaged_versions
+    (damage,) = cluster.wait_for_status(
+        lambda status: not (status.is_healthy or status.is_audit_running)
+    ).audit.damaged_versions
     assert version.manifest_digest in damage.error
 
 

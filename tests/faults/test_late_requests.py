@@ -19,7 +19,8 @@ from pinch.model.protocol import Admission, AdmissionRequest
 from pinch.server.storage.client import fetch_placement
 from pinch.tools.cluster.administration import call_cluster
 from pinch.worker.agent.metadata_client import MetadataClient as WorkerMetadataClient
-from tests.support.cluster import Cluster, create_dataset_name
+from tests.support.cluster import Cluster, call_at_step, create_dataset_name
+from tests.support.trees import write_tree
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 from tests.support.wire import Run, call_metadata, send_request
 
@@ -134,6 +135,19 @@ def test_end_of_a_publish_and_forced_collection_spare_a_later_publish(cluster, n
     call_endpoint(cluster, "PUT", path)
     replay()
     assert "1 unfinished publish" in cluster.run_pinch("gc", name, check=False).stderr
+
+
+def test_end_of_an_overlapping_publish_spares_the_other_one(cluster, tmp_path):
+    source, name, messages = write_tree(tmp_path / "source", {"a": b"a" * 5000}), create_dataset_name(), []
+
+    def publish_and_collect():
+        cluster.run_pinch("publish", source, name)
+        messages.append(cluster.run_pinch("gc", name, check=False).stderr)
+
+    cluster.publish_directory(source, name, report_progress=call_at_step("committing", publish_and_collect))
+    assert "1 unfinished publish" in messages[0]
+    assert len(cluster.list_versions(name)) == 1
+    cluster.run_pinch("gc", name)
 
 
 def test_worker_does_not_register_again_after_its_run(cluster, name, monkeypatch):

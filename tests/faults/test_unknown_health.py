@@ -1,8 +1,10 @@
 """A chunk counts as a copy, for the status and for an append, only with current evidence."""
 
+import asyncio
 import json
 import os
 import time
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -11,12 +13,14 @@ from click.testing import CliRunner
 from pinch.cli import verify
 from pinch.common.errors import ChunkUnavailableError, UnavailableError, UsageError
 from pinch.common.transport.client import decode_message
-from pinch.model.digest import create_chunk_reference
+from pinch.model.digest import BLOCK_BYTES, create_chunk_reference
 from pinch.model.manifest import MAX_LEVEL, Entry, Page, PageReference, create_entry_key
 from pinch.model.messages import CacheStatus, Chunk, CommitRequest, PublishRegistration
 from pinch.model.protocol import AdmissionRequest
 from pinch.server.node.settings import Enrollment
+from pinch.server.storage.chunk_store import ChunkStore
 from pinch.server.storage.client import fetch_placement
+from pinch.server.storage.inspection import MAX_FULL_HASH_BYTES, Inspector
 from pinch.tools.cluster.administration import call_cluster
 from pinch.tools.cluster.processes import find_process
 from pinch.tools.cluster.provisioning import write_node_directory
@@ -249,3 +253,14 @@ def test_replica_without_a_leader_is_not_healthy(create_cluster):
     for process in find_process(cluster.get_node("metadata-2")).children():
         process.suspend()
     assert not cluster.wait_for_status(lambda status: status.metadata_replicas[2].detail).is_healthy
+
+
+@pytest.mark.xfail(strict=True, reason="a node hashes in full only up to 256 MiB of a dataset")
+def test_append_to_a_large_dataset_finds_damage_that_leaves_the_status_unchanged(tmp_path):
+    store, dataset_id = ChunkStore(tmp_path), "0" * 32
+    contents = [b"%d" % index for index in range(MAX_FULL_HASH_BYTES // BLOCK_BYTES + 1)]
+    chunks = [Chunk(create_chunk_reference(data * 8), memoryview(data * 8)) for data in contents]
+    store.write_chunks(dataset_id, chunks)
+    rot_file(Path(store.get_path(dataset_id, chunks[0].reference.digest.hex())))
+    asyncio.run(Inspector(store).inspect_dataset(dataset_id, hashes_all=True))
+    assert store.list_quarantined_digests() == [chunks[0].reference.digest]

@@ -83,10 +83,17 @@ def test_close_sends_buffered_data_and_reports_the_loss_once(contexts):
             events.append("lost")
             self.transport.abort()
 
+    def read_stream(port):
+        """uvloop's client drops what it has not decrypted when the stream ends while its reading is paused."""
+        with (
+            socket.create_connection((HOST, port), TIMEOUT_SECONDS) as connection,
+            contexts[1].wrap_socket(connection, server_hostname=HOST) as client,
+            client.makefile("rb") as stream,
+        ):
+            return stream.read()
+
     async def read_all(port):
-        reader, writer = await asyncio.open_connection(HOST, port, ssl=contexts[1])
-        with contextlib.closing(writer):
-            assert await reader.read() == data + b"end"
+        assert await asyncio.to_thread(read_stream, port) == data + b"end"
 
     run_client(contexts[0], ClosingProtocol, read_all)
     assert events == ["paused", "lost"]

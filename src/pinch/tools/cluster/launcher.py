@@ -215,7 +215,8 @@ async def _wait_until_ready(
                     Member(node.name, node.address, node.name, is_live=True, machine_id=machine_id)
                     for node in new_nodes
                 ]
-                await metadata.send_request("POST", "/v1/nodes", members, retry_seconds=1)
+                # A replica drops the request at its deadline, and placing many nodes takes seconds.
+                await metadata.send_request("POST", "/v1/nodes", members, retry_seconds=5 + len(members) / 10)
                 for node in new_nodes:
                     node.is_registered = True
             status = await fetch_status(metadata, retry_seconds=5 + len(cluster.nodes) / 100)

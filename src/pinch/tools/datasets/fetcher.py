@@ -110,6 +110,8 @@ class ChunkFetcher:
         return decode_message(body, Admission).capability
 
     async def end_run(self) -> None:
+        if "_fetcher" in vars(self):  # Otherwise nothing was fetched.
+            await self._fetcher.corruption_reporter.wait_for_reports()
         await capture_error(self._metadata.send_request("DELETE", self.registration.path, retry_seconds=10))
 
     async def fetch_chunk(self, chunk: ChunkReference, path: bytes | None, chunk_index: int = 0) -> bytearray:

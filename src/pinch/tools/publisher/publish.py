@@ -45,6 +45,7 @@ from pinch.tools.publisher.inherited import wait_for_inherited_chunks
 from pinch.tools.publisher.local_source import LocalSource
 from pinch.tools.publisher.manifest_writer import ManifestSummary, ManifestWriter
 from pinch.tools.publisher.path_filter import PathFilter
+from pinch.tools.publisher.publish_id import reserve_publish_id
 from pinch.tools.publisher.source import (
     PlaceholderError,
     Source,
@@ -116,7 +117,11 @@ def publish_source(
     publish_id = source_id
     if derivation := options.derivation:
         publish_id = uuid.uuid5(source_id, repr((derivation.directory, sorted(derivation.removed_paths))))
-    with open_spool() as database, contextlib.closing(DigestCache(source_id.hex)) as cache:
+    with (
+        open_spool() as database,
+        contextlib.closing(DigestCache(source_id.hex)) as cache,
+        reserve_publish_id(publish_id, f"{dataset_name} {config.ca_certificate}") as reserved_id,
+    ):
         options.report_progress("scanning", 0, 0)
         files = FileTable(database, source.scan_files())
         exclusions = source.path_filter.exclusions
@@ -132,7 +137,7 @@ def publish_source(
                     files,
                     cache,
                     dataset_name,
-                    publish_id.hex,
+                    reserved_id,
                     options,
                 ).run(),
                 config,
