@@ -84,7 +84,7 @@ def test_close_sends_buffered_data_and_reports_the_loss_once(contexts):
             self.transport.abort()
 
     def read_stream(port):
-        """uvloop's client drops what it has not decrypted when the stream ends while its reading is paused."""
+        """uvloop's client drops the rest of a stream that ends while its reading is paused."""
         with (
             socket.create_connection((HOST, port), TIMEOUT_SECONDS) as connection,
             contexts[1].wrap_socket(connection, server_hostname=HOST) as client,
