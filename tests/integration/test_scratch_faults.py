@@ -4,11 +4,13 @@ import hashlib
 import os
 import resource
 import subprocess
+import sys
 
 import pytest
 
 from tests.support.runs import Analysis
 from tests.support.trees import create_random_bytes
+from tests.support.waiting import TIMEOUT_SECONDS
 
 MIB = 1 << 20
 CONTENT = create_random_bytes(96 * MIB, 1)
@@ -85,6 +87,48 @@ def test_failing_scratch_disk_causes_no_fetch_storm(
     report = analysis.finish(0, "\n").report
     assert report["cache_budget_bytes"] > len(CONTENT)
     assert report["bytes_fetched"] < 2 * fetched_bytes_without_disk + len(CONTENT)
+
+
+@pytest.mark.parametrize("fetch_process_count", ["0", "2"])
+def test_run_ends_while_its_scratch_disk_hangs(cluster, tmp_path, scratch_directory, fetch_process_count):
+    """The first pass fills the disk tier. In the second, writes block every disk thread."""
+    label = cluster.publish_files({"data.bin": CONTENT}).label
+    code = f"{CHECKSUM}\n    print(flush=True)\n    input()\n{CHECKSUM}"
+    variables = {"SLURM_MEM_PER_NODE": "64", "PINCH_CACHE_DIR": str(scratch_directory)}
+    variables["PINCH_FETCH_PROCESSES"] = fetch_process_count
+    analysis = Analysis(cluster, label, code, tmp_path, ["--max-fetch", "100%"], variables=variables)
+    expected_line = hashlib.md5(CONTENT).hexdigest() + "\n"
+    assert [analysis.process.stdout.readline() for _ in range(2)] == [expected_line, "\n"]
+    subprocess.run(["fsfreeze", "--freeze", scratch_directory], check=True)
+    try:
+        print(file=analysis.process.stdin, flush=True)
+        analysis.process.wait(2 * TIMEOUT_SECONDS)
+    finally:
+        subprocess.run(["fsfreeze", "--unfreeze", scratch_directory], check=True)
+    assert analysis.finish().stdout == expected_line
+
+
+@pytest.mark.parametrize("upper_type", ["tmpfs", "ext4"])
+def test_overlay_is_a_disk_only_if_its_upper_layer_is(tmp_path, scratch_directory, upper_type):
+    script = f"""set -e
+        [ {upper_type} = ext4 ] || mount -t tmpfs none {scratch_directory}
+        cd {scratch_directory}; mkdir lower upper work merged
+        mount -t overlay -o lowerdir=lower,upperdir=upper,workdir=work none merged
+        {sys.executable} -c 'from pinch.worker.agent.scratch import *; print(get_free_disk_bytes("merged"))'
+    """
+    free_bytes = int(subprocess.check_output(["unshare", "--mount", "sh", "-c", script]))
+    assert (free_bytes > 0) == (upper_type == "ext4")
+
+
+def test_budget_beyond_the_tables_is_lowered_openly_or_refused(cluster, version, tmp_path, scratch_directory):
+    def start_analysis(budget):
+        variables = {"SLURM_MEM_PER_NODE": "16", "PINCH_CACHE_DIR": str(scratch_directory)}
+        return Analysis(cluster, version.label, "", tmp_path, ["--cache-budget", budget], variables=variables)
+
+    outcome = start_analysis("200MiB").finish()
+    assert 100 * MIB < outcome.report["cache_budget_bytes"] < 110 * MIB
+    assert "the lower budget is in force" in outcome.stderr
+    assert "Lower --cache-budget" in start_analysis("1GiB").finish(75).stderr
 
 
 @pytest.mark.parametrize("limit_mib", [4, 30])

@@ -28,8 +28,14 @@ class TraceLibrary:
         capacity_bytes: int,
         request_segment: Callable[[str, int], None],
         store_segment: Callable[[Segment], None],
+        libraries: "list[TraceLibrary] | None" = None,
     ) -> None:
-        """`request_segment(run_id, index)` must lead to `add_segment`. `store_segment` gets full segments."""
+        """`request_segment(run_id, index)` must lead to `add_segment`. `store_segment` gets full segments.
+
+        This library joins `libraries`, those of the run's other datasets, which share `capacity_bytes`.
+        """
+        self._libraries = [] if libraries is None else libraries
+        self._libraries.append(self)
         self.run_id = run_id
         self.summaries: dict[str, TraceSummary] = {}  # Other runs, most similar first.
         self.open_segment = Segment()
@@ -100,11 +106,21 @@ class TraceLibrary:
         self.arrival_count += run_id != self.run_id and not index and (run_id, index) not in self._segments
         self._segments[run_id, index] = segment
         self._segments.move_to_end((run_id, index))
-        while (
-            len(self._segments) > MIN_SEGMENT_COUNT
-            and sum(other.memory_bytes for other in self._segments.values()) > self._capacity_bytes
-        ):
-            self._segments.popitem(last=False)
+        self._evict_segments()
+
+    def _evict_segments(self) -> None:
+        """Evict first from the dataset that was read longest ago. This library keeps MIN_SEGMENT_COUNT."""
+        libraries = sorted(self._libraries, key=lambda library: library._last_time)
+        sizes = (segment.memory_bytes for library in libraries for segment in library._segments.values())
+        excess_bytes = sum(sizes) - self._capacity_bytes
+        for library in libraries:
+            while excess_bytes > 0 and len(library._segments) > MIN_SEGMENT_COUNT:
+                excess_bytes -= library._segments.popitem(last=False)[1].memory_bytes
+        for library in libraries:
+            while excess_bytes > 0 and library._segments and library is not self:
+                key, segment = library._segments.popitem(last=False)
+                excess_bytes -= segment.memory_bytes
+                library._lost.add(key)  # Datasets that are read in turn would request it again and again.
 
     def get_segment(self, run_id: str, index: int) -> Segment | None:
         """Return a segment if it is loaded; otherwise request it."""

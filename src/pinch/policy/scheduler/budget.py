@@ -46,7 +46,10 @@ class Budget(NamedTuple):
 
 
 def divide_budget(total_bytes: int, max_memory_bytes: int) -> Budget:
-    """Use memory up to `max_memory_bytes`, and scratch disk for the rest of `total_bytes`."""
+    """Use memory up to `max_memory_bytes`, and scratch disk for the rest of `total_bytes`.
+
+    The result has a lower total if the memory cannot hold the tables of so large a disk tier.
+    """
     if total_bytes < MIN_BUDGET_BYTES:
         raise AdmissionError(
             f"a cache budget of {format_size(total_bytes)} is too small to make progress: "
@@ -55,9 +58,8 @@ def divide_budget(total_bytes: int, max_memory_bytes: int) -> Budget:
     memory_bytes = min(total_bytes, max(max_memory_bytes, MIN_BUDGET_BYTES))
     metadata_bytes = max(MIN_METADATA_BYTES, memory_bytes // 10)
     # The disk tier's tables are in memory, and may take a quarter of it.
-    disk_slot_count = min(
-        (total_bytes - memory_bytes) // BLOCK_BYTES, memory_bytes // 4 // SLOT_OVERHEAD_BYTES
-    )
+    total_bytes = min(total_bytes, memory_bytes + memory_bytes // 4 // SLOT_OVERHEAD_BYTES * BLOCK_BYTES)
+    disk_slot_count = (total_bytes - memory_bytes) // BLOCK_BYTES
     if disk_slot_count < MIN_DISK_SLOT_COUNT:
         disk_slot_count = 0
     slot_bytes = memory_bytes - metadata_bytes - disk_slot_count * SLOT_OVERHEAD_BYTES

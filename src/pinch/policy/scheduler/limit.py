@@ -52,6 +52,9 @@ class BlockSet:
                 yield index, mask | new_bits, (new_bits.bit_count() - 1) * BLOCK_BYTES + last_bytes
             start = stop
 
+    def has_page(self, page: ChunkReference) -> bool:
+        return get_page_id(page) in self._page_ids
+
     def count_new_page_bytes(self, page: ChunkReference) -> int:
         """Return how much `add_page` would increase `size`."""
         if get_page_id(page) in self._page_ids:

@@ -30,6 +30,7 @@ from pinch.worker.agent.report import create_report
 from pinch.worker.agent.scratch import ScratchFile, get_cache_directory, resolve_budget
 from pinch.worker.agent.server import Reader, ReaderServer
 from pinch.worker.agent.session import Services, Session
+from pinch.worker.fetch.disk_copier import DISK_TIMEOUT_SECONDS
 from pinch.worker.fetch.fetcher import Fetcher
 from pinch.worker.fetch.pool import ProcessPool
 from pinch.worker.ipc import messages
@@ -45,6 +46,12 @@ if TYPE_CHECKING:
 MAX_POLL_SECONDS = 0.05
 INTERRUPT_GRACE_SECONDS = 1
 DISCARD_BATCH_SLOTS = 8
+
+
+async def wait_for_disk(operation: Coroutine[None, None, None]) -> None:
+    """A hung scratch disk must not hold back the run's final record."""
+    with contextlib.suppress(TimeoutError):
+        await asyncio.wait_for(operation, DISK_TIMEOUT_SECONDS)
 
 
 class Agent:
@@ -117,18 +124,19 @@ class Agent:
             self._services.record.fail(UnavailableError("the run has ended, so no more data can be read"))
             for host in self._inference_hosts:
                 host.stop_process()
+            file = self._scratch_file
             # The process's exit would free the cache too, but only after the cluster has answered.
             await asyncio.gather(
                 *(session.close(is_complete) for session in self._sessions),
                 self._free_memory_tier(),
                 self._fetch_processes.close(),
                 self._services.fetcher.corruption_reporter.wait_for_reports(),
-                *([asyncio.to_thread(self._scratch_file.discard_content)] if self._scratch_file else []),
+                *([wait_for_disk(asyncio.to_thread(file.discard_content))] if file else []),
             )
 
     async def _free_memory_tier(self) -> None:
         if self._shared_cache is not None:
-            await self._shared_cache.flush_writes()
+            await wait_for_disk(self._shared_cache.flush_writes())
         services = self._services
         slots = range(min(services.budget.memory_slot_count, services.scheduler.cache.peak_slot_count))
         with contextlib.suppress(OSError):  # A sandbox may lack MADV_REMOVE, which must not fail the run.

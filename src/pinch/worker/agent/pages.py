@@ -19,7 +19,6 @@ from pinch.worker.fetch.fetcher import Fetcher
 from pinch.worker.fetch.transfer import Origin, Transfer
 from pinch.worker.ipc.messages import MissingChunk
 
-DECODED_PAGE_COUNT = 8
 MAX_READAHEAD_PAGE_COUNT = 16
 READAHEAD_SHARE_BYTES = 128 << 10  # Of the capacity, for each page of readahead.
 PLAN_READAHEAD_DIVISOR = 6
@@ -64,14 +63,14 @@ class PageStore:
         fetcher: Fetcher,
         record: RunRecord,
         metadata_addresses: list[str],
-        capacity_bytes: int,
+        page_cache: PageCache,
         on_load: Callable[[], None],
         fetched_blocks: BlockSet,
         get_max_fetch_bytes: Callable[[], int],
     ) -> None:
         self._label = admission.version.label
         self.record = record
-        self.capacity_bytes = capacity_bytes
+        self.capacity_bytes = page_cache.capacity_bytes
         self._root = admission.version.root.chunk
         self._root_data = admission.root_page
         if create_chunk_reference(self._root_data) != self._root:
@@ -84,21 +83,26 @@ class PageStore:
         self._fetcher = fetcher
         self._metadata_addresses = metadata_addresses
         self._on_load = on_load
-        self._pages = PageCache(capacity_bytes)
+        self._pages = page_cache
         self._readahead_count = 0
         self._loads: dict[ChunkReference, PageLoad] = {}
         self._recent_requests: deque[ChunkReference] = deque(maxlen=RECENT_REQUEST_COUNT)
         self._preload_bytes = {False: 0, True: 0}  # What remains, by whether the pages hold inline data.
         self._is_data_preload_due = False
-        self._decode_page = functools.lru_cache(DECODED_PAGE_COUNT)(self._decode_loaded_page)
+        # Against a storm, guesses fetch evicted pages again only for as many bytes as were needed.
+        self._refetch_allowance_bytes = 0
+        self._unneeded_pages: set[ChunkReference] = set()  # Fetched by a guess, and not needed since.
         self._successors = self._find_successors(self._root_page)
 
     def get_page(self, chunk: ChunkReference) -> Page:
-        return self._root_page if chunk == self._root else self._decode_page(chunk)
-
-    def _decode_loaded_page(self, chunk: ChunkReference) -> Page:
-        """For the agent's own queries. Its plans go through the pages in order."""
-        page = decode_page(self._get_data(chunk, self._readahead_count // PLAN_READAHEAD_DIVISOR))
+        """For the agent's own queries. Most of its plans go through the pages in order."""
+        if chunk == self._root:
+            return self._root_page
+        if (page := self._pages.decoded_pages.get(chunk)) is not None:
+            self._pages.decoded_pages.move_to_end(chunk)
+            return page
+        data = self._get_data(chunk, self._readahead_count // PLAN_READAHEAD_DIVISOR)
+        page = self._pages.decode_page(chunk, data)
         self._add_successors(page)
         return page
 
@@ -127,8 +131,19 @@ class PageStore:
             self._prefetch_page(chunk)
 
     def _prefetch_page(self, chunk: ChunkReference) -> None:
-        if chunk not in self._pages and self._may_prefetch(chunk):
-            self._get_load(chunk)
+        if chunk in self._pages or chunk in self._loads or not self._may_prefetch(chunk):
+            return
+        if self._fetched_blocks.has_page(chunk):
+            if self._refetch_allowance_bytes < chunk.size:
+                return
+            self._refetch_allowance_bytes -= chunk.size
+        self._unneeded_pages.add(chunk)
+        self._get_load(chunk)
+
+    def _record_need(self, chunk: ChunkReference) -> None:
+        if chunk in self._unneeded_pages:
+            self._unneeded_pages.remove(chunk)
+            self._refetch_allowance_bytes += chunk.size
 
     def _may_prefetch(self, chunk: ChunkReference) -> bool:
         is_below_limit = self._fetched_blocks.size < self._get_max_fetch_bytes()
@@ -151,10 +166,16 @@ class PageStore:
         spare_count = 0 if chunk in self._pages else self._pages.free_bytes // MAX_PAGE_BYTES
         random_count = min(spare_count, self._readahead_count // RANDOM_READAHEAD_DIVISOR)
         data = self._get_data(chunk, self._readahead_count if is_sequential else random_count)
+        self._record_need(chunk)
         self._recent_requests.append(chunk)
         with contextlib.suppress(FormatError):  # The reader reports it.
             self._add_successors(decode_page(data))
         return data
+
+    def request_page(self, chunk: ChunkReference) -> None:
+        """Load a page that is no guess, but that no reader waits for."""
+        if self._may_prefetch(chunk):
+            self._get_load(chunk)
 
     def describe_page(self, chunk: ChunkReference, errors: dict[str, str]) -> MissingChunk:
         return MissingChunk(self._label, None, None, chunk.digest.hex(), dict(errors))
@@ -163,6 +184,9 @@ class PageStore:
         self, chunk: ChunkReference, callback: Callable[[], None], is_awaited: Callable[[], bool]
     ) -> None:
         """Call `callback` after the page arrives. If it cannot while `is_awaited()`, the run fails."""
+        if chunk not in self._loads:
+            self._unneeded_pages.add(chunk)
+        self._record_need(chunk)
         load = self._get_load(chunk)
         load.callbacks.append(callback)
         load.conditions.append(is_awaited)
@@ -196,7 +220,7 @@ class PageStore:
     def start_prefetch(self) -> None:
         self._readahead_count = min(MAX_READAHEAD_PAGE_COUNT, self.capacity_bytes // READAHEAD_SHARE_BYTES)
         self._is_data_preload_due = True
-        self._start_preload(False, self.capacity_bytes * 3 // 4)
+        self._start_preload(False, self._pages.free_bytes * 3 // 4)  # Other versions may use the rest.
 
     def preload_inline_data(self) -> None:
         """An analysis that reads one inline file, such as a Zarr array's metadata, usually reads more."""

@@ -137,7 +137,8 @@ class ReadTracker:
         while pending:
             try:
                 self._observe_read(*pending[0])
-            except PageMissingError:
+            except PageMissingError as error:
+                self._sessions[pending[0][1] >> ORDINAL_BITS].pages.request_page(error.chunk)
                 return
             pending.popleft()
 

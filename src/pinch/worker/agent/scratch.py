@@ -1,15 +1,20 @@
 """Scratch space: where it is, how much of it a cache takes by default, and the cache's file in it."""
 
 import contextlib
+import errno
 import fcntl
 import io
+import mmap
 import os
+import struct
 import tempfile
 from pathlib import Path
 
 from pinch.common.errors import AdmissionError
-from pinch.common.system.linux import F_GET_SEALS
+from pinch.common.system.linux import F_GET_SEALS, get_file_system_type
+from pinch.common.system.notices import print_notice
 from pinch.common.system.resources import get_file_size_limit, get_memory_limit
+from pinch.model.digest import BLOCK_BYTES
 from pinch.model.names import format_size
 from pinch.policy.scheduler.budget import MIN_BUDGET_BYTES, Budget, divide_budget
 from pinch.worker.fetch.block_file import BlockFile, get_free_bytes
@@ -19,6 +24,9 @@ MAX_DEFAULT_MEMORY_BYTES = 2 << 30
 MAX_DEFAULT_DISK_RATIO = 16
 DIRECTORY_VARIABLES = ("SLURM_TMPDIR", "TMPDIR")
 FALLBACK_DIRECTORY = Path("/var/tmp")
+OVERLAYFS_TYPE = 0x794C7630
+FS_IOC_FIEMAP = 0xC020660B
+FIEMAP_REQUEST = struct.pack("QQ4I", 0, 1, 0, 0, 0, 0)  # Count the extents of the first byte.
 
 
 def get_cache_directory() -> Path:
@@ -29,12 +37,18 @@ def get_cache_directory() -> Path:
     return next(filter(get_free_disk_bytes, candidates), FALLBACK_DIRECTORY)
 
 
-def get_default_budget_bytes() -> int:
-    """Return a quarter of the memory limit plus half of the free scratch space, each up to its maximum."""
-    memory_bytes = get_default_memory_bytes()
+def create_cache_directory() -> Path:
+    """A directory that cannot be created has no free space, which the caller finds."""
     directory = get_cache_directory()
     with contextlib.suppress(OSError):
         directory.mkdir(parents=True, exist_ok=True)
+    return directory
+
+
+def get_default_budget_bytes() -> int:
+    """Return a quarter of the memory limit plus half of the free scratch space, each up to its maximum."""
+    memory_bytes = get_default_memory_bytes()
+    directory = create_cache_directory()
     max_disk_bytes = min(MAX_DEFAULT_DISK_RATIO * memory_bytes, get_file_size_limit())
     return memory_bytes + min(get_free_disk_bytes(directory) // 2, max_disk_bytes)
 
@@ -57,7 +71,20 @@ def resolve_budget(budget_bytes: int | None) -> Budget:
     """Return the budget of a private agent. None stands for the default."""
     if budget_bytes is None:
         return divide_budget(get_default_budget_bytes(), get_default_memory_bytes())
-    return divide_budget(budget_bytes, get_max_memory_bytes())
+    budget = divide_budget(budget_bytes, get_max_memory_bytes())
+    if excess_bytes := budget_bytes - budget.total_bytes:
+        directory, disk_bytes = create_cache_directory(), budget.disk_slot_count * BLOCK_BYTES + excess_bytes
+        limit = (
+            f"a memory limit of {format_size(get_memory_limit())} has room for the tables of a cache budget "
+            f"of {format_size(budget.total_bytes)}, not {format_size(budget_bytes)}"
+        )
+        if get_free_disk_bytes(directory) < disk_bytes:
+            raise AdmissionError(
+                f"{limit}, and {directory} lacks {format_size(disk_bytes)} of scratch space. "
+                "Lower --cache-budget"
+            )
+        print_notice(f"{limit}, so the lower budget is in force")
+    return budget
 
 
 def get_free_disk_bytes(directory: Path) -> int:
@@ -73,8 +100,24 @@ def is_in_memory(descriptor: int) -> bool:
     try:
         fcntl.fcntl(descriptor, F_GET_SEALS)  # Only tmpfs and hugetlbfs have seals.
     except OSError:
-        return False
+        return is_overlay_on_tmpfs(descriptor)
     return True
+
+
+def is_overlay_on_tmpfs(descriptor: int) -> bool:
+    """Overlayfs hides its upper file's seals, but shows its extents and its block size.
+
+    tmpfs has no extents. Neither has ZFS, whose blocks are larger than a page.
+    """
+    try:
+        fcntl.ioctl(descriptor, FS_IOC_FIEMAP, FIEMAP_REQUEST)
+    except OSError as error:
+        return (
+            error.errno == errno.EOPNOTSUPP
+            and os.fstatvfs(descriptor).f_bsize == mmap.PAGESIZE
+            and get_file_system_type(descriptor) == OVERLAYFS_TYPE
+        )
+    return False
 
 
 class ScratchFile(BlockFile):

@@ -5,8 +5,9 @@ import contextlib
 import functools
 import random
 import time
+from collections import deque
 from collections.abc import Callable, Coroutine
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, cast
 
 from pinch.common.errors import FormatError, PinchError
@@ -15,10 +16,12 @@ from pinch.common.transport.connection import Connection
 from pinch.model.manifest import File, Manifest, PageMissingError
 from pinch.model.placement import ClusterMap
 from pinch.model.protocol import Admission
+from pinch.policy.predictors.traces import TraceLibrary
 from pinch.policy.scheduler.budget import Budget
 from pinch.policy.scheduler.limit import BlockSet, resolve_max_fetch
 from pinch.policy.scheduler.scheduler import Scheduler
 from pinch.worker.agent.metadata_client import MetadataClient
+from pinch.worker.agent.page_cache import PageCache
 from pinch.worker.agent.pages import PageStore
 from pinch.worker.agent.record import RunRecord
 from pinch.worker.agent.registration import Registration, describe_deletion
@@ -50,6 +53,11 @@ class Services:
     record: RunRecord
     schedule_step: Callable[[], None]
     start_task: Callable[[Coroutine[None, None, None]], asyncio.Task[None]]
+    trace_libraries: list[TraceLibrary] = field(default_factory=list)
+
+    @functools.cached_property
+    def page_cache(self) -> PageCache:
+        return PageCache(self.budget.page_bytes)
 
     def start_prediction_task(self, coroutine: Coroutine[None, None, None]) -> asyncio.Task[None]:
         """Like `start_task`, but an exception is only reported."""
@@ -91,14 +99,14 @@ class Session:
             services.fetcher,
             services.record,
             services.metadata.addresses,
-            services.budget.page_bytes,
+            services.page_cache,
             services.schedule_step,
             self.fetched_blocks,
             lambda: self.max_fetch_bytes,
         )
         self.manifest = Manifest(self.version.root, self.pages.get_page)
         self.get_file = functools.lru_cache(FILE_CACHE_SIZE)(self._get_file)
-        self._load_directory = functools.lru_cache(DIRECTORY_CACHE_SIZE)(self._load_directory_pages)
+        self._loaded_directories: deque[bytes] = deque(maxlen=DIRECTORY_CACHE_SIZE)
         self.traces = TraceExchange(self, services, run_id)
 
     @functools.cached_property
@@ -166,15 +174,18 @@ class Session:
         file = self.manifest.get_file(ordinal)
         if file is None:
             raise FormatError(f"{self.version.label} has no file with ordinal {ordinal}")
-        self._load_directory(file.path.rpartition(b"/")[0])
+        directory = file.path
+        while self._services.settings.is_prefetch_enabled and (directory := directory.rpartition(b"/")[0]):
+            if directory in self._loaded_directories:
+                break
+            self._load_directory_pages(directory)
         return file
 
     def _load_directory_pages(self, path: bytes) -> None:
         """The mount looks up each directory of a path, whose entry is in another page than the file's."""
-        if path and self._services.settings.is_prefetch_enabled:
-            with contextlib.suppress(PageMissingError):
-                self.manifest.find_file(path)
-            self._load_directory(path.rpartition(b"/")[0])
+        self._loaded_directories.append(path)
+        with contextlib.suppress(PageMissingError):
+            self.manifest.find_file(path)
 
     async def _fetch_map(self) -> None:
         """Ask the metadata replicas, and then some storage nodes, so that a running job needs no replica."""

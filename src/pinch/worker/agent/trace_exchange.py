@@ -28,7 +28,11 @@ MAX_PENDING_UPLOAD_COUNT = 8
 class TraceExchange:
     def __init__(self, session: "Session", services: "Services", run_id: str) -> None:
         self.library = TraceLibrary(
-            run_id, services.budget.trace_bytes, self._request_segment, self._store_segment
+            run_id,
+            services.budget.trace_bytes,
+            self._request_segment,
+            self._store_segment,
+            services.trace_libraries,
         )
         self._session = session
         self._services = services

@@ -18,6 +18,7 @@ from pinch.worker.ipc.settings import AgentSettings
 # Of these messages, the readers' messages and the shared memory. A shared agent may be another installation.
 PROTOCOL_VERSION = 4
 MAX_DESCRIPTOR_COUNT = 4
+EXIT_TIMEOUT_SECONDS = 15
 
 
 class Launch(msgspec.Struct, tag=True):
@@ -43,11 +44,15 @@ class AgentHandle:
         return address
 
     def stop(self) -> None:
-        """Return once the agent has exited."""
+        """Return once the agent has exited, or after a timeout: a hung disk may block its threads."""
         with self.connection, contextlib.suppress(ConnectionError):
             # Closing is not enough, since forked processes have copies.
             self.connection.send(encode_packet(None), socket.MSG_NOSIGNAL)
-            self.connection.recv(1)
+            self.connection.settimeout(EXIT_TIMEOUT_SECONDS)
+            try:
+                self.connection.recv(1)
+            except TimeoutError:
+                return
         self._reap_process()
 
 

@@ -1,0 +1,107 @@
+"""The manifest pages and traces of a run's sessions, against a cluster that answers when it is told to."""
+
+import asyncio
+import random
+import stat
+from types import SimpleNamespace
+
+from pinch.model.access import Access
+from pinch.model.digest import DIGEST_BYTES
+from pinch.model.manifest import Entry, Manifest, PageMissingError, build_manifest, decode_page
+from pinch.model.protocol import Admission, Version
+from pinch.model.trace import MAX_ACCESS_COUNT
+from pinch.policy.scheduler.budget import divide_budget
+from pinch.worker.agent.session import Services, Session
+
+BUDGET = divide_budget(16 << 20, 16 << 20)
+DIRECTORY = Entry(stat.S_IFDIR | 0o755, 0, 0)
+
+
+class Run:
+    def __init__(self):
+        self.pages, self.transfers = {}, []
+        settings = SimpleNamespace(
+            config=SimpleNamespace(token=""),
+            max_fetch="100%",
+            earlier_read_bytes=0,
+            is_prefetch_enabled=True,
+            trace_query=None,
+        )
+        fetcher = SimpleNamespace(start_transfer=self.transfers.append)
+        self.record = SimpleNamespace(bytes_fetched=0)
+        metadata = SimpleNamespace(addresses=[])
+        self.services = Services(settings, BUDGET, None, fetcher, metadata, self.record, lambda: None, None)
+
+    def open_session(self, paths):
+        entries = {b"": DIRECTORY}
+        for path in paths:
+            entries[path] = Entry(stat.S_IFREG | 0o644, 5000, 0, random.Random(path).randbytes(DIGEST_BYTES))
+            while path := path.rpartition(b"/")[0]:
+                entries[path] = DIRECTORY
+        root = build_manifest(entries.items(), self.pages.__setitem__)
+        version = Version("study", "0" * 32, 1, root, 0, len(paths), 0)
+        session = Session(
+            self.services, Admission(version, "", None, self.pages[root.chunk], []), "0" * 32, 0
+        )
+        session.pages.start_prefetch()
+        return session
+
+    async def deliver_pages(self):
+        while self.transfers:
+            transfer = self.transfers.pop(0)
+            transfer.receiver.write_block(0, self.pages[transfer.chunk])
+            transfer.receiver.complete_blocks([0], b"")
+            await asyncio.sleep(0)
+
+    async def call_for_reader(self, session, query, argument):
+        while True:
+            try:
+                return query(argument)
+            except PageMissingError as error:
+                session.pages.call_after_load(error.chunk, lambda: None, lambda: True)
+                await self.deliver_pages()
+
+
+def create_reader_manifest(session):
+    return Manifest(session.version.root, lambda chunk: decode_page(session.pages.get_requested_data(chunk)))
+
+
+async def test_datasets_share_the_budget_for_pages_and_traces():
+    run, sessions = Run(), []
+    for index in range(8):
+        paths = [b"%d-%06d" % (index, number) for number in range(4000)]
+        sessions.append(session := run.open_session(paths))
+        for path in paths[::100]:
+            file = await run.call_for_reader(session, create_reader_manifest(session).find_file, path)
+        for number in range(2 * MAX_ACCESS_COUNT):
+            session.traces.library.record_access(Access(0, file, 0, 1, index + number / 10**6))
+    caches = {session.pages._pages for session in sessions}
+    assert sum(chunk.size for cache in caches for chunk in run.pages if chunk in cache) <= BUDGET.page_bytes
+    segments = [item[2] for session in sessions for item in session.traces.library.get_loaded_segments()]
+    assert sum(segment.memory_bytes for segment in segments) <= BUDGET.trace_bytes
+
+
+async def test_guessed_pages_that_evict_each_other_cause_no_storm():
+    async def measure_traffic(guess_count):
+        """A plan looks up `guess_count` later files before each read."""
+        run = Run()
+        session = run.open_session(paths)
+        for index, path in enumerate(order[:300]):
+            for later_path in order[300 + index * guess_count :][:guess_count]:
+                try:
+                    session.manifest.find_file(later_path)
+                except PageMissingError:
+                    await run.deliver_pages()
+            await run.call_for_reader(session, create_reader_manifest(session).find_file, path)
+        return run.record.bytes_fetched
+
+    paths = [b"%06d" % number for number in range(40_000)]
+    order = random.Random(0).sample(paths, 3000)
+    assert await measure_traffic(4) < 2.5 * await measure_traffic(0)
+
+
+async def test_file_in_a_very_deep_directory_is_found():
+    run, path = Run(), b"a/" * 2000 + b"f"
+    session = run.open_session([path])
+    file = await run.call_for_reader(session, session.manifest.find_file, path)
+    assert await run.call_for_reader(session, session.get_file, file.ordinal) == file
