@@ -1,8 +1,11 @@
 """No copy of the records replaces another before they have been compared."""
 
 import asyncio
+import subprocess
+from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from pinch.server.metadata.store.wal import read_log_tail
 from tests.store_cluster import NAMES, StoreCluster, wait_until
@@ -143,3 +146,32 @@ async def test_joining_member_refuses_a_snapshot_that_lacks_records(cluster):
     records = await wait_until(lambda: cluster.call(name, "get_range", ""))
     assert [record.key for record in records] == keys
     await assert_keys(cluster, keys)
+
+
+@pytest.fixture
+def small_disk(tmp_path):
+    """A tmpfs in the mount namespace of a process that exits with the test."""
+    script = 'mkdir "$0" && mount -t tmpfs -o size=200M tmpfs "$0" && echo && exec cat'
+    command = ["unshare", "--mount", "sh", "-c", script, tmp_path / "disk"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        assert process.stdout.readline()
+        yield Path(f"/proc/{process.pid}/root{tmp_path}/disk")
+
+
+async def test_member_with_the_newest_log_recovers_on_a_full_disk(tmp_path, small_disk):
+    async with StoreCluster(tmp_path) as cluster:
+        cluster.settings["a"] = replace(cluster.settings["a"], data_directory=small_disk)
+        cluster.start(*NAMES, bootstrap=True)
+        await cluster.wait_until_serving(*NAMES)
+        await kill_members(cluster, "c")
+        keys = await write_keys(cluster, "key", 3)
+        await kill_members(cluster, "a", "b")
+        cluster.erase_disk("b")
+        with (
+            (small_disk / "filler").open("wb", buffering=0) as file,
+            pytest.raises(OSError, match="No space"),
+        ):
+            while True:
+                file.write(bytes(1 << 20))
+        cluster.start(*NAMES)
+        await assert_keys(cluster, keys)

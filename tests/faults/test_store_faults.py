@@ -206,6 +206,31 @@ async def test_recovered_member_serves_nothing_until_a_second_has_joined(cluster
     await load.check_all_members()
 
 
+async def test_member_that_cannot_join_does_not_keep_the_third_out(cluster, load):
+    await leave_newest_log_on_a_and_b(cluster, load)
+    cluster.erase_disk("b")
+    b_blocker, c_blocker = (cluster.directory / f"{name}.missing-pages" for name in "bc")
+
+    async def has_learner():
+        return any(member.is_learner for member in await cluster.list_members("a"))
+
+    async def leave_failed_learner():
+        b_blocker.unlink(missing_ok=True)
+        await wait_until(has_learner)
+        b_blocker.touch()
+        await cluster.wait_for_state("b", "waiting", "pages are missing")
+        return await has_learner()
+
+    with cluster.occupy_peer_port("b"):
+        c_blocker.touch()
+        cluster.start(*NAMES)
+        await wait_until(leave_failed_learner)
+        c_blocker.unlink()
+        await load.wait_for_writes("a", "c")
+    b_blocker.unlink()
+    await load.check_all_members()
+
+
 @pytest.mark.parametrize("damage", ["record", "header"])
 async def test_corrupt_database_with_the_newest_log_is_quarantined(cluster, load, damage):
     expected_value = get_value(load.acknowledged_keys[0]).encode()

@@ -52,6 +52,12 @@ def test_member_replaces_its_own_learner_but_waits_for_another():
     assert isinstance(decide(create_stopped("a"), create_running("b", "b", learner="c")), Wait)
 
 
+def test_member_replaces_the_learner_of_a_peer_that_has_stopped():
+    sponsor = create_running("b", "b", learner="c")
+    assert decide(create_stopped("a"), sponsor, create_stopped("c")) == Join([sponsor], stale_learner_id=1)
+    assert isinstance(decide(create_stopped("a"), sponsor, create_running("c")), Wait)
+
+
 @pytest.mark.parametrize(
     "third", [[], [create_running("c")], [replace(create_stopped("c"), position=None)]], ids=repr
 )

@@ -129,6 +129,12 @@ class MemberDirectory:
         return self.path / f"copy-{secrets.token_hex(6)}"
 
     @_run_in_disk_thread
+    def release_space(self) -> None:
+        """Delete the next log segment, which etcd preallocates, so that a full disk can still recover."""
+        for path in self.path.glob("*/member/wal/*.tmp"):
+            path.unlink(missing_ok=True)
+
+    @_run_in_disk_thread
     def adopt_copy(self, copy: Path) -> None:
         """Durably make copy the one that a recovery uses, and keep the one that it replaces."""
         for path in copy / "member" / "snap", copy / "member", copy:

@@ -54,6 +54,8 @@ class Wait:
 class Join:
     sponsors: list[MemberReport]
     """The peers that can add a learner."""
+    stale_learner_id: int | None = None
+    """The learner of a peer that has stopped. That peer may never manage to join, as with a full disk."""
 
 
 @dataclass(frozen=True)
@@ -72,9 +74,11 @@ def decide_action(
     if sponsors := [peer for peer in peers if peer.members]:
         own_url = settings.get_peer_url(own.name)
         members = [member for sponsor in sponsors for member in sponsor.members]
-        if any(member.is_learner and own_url not in member.peer_urls for member in members):
+        learners = [member for member in members if member.is_learner and own_url not in member.peer_urls]
+        stopped_urls = {settings.get_peer_url(peer.name) for peer in peers if peer.is_stopped}
+        if any(stopped_urls.isdisjoint(learner.peer_urls) for learner in learners):
             return Wait("waiting for another member to catch up, since etcd allows one learner")
-        return Join(sponsors)
+        return Join(sponsors, learners[0].id if learners else None)
     if missing_names := sorted(set(settings.peer_names) - {peer.name for peer in peers}):
         if (
             complete_log is not None

@@ -44,6 +44,8 @@ class AddLearner(SponsorRequest):
     previous_id: int | None
     """The sender's ID before it stopped, to remove first. The sender chooses it, so that a delayed
     request cannot remove a running member."""
+    stale_learner_id: int | None = None
+    """The learner of a third member whose join has failed, to remove first if it is still a learner."""
 
 
 class CommitBarrier(SponsorRequest):

@@ -143,6 +143,11 @@ class Supervisor:
         if isinstance(request, AddLearner):
             if request.name not in self._settings.peer_names:
                 raise UnavailableError(f"{request.name!r} is not one of {self._settings.peer_names}")
+            if request.stale_learner_id is not None and any(
+                member.id == request.stale_learner_id and member.is_learner
+                for member in await self.gateway.list_members()
+            ):
+                await self.gateway.remove_member(request.stale_learner_id)
             if request.previous_id is not None:
                 await self.gateway.remove_member(request.previous_id)
             return await self.gateway.add_learner(self._settings.get_peer_url(request.name))
@@ -185,6 +190,8 @@ class Supervisor:
 
     async def _run_member(self) -> None:
         """Pass the gate, then run etcd until it fails."""
+        with contextlib.suppress(OSError):  # A member that cannot write still has to report its log.
+            await self._directory.release_space()
         await self._wait_for_gate()
         if self._before_join is not None:
             self.state = StoreState("joining", detail="catching up on manifest pages")
@@ -193,7 +200,7 @@ class Supervisor:
         self._set_stopped(False)
         try:
             if isinstance(action, Join):
-                await self._join_cluster(action.sponsors)
+                await self._join_cluster(action.sponsors, action.stale_learner_id)
             else:
                 await self._recover_cluster(action.term, reports)
         finally:
@@ -230,13 +237,13 @@ class Supervisor:
         incarnations, message = self._conflict or ([], None)
         return message if incarnations == [report.incarnation for report in reports] else None
 
-    async def _join_cluster(self, sponsors: list[MemberReport]) -> None:
+    async def _join_cluster(self, sponsors: list[MemberReport], stale_learner_id: int | None) -> None:
         """Replace this member with a learner that has a new ID and a new copy, and then promote it."""
         sponsor = random.choice(sponsors)
         self.state = StoreState("joining", detail=f"catching up from {sponsor.name} as a learner")
         name, own_url = self._settings.name, self._settings.get_peer_url(self._settings.name)
         previous_id = next((member.id for member in sponsor.members if own_url in member.peer_urls), None)
-        request = AddLearner(sponsor.incarnation, name, previous_id)
+        request = AddLearner(sponsor.incarnation, name, previous_id, stale_learner_id)
         members = await self._peers.send_request(sponsor.name, request, list[Member])
         member_id = next(member.id for member in members if own_url in member.peer_urls)
         urls = {url for member in members for url in member.peer_urls}
