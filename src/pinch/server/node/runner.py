@@ -69,10 +69,19 @@ def _check_identity(settings: NodeSettings, data_directory: Path) -> None:
     claim_data_directory(settings, data_directory)
 
 
+def log_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """uvloop reports a TLS connection that closes while it has a record to send as a fatal error."""
+    if "SSL protocol" in context["message"] and "the handler is closed" in str(context.get("exception")):
+        logger.debug("a TLS connection closed before its last record was sent")
+    else:
+        loop.default_exception_handler(context)
+
+
 async def _serve_until_signal(serve: Coroutine[Any, Any, None]) -> bool:
     """Return whether a signal ended it."""
     clear_task_failures()  # Of the start before a disk failure.
     loop = asyncio.get_running_loop()
+    loop.set_exception_handler(log_loop_exception)
     loop.set_default_executor(ThreadPoolExecutor(DISK_THREAD_COUNT, "disk"))
     release_memory = partial(asyncio.to_thread, release_free_memory)
     release_task = asyncio.create_task(repeat_forever(release_memory, MEMORY_RELEASE_INTERVAL_SECONDS))

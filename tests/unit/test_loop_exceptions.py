@@ -1,0 +1,18 @@
+"""What a node logs of the errors that its event loop reports."""
+
+import asyncio
+import logging
+
+import pytest
+
+from pinch.server.node.runner import log_loop_exception
+
+
+@pytest.mark.parametrize(
+    ("reason", "error_count"),
+    [("unable to perform operation on <TCPTransport closed=True>; the handler is closed", 0), ("other", 1)],
+)
+async def test_only_a_write_to_a_closed_tls_connection_is_no_error(caplog, reason, error_count):
+    context = {"message": "Fatal error on SSL protocol", "exception": RuntimeError(reason)}
+    log_loop_exception(asyncio.get_running_loop(), context)
+    assert sum(record.levelno >= logging.ERROR for record in caplog.records) == error_count
