@@ -4,7 +4,7 @@
 
 **Symptom.** A job that began after the backup failed with 69, since `delete` and `gc` had both succeeded without `--force`.
 
-**Cause.** A restore has only the backup's registrations. A job registers again at its next renewal, or when it resumes from a suspension.
+**Cause.** A restore lacks the registrations since its backup. A job registers again at its next renewal, or when it resumes from a suspension.
 
 **Fix.** The restore writes `deletion-hold`, which stands for the lost registrations and lasts as long as a silent one: 30 days. Until then,
 `delete` refuses a version from before the restore without `--force`. Registered runs are reported first, so the message about the hold also

@@ -22,7 +22,7 @@ DELETION_HOLD_KEY = "deletion-hold"
 
 
 class DeletionHold(msgspec.Struct, frozen=True):
-    """Stands for the registrations that a restore has lost: those of the runs that began after the backup."""
+    """Stands for the registrations that a restore has lost. A backup cannot tell which runs are alive."""
 
     restored_at: float  # Unix time.
     first_number: int  # No run from before the restore reads this version or a later one.
@@ -70,7 +70,7 @@ async def check_deletion_hold(store: KeyValueStore, dataset_name: str, number: i
         )
         raise ConflictError(
             f"{dataset_name}@{number} has no registered run, but the restore of {restore_date} has lost the "
-            "registrations since its backup. A running job registers again within 5 minutes, and a "
+            "registrations of earlier jobs. A running job registers again within 5 minutes, and a "
             f"suspended one when it resumes: wait until {expiry_date}, or pass --force, after which such "
             "a job may fail"
         )

@@ -1,5 +1,6 @@
 """Backs up and restores the catalog. journal/backup-and-restore.md has the safety argument."""
 
+import math
 import time
 from collections.abc import Collection, Iterator, Mapping
 
@@ -59,7 +60,7 @@ async def restore_backup(
     if backup is not None and current.cluster_id != backup.cluster_id:
         raise UsageError("the backup is of another cluster")
     if PLACEMENT_KEY in current.records:
-        raise ConflictError("the catalog is in use: a restore needs replicas with empty data directories")
+        return _find_completed_restore(current, backup)
     if backup is None:
         backup = msgspec.structs.replace(current, created_at=_get_last_publish_time(current))
     if not (saved_placement := _get_placement_record(backup)):
@@ -89,7 +90,8 @@ async def restore_backup(
     records: dict[str, bytes | None] = {
         # An interrupted restore of another backup may have left records.
         **{key: None for key in current.records if not key.startswith(TOKEN_PREFIX)},
-        **backup.records,
+        # The deletion hold stands for all runs, and those of the backup have mostly ended.
+        **{key: value for key, value in backup.records.items() if not key.startswith("runs/")},
         **encode_revocations(latest.revocations),
         COLLECTION_HOLD_KEY: backup.date.encode(),
         DELETION_HOLD_KEY: msgspec.msgpack.encode(
@@ -155,10 +157,28 @@ def _get_placement_record(backup: Backup) -> bytes:
     return backup.records.get(PLACEMENT_KEY) or backup.records.get(UNCONFIRMED_PLACEMENT_KEY, b"")
 
 
-def _get_last_publish_time(backup: Backup) -> int:
+def _find_completed_restore(current: Backup, backup: Backup | None) -> tuple[Backup, Placement]:
+    """Return the result of the same restore, whose last response may have been lost, or raise."""
+    placement = decode_message(current.records[PLACEMENT_KEY], Placement)
+    if (restored_date := current.records.get(COLLECTION_HOLD_KEY, b"").decode()) == "":
+        raise ConflictError("the catalog is in use: a restore needs replicas with empty data directories")
+    if backup is None:
+        created_at = _get_last_publish_time(current, get_first_version_number(placement.epoch))
+        backup = msgspec.structs.replace(current, created_at=created_at)
+    if backup.date != restored_date:
+        raise ConflictError(
+            f"the catalog is in use: a restore of the records as of {restored_date} is complete. "
+            "A different restore needs replicas with empty data directories"
+        )
+    return backup, placement
+
+
+def _get_last_publish_time(backup: Backup, end_number: float = math.inf) -> int:
     """A surviving disk may have been down for any time, and its newest version is its last dated write."""
     records = (decode_message(value, VersionRecord) for value in backup.select_records("versions/").values())
-    return int(max((record.version.published_at for record in records), default=0))
+    return int(
+        max((item.version.published_at for item in records if item.version.number < end_number), default=0)
+    )
 
 
 def _has_later_writes(survivor: Backup, backup: Backup) -> bool:

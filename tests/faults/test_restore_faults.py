@@ -1,0 +1,190 @@
+"""Restores with outdated disks and running jobs. integration/test_runbooks.py has the plain procedure."""
+
+import asyncio
+import shutil
+import time
+
+import pytest
+from msgspec.structs import replace
+
+from pinch.common.system.files import read_checked_file, write_checked_file
+from pinch.common.transport.client import connect_cluster
+from pinch.server.node.runner import BOOTSTRAP_FILE_NAME
+from pinch.server.storage.checkpoint import Checkpoint
+from pinch.tools.cluster.administration import call_cluster
+from pinch.tools.cluster.backup import fetch_backup
+from pinch.tools.datasets import fetcher as fetcher_module
+from tests.support.faults import replace_disk, save_disk
+from tests.support.trees import create_random_files
+from tests.support.waiting import wait_until
+from tests.support.wire import Run, send_request
+
+FIRST_FILES, SECOND_FILES = (create_random_files(2, 5000, seed) for seed in range(2))
+
+
+def write_backup(cluster, directory):
+    return cluster.run_pinch("metadata", "backup", directory).stdout.strip()
+
+
+def bootstrap_replicas(cluster, lost_names):
+    """Kill the replicas, empty the disks of those in lost_names, and start all with a bootstrap."""
+    cluster.kill_nodes(*cluster.metadata_names)
+    for name in cluster.metadata_names:
+        if name in lost_names:
+            replace_disk(cluster, name)
+        cluster.get_data_directory(name).mkdir(exist_ok=True)
+        (cluster.get_data_directory(name) / BOOTSTRAP_FILE_NAME).touch()
+        cluster.start_node(name)
+    for name in cluster.metadata_names:
+        wait_until(lambda name=name: request_path(cluster, name, "/v1/placement") == 200, f"{name} to serve")
+
+
+def request_path(cluster, name, path):
+    try:
+        return send_request(cluster.config, cluster.get_node(name).address, "GET", path)[0]
+    except ConnectionError:
+        return None
+
+
+def restore_backup(cluster, *arguments):
+    output = cluster.run_pinch("metadata", "restore", *arguments).stdout
+    cluster.wait_until_healthy()
+    return output
+
+
+def test_disk_from_before_a_restore_loses_against_the_restored_catalog(create_cluster, tmp_path):
+    cluster = create_cluster(2, embedded_metadata=False)
+    versions = [cluster.publish_files(FIRST_FILES, "study")]
+    backup_file = write_backup(cluster, tmp_path)
+    for _ in range(2):  # Each recovery raises the term, which a bootstrap resets.
+        cluster.kill_nodes(*cluster.metadata_names)
+        cluster.start_nodes()
+    cluster.kill_nodes(*cluster.metadata_names)
+    old_disk = save_disk(cluster, "metadata-1", tmp_path / "disk")
+    bootstrap_replicas(cluster, cluster.metadata_names)
+    restore_backup(cluster, backup_file)
+    versions.append(cluster.publish_files(SECOND_FILES, "study"))
+
+    cluster.kill_nodes(*cluster.metadata_names)
+    replace_disk(cluster, "metadata-1", old_disk)
+    shutil.rmtree(old_disk)
+    cluster.start_nodes()
+    assert cluster.list_versions("study") == versions
+    assert cluster.read_files(versions[1].label) == SECOND_FILES
+    assert any((cluster.get_data_directory("metadata-1") / "store").glob("corrupt-*"))
+
+
+@pytest.mark.parametrize("has_revision", [True, False], ids=["current format", "earlier release"])
+def test_surviving_disk_yields_only_to_a_later_backup(create_cluster, tmp_path, has_revision):
+    def write_named_backup(name):
+        backup = call_cluster(fetch_backup, cluster.config)
+        write_checked_file(tmp_path / name, backup if has_revision else replace(backup, revision=0))
+        return tmp_path / name
+
+    cluster = create_cluster(2, embedded_metadata=False)
+    versions = [cluster.publish_files({}, "study")]
+    earlier_file = write_named_backup("earlier")
+    versions.append(cluster.publish_files(FIRST_FILES, "study"))
+    assert request_path(cluster, "metadata-0", "/v1/datasets") == 200  # It has applied the version.
+    cluster.kill_nodes("metadata-0")
+    versions.append(cluster.publish_files(SECOND_FILES, "study"))
+    later_file = write_named_backup("later")
+    bootstrap_replicas(cluster, ["metadata-1", "metadata-2"])
+
+    result = cluster.run_pinch("metadata", "restore", earlier_file, check=False)
+    assert (result.returncode, "later than the backup" in result.stderr) == (1, True)
+    restore_backup(cluster, later_file)
+    assert cluster.list_versions("study") == versions
+    assert cluster.read_files(versions[-1].label) == SECOND_FILES
+
+
+def test_restore_dates_a_surviving_disk_by_its_newest_version(create_cluster):
+    cluster = create_cluster(2, embedded_metadata=False)
+    version = cluster.publish_files(FIRST_FILES, "study")
+    assert request_path(cluster, "metadata-0", "/v1/datasets") == 200
+    wait_until(lambda: time.time() > version.published_at + 1)
+    bootstrap_replicas(cluster, ["metadata-1", "metadata-2"])
+    date = time.strftime("%Y-%m-%d %H:%M:%S UTC", time.gmtime(version.published_at))
+    assert f"1 version(s) as of {date}" in restore_backup(cluster)
+    assert date in cluster.run_pinch("gc", check=False).stderr
+    cluster.publish_files(SECOND_FILES, "study")
+    assert f"as of {date}" in restore_backup(cluster)
+
+
+def test_completed_restore_can_be_rerun_and_changes_nothing(create_cluster, tmp_path):
+    cluster = create_cluster(2)
+    versions = [cluster.publish_files(FIRST_FILES, "study")]
+    backup_file, other_file = write_backup(cluster, tmp_path), tmp_path / "other"
+    write_checked_file(other_file, replace(call_cluster(fetch_backup, cluster.config), created_at=1))
+    bootstrap_replicas(cluster, cluster.metadata_names)
+    output = restore_backup(cluster, backup_file)
+    versions.append(cluster.publish_files(SECOND_FILES, "study"))
+
+    assert restore_backup(cluster, backup_file) == output
+    result = cluster.run_pinch("metadata", "restore", other_file, check=False)
+    assert (result.returncode, "is complete" in result.stderr) == (1, True)
+    assert cluster.list_versions("study") == versions
+
+
+def test_restore_protects_a_job_that_began_after_the_backup(create_cluster, tmp_path):
+    cluster = create_cluster(2)
+    labels = [cluster.publish_files(files, "study").label for files in (FIRST_FILES, SECOND_FILES)]
+    with Run(cluster.config, labels[1]):
+        backup_file = write_backup(cluster, tmp_path)
+    run = Run(cluster.config, labels[0])
+    bootstrap_replicas(cluster, cluster.metadata_names)
+    restore_backup(cluster, backup_file)
+    cluster.run_pinch("metadata", "allow-gc")
+
+    for label in labels:  # The run that the backup lists has ended.
+        result = cluster.run_pinch("delete", label, check=False)
+        assert (result.returncode, "has no registered run, but the restore" in result.stderr) == (1, True)
+    cluster.run_pinch("delete", labels[1], "--force")
+    cluster.run_pinch("delete", cluster.publish_files({}, "study").label)
+    cluster.run_pinch("gc")
+    assert run.read_files() == FIRST_FILES
+
+
+@pytest.mark.parametrize("is_in_backup", [True, False], ids=["restored version", "later version"])
+async def test_export_continues_after_a_restore(create_cluster, tmp_path, monkeypatch, is_in_backup):
+    def publish_versions():
+        cluster = create_cluster(2)
+        first = cluster.publish_files(FIRST_FILES, "study")
+        backup_file = write_backup(cluster, tmp_path)
+        return cluster, backup_file, first if is_in_backup else cluster.publish_files(SECOND_FILES, "study")
+
+    cluster, backup_file, version = await asyncio.to_thread(publish_versions)
+    async with (
+        connect_cluster(cluster.config) as metadata,
+        fetcher_module.open_fetcher(metadata, version.label, 120) as fetcher,
+    ):
+        await asyncio.to_thread(bootstrap_replicas, cluster, cluster.metadata_names)
+        await asyncio.to_thread(restore_backup, cluster, backup_file)
+        monkeypatch.setattr(fetcher_module, "RENEWAL_INTERVAL_SECONDS", 0)
+        assert len(await fetcher.fetch_chunk(version.root.chunk, None)) == version.root.chunk.size
+        run_key = f"runs/{version.dataset_id}/{fetcher.registration.run_id}"
+        assert (run_key in (await fetch_backup(metadata)).records) == is_in_backup
+
+
+def test_restarted_storage_node_refuses_the_placement_of_an_outdated_catalog(create_cluster, tmp_path):
+    cluster = create_cluster(2)
+    cluster.publish_files(FIRST_FILES, "study")
+    backup_file = write_backup(cluster, tmp_path)
+    cluster.kill_nodes("metadata-0")
+    old_disk = save_disk(cluster, "metadata-0", tmp_path / "disk")
+    checkpoint_files = [cluster.get_data_directory(name) / "checkpoint.bin" for name in cluster.storage_names]
+    bootstrap_replicas(cluster, cluster.metadata_names)
+    restore_backup(cluster, backup_file)
+    for path in checkpoint_files:
+        wait_until(lambda path=path: read_checked_file(path, Checkpoint).placement.epoch >= 10**9)
+
+    cluster.kill_nodes(*(node.name for node in cluster.nodes))
+    replace_disk(cluster, "metadata-0", old_disk)
+    for node in cluster.nodes:
+        cluster.start_node(node.name)
+    for name in cluster.storage_names:
+        wait_until(lambda name=name: request_path(cluster, name, "/v1/map"), f"{name} to listen")
+        address = cluster.get_node(name).address
+        wait_until(lambda: request_path(cluster, "metadata-0", "/v1/placement") == 200)
+        status, body = send_request(cluster.config, address, "GET", "/v1/heartbeat?epoch=1")[:2]
+        assert (status, b"they run on outdated disks" in body) == (503, True)
