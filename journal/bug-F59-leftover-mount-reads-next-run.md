@@ -6,7 +6,7 @@ got it cut to the old size.
 **Cause.** After releasing the output directory, the server reopened files by path and padded short reads. It also stopped
 checking for other runs.
 
-**Fix.** Before the release, it opens every stored file and reads every symlink. A later run copies a file before changing
+**Fix.** Before the release, it opens every stored file. A later run copies a file before changing
 it, so the descriptors keep the content. Beyond the descriptor limit, it compares the inode, size and mtime, and gives `EIO`
 for a replaced file. A short read is an error. The check for other runs continues in the background.
 

@@ -93,13 +93,16 @@ def test_run_that_reads_under_another_mount_path_fails(cluster, label, tmp_path)
     analysis.finish(0, "\n")
 
 
-@pytest.mark.parametrize("wrapper", ["nested run", "env -u PINCH_AGENT", "sh -c 'env -i \"$@\"; true' sh"])
+@pytest.mark.parametrize(
+    "wrapper", ["no mount", "nested run", "env -u PINCH_AGENT", "sh -c 'env -i \"$@\"; true' sh"]
+)
 def test_kill_of_the_launcher_ends_all_descendants(cluster, label, tmp_path, wrapper):
+    options, wrapper = (["--no-mount"], "") if wrapper == "no mount" else ([], wrapper)
     if wrapper == "nested run":
         inner_label = cluster.publish_files({"notes": b""}).label
         wrapper = f"{PINCH} run {inner_label} -- sh -c '\"$@\"; true' sh"
     script = f"{wrapper} sh -c 'echo $$ $PINCH_DATA; exec sleep {4 * TIMEOUT_SECONDS}'; true"
-    analysis, line = start_shell(cluster, label, tmp_path, script)
+    analysis, line = start_shell(cluster, label, tmp_path, script, options)
     pid, *paths = line.split()
     process = psutil.Process(int(pid))
     analysis.process.kill()

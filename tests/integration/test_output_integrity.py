@@ -184,6 +184,103 @@ def test_deep_directory_is_continued(cluster, label, tmp_path):
         subprocess.run(["rm", "-rf", tmp_path / "output"], check=True)
 
 
+def test_replaced_symlink_stays_readable(cluster, label, tmp_path):
+    """A descriptor holds the link, as a path lookup does for a moment."""
+    code = """
+        import os, sys
+        os.chdir(sys.argv[1])
+        os.symlink("first", "latest")
+        descriptor = os.open("latest", os.O_PATH | os.O_NOFOLLOW)
+        os.symlink("second", "new")
+        os.replace("new", "latest")
+        assert os.readlink("", dir_fd=descriptor) == "first"
+    """
+    Analysis(cluster, label, code, tmp_path, ["--output-directory", tmp_path / "output"], ["{data}"]).finish()
+
+
+def test_write_protected_output_can_be_read_and_changed(cluster, label, run_shell, tmp_path):
+    run_shell("echo one > result")
+    (tmp_path / "output/result").chmod(0o444)
+    prefix = ["setpriv", "--bounding-set=-dac_override", "--inh-caps=-dac_override"]
+    script = "cat {data}/result; chmod u+w {data}/result; echo two >> {data}/result; cat {data}/result"
+    command = [
+        *prefix,
+        *PINCH_COMMAND,
+        "run",
+        label,
+        "--output-directory",
+        tmp_path / "output",
+        "sh",
+        "-ec",
+        script,
+    ]
+    assert subprocess.check_output(command, env=cluster.environment, text=True) == "one\none\ntwo\n"
+
+
+def test_directory_with_a_hidden_open_file_can_be_removed(run_shell, tmp_path):
+    """The file stands for the one that NFS keeps in place of a deleted open file."""
+    run_shell(f"mkdir scratch; touch {tmp_path}/output/scratch/.nfs0001; rmdir scratch; touch result")
+    assert run_shell("ls").stdout.split() == ["first", "result", "second", "sessions"]
+
+
+@pytest.mark.parametrize("shares_file_locks", [True, False])
+def test_run_on_another_machine_takes_no_output_unnoticed(cluster, label, tmp_path, shares_file_locks):
+    """Moving the content to a new directory loses the lock of the old one, as another machine would."""
+    output, moved = tmp_path / "output", tmp_path / "moved"
+    code = """
+        import sys
+        open(sys.argv[1] + "/part-1", "w").close()
+        print(flush=True)
+        input()
+        open(sys.argv[1] + "/part-2", "w").close()
+    """
+    analysis = Analysis(cluster, label, code, tmp_path, ["--output-directory", output], ["{data}"])
+    analysis.process.stdout.readline()
+    moved.mkdir()
+    (moved / "part-1").hardlink_to(output / "part-1")
+    (output / ".pinch-overlay").rename(moved / ".pinch-overlay")
+    output.rename(tmp_path / "locked")
+    moved.rename(output)
+    if not shares_file_locks:
+        (output / ".pinch-overlay/lock").unlink(missing_ok=True)
+    second = cluster.run_pinch(
+        "run", label, "--output-directory", output, "touch", "{data}/other", check=False
+    )
+    if shares_file_locks:
+        assert second.returncode == 2 and "in use" in second.stderr
+        analysis.finish(0, "\n")
+        assert (output / "part-1").exists()
+    else:
+        assert "another mount has used it" in analysis.finish(74, "\n").stderr
+        assert not (output / "part-2").exists()
+
+
+def test_rewritten_file_survives_a_power_failure_under_a_mount(cluster, tmp_path):
+    label = cluster.publish_files({"appended": b"row\n", "rewritten": bytes(10_000)}).label
+    script = f"""truncate -s 64M image; mkfs.ext4 -q image; mkdir disk copy; mount -o loop image disk
+        {shlex.join(PINCH_COMMAND)} mount {label} data --output-directory disk/output > ready &
+        until [ -s ready ]; do kill -0 $!; sleep 0.05; done
+        echo new >> data/appended; echo new > data/rewritten; touch data/other; sync data/other
+        cp image image.copy; kill $!; wait $!
+        mount -o loop image.copy copy; cd copy/output; cat appended rewritten"""
+    command = ["unshare", "--mount", "sh", "-ec", script]
+    output = subprocess.check_output(
+        command, cwd=tmp_path, env=cluster.environment, timeout=2 * TIMEOUT_SECONDS
+    )
+    assert output == b"row\nnew\nnew\n"
+
+
+def test_synchronous_write_is_recorded_before_it_returns(cluster, label, tmp_path):
+    code = """
+        import os, sys
+        for name, flag in (("first", os.O_SYNC), ("second", os.O_DSYNC)):
+            os.pwrite(os.open(f"{sys.argv[1]}/{name}", os.O_WRONLY | flag), b"synced", 10)
+            assert f'"path":"{name}"' in open(sys.argv[2] + "/.pinch-overlay/changes.json").read()
+    """
+    output = tmp_path / "output"
+    Analysis(cluster, label, code, tmp_path, ["--output-directory", output], ["{data}", output]).finish()
+
+
 PREPARATION = """
 for name in ("first", "second"):
     descriptor = os.open(name, os.O_RDWR)

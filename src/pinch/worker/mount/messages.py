@@ -4,7 +4,7 @@ from pinch.worker.ipc.messages import Message
 
 
 class Serve(Message):
-    """It carries the /dev/fuse descriptor, and then the output directory's lock if there is one."""
+    """It carries the /dev/fuse descriptor, and then the output directory's locks."""
 
     label: str
     directory: bytes

@@ -26,6 +26,7 @@ class Node:
         "is_at_source_path",
         "is_in_snapshot",
         "is_stored",
+        "link_target",
         "links",
         "mode",
         "mtime_ns",
@@ -43,6 +44,7 @@ class Node:
         self.is_at_source_path = False  # Its parent inherits it from the version.
         self.is_stored = False  # It exists at its path in the output directory.
         self.has_patch = False
+        self.link_target = b""  # Of a stored symlink, which a reader can still hold after it is replaced.
         self.is_in_snapshot = False  # An earlier mount has stored its file, which must stay unchanged.
         self.descriptor: int | None = None
         self.open_count = 0

@@ -1,7 +1,9 @@
 """The output directory, which receives everything that is written through a mount (docs/mount.md)."""
 
 import contextlib
+import errno
 import fcntl
+import mmap
 import os
 import time
 from urllib.parse import unquote_to_bytes
@@ -89,7 +91,10 @@ class OutputDirectory:
         while not os.path.exists(self._existing_ancestor):
             self._existing_ancestor = os.path.dirname(self._existing_ancestor)
         self._existed = self._existing_ancestor == self.path
-        self.lock: int | None = None  # The descriptor, which a mount's owner shares with its server.
+        self._lock_path = f"{self.state_directory}/lock"
+        self.locks: list[int] = []  # The descriptors, which a mount's owner shares with its server.
+        self._has_own_state = mmap.mmap(-1, 1)  # Whether this mount has written it. Shared with the server.
+        self.restored_writer_id: str | None = None  # None if the server has found no state.
 
     def check_outside_mount(self, mount_directory: str) -> None:
         """The server would wait for its own mount."""
@@ -154,35 +159,61 @@ class OutputDirectory:
 
     def _lock_directory(self) -> None:
         deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
-        while self.lock is None:
+        while not self.locks:
             os.makedirs(self.path, 0o700, exist_ok=True)  # The lock's holder may remove it.
-            descriptor = os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)
+            self.locks = [os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)]
             try:
-                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                self.lock = descriptor
+                fcntl.flock(self.locks[0], fcntl.LOCK_EX | fcntl.LOCK_NB)
+                if os.path.isdir(self.state_directory):
+                    self._lock_file()
             except OSError as error:
-                os.close(descriptor)
+                self.unlock()
                 if not isinstance(error, BlockingIOError) or time.monotonic() > deadline:
                     raise
                 time.sleep(LOCK_POLL_SECONDS)
 
+    def _lock_file(self) -> None:
+        """Network file systems share the locks of files with other machines, but not those of directories."""
+        try:
+            self.locks.append(os.open(self._lock_path, os.O_RDWR | os.O_CREAT, 0o600))
+            fcntl.flock(self.locks[-1], fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise
+        except OSError:  # The directory is read-only, or has no locks. `_check_writer` remains.
+            pass
+
+    def _check_writer(self) -> None:
+        """Raise OSError if a mount that the locks have not excluded has changed the directory."""
+        state = self.load_state()
+        expected_id = self._run_id if self._has_own_state[0] else self.restored_writer_id
+        if (state and state.writer_run_id) != expected_id:
+            if self._has_own_state[0]:  # What this mount has written since then must not pass for a result.
+                os.makedirs(f"{self.state_directory}/{snapshot.SNAPSHOT_NAME}", 0o700, exist_ok=True)
+            raise OSError(errno.EBUSY, "another mount has used it meanwhile, perhaps on another machine")
+
+    def check_own_writes(self) -> None:
+        """Raise OSError if another mount has replaced or rolled back what this one has written."""
+        if self._has_own_state[0]:
+            self._check_writer()
+
     def unlock(self) -> None:
-        if self.lock is not None:
-            os.close(self.lock)
-            self.lock = None
+        while self.locks:
+            os.close(self.locks.pop())
 
     def release(self) -> None:
         """Unlock, and remove a directory that `acquire` has created if it is empty."""
-        if self.lock is not None and not self._existed:
+        if self.locks and not self._existed:
             with contextlib.suppress(OSError):
                 os.rmdir(self.path)
         self.unlock()
 
     def begin_writes(self) -> None:
         """Call this before a mount's first change."""
-        if self.lock is None:
-            self._lock_directory()
+        self._lock_directory()
         os.makedirs(self.state_directory, 0o700, exist_ok=True)
+        if len(self.locks) == 1:
+            self._lock_file()
+        self._check_writer()
         path = self.path
         while path != self._existing_ancestor:
             with contextlib.suppress(PermissionError):  # It cannot be listed.
@@ -200,12 +231,23 @@ class OutputDirectory:
 
     def end_writes(self) -> None:
         """The server's last step. Under a launcher, the run's final record decides about the writes."""
+        self.check_own_writes()
         if self.is_standalone and not snapshot.has_unfinished_writes(self.path):
             self.accept_writes()
 
     def accept_writes(self) -> None:
-        snapshot.delete_snapshot(self.path)
-        with contextlib.suppress(OSError):  # Unless nothing differs from the version.
+        if self._has_own_state[0]:
+            snapshot.delete_snapshot(self.path)
+        elif not self.has_state:  # Nothing differs from the version.
+            snapshot.delete_snapshot(self.path)
+            self._remove_state_directory()
+
+    def _remove_state_directory(self) -> None:
+        while len(self.locks) > 1:
+            os.close(self.locks.pop())
+        with contextlib.suppress(OSError):
+            os.unlink(self._lock_path)
+        with contextlib.suppress(OSError):  # A failed run's output is kept in it.
             os.rmdir(self.state_directory)
 
     def reject_writes(self) -> str | None:
@@ -260,19 +302,23 @@ class OutputDirectory:
         self._write_state(self.load_state() or empty_state)
 
     def _write_state(self, state: State) -> None:
+        self._check_writer()
         state.writer_run_id, state.input_versions = self._run_id, self.input_versions
         with open(f"{self._state_path}.new", "wb") as file:
             file.write(msgspec.json.encode(state) + b"\n")
             file.flush()
             os.fsync(file.fileno())
         os.replace(file.name, self._state_path)
+        self._has_own_state[0] = True
         sync_path(self.state_directory)
 
     def remove_state(self) -> None:
+        self._check_writer()
         os.unlink(self._state_path)
+        self._has_own_state[0] = False
         with contextlib.suppress(OSError):  # The snapshot has earlier content, or a failed run's is kept.
             name = snapshot.TEMPORARY_NAME if self.is_standalone else snapshot.SNAPSHOT_NAME
             os.rmdir(f"{self.state_directory}/{name}")
-            os.rmdir(self.state_directory)
+            self._remove_state_directory()
             if self._is_default:
                 os.rmdir(self.path)

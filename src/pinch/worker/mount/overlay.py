@@ -45,6 +45,8 @@ class Overlay:
         self.has_unsaved_times = False
         self.has_set_directory_time = False  # Explicitly, for a directory of the version.
         self._has_unsaved_renames = False
+        self._discarded_directories: list[str] = []
+        self._rewritten_nodes: set[Node] = set()  # Under `pinch mount`, those that were the version's.
         self.unsynced_patches: set[Node] = set()
         self.unsynced_directories: set[Node] = set()
         self.retained_files: RetainedFiles | None = None  # Set once the output directory is released.
@@ -93,6 +95,8 @@ class Overlay:
         if node and not node.exists and not node.open_count:
             del self.nodes[node_id]
             self.version_nodes.pop(node_id, None)
+            self._rewritten_nodes.discard(node)
+            self.unsynced_directories.discard(node)
             node.close_descriptor()
 
     def create_node(self, parent: Node, name: bytes, mode: int, link_target: bytes = b"") -> Node:
@@ -106,6 +110,7 @@ class Overlay:
         else:
             raise OperationError(errno.EPERM)
         node = self.add_stored_node(undo_umask(path, mode), mode)
+        node.link_target = link_target
         self._link_node(parent, name, node)
         return node
 
@@ -122,7 +127,7 @@ class Overlay:
             self._save_renames()
         self.begin_change(node)
         if node.is_stored:
-            (os.rmdir if node.is_directory else os.unlink)(self._get_child_path(parent, name))
+            (self.remove_directory if node.is_directory else os.unlink)(self._get_child_path(parent, name))
         if node.has_patch:
             os.unlink(self.get_stored_path(node))
         parent.detach_child(name)
@@ -163,7 +168,7 @@ class Overlay:
         if node.is_stored and removed_path:
             os.rename(removed_path, new_path)
         elif replaced and removed_path:
-            (os.rmdir if replaced.is_directory else os.unlink)(removed_path)
+            (self.remove_directory if replaced.is_directory else os.unlink)(removed_path)
         if replaced and replaced.has_patch and node.is_stored:
             os.unlink(self.get_stored_path(replaced))
         self.has_unsaved_changes |= is_recorded or bool(replaced and replaced.source)
@@ -179,8 +184,8 @@ class Overlay:
 
     def save_changes(self, includes_times: bool = False) -> None:
         """Unless `includes_times`, the mtime of a directory alone is no reason to write the state."""
+        self._sync_patches()
         if self.has_unsaved_changes or (includes_times and self.has_unsaved_times):
-            self._sync_patches()
             self.output.save_state(self.version, *self._list_records())
             self.has_unsaved_changes = self.has_unsaved_times = self._has_unsaved_renames = False
 
@@ -191,7 +196,9 @@ class Overlay:
     def _sync_patches(self) -> None:
         """After a power failure, a range that is recorded as written must not read as zeros."""
         while self.unsynced_patches:
-            if (node := self.unsynced_patches.pop()).has_patch and node.exists:
+            if (node := self.unsynced_patches.pop()).exists and (
+                node.has_patch or node in self._rewritten_nodes
+            ):
                 os.fsync(self.get_descriptor(node))
                 self.release_descriptor(node)
 
@@ -203,10 +210,21 @@ class Overlay:
         if self._has_unsaved_renames and self.output.is_standalone:
             self.save_changes()
 
-    def read_link(self, node: Node) -> bytes:
-        if self.retained_files:
-            return self.retained_files.link_targets[node]
-        return os.readlink(self.get_stored_path(node))
+    def remove_directory(self, path: bytes) -> None:
+        """NFS and sshfs keep a deleted file under a hidden name until this process has closed it."""
+        try:
+            os.rmdir(path)
+        except OSError as error:
+            if error.errno != errno.ENOTEMPTY:
+                raise
+            discarded_path = f"{self.output.state_directory}/{create_unique_suffix()}.deleted"
+            os.rename(path, discarded_path)
+            self._discarded_directories.append(discarded_path)
+
+    def remove_discarded_directories(self) -> None:
+        for path in self._discarded_directories:
+            with contextlib.suppress(OSError):  # A background process has a file open.
+                os.rmdir(path)
 
     def read_pieces(self, node: Node, offset: int, length: int) -> list[bytes | tuple[File, int, int]]:
         """Return the written pieces of a range, and the file, offset and length of the inherited ones."""
@@ -273,7 +291,9 @@ class Overlay:
             if self.retained_files:
                 node.descriptor = self.retained_files.reopen_file(node, path)
             else:
-                node.descriptor = os.open(path, os.O_RDWR | os.O_NOFOLLOW)
+                # A file of the snapshot is copied before any write, and the user may have protected it.
+                access_mode = os.O_RDONLY if node.is_in_snapshot else os.O_RDWR
+                node.descriptor = os.open(path, access_mode | os.O_NOFOLLOW)
         return node.descriptor
 
     def release_descriptor(self, node: Node) -> None:
@@ -375,6 +395,8 @@ class Overlay:
         link_path = f"{copy_path}.link"
         try:
             copy_file(self.get_descriptor(node), copy_path, kept_bytes)
+            if not os.access(copy_path, os.W_OK):
+                os.chmod(copy_path, get_stored_mode(node.mode))
             for path in paths[1:]:
                 link_file(copy_path, link_path)
                 os.rename(link_path, path)
@@ -391,7 +413,7 @@ class Overlay:
     def _prepare_write(self, node: Node, kept_bytes: int) -> None:
         self.begin_change(node)
         self._copy_from_snapshot(node, kept_bytes)
-        if node.source:
+        if node.source or node in self._rewritten_nodes:
             self.unsynced_patches.add(node)
         if node.source and not node.has_patch:
             path = self.get_stored_path(node)
@@ -416,6 +438,8 @@ class Overlay:
             self._store_directory(node.links[0][0])
             self.unsynced_directories.add(node.links[0][0])
             self.has_unsaved_changes = True
+            if self.output.is_standalone:
+                self._rewritten_nodes.add(node)
             os.rename(self.get_stored_path(node), self._get_child_path(*node.links[0]))
             node.hide_source()
             node.source, node.has_patch, node.is_stored = None, False, True

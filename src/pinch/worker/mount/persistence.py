@@ -63,8 +63,9 @@ def close_overlay(overlay: Overlay, syncs_output: bool, retains_files: bool) -> 
         return None
     overlay.save_changes(includes_times=True)
     for node in overlay.nodes.values():
-        if node.exists:
+        if node.exists or not (retains_files and node.open_count):
             node.close_descriptor()
+    overlay.remove_discarded_directories()
     if overlay.has_changes and syncs_output:
         sync_output(overlay)
     if retains_files:
@@ -77,7 +78,7 @@ def close_overlay(overlay: Overlay, syncs_output: bool, retains_files: bool) -> 
         and all(node.source for node in stored)
     ):
         for path in sorted(map(overlay.get_stored_path, stored), reverse=True):
-            os.rmdir(path)
+            overlay.remove_directory(path)
         overlay.output.remove_state()
         return None
     file_count = sum(not node.is_directory for node in stored)
@@ -97,6 +98,7 @@ def restore_overlay(overlay: Overlay) -> None:
     state = overlay.output.load_state()
     if state is None:
         return
+    overlay.output.restored_writer_id = state.writer_run_id
     # Parents come first. For one path, a deletion precedes what replaces it, and ordinary files come last.
     items: list[tuple[bytes, int, Change | os.stat_result]] = [
         (unquote_to_bytes(change.path), change.source is not None, change) for change in state.changes
@@ -118,6 +120,8 @@ def restore_overlay(overlay: Overlay) -> None:
                 linked_nodes[item.st_ino] = node
             parent.detach_child(name)
             parent.attach_child(name, node)
+            if stat.S_ISLNK(item.st_mode):
+                node.link_target = os.readlink(overlay.get_stored_path(node))
     for quoted_path, mtime_ns in state.directory_times.items():
         if (node := find_directory(overlay, unquote_to_bytes(quoted_path), False)) and node.source:
             node.mtime_ns = node.ctime_ns = mtime_ns

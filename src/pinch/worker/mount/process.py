@@ -100,7 +100,7 @@ class Mount:
             version.label, os.fsencode(self.directory), *self.point[1:], self._output.input_versions
         )
         # With a copy of the lock, the server keeps the next mount out even if this process is killed.
-        locks = [] if self._output.lock is None else [self._output.lock]
+        locks = self._output.locks
         with contextlib.suppress(ConnectionError):  # `finish` reports a server that has died.
             socket.send_fds(self.server.connection, [encode_packet(message)], [self._descriptor, *locks])
         self._is_serving = True
@@ -184,6 +184,11 @@ class Mount:
         except UsageError as error:
             if report.failure is None:
                 report.status, report.exit_status, report.failure = "failed", error.exit_status, str(error)
+        try:
+            self._output.check_own_writes()
+        except (OSError, msgspec.DecodeError) as error:
+            if report.failure is None:
+                report.mark_write_failure(f"cannot use the output directory {self._output.path}: {error}")
         path = None
         if report.failure or report.exit_status in REJECTED_STATUSES:
             path = self._output.reject_writes()
@@ -203,7 +208,7 @@ class Mount:
         from pinch.worker.mount.server import FuseServer
 
         owner = socket.socket(fileno=owner_descriptor)
-        packet, descriptors, _, _ = socket.recv_fds(owner, MAX_MESSAGE_BYTES, 2)
+        packet, descriptors, _, _ = socket.recv_fds(owner, MAX_MESSAGE_BYTES, 3)
         if not packet:
             return
         message = msgspec.msgpack.decode(packet, type=Serve)
@@ -211,9 +216,7 @@ class Mount:
         self._output.input_versions = message.input_versions
         for descriptor in descriptors:
             os.set_inheritable(descriptor, False)
-        self._descriptor, *locks = descriptors
-        if locks:
-            self._output.lock = locks[0]
+        self._descriptor, *self._output.locks = descriptors
         path_locks = None
         if self._mount_path is None:
             with contextlib.suppress(OSError):  # The mount then has a temporary path.

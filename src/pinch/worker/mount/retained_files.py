@@ -15,16 +15,13 @@ class RetainedFiles:
     """A later run never changes a file in place, so a descriptor keeps its content."""
 
     def __init__(self, nodes: Iterable[Node], get_stored_path: Callable[[Node], bytes]) -> None:
-        self.link_targets: dict[Node, bytes] = {}
         self._identities: dict[Node, tuple[int, int, int]] = {}  # Of the files without a descriptor.
         descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)[0] - RESERVED_DESCRIPTOR_COUNT
         for node in sorted(nodes, key=lambda node: -node.open_count):
-            if not node.exists or node.is_directory or not (node.is_stored or node.has_patch):
+            if not node.exists or not stat.S_ISREG(node.mode) or not (node.is_stored or node.has_patch):
                 continue
             path = get_stored_path(node)
-            if stat.S_ISLNK(node.mode):
-                self.link_targets[node] = os.readlink(path)
-            elif (descriptor_count := descriptor_count - 1) >= 0:
+            if (descriptor_count := descriptor_count - 1) >= 0 and os.access(path, os.R_OK):
                 node.descriptor = os.open(path, os.O_RDONLY | os.O_NOFOLLOW)
             else:
                 self._identities[node] = get_identity(os.lstat(path))

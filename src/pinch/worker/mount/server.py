@@ -109,9 +109,14 @@ class FuseServer:
             restore_overlay(self._overlay)
 
     def save_changes(self) -> None:
-        if self._overlay.has_unsaved_changes or (self._is_standalone and self._overlay.has_unsaved_times):
+        overlay = self._overlay
+        if (
+            overlay.has_unsaved_changes
+            or overlay.unsynced_patches
+            or (self._is_standalone and overlay.has_unsaved_times)
+        ):
             with contextlib.suppress(OperationError), self._writes.lock_overlay():
-                self._overlay.save_changes(includes_times=True)
+                overlay.save_changes(includes_times=True)
 
     def wait_for_writers(self, orphan_pids: list[int], launcher_pid: int) -> bool:
         return wait_for_writers(self._writes, orphan_pids, launcher_pid)

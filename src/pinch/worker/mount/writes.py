@@ -151,10 +151,7 @@ class WriteOperations:
         return pack_entry(node, self._ctime_ns)
 
     def read_link(self, node_id: int) -> bytes:
-        with self.lock_overlay() as overlay:
-            if not (node := overlay.nodes[node_id]).exists:
-                raise OperationError(errno.ENOENT)
-            return overlay.read_link(node)
+        return self.overlay.nodes[node_id].link_target
 
     def _remove(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         self.overlay.remove_child(self.overlay.get_node(node_id), bytes(arguments[:-1]))
