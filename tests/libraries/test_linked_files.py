@@ -188,3 +188,17 @@ def test_mne_reads_no_part_from_outside_the_version(cluster, tmp_path, path, spl
     name = cluster.publish_directory(tmp_path / "source").dataset_name
     result = run_script(cluster, code, tmp_path / "code", name, path)
     assert (result.returncode, result.stdout) == expected_outcome, result.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="a handle cannot see a library's lookup beside its name")
+def test_unknown_library_takes_no_file_from_the_working_directory(cluster, tmp_path):
+    label = cluster.publish_files({"signal.bin": b"", "gain.txt": b"published"}).label
+    (tmp_path / "gain.txt").write_text("unrelated")
+    code = """
+        import os, sys, pinch
+        os.chdir(os.path.dirname(__file__))
+        path = os.path.join(os.path.dirname(pinch.open(sys.argv[1]).open("signal.bin").name), "gain.txt")
+        print(open(path if os.path.exists(path) else "gain.txt").read())
+    """
+    result = run_script(cluster, code, tmp_path, label)
+    assert result.returncode == 2 or result.stdout == "published\n"

@@ -9,6 +9,7 @@ import sys
 import pytest
 
 from tests.libraries.launching import run_command
+from tests.support.cluster import run_pinch
 from tests.support.runs import Analysis, run_script, write_script
 from tests.support.waiting import TIMEOUT_SECONDS
 
@@ -219,3 +220,30 @@ def test_pool_ends_after_a_failure_although_zarr_2_reads_while_it_unpickles(clus
     command = [sys.executable, write_script(tmp_path, code), label]
     result = run_command(cluster, command, tmp_path, zarr_version=2, expected_status=69)
     assert "chunk 0 of values/0" in result.stderr
+
+
+def test_job_keeps_the_tags_and_other_datasets_of_a_run_that_never_imports_pinch(cluster, tmp_path):
+    names = [publish_first_version(cluster) for _ in range(2)]
+    references = [f"{name}@stable" for name in names]
+    code = "import json, os; print(json.dumps(dict(os.environ)))"
+    output = Analysis(cluster, references[0], code, tmp_path, ["--with", references[1]]).finish().stdout
+    environment = json.loads(output) | dict.fromkeys(("TMPDIR", "PINCH_CACHE_DIR"), str(tmp_path))
+    for name in names:
+        publish_second_version(cluster, name)
+    assert run_job(environment, READ_VERSIONS, tmp_path, *references, *names).stdout == "1 1 1 1\n"
+    for reference in (*references, *names):
+        assert run_pinch("cat", f"{reference}/number", environment=environment).stdout == "1"
+
+
+@pytest.mark.xfail(strict=True, reason="a worker of an unknown task system cannot be told from a script")
+def test_name_that_reaches_another_task_system_as_text_mixes_no_versions(cluster, tmp_path):
+    name = publish_first_version(cluster)
+    publish_second_version(cluster, name)
+    code = """
+        import subprocess, sys, pinch
+        command = [sys.executable, "-c", "import pinch; print(pinch.open(input()).version)"]
+        worker = subprocess.Popen(command, stdin=subprocess.PIPE, text=True)
+        pinch.open(f"{sys.argv[1]}@1")
+        worker.communicate(sys.argv[1])
+    """
+    assert f"{name}@2" not in run_script(cluster, code, tmp_path, name).stdout

@@ -231,6 +231,12 @@ def test_bypassing_the_exit_handler_hides_no_other_failure(cluster, name, tmp_pa
     assert "the run failed" in result.stderr
 
 
+@pytest.mark.xfail(strict=True, reason="no code of Pinch runs in the main process before a native exit")
+def test_native_exit_hides_no_failure_of_a_worker(cluster, name, tmp_path):
+    body = "import ctypes, pinch; call_in_worker('fork', count_bytes, LIMITED); ctypes.CDLL(None)._exit(0)"
+    assert run_script(cluster, create_script(body), tmp_path, name).returncode != 0
+
+
 def test_bypassing_the_exit_handler_without_a_failure_succeeds(cluster, name, tmp_path):
     result = run_script(cluster, create_script("count_bytes({}); os._exit(0)"), tmp_path, name)
     assert result.returncode == 0, result.stderr

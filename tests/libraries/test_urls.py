@@ -112,10 +112,10 @@ def published_source(cluster, tmp_path_factory):
     return name, run_command(cluster, command, directory).stdout
 
 
-@pytest.mark.parametrize("suffix", ["", "/", "/."])
-def test_listings_equal_those_of_the_local_path(cluster, published_source, tmp_path, suffix):
+@pytest.mark.parametrize("template", ["{}", "{}/", "{}/.", "/{}"])
+def test_listings_equal_those_of_the_local_path(cluster, published_source, tmp_path, template):
     name, expected = published_source
-    command = [sys.executable, write_script(tmp_path, LISTINGS), f"pinch://{name}{suffix}"]
+    command = [sys.executable, write_script(tmp_path, LISTINGS), f"pinch://{template.format(name)}"]
     assert expected.startswith("20\n" * 5) and f"{name}_filtered" in expected
     assert run_command(cluster, command, tmp_path).stdout == expected
 

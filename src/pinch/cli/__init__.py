@@ -26,7 +26,16 @@ def fail_enclosing_run(error: PinchError) -> None:
         report_to_enclosing_run(error)
 
 
+def enable_gil() -> None:
+    """On a free-threaded Python, start again with the GIL, on which the threads of Pinch's servers rely."""
+    if "t" in sys.abiflags and sys._xoptions.get("gil") != "1":
+        with open("/proc/self/environ", "rb") as file:  # Python may have added LC_CTYPE to os.environ.
+            environment = dict(entry.split(b"=", 1) for entry in file.read().split(b"\0") if b"=" in entry)
+        os.execve(sys.executable, [sys.executable, "-Xgil=1", *sys.orig_argv[1:]], environment)
+
+
 def main() -> None:
+    enable_gil()
     buffer_standard_output()
     if sys.argv[1:2] == ["run"]:
         gc.disable()  # Until the imports are done.

@@ -126,7 +126,7 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if detail:
             return entries
         names = (entry["name"] for entry in entries)
-        return [ListedPath(name) if f"/{reference}" in name else name for name in names]
+        return [ListedPath(name) if f"/{reference}" in name and name[0] != "/" else name for name in names]
 
     def walk(
         self,

@@ -52,7 +52,8 @@ def attach_to_script_run(reference: str, options: dict[str, Any]) -> AgentClient
     if client := join_tree_run(main_pid):
         return client
     if had_agent:  # A second agent could resolve a name to a later version.
-        raise AgentLostError
+        failures.fail_run(error := AgentLostError())
+        raise error
     return start_agent(main_pid, reference, options)
 
 

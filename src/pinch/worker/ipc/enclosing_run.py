@@ -19,8 +19,9 @@ from pinch.worker.ipc.messages import (
     OpenedVersion,
     OpenVersion,
 )
+from pinch.worker.ipc.pins import VERSION_VARIABLE as VERSION_VARIABLE
+from pinch.worker.ipc.pins import Pins, create_pin_key, read_inherited_pins
 
-VERSION_VARIABLE = "PINCH_VERSION"
 # The agent addresses of all runs from whose analyses a process descends, the outermost first.
 RUNS_VARIABLE = "PINCH_RUNS"
 
@@ -37,10 +38,11 @@ class PinnedReference(NamedTuple):
 
 
 class EnclosingRun(msgspec.Struct, frozen=True):
-    """Both fields are empty outside a run."""
+    """All fields are empty outside a run."""
 
     agent_address: str = ""
     version_label: str = ""
+    pins: Pins = {}  # They apply if the agent is out of reach.
 
     def pin_reference(self, reference: str, config: ClientConfig) -> PinnedReference:
         """Resolve `reference` as a handle would. Raises UsageError for another version than a pinned one."""
@@ -55,12 +57,11 @@ class EnclosingRun(msgspec.Struct, frozen=True):
                 return PinnedReference(reference)
             except (AgentLostError, AuthorizationError):
                 pass  # The run has ended or is on another machine, or the command has another token.
-        pinned_name, _, pinned_number = self.version_label.partition("@")
-        if name != pinned_name or not pinned_number:
-            return PinnedReference(reference)
-        if version not in ("", pinned_number):
-            raise create_version_error(self.version_label, reference)
-        return PinnedReference(self.version_label)
+        if pin := self.pins.get(create_pin_key(name, version)):
+            return PinnedReference(pin.label)
+        if name in self.pins:
+            raise create_version_error(self.pins[name].label, reference)
+        return PinnedReference(reference)
 
     def check_failure(self) -> None:
         """Raise UnavailableError if the run has failed: its analysis may have ignored a failed read."""
@@ -112,7 +113,8 @@ def request_launcher_status(agent_address: str) -> LauncherStatus:
 
 
 def find_enclosing_run() -> EnclosingRun:
-    return EnclosingRun(os.environ.get(AGENT_ADDRESS_VARIABLE, ""), os.environ.get(VERSION_VARIABLE, ""))
+    address, label = (os.environ.get(name, "") for name in (AGENT_ADDRESS_VARIABLE, VERSION_VARIABLE))
+    return EnclosingRun(address, label, read_inherited_pins())
 
 
 def pin_reference(reference: str, config: ClientConfig) -> str:
