@@ -8,9 +8,10 @@ import click
 from msgspec.structs import replace
 
 from pinch.cli.node import NAME_ARGUMENT, validate_name
+from pinch.common.config import load_client_config, read_configuration_file
 from pinch.common.errors import UsageError
 from pinch.common.system.files import report_file_errors
-from pinch.common.transport.addresses import format_address, parse_address
+from pinch.common.transport.addresses import format_address, parse_address, parse_new_address
 from pinch.common.transport.client import decode_message
 from pinch.model.messages import CacheStatus
 from pinch.model.names import parse_size
@@ -62,19 +63,27 @@ def serve_node(
     """
     saved = load_node_settings(directory, "cache") if (directory / SETTINGS_FILE_NAME).exists() else None
     saved_host, saved_port = parse_address(saved.address) if saved else (None, None)
+    has_old_keys = False
     if saved is not None:
+        if host and os.environ.get("PINCH_CONFIG"):
+            ca_certificate = read_configuration_file(saved.ca_certificate_file)
+            has_old_keys = load_client_config().ca_certificate.split() != ca_certificate.split()
         host, size, site = host or saved_host, size or saved.cache_bytes, site or saved.site
     if not (host and size and site):
         raise UsageError(f"{directory} configures no cache node yet: pass --host, --size and --site")
     if host in ("0.0.0.0", "::"):
         raise UsageError(f"--host is {host}: expected an address that workers can connect to")
-    if host != saved_host or port not in (None, saved_port):
+    if has_old_keys or host != saved_host or port not in (None, saved_port):
+        port = port or (saved_port if host == saved_host else None)
         with reserve_port(host) as reservation:
             address = format_address(host, port or reservation.getsockname()[1])
         node = CacheStatus(saved.name if saved else f"cache-{os.urandom(4).hex()}", address, site, size)
         body = call_cluster(lambda metadata: metadata.send_request("POST", "/v1/caches", node))
+        enrollment = decode_message(body, Enrollment)
+        if saved is not None and saved.cluster_id != enrollment.settings.cluster_id:
+            raise UsageError(f"{directory} belongs to another cluster than PINCH_CONFIG")
         with report_file_errors():
-            provisioning.save_enrollment(directory, decode_message(body, Enrollment))
+            provisioning.save_enrollment(directory, enrollment)
     settings = replace(load_node_settings(directory, "cache"), site=site, cache_bytes=size)
     if saved is not None and settings != saved:
         with report_file_errors():
@@ -94,7 +103,8 @@ def add_node(directory: Path, name: str, address: str, size: int, site: str) -> 
     if provisioning.get_node_directory(directory, name).exists():
         raise UsageError(f"the cluster in {directory} already has a node named {name}")
     with report_file_errors():
-        address = format_address(*parse_address(address))
-        path = provisioning.write_node_directory(directory, credentials, name, "cache", address)
-        provisioning.save_settings(replace(load_node_settings(path), site=site, cache_bytes=size))
+        address = format_address(*parse_new_address(address))
+        path = provisioning.write_node_directory(
+            directory, credentials, name, "cache", address, site=site, cache_bytes=size
+        )
     click.echo(path)

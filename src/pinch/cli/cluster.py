@@ -18,7 +18,13 @@ from pinch.model.ownership import MAX_NODE_COUNT, REPLICA_COUNT
 from pinch.server.metadata.store.settings import MEMBER_COUNT
 from pinch.server.node.settings import Tuning
 from pinch.tools.cluster.administration import call_cluster, probe_cluster
-from pinch.tools.cluster.launcher import DEFAULT_HOST, DEFAULT_STORAGE_NODE_COUNT, start_cluster, stop_cluster
+from pinch.tools.cluster.launcher import (
+    DEFAULT_HOST,
+    DEFAULT_STORAGE_NODE_COUNT,
+    count_storage_nodes,
+    start_cluster,
+    stop_cluster,
+)
 from pinch.tools.cluster.monitoring import write_prometheus_files
 from pinch.tools.cluster.provisioning import (
     CLIENT_CONFIG_FILE_NAME,
@@ -57,10 +63,10 @@ def start_local_cluster(
     """Create a cluster on this machine, or restart its stopped nodes. Returns when it is ready."""
     interrupt_on_sigterm()
     cluster = start_cluster(directory, storage_nodes, host, embedded_metadata)
-    storage_count = sum(node.role == "storage" for node in cluster.nodes)
+    replica_count = sum(node.role == "metadata" for node in cluster.nodes)
     click.echo(
-        f"pinch: {storage_count} storage nodes and "
-        f"{len(cluster.nodes) - storage_count} metadata replica(s) are up",
+        f"pinch: {count_storage_nodes(directory, cluster)} storage nodes and "
+        f"{replica_count} metadata replica(s) are up",
         err=True,
     )
     click.echo(f"export PINCH_CONFIG={shlex.quote(str(directory.resolve() / CLIENT_CONFIG_FILE_NAME))}")

@@ -9,7 +9,7 @@ import click
 
 from pinch.common.errors import NotFoundError, UsageError
 from pinch.common.system.files import report_file_errors
-from pinch.common.transport.addresses import format_address, parse_address
+from pinch.common.transport.addresses import format_address, parse_address, parse_new_address
 from pinch.common.transport.client import MetadataClient
 from pinch.model.names import NAME_PATTERN
 from pinch.model.ownership import MAX_NODE_COUNT, Member, Placement
@@ -74,6 +74,10 @@ def add_nodes(
     name, count = Counter(names).most_common(1)[0]
     if count > 1:
         raise UsageError(f"{name} is listed twice, or is the name of a metadata replica")
+    for member in members:
+        path = get_node_directory(directory, member.name)
+        if (path / SETTINGS_FILE_NAME).exists() and (role := load_node_settings(path).role) != "storage":
+            raise UsageError(f"{member.name} is the name of a {role} node")
 
     async def register_members(metadata: MetadataClient) -> Placement:
         previous_placement = await fetch_placement(metadata)
@@ -99,7 +103,7 @@ def parse_member(row: list[str], default_domain: str | None) -> Member:
             f"invalid node {' '.join(row)[:400]!r}: expected NAME HOST:PORT, "
             "with names of up to 128 letters, digits, '.', '_' and '-'"
         )
-    host, port = parse_address(row[1])
+    host, port = parse_new_address(row[1])
     domain = row[2] if len(row) == 3 else default_domain or f"host-{host.replace(':', '-')}"[:128]
     return Member(row[0], format_address(host, port), domain)
 

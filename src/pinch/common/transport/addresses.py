@@ -1,5 +1,6 @@
 """`host:port` addresses."""
 
+import ipaddress
 import re
 
 from pinch.common.errors import UsageError
@@ -18,6 +19,19 @@ def parse_address(address: str) -> tuple[str, int]:
     ):
         raise UsageError(f"invalid address {address!r}: expected HOST:PORT")
     return host.strip("[]"), int(port)
+
+
+def parse_new_address(address: str) -> tuple[str, int]:
+    """Like `parse_address`, which must accept what is stored, but the host must be well formed."""
+    host, port = parse_address(address)
+    try:
+        if ":" in host or host.replace(".", "").isdecimal():
+            ipaddress.ip_address(host)
+        else:
+            host.encode("idna")
+    except ValueError:
+        raise UsageError(f"invalid address {address!r}: {host!r} is no IP address or DNS name") from None
+    return host, port
 
 
 def format_address(host: str, port: int) -> str:

@@ -86,7 +86,7 @@ class HttpClient:
             raise ConnectionFailedError(f"cannot connect to {address}: {error.os_error}") from None
         except TimeoutError:
             raise UnavailableError(f"the request to {address} timed out") from None
-        except (aiohttp.ClientError, OSError) as error:
+        except (aiohttp.ClientError, OSError, ValueError) as error:  # The address may be malformed.
             raise UnavailableError(f"the request to {address} failed: {error}") from None
         if response.status == 200:
             return data

@@ -20,6 +20,7 @@ from pinch.server.node.settings import SETTINGS_FILE_NAME, NodeSettings, load_no
 
 CONFIGURATION_DIRECTORY = Path("/etc/pinch")
 UNIT_DIRECTORY = Path("/etc/systemd/system")
+PUBLIC_DIRECTORY_MODE = 0o755
 # systemd expands or unescapes other characters, differently in each setting.
 _UNIT_VALUE_PATTERN = re.compile(r"[\w /.,:@+=~-]+")
 
@@ -98,6 +99,13 @@ def read_node_name(data_directory: Path) -> str:
         return data_directory.name
 
 
+def create_public_directory(directory: Path) -> None:
+    """Create what is missing of `directory`, so that the node's user can enter it whatever the umask."""
+    for path in reversed([path for path in (directory, *directory.parents) if not path.exists()]):
+        path.mkdir()
+        path.chmod(PUBLIC_DIRECTORY_MODE)
+
+
 def install_nodes(
     nodes: Sequence[NodeSettings], disks: Sequence[Path], user: str, bootstrap: bool, root: Path
 ) -> list[str]:
@@ -129,7 +137,9 @@ def install_node(settings: NodeSettings, data_directory: Path, user: str, bootst
         raise UsageError(f"{data_directory} is neither empty nor a node's data directory")
 
     for directory in (data_directory, node_directory):
-        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        create_public_directory(directory.parent)
+        directory.mkdir(mode=0o700, exist_ok=True)
+    node_directory.parent.chmod(PUBLIC_DIRECTORY_MODE)  # An earlier installation may have used the umask.
     claim_data_directory(settings, data_directory)
     if bootstrap:
         write_private_file(data_directory / BOOTSTRAP_FILE_NAME, b"")
@@ -140,7 +150,7 @@ def install_node(settings: NodeSettings, data_directory: Path, user: str, bootst
         directory.chmod(0o700)
         for path in (directory, *directory.iterdir()):
             os.chown(path, account.pw_uid, account.pw_gid, follow_symlinks=False)
-    unit_directory.mkdir(parents=True, exist_ok=True)
+    create_public_directory(unit_directory)
     unit_name = f"pinch-{settings.name}.service"
     (unit_directory / unit_name).write_text(unit)
     return unit_name

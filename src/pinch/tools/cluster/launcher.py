@@ -29,6 +29,7 @@ from pinch.tools.cluster.processes import (
     LocalNode,
     find_process,
     get_log_file,
+    list_configured_nodes,
     load_local_cluster,
     save_local_cluster,
     start_process,
@@ -73,7 +74,7 @@ def start_cluster(
             )
             storage_node_count = storage_node_count or DEFAULT_STORAGE_NODE_COUNT
         credentials = load_credentials(directory)
-        while sum(node.role == "storage" for node in cluster.nodes) < (storage_node_count or 0):
+        for _ in range((storage_node_count or 0) - count_storage_nodes(directory, cluster)):
             numbers = [int(node.name.rpartition("-")[2]) for node in cluster.nodes if node.role == "storage"]
             node = _create_node(
                 directory,
@@ -85,7 +86,7 @@ def start_cluster(
             cluster.nodes.append(node)
         started: list[tuple[LocalNode, subprocess.Popen[bytes]]] = []
         try:
-            for node in cluster.nodes:
+            for node in list_configured_nodes(directory, cluster):
                 if find_process(node) is None:
                     started.append(
                         (node, start_process(directory, node, bootstrap=not cluster.is_bootstrapped))
@@ -113,6 +114,10 @@ def stop_cluster(directory: Path) -> None:
         for node in cluster.nodes:
             node.pid = None
         save_local_cluster(directory, cluster)
+
+
+def count_storage_nodes(directory: Path, cluster: LocalCluster) -> int:
+    return sum(node.role == "storage" for node in list_configured_nodes(directory, cluster))
 
 
 def _create_node(directory: Path, name: str, role: NodeRole, address: str) -> LocalNode:
@@ -150,10 +155,10 @@ def _check_options(
     host: str | None,
     embedded_metadata: bool,
 ) -> None:
-    existing_count = sum(node.role == "storage" for node in cluster.nodes)
+    existing_count = count_storage_nodes(directory, cluster)
     if host not in (None, cluster.host):
         raise UsageError(f"the cluster in {directory} was created with --host {cluster.host}")
-    if embedded_metadata and len(cluster.nodes) - existing_count > 1:
+    if embedded_metadata and sum(node.role == "metadata" for node in cluster.nodes) > 1:
         raise UsageError(f"the cluster in {directory} was created without --embedded-metadata")
     if storage_node_count is not None and storage_node_count < existing_count:
         raise UsageError(
@@ -205,11 +210,10 @@ async def _wait_until_ready(
     """Wait until every node answers, and briefly for them to reconcile, which may otherwise take long."""
     deadline = time.monotonic() + START_TIMEOUT_SECONDS + started_count
     reconcile_deadline = None
+    nodes = list_configured_nodes(directory, cluster)
     while True:
         try:
-            if new_nodes := [
-                node for node in cluster.nodes if node.role == "storage" and not node.is_registered
-            ]:
+            if new_nodes := [node for node in nodes if node.role == "storage" and not node.is_registered]:
                 machine_id = read_machine_id()
                 members = [
                     Member(node.name, node.address, node.name, is_live=True, machine_id=machine_id)
@@ -220,7 +224,7 @@ async def _wait_until_ready(
                 for node in new_nodes:
                     node.is_registered = True
             status = await fetch_status(metadata, retry_seconds=5 + len(cluster.nodes) / 100)
-            problem = _describe_unready_node(status, {node.name for node in cluster.nodes})
+            problem = _describe_unready_node(status, {node.name for node in nodes})
         except UnavailableError as error:
             problem = str(error)
         if not problem:

@@ -49,6 +49,15 @@ def save_local_cluster(directory: Path, cluster: LocalCluster) -> None:
     write_private_file(directory / STATE_FILE_NAME, msgspec.json.format(msgspec.json.encode(cluster)) + b"\n")
 
 
+def list_configured_nodes(directory: Path, cluster: LocalCluster) -> list[LocalNode]:
+    """Omit the storage nodes whose node directory is deleted, which is the last step of retiring one."""
+    return [
+        node
+        for node in cluster.nodes
+        if node.role != "storage" or get_node_directory(directory, node.name).exists()
+    ]
+
+
 def get_log_file(directory: Path, node: LocalNode) -> Path:
     return directory / "logs" / f"{node.name}.log"
 

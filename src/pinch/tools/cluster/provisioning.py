@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from pinch.common.config import ClientConfig, load_client_config, read_configuration_file
 from pinch.common.errors import UsageError
 from pinch.common.system.files import write_private_file
-from pinch.common.transport.addresses import format_address, parse_address
+from pinch.common.transport.addresses import format_address, parse_address, parse_new_address
 from pinch.common.transport.certificates import (
     Credentials,
     create_certificate_authority,
@@ -61,7 +61,7 @@ class ClusterCredentials(msgspec.Struct, frozen=True):
 
 def create_replica(name: str, address: str) -> Replica:
     """Its etcd member uses the next port."""
-    host, port = parse_address(address)
+    host, port = parse_new_address(address)
     etcd_address = format_address(host, port + 1)
     parse_address(etcd_address)
     return Replica(name, format_address(host, port), etcd_address)
@@ -132,12 +132,11 @@ def rotate_keys(directory: Path) -> list[Path]:
             node.tuning,
             node.listen_address,
             node.machine_id,
+            node.site,
+            node.cache_bytes,
         ),
         nodes,
     )
-    for node, path in zip(nodes, node_directories, strict=True):
-        if node.role == "cache":
-            save_settings(replace(load_node_settings(path), site=node.site, cache_bytes=node.cache_bytes))
     _save_credentials(directory, credentials, credentials.create_admin_config())
     return node_directories
 
@@ -169,6 +168,8 @@ def write_node_directory(
     tuning: Tuning | None = None,
     listen_address: str | None = None,
     machine_id: str | None = None,
+    site: str | None = None,
+    cache_bytes: int | None = None,
 ) -> Path:
     certificate = issue_node_certificate(credentials.authority, parse_address(address)[0], role)
     signer = TokenSigner(credentials.signing_key)
@@ -188,6 +189,8 @@ def write_node_directory(
         ),
         replicas=credentials.replicas,
         tuning=tuning or credentials.tuning,
+        site=site,
+        cache_bytes=cache_bytes,
         directory=str(node_directory),
     )
     save_enrollment(node_directory, Enrollment(settings, credentials.authority.certificate_pem, certificate))
