@@ -8,7 +8,7 @@ days fast failed all publishes.
 **Fix.** Replicas use the median of their three clocks, and the other nodes receive it with the revocations. With one replica
 silent, the previous result breaks the tie.
 
-**Test.** `tests/unit/test_cluster_limits.py::test_storage_node_with_a_fast_clock_follows_the_replicas` and
-`test_replica_with_a_slow_clock_issues_valid_capabilities`, which replace the clock inside the process.
+**Test.** `tests/faults/test_wrong_clocks.py` shifts `time.time` in one node's process. `tests/unit/test_cluster_limits.py` covers
+the tie.
 
 **Limits.** A replica that starts with a wrong clock while another is down keeps it, and passes it on, until the third answers.
