@@ -11,3 +11,6 @@ daemon threads. A deadline on the whole call was rejected, because it would fail
 **Test.** `tests/integration/test_import_sources.py`: `test_import_ends_while_the_server_stalls`.
 
 **Cost and limits.** Other backends keep their own timeouts, but no longer delay a signal.
+
+`multiprocessing.pool.ThreadPool` was the first source of daemon threads. It creates semaphores and pipes for each call, so
+`threads.py` starts its own.

@@ -360,3 +360,21 @@ def test_repeat_of_a_killed_publish_finds_its_version_behind_a_later_one(cluster
     cluster.publish_files({"c": b"3"}, name)
     assert cluster.publish_directory(source, name, derivation=derivation).number == 2
     assert cluster.publish_directory(source, name, derivation=derivation).number == 4
+
+
+def test_version_is_printed_although_standard_error_is_full(cluster, tmp_path):
+    name, source = create_dataset_name(), write_tree(tmp_path, {"a": b"1"})
+    with open("/dev/full", "w") as stream:
+        result = cluster.run_pinch(
+            "publish", source, name, capture_output=False, stdout=subprocess.PIPE, stderr=stream
+        )
+    assert result.stdout == f"{name}@1\n"
+
+
+def test_damaged_digest_cache_is_ignored(cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    source = write_tree(tmp_path / "source", {"a": bytes(5000)})
+    cluster.publish_directory(source)
+    [path] = tmp_path.glob("pinch/digests/*.sqlite")
+    path.write_bytes(path.read_bytes().replace(b"CREATE TABLE digests", b"CREATE \xffABLE digests"))
+    assert cluster.publish_directory(source).size == 5000

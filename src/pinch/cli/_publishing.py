@@ -14,6 +14,7 @@ from pinch.cli._datasets import (
 from pinch.cli._output import print_json, quote_path, summarize_paths
 from pinch.common.config import load_client_config
 from pinch.common.system.interruption import interrupt_on_sigterm
+from pinch.common.system.notices import print_notice
 from pinch.model.names import format_size
 from pinch.tools.publisher.path_filter import PathFilter
 from pinch.tools.publisher.publish import PublishOptions, PublishResult, publish_source
@@ -48,11 +49,11 @@ def describe_changes(result: PublishResult) -> str:
 def print_skipped_paths(source: PathFilter) -> None:
     if paths := source.first_excluded_paths:
         rest = f" and {source.excluded_count - len(paths)} more" * (source.excluded_count > len(paths))
-        click.echo(f"pinch: excluded {', '.join(map(quote_path, paths))}{rest}", err=True)
+        print_notice(f"excluded {', '.join(map(quote_path, paths))}{rest}")
     if paths := sorted(source.skipped_repositories):
-        click.echo(f"pinch: skipped {summarize_paths(paths)} (see --include-git)", err=True)
+        print_notice(f"skipped {summarize_paths(paths)} (see --include-git)")
     if paths := sorted(source.skipped_state):
-        click.echo(f"pinch: skipped Pinch's own state in {summarize_paths(paths)}", err=True)
+        print_notice(f"skipped Pinch's own state in {summarize_paths(paths)}")
 
 
 def publish_and_print(source: Source, name: str, options: PublishOptions, as_json: bool) -> None:
@@ -71,12 +72,11 @@ def publish_and_print(source: Source, name: str, options: PublishOptions, as_jso
         progress_bar.close()
         print_skipped_paths(path_filter)
         if result.is_new:
-            click.echo(f"pinch: {describe_changes(result)}", err=True)
-        click.echo(
-            f"pinch: {'published' if result.is_new else 'already published as'} {version.label}: "
+            print_notice(f"{describe_changes(result)}")
+        print_notice(
+            f"{'published' if result.is_new else 'already published as'} {version.label}: "
             f"{version.file_count} files, {format_size(version.size)}; "
-            f"uploaded {format_size(result.uploaded_bytes)} in {time.monotonic() - started_at:.1f} s",
-            err=True,
+            f"uploaded {format_size(result.uploaded_bytes)} in {time.monotonic() - started_at:.1f} s"
         )
         if as_json:
             print_json(

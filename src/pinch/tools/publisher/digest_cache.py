@@ -1,7 +1,8 @@
 """The digests that earlier publishes of a source have computed on this machine (journal/appending.md).
 
 It also lists the commits that those publishes have attempted, so that a rerun recognizes its own version.
-It holds no content. Errors are ignored: without the cache, a publish reads the source.
+It holds no content. Errors are ignored: without the cache, a publish reads the source. The file is not
+synced, and damage to it can appear as any exception.
 """
 
 import contextlib
@@ -39,7 +40,7 @@ class DigestCache:
     def __init__(self, name: str) -> None:
         self._database: sqlite3.Connection | None = None
         self._is_empty = True
-        with contextlib.suppress(OSError, sqlite3.Error):
+        with contextlib.suppress(Exception):
             os.makedirs(directory := get_cache_directory(), 0o700, exist_ok=True)
             self._database = sqlite3.connect(
                 path := f"{directory}/{name}-1.sqlite", timeout=LOCK_TIMEOUT_SECONDS
@@ -59,7 +60,7 @@ class DigestCache:
         """Return, by index, the digests of the pieces whose files have an unchanged status."""
         digests = {}
         if self._database and not self._is_empty:
-            with contextlib.suppress(sqlite3.Error), self._database as database:
+            with contextlib.suppress(Exception), self._database as database:
                 database.execute("BEGIN")
                 for index, piece in enumerate(pieces):
                     for digest, checksum in database.execute(
@@ -76,13 +77,13 @@ class DigestCache:
             for piece, digest in digests
         )
         if self._database:
-            with contextlib.suppress(sqlite3.Error), self._database as database:
+            with contextlib.suppress(Exception), self._database as database:
                 database.executemany("INSERT OR REPLACE INTO digests VALUES (?, ?, ?, ?)", rows)
 
     def retain_paths(self, paths: Iterable[bytes], max_piece_count: int) -> None:
         """Delete the digests of other paths once they are the majority."""
         if self._database:
-            with contextlib.suppress(sqlite3.Error), self._database as database:
+            with contextlib.suppress(Exception), self._database as database:
                 if database.execute("SELECT count(*) FROM digests").fetchall()[0][0] > 2 * max_piece_count:
                     database.execute("CREATE TEMPORARY TABLE kept (key BLOB PRIMARY KEY)")
                     database.executemany("INSERT INTO kept VALUES (?)", zip(map(create_entry_key, paths)))
@@ -90,16 +91,16 @@ class DigestCache:
 
     def list_attempts(self, key: str) -> list[CommitAttempt]:
         if self._database:
-            with contextlib.suppress(sqlite3.Error):
+            with contextlib.suppress(Exception):
                 rows = self._database.execute(
                     "SELECT root, number, time_ns FROM attempts WHERE key = ?", (key,)
                 )
-                return [CommitAttempt(*row) for row in rows]
+                return msgspec.convert(rows.fetchall(), list[CommitAttempt])
         return []
 
     def set_attempts(self, key: str, attempts: list[CommitAttempt]) -> None:
         if self._database:
-            with contextlib.suppress(sqlite3.Error), self._database as database:
+            with contextlib.suppress(Exception), self._database as database:
                 database.execute("DELETE FROM attempts WHERE key = ?", (key,))
                 database.executemany(
                     "INSERT INTO attempts VALUES (?, ?, ?, ?)", ((key, *item) for item in attempts)

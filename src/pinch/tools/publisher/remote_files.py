@@ -8,10 +8,9 @@ import re
 import stat
 import threading
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from datetime import datetime
 from functools import cached_property, partial
-from multiprocessing.pool import ThreadPool
 from typing import Any, TypeVar
 
 import aiohttp
@@ -31,28 +30,19 @@ from pinch.tools.publisher.source import (
     create_directory,
     create_source_error,
 )
+from pinch.tools.publisher.threads import map_in_threads
 
-THREAD_COUNT = 8
 MIN_BACKOFF_SECONDS = 0.1
 VALIDATOR_FIELDS = ("ETag", "etag")
 TIME_TAG_PREFIX = "time/"  # Marks a web server's ETag, which may stand for no more than a size and an mtime.
 TIME_FIELDS = ("LastModified", "Last-Modified", "last_modified", "mtime")
 
-T = TypeVar("T")
 R = TypeVar("R")
 Details = dict[str, Any]
 Listing = list[tuple[bytes, Callable[[], SourceFile]]]
 """The name of each child, and a function that describes it."""
 
 logging.getLogger("fsspec.http").disabled = True  # Its retry messages have whole URLs, with their signatures.
-
-
-def map_in_threads(function: Callable[[T], R], items: Iterable[T]) -> list[R]:
-    """After an error or a signal, nothing waits for the threads, whose server may have stalled."""
-    if len(items := list(items)) < 2:
-        return list(map(function, items))
-    with ThreadPool(min(THREAD_COUNT, len(items))) as pool:
-        return list(pool.imap(function, items))
 
 
 def redact_urls(text: str) -> str:

@@ -9,7 +9,7 @@ from pinch.tools.publisher.bookkeeping import OVERLAY_NAME, describe_partial_fil
 from pinch.tools.publisher.exclusions import Exclusions
 from pinch.tools.publisher.http_files import HttpFiles
 from pinch.tools.publisher.path_filter import PathFilter
-from pinch.tools.publisher.remote_files import RemoteFiles, map_in_threads
+from pinch.tools.publisher.remote_files import RemoteFiles
 from pinch.tools.publisher.source import (
     Source,
     SourceFile,
@@ -18,6 +18,7 @@ from pinch.tools.publisher.source import (
     create_source_error,
     wait_for_timestamp_tick,
 )
+from pinch.tools.publisher.threads import map_in_threads
 
 HTTP_TIMESTAMP_TICK_SECONDS = 1.1  # nginx derives an ETag from the size and the mtime in whole seconds.
 

@@ -126,7 +126,8 @@ class RunOutput(LocalSource):
                 and min(file.mtime_ns, file.ctime_ns) / 1e9 > ended_at + MAX_CLOCK_SKEW_SECONDS
             ):
                 problem = (
-                    f"it was written after run {self._run.run_id} ended: exclude it, or use `pinch publish`"
+                    f"it was written after run {self._run.run_id} ended: "
+                    "exclude it, or use `pinch publish --base`"
                 )
                 raise create_source_error(self.root, file.path, problem)
             if stat.S_ISREG(file.mode) and self._is_store_marker(file.path):
@@ -160,7 +161,7 @@ def find_successful_run(selector: str) -> RecordedRun:
     if run.status == "unknown":
         raise UsageError(
             f"cannot save the output of run {run.run_id}: its exit status is unknown. "
-            "Start the script with `pinch run`, or use `pinch publish`"
+            "Start the script with `pinch run`, or use `pinch publish --base`"
         )
     if run.status != "succeeded" or run.exit_status or run.failure:
         raise UsageError(
@@ -209,7 +210,7 @@ def lock_output(run: RecordedRun, directory: str) -> Iterator[LockedOutput | Non
         if writer_id not in ("", run.run_id):
             raise UsageError(
                 f"the later run or mount {writer_id} has written to {path}, so it is not the output of run "
-                f"{run.run_id}: save that run, or use `pinch publish`"
+                f"{run.run_id}: save that run, or use `pinch publish --base`"
             )
         yield LockedOutput(os.fsencode(path), state or State(FORMAT_VERSION, "", "", []))
 
