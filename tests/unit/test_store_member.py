@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import shutil
 import ssl
+from types import SimpleNamespace
 
 import aiohttp
 import psutil
@@ -19,12 +20,14 @@ from pinch.server.metadata.store import wal
 from pinch.server.metadata.store.client_listener import ClientListener
 from pinch.server.metadata.store.directory import MemberDirectory
 from pinch.server.metadata.store.embedded import EmbeddedStore
-from pinch.server.metadata.store.gateway import EtcdGateway, MessageTooLargeError
+from pinch.server.metadata.store.gate import Join, MemberReport
+from pinch.server.metadata.store.gateway import EtcdGateway, Member, MessageTooLargeError
 from pinch.server.metadata.store.interface import ABSENT, get_key_range
 from pinch.server.metadata.store.peers import PEER_PATH
 from pinch.server.metadata.store.process import EtcdProcess, find_etcd
 from pinch.server.metadata.store.records import RecordClient
 from pinch.server.metadata.store.replicated import EtcdStore
+from pinch.server.metadata.store.supervisor import Supervisor
 from tests.store_cluster import create_settings, wait_until
 from tests.store_replica import create_application, get_host
 from tests.support.certificates import write_credentials
@@ -291,3 +294,16 @@ async def test_damaged_log_ends_at_its_last_valid_record(settings):
             assert damaged_tail is None or damaged_tail.position <= tail.position
     tail.segment.write_bytes(content.replace(b"last", b"lost"))
     assert wal.read_log_tail(tail.etcd_directory).position < tail.position
+
+
+async def test_learner_is_not_replaced_on_a_report_from_before_its_join(settings):
+    learner = Member(2, [settings.get_peer_url("c")], is_learner=True)
+    sponsor = MemberReport("b", "", is_stopped=False, members=[learner])
+    later_sponsor = replace(sponsor, members=[replace(learner, is_learner=False)])
+    rounds = [[sponsor, MemberReport("c", "", is_stopped=True)], [later_sponsor]]
+    peers = SimpleNamespace(collect_reports=lambda: asyncio.sleep(0, rounds.pop(0)))
+    directory = MemberDirectory(settings.data_directory, settings.cluster_id)
+    supervisor = Supervisor(settings, directory, peers, None, False)
+    action, _ = await supervisor._wait_for_gate()
+    await supervisor.close()
+    assert action == Join([later_sponsor])

@@ -29,7 +29,7 @@ class CopySummary(msgspec.Struct, frozen=True):
     """The number of restores that the records descend from, or NO_GENERATION without a placement."""
 
     def describe_records(self) -> str:
-        return f"{self.record_count} records at revision {self.revision}"
+        return f"{self.record_count} records with digest {self.digest[:4].hex()} at revision {self.revision}"
 
 
 class CopyConflictError(UnavailableError):

@@ -218,12 +218,15 @@ class Supervisor:
             self._complete_log = None
 
     async def _wait_for_gate(self) -> tuple[Join | Recover, list[MemberReport]]:
-        start = time.monotonic()
+        start, stale_learner_id = time.monotonic(), None
         while True:
             reports = await self._peers.collect_reports()
             action = decide_action(await self._create_report(), reports, self._settings, self._complete_log)
             if isinstance(action, Wait):
                 self.state = StoreState("waiting", detail=action.reason)
+            elif isinstance(action, Join) and action.stale_learner_id not in (None, stale_learner_id):
+                # Its peer may have begun the join between two reports, so a later round has to confirm it.
+                stale_learner_id = action.stale_learner_id
             elif isinstance(action, Recover) and (conflict := self._find_conflict(reports)):
                 self.state = StoreState("waiting", detail=conflict, is_failing=True)
             else:
