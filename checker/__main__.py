@@ -61,6 +61,12 @@ def build_parser() -> argparse.ArgumentParser:
     run.add_argument(
         "--disk-faults", choices=("no", "also", "only"), default="no", help="fail the disks of running nodes"
     )
+    run.add_argument(
+        "--metadata-faults",
+        choices=("no", "also", "only"),
+        default="no",
+        help="pause etcd, and recover with a damaged disk or one from before the restore",
+    )
     upgrade = commands.add_parser(
         "upgrade", parents=[local], help="upgrade a cluster node by node, under load"
     )
@@ -127,6 +133,7 @@ def main() -> int:
                 arguments.seconds,
                 arguments.longest_fault,
                 arguments.disk_faults,
+                arguments.metadata_faults,
             )
         status = check_histories([load.history.path])
         if status == 0:

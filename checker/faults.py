@@ -10,6 +10,8 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
+import psutil
+
 from checker.cluster import LocalCluster, Node
 from checker.commands import wait_until
 from checker.damage import DAMAGE_KINDS, damage_files, restore_files
@@ -23,6 +25,8 @@ SINGLE_NODE_KINDS = ("kill", "pause", "empty_disk", "rollback", "empty_disk_afte
 PARTITION_KINDS = ("partition", "one_way_partition")
 # Each makes the cluster unavailable for a while, and must lose nothing.
 OUTAGE_KINDS = ("restart_all", "restart_all_one_rollback", "metadata_outage", "storage_outage")
+DAMAGED_OUTAGE_KIND = "restart_all_one_damaged"
+METADATA_FAULT_KINDS = ("paused_etcd", DAMAGED_OUTAGE_KIND)
 
 
 class RecoveryError(Exception):
@@ -30,9 +34,16 @@ class RecoveryError(Exception):
 
 
 class FaultInjector:
-    def __init__(self, cluster: LocalCluster, load: Load, maximum_seconds: float, disk_faults: str) -> None:
-        """`disk_faults` is "no", "also" or "only"."""
-        self.disk_faults = disk_faults
+    def __init__(
+        self,
+        cluster: LocalCluster,
+        load: Load,
+        maximum_seconds: float,
+        disk_faults: str,
+        metadata_faults: str = "no",
+    ) -> None:
+        """`disk_faults` and `metadata_faults` are "no", "also" or "only"."""
+        self.disk_faults, self.metadata_faults = disk_faults, metadata_faults
         self.cluster, self.load, self.maximum_seconds = cluster, load, maximum_seconds
         self.random = load.create_random("faults")
 
@@ -44,6 +55,10 @@ class FaultInjector:
         faults += [("machine", "storage")] if self.cluster.machines else []
         disk_faults = [(kind, role) for kind in DISK_FAULT_KINDS for role in ("storage", "metadata")]
         faults = {"no": faults, "also": faults + disk_faults, "only": disk_faults}[self.disk_faults]
+        metadata_faults = [(kind, "metadata") for kind in METADATA_FAULT_KINDS]
+        faults = {"no": faults, "also": faults + metadata_faults, "only": metadata_faults}[
+            self.metadata_faults
+        ]
         while True:
             for kind, role in self.random.sample(faults, len(faults)):
                 yield kind, self.random.choice(self.cluster.select_nodes(role))
@@ -87,6 +102,22 @@ class FaultInjector:
         subprocess.run(["nft", "-f", "-"], input=table, text=True, check=True)
         time.sleep(seconds)
         subprocess.run(["nft", "delete", "table", "inet", "checker"], check=True)
+
+    def pause_etcd(self, node: Node, seconds: float) -> None:
+        """The replica keeps accepting requests, which its etcd executes late."""
+        children = psutil.Process(node.process.pid).children()
+        for signal_number, sleep_seconds in (signal.SIGSTOP, seconds), (signal.SIGCONT, 0):
+            for child in children:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    child.send_signal(signal_number)
+            time.sleep(sleep_seconds)
+
+    def damage_during_outage(self, node: Node, generator: random.Random) -> None:
+        """The damaged disk takes part in the recovery, which a running cluster would spare it."""
+        with self.keep_stopped(self.cluster.nodes):
+            damaged_files = damage_files(node.data_directory, generator.choice(DAMAGE_KINDS), 0.5, generator)
+        self.wait_for_recovery(may_replace_disk=True)
+        restore_files(damaged_files)
 
     def damage_node(self, node: Node, kind: str, seconds: float, generator: random.Random) -> None:
         # A running metadata replica is trusted, so its disk is damaged only while it is stopped.
@@ -145,6 +176,10 @@ class FaultInjector:
         cluster = self.cluster
         if kind in DAMAGE_KINDS:
             self.damage_node(node, kind, seconds, generator)
+        elif kind == "paused_etcd":
+            self.pause_etcd(node, seconds)
+        elif kind == DAMAGED_OUTAGE_KIND:
+            self.damage_during_outage(node, generator)
         elif kind in DISK_FAULT_KINDS:
             self.fail_disk(node, kind, generator)
         elif kind in PARTITION_KINDS:
@@ -193,7 +228,8 @@ class FaultInjector:
 
     def inject_fault(self, kind: str, node: Node) -> None:
         # Most faults are short; one in eight lasts long enough for the node to be declared dead.
-        is_long = self.random.random() < 1 / 8 and kind not in OUTAGE_KINDS
+        is_outage = kind in (*OUTAGE_KINDS, DAMAGED_OUTAGE_KIND)
+        is_long = self.random.random() < 1 / 8 and not is_outage
         seconds = self.maximum_seconds if is_long else self.random.uniform(0, min(3, self.maximum_seconds))
         start_time = time.time()
         try:
@@ -203,9 +239,9 @@ class FaultInjector:
             self.load.history.append(
                 "fault",
                 fault=kind,
-                target="cluster" if kind in OUTAGE_KINDS else node.role,
+                target="cluster" if is_outage else node.role,
                 node=node.name,
-                is_outage=kind in OUTAGE_KINDS,
+                is_outage=is_outage,
                 seconds=seconds,
                 start=start_time,
                 end=time.time(),

@@ -38,6 +38,8 @@ def restore_metadata(injector: FaultInjector) -> None:
     start_time = time.time()
     cluster.kill_nodes(replicas)
     for replica in replicas:
+        if injector.metadata_faults != "no":
+            injector.take_snapshot(replica)
         injector.replace_disk(replica, with_snapshot=False)
     cluster.start_nodes(replicas, "--bootstrap")
     # A command fails at once if no replica accepts connections.
@@ -53,6 +55,8 @@ def restore_metadata(injector: FaultInjector) -> None:
     for config in list_token_files(load)[-3:]:
         use_token(load, config)
     load.publish_tree(load.datasets[0], "after-restore", 0)
+    if injector.metadata_faults != "no":  # The snapshot is from before the restore.
+        injector.inject_fault("restart_all_one_rollback", injector.random.choice(replicas))
     cluster.pinch.call_checked("metadata", "allow-gc")
     load.history.append("gc", **cluster.pinch.call("gc", "--force"))
     load.audit_versions()
@@ -84,8 +88,9 @@ def run_scenario(
     seconds: float,
     maximum_fault_seconds: float,
     disk_faults: str,
+    metadata_faults: str,
 ) -> None:
-    injector = FaultInjector(cluster, load, maximum_fault_seconds, disk_faults)
+    injector = FaultInjector(cluster, load, maximum_fault_seconds, disk_faults, metadata_faults)
     try:
         for node in cluster.nodes:
             injector.take_snapshot(node)
