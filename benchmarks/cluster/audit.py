@@ -46,7 +46,10 @@ def create_links(list_paths: Callable[[int], list[str]], directory: Path, indexe
     (target := directory / f"target-{indexes.start}").touch()
     for index in indexes:
         for path in list_paths(index):
-            os.link(target, path)
+            if index:
+                os.link(target, path)
+            else:  # This chunk gets deleted, which would change the ctime of all links.
+                Path(path).touch()
 
 
 @click.command()
