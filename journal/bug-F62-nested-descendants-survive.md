@@ -9,3 +9,6 @@ killed the others.
 remove their mounts.
 
 **Test.** `tests/integration/test_failure_propagation.py::test_kill_of_the_launcher_ends_all_descendants`.
+
+The test then failed once under load. A server that had not yet connected to the agent killed nobody, and a process's environment
+reads as empty during `exec`. With a kill right after the start, a descendant survived 39 of 40 times before both fixes, and 0 of 60 after.

@@ -10,6 +10,8 @@ import sys
 import psutil
 import pytest
 
+from pinch.worker.ipc.channel import Channel
+from pinch.worker.ipc.messages import Done, Failure, ReportFailure
 from pinch.worker.mount.mountpoint import is_mounted
 from tests.support.cluster import PINCH_COMMAND, create_dataset_name
 from tests.support.runs import Analysis
@@ -65,12 +67,16 @@ def test_publish_inside_a_failed_run_is_refused(cluster, label, tmp_path, fault)
 def test_nested_run_fails_with_the_enclosing_run(cluster, label, tmp_path, fault, prefix):
     inner_label = cluster.publish_files({"notes": b""}).label
     inner = "echo; read line; cat $0/first $0/second > $PINCH_DATA/copy; true"
-    script = f"""{prefix} {PINCH} run {inner_label} --output-directory {tmp_path}/output \\
+    script = f"""echo $PINCH_AGENT; {prefix} {PINCH} run {inner_label} --output-directory {tmp_path}/output \\
         --report {tmp_path}/inner.json -- sh -c '{inner}' $PINCH_DATA"""
-    options = ["--max-fetch", "1", "--stall-timeout", "0.1"] if fault == "failed read" else []
-    analysis, _ = start_shell(cluster, label, tmp_path, script, options)
+    analysis, address = start_shell(cluster, label, tmp_path, script)
+    analysis.process.stdout.readline()
     if fault == "mount server":
         kill_child(analysis, 1)
+    else:
+        channel = Channel(address)
+        channel.close_descriptors()
+        channel.call(ReportFailure(Failure("ChunkUnavailableError", "a chunk is unavailable")), Done)
     analysis.finish(69, "\n")
     assert json.loads((tmp_path / "inner.json").read_text())["exit_status"] == 69
     assert not (tmp_path / "output/copy").exists()
@@ -96,12 +102,14 @@ def test_run_that_reads_under_another_mount_path_fails(cluster, label, tmp_path)
 @pytest.mark.parametrize(
     "wrapper", ["no mount", "nested run", "env -u PINCH_AGENT", "sh -c 'env -i \"$@\"; true' sh"]
 )
-def test_kill_of_the_launcher_ends_all_descendants(cluster, label, tmp_path, wrapper):
+@pytest.mark.parametrize("preparation", ["true", "ls $PINCH_DATA > /dev/null"])
+def test_kill_of_the_launcher_ends_all_descendants(cluster, label, tmp_path, wrapper, preparation):
+    """Unless the analysis has used the mount, its server is usually still starting."""
     options, wrapper = (["--no-mount"], "") if wrapper == "no mount" else ([], wrapper)
     if wrapper == "nested run":
         inner_label = cluster.publish_files({"notes": b""}).label
         wrapper = f"{PINCH} run {inner_label} -- sh -c '\"$@\"; true' sh"
-    script = f"{wrapper} sh -c 'echo $$ $PINCH_DATA; exec sleep {4 * TIMEOUT_SECONDS}'; true"
+    script = f"{preparation}; {wrapper} sh -c 'echo $$ $PINCH_DATA; exec sleep {4 * TIMEOUT_SECONDS}'; true"
     analysis, line = start_shell(cluster, label, tmp_path, script, options)
     pid, *paths = line.split()
     process = psutil.Process(int(pid))

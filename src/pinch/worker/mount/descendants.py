@@ -3,12 +3,15 @@
 import contextlib
 import os
 import signal
+import time
 
 from pinch.common.system.procfs import read_descriptor_links, read_process_file, read_process_status
 from pinch.worker.ipc.enclosing_run import RUNS_VARIABLE
 from pinch.worker.ipc.memory_access import is_infrastructure
 from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE
 from pinch.worker.mount.processes import iterate_pids, read_start_time
+
+EXEC_TIMEOUT_SECONDS, EXEC_POLL_SECONDS = 2, 0.002
 
 
 class Descendants:
@@ -30,9 +33,20 @@ def find_descendants(agent_address: str) -> list[int]:
     return [pid for pid in iterate_pids() if agent_address in read_agent_addresses(pid)]
 
 
+def read_environment(pid: int) -> bytes:
+    """During `exec` it reads as empty, until the new address space has its start of code."""
+    deadline = time.monotonic() + EXEC_TIMEOUT_SECONDS
+    while not (environment := read_process_file(pid, "environ")):
+        fields = read_process_file(pid, "stat").rpartition(b")")[2].split()  # 20 is vsize, 23 startcode.
+        if not fields or fields[20] == b"0" or fields[23] != b"0" or time.monotonic() > deadline:
+            return read_process_file(pid, "environ")
+        time.sleep(EXEC_POLL_SECONDS)
+    return environment
+
+
 def read_agent_addresses(pid: int) -> list[str]:
     """Return those of the runs from which the process descends, the outermost first."""
-    variables = dict(entry.partition(b"=")[::2] for entry in read_process_file(pid, "environ").split(b"\0"))
+    variables = dict(entry.partition(b"=")[::2] for entry in read_environment(pid).split(b"\0"))
     values = (variables.get(name.encode(), b"") for name in (RUNS_VARIABLE, AGENT_ADDRESS_VARIABLE))
     return os.fsdecode(b" ".join(values)).split()
 

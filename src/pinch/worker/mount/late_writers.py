@@ -6,13 +6,14 @@ import select
 import time
 
 from pinch.common.system.notices import print_notice
-from pinch.common.system.procfs import read_process_link
+from pinch.common.system.procfs import read_process_file, read_process_link
 from pinch.worker.mount.processes import read_start_time
 from pinch.worker.mount.writes import WriteOperations
 
 TIMEOUT_SECONDS = 10
 NOTICE_DELAY_SECONDS = 2
 POLL_SECONDS = 0.002
+STARTUP_CPU_TICKS = 5  # Of 10 ms.
 # A writer of many files has none open between two of them. It counts as active for this long after a change
 # that precedes or follows the analysis's exit.
 EARLY_IDLE_SECONDS, LATE_IDLE_SECONDS = 0.1, 1
@@ -29,7 +30,7 @@ def wait_for_writers(writes: WriteOperations, orphan_pids: list[int], launcher_p
         )
 
     # `is_writing` comes last, since a consumer may open its file and leave it to a child.
-    while any(is_pipe_consumer(pid, launcher_pid) for pid in orphan_pids) or is_writing():
+    while any(is_starting(pid) or is_pipe_consumer(pid, launcher_pid) for pid in orphan_pids) or is_writing():
         if (elapsed_seconds := time.monotonic() - start_time) > TIMEOUT_SECONDS:
             return not is_writing()
         if elapsed_seconds > NOTICE_DELAY_SECONDS and not is_announced:
@@ -37,6 +38,12 @@ def wait_for_writers(writes: WriteOperations, orphan_pids: list[int], launcher_p
             print_notice(f"waiting up to {TIMEOUT_SECONDS} s for background processes to finish their output")
         time.sleep(max(POLL_SECONDS, elapsed_seconds / 50))
     return True
+
+
+def is_starting(pid: int) -> bool:
+    """Whether `pid` is runnable and has hardly run, so that it may not have made its redirections yet."""
+    fields = read_process_file(pid, "stat").rpartition(b")")[2].split()  # 0 is state, 11 utime, 12 stime.
+    return bool(fields) and fields[0] in b"RD" and int(fields[11]) + int(fields[12]) < STARTUP_CPU_TICKS
 
 
 def is_pipe_consumer(pid: int, launcher_pid: int) -> bool:

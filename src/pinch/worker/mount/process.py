@@ -202,6 +202,7 @@ class Mount:
             report.output_directory = (path or self._output.path).encode(errors="backslashreplace").decode()
 
     def _run_server(self, owner_descriptor: int) -> None:
+        from pinch.worker.mount.descendants import kill_descendants
         from pinch.worker.mount.guard import MountGuard
         from pinch.worker.mount.kernel import OperationError
         from pinch.worker.mount.lifetime import MountLifetime
@@ -246,7 +247,8 @@ class Mount:
             self._output.unlock()
             if self._agent_connection:
                 os._exit(os.EX_UNAVAILABLE)
-            owner.recv(1)
+            if not owner.recv(1):  # The launcher was killed.
+                kill_descendants(self._agent_address)
         else:
             server.threads.start_thread()
             run_address = None if self._agent_connection else self._agent_address
