@@ -152,10 +152,11 @@ def test_writes_of_a_run_on_another_machine_are_not_saved(cluster, version, tmp_
 def test_output_directory_in_use_is_refused_and_a_copy_is_saved(cluster, version, tmp_path):
     name, output_directory = version.dataset_name, tmp_path / "output"
     run_shell(cluster, version, output_directory, "rm -r sub-0; echo 1 > result")
-    descriptor = os.open(output_directory, os.O_RDONLY)
-    fcntl.flock(descriptor, fcntl.LOCK_EX)  # As a mount does.
-    assert_refused(cluster, "is in use", output_directory, name)
-    os.close(descriptor)
+    for path in (output_directory, output_directory / ".pinch-overlay/lock"):
+        descriptor = os.open(path, os.O_RDONLY)
+        fcntl.flock(descriptor, fcntl.LOCK_EX)  # As a mount does.
+        assert_refused(cluster, "is in use", output_directory, name)
+        os.close(descriptor)
     cluster.run_pinch(
         "save", tmp_path / "output.json", name, "--from", shutil.copytree(output_directory, tmp_path / "copy")
     )

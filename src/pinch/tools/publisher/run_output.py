@@ -195,9 +195,10 @@ def lock_output(run: RecordedRun, directory: str) -> Iterator[LockedOutput | Non
         return
     with contextlib.ExitStack() as stack:
         try:
-            descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
-            stack.callback(os.close, descriptor)
-            fcntl.flock(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            # Network file systems share only the locks of files with other machines.
+            for lock_path in filter(os.path.exists, [path, f"{path}/{STATE_DIRECTORY_NAME}/lock"]):
+                stack.callback(os.close, descriptor := os.open(lock_path, os.O_RDONLY))
+                fcntl.flock(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
             state = load_output_state(os.fsencode(path))
         except BlockingIOError:
             raise UsageError(f"the output directory {path} is in use by a run or a mount") from None
