@@ -32,18 +32,32 @@ def lose_replicas(workflow: Workflow, cluster: LocalCluster) -> None:
     contents = {f"sub-01/lost-{count}.bin": workflow.random.randbytes(FILE_BYTES) for count in (1, 2)}
     workflow.write_files("source", contents)
     version = workflow.publish_source()
-    for kept_count, (path, content) in zip((1, 0), contents.items(), strict=True):
-        for replica in find_replicas(cluster, content)[kept_count:]:
+
+    def delete_replicas(path: str, kept_count: int) -> None:
+        for replica in find_replicas(cluster, contents[path])[kept_count:]:
             replica.unlink()
         result = cluster.pinch.call("cluster", "status", "--check")
         is_named = result["status"] == 1 and version in result["stdout"] and path in result["stdout"]
-        is_repaired = len(find_replicas(cluster, content)) >= 2
+        is_repaired = len(find_replicas(cluster, contents[path])) >= 2
         workflow.record_observation(f"the status names {path}", is_named or is_repaired, True)
-    workflow.run_step("verify before deleting the source", f"pinch verify {version} source", statuses=[69])
+
+    def check_repair(step: str) -> None:
+        is_healthy = wait_until(lambda: cluster.get_status()["status"] == 0, REPAIR_TIMEOUT_SECONDS, 0.3)
+        counts = [len(find_replicas(cluster, content)) for content in contents.values()]
+        workflow.record_observation(f"health and replicas after {step}", [is_healthy, counts], [True, [2, 2]])
+        workflow.run_step(f"verify after {step}", f"pinch verify {version} source")
+
+    delete_replicas("sub-01/lost-1.bin", kept_count=1)
+    check_repair("the automatic repair")
+    delete_replicas("sub-01/lost-2.bin", kept_count=0)
+    workflow.run_step(
+        "verify before deleting the source",
+        f"pinch verify {version} source >&2",
+        statuses=[69],
+        stderr_pattern=r"lost +all nodes +[0-9a-f]{64} +chunk 0 of sub-01/lost-2\.bin",
+    )
     workflow.publish_source()
-    wait_until(lambda: cluster.get_status()["status"] == 0, REPAIR_TIMEOUT_SECONDS, 0.3)
-    counts = [len(find_replicas(cluster, content)) for content in contents.values()]
-    workflow.record_observation("the replicas of a healthy cluster", counts, [2, 2])
+    check_repair("a second publish")
 
 
 def check_machine_warning(workflow: Workflow, cluster: LocalCluster) -> None:

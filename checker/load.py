@@ -22,6 +22,7 @@ from checker.trees import LARGE_DATASET_PREFIX, TreeKey, write_tree
 PUBLISH_ATTEMPT_COUNT = 5
 RETAINED_VERSION_COUNT = 2
 LARGE_RECORDING_FACTOR = 4
+GENERATIONS_PER_LOAD = 1_000_000
 
 
 @dataclass(frozen=True)
@@ -49,8 +50,17 @@ class Load:
         self.versions: list[str] = []  # Acknowledged and not deleted, oldest first.
         self.trees: dict[str, TreeKey] = {}
         self.herd_version = self.large_version = ""  # The same on every worker host, and never deleted.
+        self.first_generation = 0
         self.has_published = threading.Event()
         self._is_stopping = threading.Event()
+
+    def create_successor(self, pinch: Pinch) -> "Load":
+        """Return a load with another seed that publishes to, tags and deletes this one's datasets."""
+        options = replace(self.options, seed=self.options.seed + 1)
+        successor = Load(pinch, self.history, self.work_directory, options)
+        successor.datasets, successor.versions, successor.trees = self.datasets, self.versions, self.trees
+        successor.first_generation = self.first_generation + GENERATIONS_PER_LOAD
+        return successor
 
     def create_random(self, client: str) -> random.Random:
         return random.Random(f"{self.options.seed} {client}")
@@ -79,7 +89,7 @@ class Load:
 
     def run_publisher(self, index: int) -> None:
         generator = self.create_random(f"publisher {index}")
-        for generation in itertools.count():
+        for generation in itertools.count(self.first_generation):
             if self._is_stopping.wait(generator.uniform(0.5, 4)):
                 return
             kill_after = generator.uniform(0.2, 1.2) if generator.random() < 0.4 else None
@@ -171,7 +181,7 @@ class Load:
     @contextlib.contextmanager
     def run_clients(self) -> Iterator[None]:
         for dataset in self.datasets:
-            self.publish_tree(dataset, "initial", 0)
+            self.publish_tree(dataset, "initial", self.first_generation)
         self.herd_version = self.publish_tree(self.herd_dataset, "initial", 0)
         if self.needs_large_version:
             self.large_version = self.publish_tree(self.large_dataset, "initial", 0)

@@ -12,7 +12,7 @@ from checker import analysis
 from checker.allocation import RunObserver
 from checker.commands import HANG_TIMEOUT_SECONDS, Pinch, signal_group, wait_until
 from checker.history import Event, History
-from checker.memory_limit import MemoryLimit
+from checker.memory_limit import ANALYSIS_PREFIX, MemoryLimit
 from checker.run_faults import RunFault, SharedAgent
 
 LONG_STALL_TIMEOUT_SECONDS = 90
@@ -51,7 +51,8 @@ def build_arguments(plan: RunPlan, python: Path, report_path: Path, is_shared: b
         *(["--output-directory", plan.output_directory] if plan.output_directory else []),
         *("--max-fetch", plan.max_fetch_bytes or "100%", "--stall-timeout", plan.stall_timeout),
         *(["--no-mount"] if plan.interface == "handles" and plan.seed % 2 == 0 else []),
-        *("--", python, "-P", analysis.__file__, plan.interface, plan.pattern, plan.seed),
+        *("--", *(ANALYSIS_PREFIX if plan.memory_cgroup else [])),
+        *(python, "-P", analysis.__file__, plan.interface, plan.pattern, plan.seed),
         "swallow" if plan.swallows_errors else "raise",
     ]
 
@@ -75,19 +76,24 @@ def execute_run(
     cache_directory.mkdir()
     environment = {"CHECKER_LOG": str(log_path), "PINCH_CACHE_DIR": str(cache_directory)}
     environment |= {"PINCH_SHARING": plan.sharing, "PINCH_SITE": plan.site, "XDG_STATE_HOME": str(directory)}
+    if plan.sharing == "peers":  # The report does not tell the cache tier's bytes from those of hot chunks.
+        environment["PINCH_PROXY_COUNT"] = "0"
     if shared_agent:
         environment |= shared_agent.pinch.environment
     if plan.fetch_process_count is not None:
         environment["PINCH_FETCH_PROCESSES"] = str(plan.fetch_process_count)
     if plan.is_buffered:
         environment["PINCH_BUFFERED_MOUNT"] = "1"
+    command: list[object] = [pinch.executable]
+    if memory_limit := plan.memory_cgroup and MemoryLimit(Path(plan.memory_cgroup), directory.name):
+        environment["CHECKER_LIMIT_PATH"] = str(memory_limit.limit_path)
+        command[:0] = memory_limit.get_launcher_prefix()
     start_time = time.time()
     with stderr_path.open("w") as stderr:
         arguments = build_arguments(plan, pinch.python, report_path, shared_agent is not None)
-        launcher = pinch.start(
-            *arguments, environment=environment, stdout=stderr, stderr=stderr, cwd=directory
+        launcher = pinch.start_program(
+            *command, *arguments, environment=environment, stdout=stderr, stderr=stderr, cwd=directory
         )
-    memory_limit = MemoryLimit(Path(plan.memory_cgroup), launcher.pid) if plan.memory_cgroup else None
     observer = RunObserver(launcher.pid, cache_directory)
     fault, start_record = (
         RunFault(plan.fault, plan.fault_delay, plan.seed, launcher.pid, observer, shared_agent),
@@ -96,24 +102,23 @@ def execute_run(
 
     def get_output_prefixes() -> tuple[str, ...]:
         record = plan.output_directory and (start_record or next(iter(read_operations(log_path)), None))
-        return (plan.output_directory, record[3]) if record else ()
+        return (f"{plan.output_directory}/", f"{record[3]}/") if record else ()
 
     while launcher.poll() is None and time.time() < start_time + HANG_TIMEOUT_SECONDS:
         observer.sample_allocation(get_output_prefixes)
         start_record = start_record or next(iter(read_operations(log_path)), None)
-        if memory_limit and start_record:
-            memory_limit.lift()
         is_due = plan.fault and start_record and time.time() > start_record[4] + plan.fault_delay
         if is_due and (plan.pattern != "writes" or ["written"] in read_operations(log_path)):
             fault.inject(start_record[1])
         time.sleep(SAMPLE_INTERVAL_SECONDS)
     end_time, has_hung = time.time(), launcher.poll() is None
     mount_point = start_record[3] if start_record else None
-    wait_until(lambda: not observer.list_leftovers(mount_point), CLEANUP_TIMEOUT_SECONDS)
-    leftovers = observer.list_leftovers(mount_point)
+    is_clean = wait_until(lambda: not observer.list_leftovers(mount_point), CLEANUP_TIMEOUT_SECONDS)
+    leftovers = [] if is_clean else observer.list_leftovers(mount_point)
     if has_hung:
         signal_group(launcher.pid)
     observer.signal_processes(signal.SIGKILL)
+    oom_kill_count = memory_limit.count_oom_kills() if memory_limit else 0
     if memory_limit:
         memory_limit.remove()
     operations = read_operations(log_path)
@@ -135,6 +140,7 @@ def execute_run(
         report=json.loads(report_text) if report_text.rstrip().endswith("}") else None,
         peak_allocated_bytes=observer.peak_allocated_bytes,
         has_disk_tier=bool(observer.disk_cache_paths),
+        oom_kill_count=oom_kill_count,
         leftovers=leftovers,
         operations=operations,
     )

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import random
+import re
 import shutil
 import subprocess
 import tempfile
@@ -10,7 +11,7 @@ from collections.abc import Callable, Collection
 from dataclasses import replace
 from pathlib import Path
 
-from checker.commands import HANG_TIMEOUT_SECONDS, wait_until
+from checker.commands import HANG_TIMEOUT_SECONDS, Pinch, wait_until
 from checker.history import Event
 from checker.load import Load
 from checker.promises.workflows import UNAVAILABLE_STATUSES, describe_mismatch
@@ -30,17 +31,20 @@ class Workflow:
         self.load, self.random, self.name = load, generator, name
         self.directory = Path(tempfile.mkdtemp(prefix=f"{name}-", dir=load.work_directory))
         self.dataset = f"workflow-{generator.randrange(1 << 60)}"
+        (self.directory / ".cache").mkdir()
+        self.select_build(load.pinch)
+
+    def select_build(self, pinch: Pinch) -> None:
         environment = {
-            "PATH": f"{load.pinch.executable.parent}:{os.environ['PATH']}",
+            "PATH": f"{pinch.executable.parent}:{os.environ['PATH']}",
             "LC_ALL": "C",
             "DATASET": self.dataset,
-            "VERSION": load.herd_version,
+            "VERSION": self.load.herd_version,
             "PROGRAMS": str(Path(__file__).with_name("programs")),
             "PINCH_CACHE_DIR": str(self.directory / ".cache"),
             "XDG_STATE_HOME": str(self.directory / ".state"),
         }
-        (self.directory / ".cache").mkdir()
-        self.pinch = replace(load.pinch, environment=environment)
+        self.pinch = replace(pinch, environment=environment)
 
     def get_recording(self) -> bytes:
         return generate_tree(self.load.trees[self.load.herd_version])[RECORDING_PATH].content
@@ -66,14 +70,30 @@ class Workflow:
         stdout: str | None = None,
         statuses: Collection[int] = (0,),
         stderr_parts: Collection[str] = (),
+        stderr_pattern: str = "",
     ) -> Event:
         result = self.pinch.call_program("sh", "-ec", script, cwd=self.directory)
         expected = {"statuses": list(statuses), "stdout": stdout, "stderr_parts": list(stderr_parts)}
+        expected["stderr_pattern"] = stderr_pattern
         event = self.load.history.append("step", workflow=self.name, step=step, expected=expected, **result)
         has_failed = event["status"] in UNAVAILABLE_STATUSES or (event["status"] and 0 in statuses)
         if has_failed and describe_mismatch(event):
             raise WorkflowAbortedError
         return event
+
+    def run_failing_step(
+        self,
+        step: str,
+        script: str,
+        stdout: str | None = None,
+        statuses: Collection[int] = (69,),
+        version: str | None = None,
+        path_pattern: str = re.escape(RECORDING_PATH),
+    ) -> None:
+        """Expect an error that names a chunk or a manifest page of `version`, by default the herds'."""
+        label = re.escape(version or self.load.herd_version)
+        pattern = rf"(chunk \d+ of {path_pattern}|a manifest page) in {label} \(digest [0-9a-f]{{64}}\)"
+        self.run_step(step, script, stdout, statuses, stderr_pattern=pattern)
 
     def publish_source(self, directory: str = "source", options: str = "") -> str:
         script = f"pinch publish {directory} $DATASET --processes 1 {options}"

@@ -36,10 +36,10 @@ def swallow_nested_failure(workflow: Workflow) -> None:
     inner = f"pinch run $VERSION {FAILING_LIMITS} -- cksum {{data}}/{RECORDING_PATH} >&2; echo $?"
     workflow.write_files("", {"analysis.sh": inner.encode()})
     script = "pinch run $VERSION -- sh analysis.sh"
-    workflow.run_step("nested run", script, "69\n", [69])
+    workflow.run_failing_step("nested run", script, "69\n")
     analysis = f"mkdir result; cat {{data}}/{RECORDING_PATH} > result/copy; pinch publish result $DATASET"
-    workflow.run_step(
-        "publish in a failed run", f"pinch run $VERSION {FAILING_LIMITS} -- sh -c '{analysis}'", statuses=[69]
+    workflow.run_failing_step(
+        "publish in a failed run", f"pinch run $VERSION {FAILING_LIMITS} -- sh -c '{analysis}'", ""
     )
     workflow.run_step("version of a failed run", "pinch versions $DATASET", "", [2])
 
@@ -63,7 +63,7 @@ def retry_failed_run(workflow: Workflow) -> None:
     command = "pinch run $VERSION --output-directory results"
     if workflow.random.random() < 0.5:
         script = f"{command} {FAILING_LIMITS} -- sh -c 'sh analysis.sh cat; echo written'"
-        workflow.run_step("failed run", script, "written\n", [69])
+        workflow.run_failing_step("failed run", script, "written\n")
     else:
         workflow.run_step("killed analysis", f"{command} -- sh analysis.sh head", "written\n", [137])
     script = f"{command} --max-fetch 100% -- sh analysis.sh cat; cat results/digest"
@@ -75,11 +75,13 @@ def retry_failed_run(workflow: Workflow) -> None:
 def read_tiny_files(workflow: Workflow) -> None:
     contents = {str(index): workflow.random.randbytes(TINY_FILE_BYTES) for index in range(TINY_FILE_COUNT)}
     workflow.write_files("source", contents)
-    command, size = f"pinch run {workflow.publish_source()}", TINY_FILE_COUNT * TINY_FILE_BYTES
+    version = workflow.publish_source()
+    command, size = f"pinch run {version}", TINY_FILE_COUNT * TINY_FILE_BYTES
     script = f"{command} --max-fetch 500kB -- sh -c 'ls $PINCH_DATA | wc -l'"
     workflow.run_step("listing", script, f"{TINY_FILE_COUNT}\n")
     analysis = "sh -c 'cat $PINCH_DATA/* 2> /dev/null | wc -c'"
-    workflow.run_step("limit", f"{command} {FAILING_LIMITS} -- {analysis}", statuses=[69])
+    script = f"{command} {FAILING_LIMITS} -- {analysis}"
+    workflow.run_failing_step("limit", script, version=version, path_pattern=r"\d+")
     workflow.run_step("no limit", f"{command} --max-fetch 100% --report report -- {analysis}", f"{size}\n")
     reported_bytes = json.loads((workflow.directory / "report").read_text())["distinct_bytes_fetched"]
     workflow.record_observation("reported bytes", min(reported_bytes, size), size)

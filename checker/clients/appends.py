@@ -12,8 +12,10 @@ from checker.workflows import Workflow
 CONFLICT_PATH = "sessions/conflict.bin"
 
 
-def check_content(workflow: Workflow, step: str, contents: dict[str, bytes]) -> None:
-    script = "rm -rf copy; pinch export $DATASET copy --processes 1 >&2; "
+def check_content(
+    workflow: Workflow, step: str, contents: dict[str, bytes], reference: str = "$DATASET"
+) -> None:
+    script = f"rm -rf copy; pinch export {reference} copy --processes 1 >&2; "
     script += "cd copy; find * -type f | sort | xargs sha256sum"
     lines = [f"{hashlib.sha256(contents[path]).hexdigest()}  {path}\n" for path in sorted(contents)]
     workflow.run_step(step, script, "".join(lines))

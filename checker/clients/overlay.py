@@ -41,5 +41,6 @@ def run_overlay_sessions(load: Load, generator: random.Random) -> None:
         elif run["status"] == 69 or (was_launcher_killed(run) and not select_operations(run, "end")):
             shutil.rmtree(directory / "next")
         else:  # A launcher that was killed after the analysis's end may have accepted its writes.
-            break
+            shutil.rmtree(directory)
+            write_tree(load.trees[version], directory / "local")
     shutil.rmtree(directory)

@@ -15,6 +15,8 @@ def check_budget(events: list[Event]) -> Violations:
         report = run.get("report") or {}
         if run.get("has_lost_agent") and report.get("cache_budget_bytes") != run["budget_bytes"]:
             continue  # It started after the shared agent's death, with a private cache of the default size.
+        if kill_count := run.get("oom_kill_count"):
+            yield run, f"the kernel killed {kill_count} processes at the memory limit"
         reported_bytes = report.get("peak_cache_bytes", 0)
         for source, peak_bytes in [("allocated", run["peak_allocated_bytes"]), ("reported", reported_bytes)]:
             if peak_bytes > run["budget_bytes"]:

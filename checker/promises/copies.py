@@ -7,6 +7,7 @@ import zlib
 from functools import cache
 from pathlib import PurePosixPath
 
+from checker.disks import DISK_FAULT_KINDS
 from checker.history import Event, select_events
 from checker.promises.queries import (
     Violations,
@@ -18,6 +19,8 @@ from checker.promises.queries import (
     select_possible_deletions,
 )
 from checker.trees import DIRECTORY_MODE, EMPTY_DIRECTORY, TreeKey, generate_tree
+
+MULTIPLE_NODE_FAULTS = ("machine", *DISK_FAULT_KINDS)  # A second node is stopped after a disk's repair.
 
 
 def check_overlay(events: list[Event]) -> Violations:
@@ -52,9 +55,24 @@ def list_changes(old: dict[str, list], new: dict[str, list]) -> set[tuple[str, s
     }
 
 
+def has_fault(node_name: str, event: Event, faults: list[Event]) -> bool:
+    """Whether one of `faults` may have made the storage node `node_name` unavailable during `event`."""
+    return overlaps_outage(
+        event,
+        [
+            fault
+            for fault in faults
+            if fault["is_outage"]
+            or fault["fault"] in MULTIPLE_NODE_FAULTS
+            or fault.get("node", node_name) == node_name
+        ],
+    )
+
+
 def check_copies(events: list[Event]) -> Violations:
     trees = {publish["version"]: publish["tree"] for publish in select_acknowledged(events)}
     outages, deletions = select_outages(events), select_possible_deletions(events)
+    faults = [fault for fault in select_events(events, "fault") if fault["target"] != "metadata"]
     for event in events:
         kind = event["kind"]
         if kind not in ("export", "verify", "diff") or event["was_killed"]:
@@ -65,19 +83,21 @@ def check_copies(events: list[Event]) -> Violations:
         if status in (2, 69) and (is_deleted or (status == 69 and overlaps_outage(event, outages))):
             continue
         differences, expected_statuses = set(), {0}
-        if kind == "verify" and entries is None:
-            expected_statuses = {0, 1, 69}  # A replica may be damaged, or its node down.
-            if not is_deleted and (not event["stdout"] or json.loads(event["stdout"])["counts"]["lost"]):
-                yield event, f"verify reports a loss: {event['stdout'][:400]} {event['stderr'][-400:]}"
-        elif kind == "verify":
-            replicas = json.loads(event["stdout"] or "{}").get("replicas", {})
-            counts = replicas.get("counts", {})
+        if kind == "verify":
+            result = json.loads(event["stdout"] or "{}")
+            replicas = result if entries is None else result.get("replicas", {})
+            counts, unchecked_nodes = replicas.get("counts", {}), replicas.get("unchecked_nodes", {})
+            is_equal = entries is None or entries == sources[0]
             if counts.get("lost") and not is_deleted:
                 yield event, f"verify reports a loss: {event['stdout'][:400]} {event['stderr'][-400:]}"
-            if replicas and json.loads(event["stdout"])["is_equal"] != (entries == sources[0]):
+            elif any(counts.values()) and not is_deleted and not overlaps_outage(event, faults):
+                yield event, f"verify reports a bad replica without a fault: {event['stdout'][:400]}"
+            if healthy_nodes := [name for name in unchecked_nodes if not has_fault(name, event, faults)]:
+                yield event, f"verify did not check {healthy_nodes}, which had no fault: {unchecked_nodes}"
+            if result and entries is not None and result["is_equal"] != is_equal:
                 yield event, f"verify misjudges the directory: {event['stdout'][:400]}"
-            is_unavailable = counts.get("lost") or replicas.get("unchecked_nodes")
-            expected_statuses = {69 if is_unavailable else int(entries != sources[0] or any(counts.values()))}
+            is_unavailable = counts.get("lost") or unchecked_nodes
+            expected_statuses = {69 if is_unavailable else int(not is_equal or any(counts.values()))}
         elif kind == "export" and status == 0:
             differences = list_changes(sources[0], entries)
         elif status == 0:

@@ -1,14 +1,16 @@
 """Storage nodes that cache other nodes' chunks."""
 
 import socket
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from pinch.common.transport.addresses import parse_address
 from pinch.model.chunk_request import IS_REDIRECTED, RangeRequest
 from pinch.model.digest import BLOCK_BYTES, create_chunk_reference, hash_blocks
+from tests.faults.test_proxies import count_forwarded_bytes
 from tests.support.cluster import Cluster
-from tests.support.faults import count_replicas
+from tests.support.faults import count_replicas, wait_for_replica_errors
 from tests.support.trees import create_random_bytes
 from tests.support.waiting import wait_until
 from tests.support.wire import Run, read_response, send_request
@@ -53,6 +55,17 @@ def test_cache_serves_every_range_of_an_intact_chunk(cluster, size):
             assert request_cached_blocks(run, create_chunk_reference(content), first, count) == (200, body)
 
 
+def test_concurrent_small_requests_share_one_fill(cluster):
+    content = create_random_bytes(5 * BLOCK_BYTES, 2)
+    chunk, body = create_chunk_reference(content), hash_blocks(content) + content[:BLOCK_BYTES]
+    with Run(cluster.config, cluster.publish_files({"file": content}).label) as run:
+        earlier_bytes = count_forwarded_bytes(cluster)
+        with ThreadPoolExecutor(16) as pool:
+            responses = set(pool.map(lambda _: request_cached_blocks(run, chunk, 0, 1), range(64)))
+        assert responses == {(200, body)}
+        assert count_forwarded_bytes(cluster) - earlier_bytes == len(body)
+
+
 def test_pipelined_requests_are_authorized_and_answered_in_order_while_the_cache_fills(cluster):
     content = create_random_bytes(8 * BLOCK_BYTES, 1)
     chunk = create_chunk_reference(content)
@@ -94,6 +107,10 @@ def test_cache_refuses_damaged_copies_and_reports_them(cluster, tmp_path, block_
     with Run(cluster.config, version.label) as run:
         assert request_cached_blocks(run, chunk, 0, block_count)[0] == 502
         wait_until(lambda: not any(path.exists() for path in paths), "the quarantine of both copies")
+        names = [node.name for node in run.cluster_map.get_read_nodes(chunk.digest)]
+        wait_for_replica_errors(
+            lambda: request_cached_blocks(run, chunk, 0, block_count), names, "status 404"
+        )
         # Atomically: the repair reads this path, and would quarantine a partly written file.
         (restored := tmp_path / "restored").write_bytes(intact)
         restored.rename(paths[0])

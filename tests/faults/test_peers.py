@@ -27,6 +27,7 @@ from pinch.model.chunk_request import (
 )
 from pinch.model.digest import BLOCK_BYTES, create_chunk_reference, hash_blocks
 from pinch.server.storage.hot_chunks import HOT_RUN_COUNT
+from tests.support.faults import wait_for_replica_errors
 from tests.support.runs import Analysis
 from tests.support.waiting import wait_until
 from tests.support.wire import Run
@@ -193,9 +194,8 @@ def test_another_node_caches_a_hot_chunk_for_authorized_readers(cluster, herd, t
     assert send_range_request(cache, request, cluster.config.token[:-4])[0] == 401
     assert send_range_request(cache, request._replace(dataset_id="0" * 32), capability)[0] == 403
     absent = request._replace(digest_hex="1" * 64)
-    wait_until(
-        lambda: send_range_request(cache, absent, capability)[0] == 502, "the answer for an absent chunk"
-    )
+    names = [node.name for node in herd.runs[0].cluster_map.get_read_nodes(bytes.fromhex(absent.digest_hex))]
+    wait_for_replica_errors(lambda: send_range_request(cache, absent, capability), names, "status 404")
     assert cluster.find_chunk_files(request.dataset_id, CHUNK.digest).keys() == {
         node.name for node in cluster.nodes if node.address in herd.replicas
     }

@@ -4,6 +4,7 @@ import hashlib
 import re
 import socket
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import msgspec
@@ -19,7 +20,7 @@ from pinch.tools.datasets.fetcher import open_fetcher
 from tests.faults.test_unknown_health import rot_file
 from tests.support import runs
 from tests.support.cluster import Cluster
-from tests.support.faults import count_replicas
+from tests.support.faults import count_replicas, wait_for_replica_errors
 from tests.support.trees import create_random_bytes, create_random_files
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 from tests.support.wire import Run, read_response, send_request
@@ -129,9 +130,13 @@ def test_proxy_refuses_invalid_requests_and_other_datasets_tokens(cluster):
     labels = [cluster.publish_files({"file": CONTENT}).label for _ in range(2)]
     with Run(cluster.config, labels[0]) as run, Run(cluster.config, labels[1]) as other_run:
         assert request_through_proxy(run, 0, 0, 1, token=other_run.capability)[0] == 403
-        assert request_through_proxy(run, 0, 0, 17)[0] == 400
-        assert request_through_proxy(run, 0, 0, 1, 8)[0] == 400
-        assert request_through_proxy(run, 0, 40, 1)[0] == 502
+        for arguments in (0, 17), (0, 1, 8):
+            status, body = request_through_proxy(run, 0, *arguments)
+            assert status == 400 and b"1 to 16 blocks inside one chunk" in body
+        names = [node.name for node in run.cluster_map.get_read_nodes(CHUNK.digest)]
+        wait_for_replica_errors(lambda: request_through_proxy(run, 0, 40, 1), names, "status 400")
+        # The index is only a preference, so one that does not exist selects any replica.
+        assert wait_for_forwarding(run, 9, 0, 1) == (200, hash_blocks(CONTENT) + CONTENT[:BLOCK_BYTES])
 
 
 def test_replica_detects_a_hot_chunk_behind_one_proxy(cluster):
@@ -152,6 +157,34 @@ def test_distant_worker_uses_proxies_unless_they_are_disabled(cluster, start_rea
     assert count_forwarded_bytes(cluster) == earlier_bytes
     assert start_reader(label).finish().stdout.strip() == EXPECTED_DIGEST
     assert count_forwarded_bytes(cluster) > earlier_bytes
+
+
+def test_small_reads_of_near_workers_reach_a_replica_once_for_each_cache(cluster, tmp_path, monkeypatch):
+    command = DISTANT_WORKER_COMMAND.replace("NEAR_ROUND_TRIP_SECONDS = 0", "NEAR_ROUND_TRIP_SECONDS = 1000")
+    monkeypatch.setattr(runs, "PINCH_COMMAND", [sys.executable, "-c", command])
+    files = create_random_files(40, 100_000, 1)
+    label = cluster.publish_files(files).label
+    code = f"""
+        import hashlib, pinch
+        dataset = pinch.open()
+        print(hashlib.sha256(b"".join(dataset.open(path).read(100) for path in {list(files)})).hexdigest())
+    """
+    expected_digest = hashlib.sha256(b"".join(content[:100] for content in files.values())).hexdigest()
+
+    def count_cached_bytes(index):
+        (directory := tmp_path / str(index)).mkdir()
+        options = ["--max-fetch", "100%", "--no-prefetch", "--no-mount"]
+        outcome = runs.Analysis(cluster, label, code, directory, options).finish()
+        assert outcome.stdout.strip() == expected_digest
+        return outcome.report["bytes_from_caches"]
+
+    earlier_bytes = count_forwarded_bytes(cluster)
+    with ThreadPoolExecutor(4) as pool:
+        cached_bytes = sum(pool.map(count_cached_bytes, range(8)))
+    filled_bytes = count_forwarded_bytes(cluster) - earlier_bytes
+    cache_count, table_and_page_bytes = 2, 1000
+    assert 0 < filled_bytes <= cache_count * len(files) * (BLOCK_BYTES + table_and_page_bytes)
+    assert cached_bytes > filled_bytes
 
 
 def test_corrupt_bytes_from_a_proxy_are_fetched_again_and_a_lost_chunk_is_named(cluster, start_reader):
@@ -205,6 +238,21 @@ def test_proxy_fails_over_from_a_silent_replica(cluster):
             assert request_through_proxy(run, 0, 0, 1) == (200, hash_blocks(CONTENT) + CONTENT[:BLOCK_BYTES])
         finally:
             cluster.resume_node(name)
+        assert wait_for_forwarding(run, 0, 0, 1)[0] == 200
+
+
+def test_proxy_names_each_silent_replica(cluster):
+    with Run(cluster.config, cluster.publish_files({"file": CONTENT}).label) as run:
+        names = [node.name for node in run.cluster_map.get_read_nodes(CHUNK.digest)]
+        for name in names:
+            cluster.pause_node(name)
+        try:
+            status, body = request_through_proxy(run, 0, 0, 1)
+        finally:
+            for name in names:
+                cluster.resume_node(name)
+        assert status == 502
+        assert set(body.decode().split("; ")) == {f"{name}: timed out" for name in names}
         assert wait_for_forwarding(run, 0, 0, 1)[0] == 200
 
 

@@ -179,3 +179,15 @@ class Partition:
                 destination.sendall(data)
         with contextlib.suppress(OSError):
             destination.shutdown(socket.SHUT_RDWR)
+
+
+def wait_for_replica_errors(send_request, replica_names, error):
+    """Wait for a cache's 502 that gives `error` for each replica. Under load, one may first time out."""
+    expected = {f"{name}: {error}" for name in replica_names}
+
+    def has_errors():
+        status, body = send_request()
+        assert status in (425, 502), (status, body[:200])
+        return set(body.decode().split("; ")) == expected
+
+    wait_until(has_errors, f"the errors {expected}")
