@@ -1,0 +1,59 @@
+"""The checker excuses a failure only for a fault that the history records."""
+
+import json
+
+import pytest
+
+from checker.promises.copies import check_copies
+from checker.promises.workflows import check_workflows
+
+INTERVAL = {"start": 10, "end": 11}
+PUBLISH = {"kind": "publish", "version": "study@1", "tree": "study initial 0 100000"}
+
+
+def create_fault(target="storage", node="storage-0", start=9):
+    fields = {"fault": "kill", "target": target, "node": node, "is_outage": False}
+    return {"kind": "fault", **fields, "start": start, "end": start + 3}
+
+
+def create_verification(status, unchecked_nodes=(), **counts):
+    result = {"counts": counts, "unchecked_nodes": dict.fromkeys(unchecked_nodes, "timed out")}
+    fields = {"versions": ["study@1"], "arguments": [], "entries": None, "was_killed": False, "stderr": ""}
+    return {"kind": "verify", "status": status, "stdout": json.dumps(result), **fields, **INTERVAL}
+
+
+@pytest.mark.parametrize(
+    ("verification", "faults", "is_violation"),
+    [
+        (create_verification(0), [], False),
+        (create_verification(69), [create_fault()], True),
+        (create_verification(69, ["storage-0"]), [], True),
+        (create_verification(69, ["storage-0"]), [create_fault()], False),
+        (create_verification(69, ["storage-0"]), [create_fault(start=20)], True),
+        (create_verification(69, ["storage-1"]), [create_fault()], True),
+        (create_verification(0, ["storage-0"]), [create_fault()], True),
+        (create_verification(1, damaged=1), [], True),
+        (create_verification(1, damaged=1), [create_fault("metadata", "metadata-0")], True),
+        (create_verification(1, damaged=1), [create_fault()], False),
+        (create_verification(69, lost=1), [create_fault()], True),
+    ],
+)
+def test_verify_fails_only_for_a_faulty_storage_node(verification, faults, is_violation):
+    assert bool(list(check_copies([PUBLISH, verification, *faults]))) == is_violation
+
+
+@pytest.mark.parametrize(
+    ("stdout", "stderr", "faults", "is_violation"),
+    [
+        ("written\n", "chunk 0 of file", [], False),
+        ("", "chunk 0 of file", [], True),
+        ("written\n", "an error", [], True),
+        ("", "an error", [create_fault(start=20)], True),
+        ("", "an error", [create_fault()], False),
+    ],
+)
+def test_step_that_expects_status_69_has_its_output_checked(stdout, stderr, faults, is_violation):
+    expected = {"statuses": [69], "stdout": "written\n", "stderr_parts": [], "stderr_pattern": r"chunk \d+"}
+    step = {"kind": "step", "workflow": "retry", "step": "run", "expected": expected, **INTERVAL}
+    step |= {"status": 69, "stdout": stdout, "stderr": stderr}
+    assert bool(list(check_workflows([step, *faults]))) == is_violation
