@@ -11,6 +11,7 @@ import pytest
 
 from benchmarks.cache_sampler import find_unlinked_files, sample_cache_bytes
 from pinch.worker.mount.processes import read_start_time
+from pinch.worker.shared_agent.address import get_address
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.runs import Analysis, write_script
 from tests.support.trees import create_random_bytes
@@ -189,6 +190,18 @@ def test_own_budget_or_another_job_gets_a_private_agent(agent, version):
         agent.start_analysis(version, READ_FILE, options, variables).finish()
     assert agent.get_status()["cached_bytes"] == 0
     assert "already running" in agent.run_command("serve", check=False).stderr
+
+
+@pytest.mark.parametrize(
+    ("job_variable", "task_variable"), [("LSB_JOBID", "LSB_JOBINDEX"), ("JOB_ID", "SGE_TASK_ID")]
+)
+def test_tasks_of_an_array_job_have_separate_agents(monkeypatch, job_variable, task_variable):
+    monkeypatch.setenv(job_variable, "100")
+    addresses = []
+    for index in ("1", "2", "1"):
+        monkeypatch.setenv(task_variable, index)
+        addresses.append(get_address())
+    assert addresses[0] == addresses[2] != addresses[1]
 
 
 def test_detached_agent_of_a_batch_job_exits_with_the_job(cluster, tmp_path):

@@ -10,6 +10,7 @@ import pytest
 from pinch.common.errors import UsageError
 from pinch.model.digest import create_chunk_reference
 from pinch.model.placement import OWNER_PAIR, ClusterMap, StorageNode
+from pinch.policy.scheduler.memory_pressure import MemoryPressure
 from pinch.worker.fetch import pool, scaling
 from pinch.worker.fetch.fetcher import Fetcher
 from pinch.worker.fetch.transfer import Transfer
@@ -56,7 +57,9 @@ def test_slot_stays_reserved_until_its_writer_confirms_the_cancellation_or_exits
     monkeypatch.setattr(pool, "RESPONSE_TIMEOUT_SECONDS", TIMEOUT_SECONDS)
 
     async def cancel_transfer(nodes):
-        processes = pool.ProcessPool(cluster.config.ca_certificate, ArenaWriter(1), None, math.inf)
+        pressure = MemoryPressure(0)
+        pressure.add_sample(0, 1 << 30)
+        processes = pool.ProcessPool(cluster.config.ca_certificate, ArenaWriter(1), None, math.inf, pressure)
         while (process := processes.choose_idle_process()) is None:
             await asyncio.sleep(0.01)
         writer, is_abandoned = psutil.Process(process._process.pid), asyncio.Event()

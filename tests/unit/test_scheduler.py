@@ -53,6 +53,8 @@ class RandomDriver:
         self.answered = set()
 
     def step(self):
+        for slot in self.scheduler.retire_slots(8):
+            self.memory[slot] = None
         for instruction in self.scheduler.take_instructions():
             if isinstance(instruction, Reply):
                 if instruction.request_id in self.requests:
@@ -96,9 +98,10 @@ class RandomDriver:
         self.scheduler.release_request(request_id)
 
 
+@pytest.mark.parametrize("resize_probability", [0, 0.1])
 @given(st.integers(0, 1 << 32), st.sampled_from([(4, 4), (8, 4), (12, 8), (32, 32)]), st.integers(1, 12))
 @settings(derandomize=True, max_examples=40, deadline=None)
-def test_every_request_gets_its_blocks_within_the_slots(seed, sizes, reader_count):
+def test_every_request_gets_its_blocks_within_the_slots(resize_probability, seed, sizes, reader_count):
     generator = random.Random(seed)
     budget = divide_budget(sizes[0] * MIB, sizes[1] * MIB)
     driver = RandomDriver(budget, generator)
@@ -121,6 +124,8 @@ def test_every_request_gets_its_blocks_within_the_slots(seed, sizes, reader_coun
         ensemble.observe(Access(request_id % reader_count, file, offset, length, request_id / 1000), blocks)
         if generator.random() < 0.05:
             driver.release(generator.choice(list(driver.requests)))
+        if resize_probability and generator.random() < resize_probability:
+            scheduler.resize_memory(generator.choice([scheduler.min_slot_count, budget.memory_slot_count]))
         driver.step()
         while len(driver.requests) >= reader_count or (request_id == 149 and driver.requests):
             assert driver.pending or driver.answered, "deadlock"
@@ -131,7 +136,8 @@ def test_every_request_gets_its_blocks_within_the_slots(seed, sizes, reader_coun
                     driver.complete_instruction()
             driver.step()
             cache = scheduler.cache
-            assert sorted([*cache.slots.values(), *cache.free_slots]) == list(range(budget.memory_slot_count))
+            slots = [*cache.slots.values(), *cache.free_slots, *cache.retired_slots]
+            assert sorted(slots) == list(range(budget.memory_slot_count))
 
 
 def create_scattered_reads(seed, total_bytes, length=MIB, bytes_per_second=200e6):

@@ -1,6 +1,5 @@
 """What the machine and the process's cgroups allow."""
 
-import contextlib
 import os
 import re
 import resource
@@ -13,8 +12,8 @@ def get_kernel_version() -> list[int]:
     return [int(number) for number in re.findall(r"\d+", os.uname().release)[:2]]
 
 
-def iterate_limits(controller: str, v1_name: str, v2_name: str) -> Iterator[tuple[Path, int]]:
-    """Yield the directory and limit of each cgroup that limits this process, ancestors included."""
+def iterate_limits(controller: str, v1_name: str, v2_name: str) -> Iterator[tuple[Path, str, int]]:
+    """Yield the directory, file name and value of each cgroup limit on this process, inherited or not."""
     for line in Path("/proc/self/cgroup").read_text().splitlines():
         _, controllers, path = line.split(":", 2)
         if controllers and controller not in controllers.split(","):
@@ -26,12 +25,15 @@ def iterate_limits(controller: str, v1_name: str, v2_name: str) -> Iterator[tupl
             except (OSError, ValueError):  # The group is not visible, or its limit is "max".
                 continue
             if limit >= 0:
-                yield Path(f"{root}{group}"), limit
+                yield Path(f"{root}{group}"), name, limit
 
 
-def iterate_memory_limits() -> Iterator[tuple[Path, int]]:
-    for v2_name in ("memory.max", "memory.high"):  # Above memory.high, the kernel throttles the cgroup.
-        yield from iterate_limits("memory", "memory.limit_in_bytes", v2_name)
+def list_memory_limits() -> set[tuple[Path, str, int]]:
+    return {
+        limit
+        for v2_name in ("memory.max", "memory.high")  # Above memory.high, the kernel throttles the cgroup.
+        for limit in iterate_limits("memory", "memory.limit_in_bytes", v2_name)
+    }
 
 
 def get_physical_memory() -> int:
@@ -39,7 +41,7 @@ def get_physical_memory() -> int:
 
 
 def get_memory_limit() -> int:
-    limits = [limit for _, limit in iterate_memory_limits()]
+    limits = [limit for _, _, limit in list_memory_limits()]
     limits.append(get_process_limit(resource.RLIMIT_AS))  # Every reader maps the whole memory tier.
     return min([get_slurm_memory_limit() or get_physical_memory(), get_physical_memory(), *limits])
 
@@ -67,22 +69,10 @@ def get_process_limit(kind: int) -> int:
     return sys.maxsize if limit == resource.RLIM_INFINITY else limit
 
 
-def get_memory_headroom() -> int:
-    """Return how much more unreclaimable memory the tightest cgroup allows."""
-    headroom = physical_memory = get_physical_memory()
-    for directory, limit in iterate_memory_limits():
-        if limit < physical_memory:
-            with contextlib.suppress(OSError, ValueError):
-                counters = dict(map(str.split, (directory / "memory.stat").read_text().splitlines()))
-                names = ("total_rss", "total_shmem") if "total_rss" in counters else ("anon", "shmem")
-                headroom = min(headroom, limit - sum(int(counters.get(name, 0)) for name in names))
-    return headroom
-
-
 def count_usable_cpus() -> float:
     """Return the CPUs in the affinity mask, or fewer under a cgroup's quota."""
     counts: list[float] = [len(os.sched_getaffinity(0))]
-    for directory, quota in iterate_limits("cpu", "cpu.cfs_quota_us", "cpu.max"):
+    for directory, _, quota in iterate_limits("cpu", "cpu.cfs_quota_us", "cpu.max"):
         path = directory / "cpu.max" if (directory / "cpu.max").exists() else directory / "cpu.cfs_period_us"
         counts.append(quota / int(path.read_text().split()[-1]))
     return min(counts)

@@ -24,12 +24,12 @@ class Cache:
         self.evictable = EvictionQueue(budget.memory_slot_count)
         self.spilling: dict[int, int] = {}  # Key to disk slot.
         self.loading: dict[int, int] = {}
-        # Free slots to keep ready, so that no transfer waits for a disk write.
-        self.free_target = max(budget.max_request_blocks, budget.memory_slot_count // 16) * (
-            budget.disk_slot_count > 0
-        )
+        self.free_target = 0  # Free slots to keep ready, so that no transfer waits for a disk write.
         self.peak_slot_count = 0
-        self._memory_slot_count = budget.memory_slot_count
+        self.slot_count = 0  # Of the memory tier. It is below the budget's while memory is short.
+        self.excess_count = 0  # The slots beyond `slot_count` that are not yet retired.
+        self.retired_slots: list[int] = []
+        self._budget = budget
         self._get_next_use = get_next_use
         self._on_unread_drop = on_unread_drop
         self._pin_counts: dict[int, int] = {}
@@ -37,24 +37,47 @@ class Cache:
         self._fetch_count_since_load = budget.memory_slot_count
         self._disk = DiskSlots(budget.disk_slot_count)
         self._disk_evictable = EvictionQueue(budget.disk_slot_count)
+        self.resize_memory(budget.memory_slot_count)
 
     @property
     def capacity(self) -> int:
-        """The slots of both tiers. It falls below the budget's while the disk is full or failing."""
-        return self._memory_slot_count + self._disk.capacity
+        """The slots of both tiers. It falls below the budget's while memory or disk space is short."""
+        return self.slot_count + self._disk.capacity
 
     @property
     def is_disk_reused(self) -> bool:
         """Whether blocks are returning from disk, so that a dropped one would probably be fetched again."""
-        return self._fetch_count_since_load < self._memory_slot_count
+        return self._fetch_count_since_load < self.slot_count
 
     @property
     def available_count(self) -> int:
-        return len(self.free_slots) + len(self.evictable)
+        return len(self.free_slots) + len(self.evictable) - self.excess_count
 
     @property
     def frequent_count(self) -> int:
         return len(self._frequent)
+
+    def resize_memory(self, slot_count: int) -> None:
+        """After a decrease, `retire_slots` removes the excess."""
+        self.slot_count = slot_count
+        if self._budget.disk_slot_count:
+            self.free_target = max(self._budget.max_request_blocks, slot_count // 16)
+        retired_count = self._budget.memory_slot_count - slot_count
+        self.retired_slots.sort(reverse=True)  # The lowest slots are used first.
+        self.free_slots[:0] = self.retired_slots[retired_count:]
+        del self.retired_slots[retired_count:]
+        self.excess_count = retired_count - len(self.retired_slots)
+
+    def retire_slots(self, max_count: int) -> list[int]:
+        """Take excess slots out of use: free ones, and then those of victims, with no time for a spill."""
+        count = min(self.excess_count, max_count)
+        while len(self.free_slots) < count and self.evictable:
+            self._drop(self.evictable.evict()[0])
+        slots = self.free_slots[:count]
+        del self.free_slots[:count]
+        self.retired_slots += slots
+        self.excess_count -= len(slots)
+        return slots
 
     def count_required_slots(self, keys: range) -> int:
         """Return how far `available_count` can fall when all of `keys` are pinned and in memory."""

@@ -76,6 +76,7 @@ class Scheduler:
         self._recent_count = min(32, slot_count // 8)
         self._recent = RecentBlocks(self._recent_count)
         self._demand_reserve = budget.max_request_blocks + self._recent_count
+        self.min_slot_count = min(self._demand_reserve + BATCH_BLOCKS, slot_count)
         self._block_clock = 0
         self._completed_count = 0
         self._checked_access_index = self._paused_access_index = -1
@@ -125,6 +126,20 @@ class Scheduler:
         )
         wasted_count = statistics.prefetched_blocks - statistics.used_blocks - pinned_count
         return wasted_count > free_blocks + max_ratio * statistics.used_blocks
+
+    def resize_memory(self, slot_count: int) -> None:
+        """Set the memory tier to between `min_slot_count` and the budget's slots."""
+        self._budget = self._budget._replace(memory_slot_count=slot_count)
+        self.cache.resize_memory(slot_count)
+        for plan in self.plans:
+            plan.is_settled = False
+
+    def retire_slots(self, max_count: int) -> list[int]:
+        """Return slots whose memory the driver must free. Those in flight or being read follow later."""
+        if self.cache.available_count < 0:
+            for plan in self.plans:
+                self._unpin_window(plan)
+        return self.cache.retire_slots(max_count)
 
     def retain_chunk(self, keys: range, source: str) -> None:
         """Fetch a chunk's blocks after those of all plans, and evict them only for predicted blocks."""

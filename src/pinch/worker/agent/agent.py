@@ -23,6 +23,7 @@ from pinch.worker.agent.earlier_runs import check_earlier_runs
 from pinch.worker.agent.guarded_arena import GuardedArena
 from pinch.worker.agent.limit_stalls import LimitStalls
 from pinch.worker.agent.lookahead_access import LookaheadAccess
+from pinch.worker.agent.memory_monitor import MemoryMonitor
 from pinch.worker.agent.page_requests import PageRequests
 from pinch.worker.agent.reads import MIN_POLL_SECONDS, ReadTracker
 from pinch.worker.agent.record import RunRecord
@@ -80,11 +81,17 @@ class Agent:
             size, is_reserved = budget.disk_slot_count * BLOCK_BYTES, settings.budget_bytes is not None
             self._scratch_file = ScratchFile(get_cache_directory(), size, is_reserved)
         disk_file = self._scratch_file if lease is None else lease.lane.store.file
-        self._fetch_processes = ProcessPool(
-            settings.config.ca_certificate, self._arena, disk_file, settings.stall_timeout
-        )
-        disk = DiskTier(self._arena, self._fetch_processes) if self._scratch_file else None
         scheduler = Scheduler(budget)
+        self._memory = MemoryMonitor(scheduler, self._arena, self._schedule_step)
+        self._fetch_processes = ProcessPool(
+            settings.config.ca_certificate,
+            self._arena,
+            disk_file,
+            settings.stall_timeout,
+            self._memory.pressure,
+        )
+        self._memory.shortage_callbacks.append(self._fetch_processes.release_memory)
+        disk = DiskTier(self._arena, self._fetch_processes) if self._scratch_file else None
         self._services = Services(
             settings,
             budget,
@@ -139,10 +146,9 @@ class Agent:
             await wait_for_disk(self._shared_cache.flush_writes())
         services = self._services
         slots = range(min(services.budget.memory_slot_count, services.scheduler.cache.peak_slot_count))
-        with contextlib.suppress(OSError):  # A sandbox may lack MADV_REMOVE, which must not fail the run.
-            for start in slots[::DISCARD_BATCH_SLOTS]:
-                await asyncio.sleep(0)
-                self._arena.discard_slots(slots[start : start + DISCARD_BATCH_SLOTS])
+        for start in slots[::DISCARD_BATCH_SLOTS]:
+            await asyncio.sleep(0)
+            self._arena.discard_slots(slots[start : start + DISCARD_BATCH_SLOTS])
 
     def _start_task(self, coroutine: Coroutine[None, None, None]) -> asyncio.Task[None]:
         task = self._loop.create_task(coroutine)
@@ -318,7 +324,9 @@ class Agent:
         with self._services.record.prediction_guard:
             from pinch.worker.agent.inference import InferenceHost
 
-            self._inference_hosts.append(InferenceHost(session, self._services, self._arena, self._lookahead))
+            self._inference_hosts.append(
+                InferenceHost(session, self._services, self._arena, self._lookahead, self._memory)
+            )
             self._inference_hosts[-1].attach()
         session.start(admission, connections, self._shared_cache is not None)
         self._schedule_step()

@@ -21,7 +21,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from pinch.common.errors import PinchError
-from pinch.common.system.resources import get_memory_headroom, get_memory_limit
+from pinch.common.system.resources import get_memory_limit
 from pinch.model.access import Extent, get_block_keys
 from pinch.model.digest import BLOCK_BYTES, ChunkReference, count_blocks
 from pinch.model.manifest import File, PageMissingError
@@ -41,11 +41,11 @@ from pinch.policy.predictors.base import Priority
 from pinch.policy.predictors.index import MAX_INDEX_FILE_COUNT
 from pinch.policy.scheduler.plan import Plan, Prediction
 from pinch.worker.agent.lookahead_access import LookaheadAccess
+from pinch.worker.agent.memory_monitor import MemoryMonitor
 from pinch.worker.agent.session import Services, Session
 from pinch.worker.ipc.arena import ArenaWriter
 
-START_HEADROOM_BYTES = 32 << 20
-STOP_HEADROOM_BYTES = 16 << 20
+PROCESS_BYTES = 24 << 20
 MEMORY_CHECK_SECONDS = 0.05
 DATA_SHARE = 1 / 8  # Of the worker's memory, which a process may allocate beyond its imports.
 MIN_DATA_BYTES, MAX_DATA_BYTES = 32 << 20, 1 << 30
@@ -117,8 +117,14 @@ async def send_frame(writer: asyncio.StreamWriter, answer: Any, payload: bytes |
 
 class InferenceHost:
     def __init__(
-        self, session: Session, services: Services, arena: ArenaWriter, access: LookaheadAccess
+        self,
+        session: Session,
+        services: Services,
+        arena: ArenaWriter,
+        access: LookaheadAccess,
+        memory: MemoryMonitor,
     ) -> None:
+        self._memory = memory
         self._access = access
         self._session = session
         self._services = services
@@ -136,6 +142,7 @@ class InferenceHost:
         self._plans: list[Plan] = []
 
     def attach(self) -> None:
+        self._memory.shortage_callbacks.append(self._kill_process)
         self._predictor.on_index = self._start_early
         self._predictor.on_reads = self._announce_reads
         self._session.predictors.table.read_cached = self._read_cached
@@ -200,9 +207,8 @@ class InferenceHost:
     async def _reserve_memory(self) -> bool:
         """Return whether a process can start, after ending those of idle datasets if that is necessary."""
         while True:
-            reserved_bytes = len(self._services.scheduler.cache.free_slots) * BLOCK_BYTES
-            reserved_bytes += START_HEADROOM_BYTES * (1 + sum(host._is_starting for host in _running_hosts))
-            if len(_running_hosts) < MAX_PROCESS_COUNT and get_memory_headroom() >= reserved_bytes:
+            needed_bytes = PROCESS_BYTES * (1 + sum(host._is_starting for host in _running_hosts))
+            if len(_running_hosts) < MAX_PROCESS_COUNT and self._memory.pressure.spare_bytes >= needed_bytes:
                 return True
             other = min(_running_hosts, key=lambda host: host._last_read_time, default=None)
             if other is None or self._last_read_time - other._last_read_time < IDLE_SECONDS:
@@ -221,7 +227,6 @@ class InferenceHost:
         self._process_count += 1
         self._is_starting = True
         _running_hosts.add(self)
-        watcher = self._services.start_prediction_task(self._watch_memory())
         sender = self._services.start_prediction_task(self._send_reads(own_reads_end))
         try:
             # Under memory pressure the kernel kills this process before the analysis.
@@ -231,7 +236,6 @@ class InferenceHost:
             with contextlib.closing(writer):
                 await self._serve_process(reader, writer)
         finally:
-            watcher.cancel()
             sender.cancel()
             self._cancel_plans()
             self._kill_process()
@@ -240,12 +244,6 @@ class InferenceHost:
                 await asyncio.to_thread(os.waitpid, process_id, 0)
             finally:
                 _running_hosts.remove(self)
-
-    async def _watch_memory(self) -> None:
-        with contextlib.suppress(OSError):
-            while get_memory_headroom() >= STOP_HEADROOM_BYTES:
-                await asyncio.sleep(MEMORY_CHECK_SECONDS)
-            self._kill_process()
 
     def _clear_announcement(self) -> None:
         self._has_reads.clear()

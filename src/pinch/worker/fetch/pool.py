@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING
 
 from pinch.common.transport.retries import draw_backoff_seconds
 from pinch.common.transport.sources import Source
+from pinch.policy.scheduler.memory_pressure import MemoryPressure
 from pinch.worker.fetch import scaling
 from pinch.worker.fetch.block_file import BlockFile
 from pinch.worker.fetch.disk_copier import DiskCopier, DiskResult, LoadJob, SpillJob
@@ -24,12 +25,19 @@ RESPONSE_TIMEOUT_SECONDS = 1
 START_TIMEOUT_SECONDS = 10
 EXIT_TIMEOUT_SECONDS = 2
 MAX_RESTART_DELAY_SECONDS = 60
+PROCESS_BYTES = 28 << 20  # With its socket and disk buffers.
 
 
 class ProcessPool:
     def __init__(
-        self, ca_certificate: str, arena: SlotWriter, disk_file: BlockFile | None, stall_timeout: float
+        self,
+        ca_certificate: str,
+        arena: SlotWriter,
+        disk_file: BlockFile | None,
+        stall_timeout: float,
+        pressure: MemoryPressure,
     ) -> None:
+        self._pressure = pressure
         self._ca_certificate = ca_certificate
         self._arena = arena
         self._disk_file = disk_file
@@ -119,6 +127,12 @@ class ProcessPool:
             process.silences = []
         return silences
 
+    def release_memory(self) -> None:
+        """End the processes. They start again when they fit."""
+        self._target_count = self._fixed_count or 0
+        for process in self._processes.values():
+            process.kill()
+
     async def close(self) -> None:
         self._fixed_count = self._target_count = 0
         for process in self._processes.values():
@@ -146,10 +160,19 @@ class ProcessPool:
                 process.kill()
             else:
                 process.poll_status()
-        while len(self._processes) < self._target_count and now >= self._next_start_time:
+        while (
+            len(self._processes) < self._target_count
+            and now >= self._next_start_time
+            and self._has_spare_memory()
+        ):
             self._start_process()
         is_active = self._processes or self._target_count
         self._timer = self._loop.call_later(POLL_SECONDS, self._check_processes) if is_active else None
+
+    def _has_spare_memory(self) -> bool:
+        """A process that is not ready has yet to allocate its memory."""
+        starting_count = len(self._processes) - len(self._list_ready())
+        return self._pressure.spare_bytes >= PROCESS_BYTES * (1 + starting_count)
 
     def _start_process(self) -> None:
         from pinch.worker.fetch.jobs import Setup

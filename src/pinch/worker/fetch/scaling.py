@@ -3,7 +3,8 @@
 import os
 
 from pinch.common.errors import UsageError
-from pinch.common.system.resources import count_usable_cpus, get_memory_headroom, get_memory_limit
+from pinch.common.system.memory_headroom import get_memory_headroom
+from pinch.common.system.resources import count_usable_cpus, get_memory_limit
 
 COUNT_VARIABLE = "PINCH_FETCH_PROCESSES"
 MAX_PROCESS_COUNT = 32

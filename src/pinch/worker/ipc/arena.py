@@ -7,10 +7,11 @@ the slot's seal, which proves the copy's key and content in any order of loads a
 """
 
 import contextlib
+import itertools
 import mmap
 import os
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import TypeVar
 
 from blake3 import blake3
@@ -94,10 +95,22 @@ class ArenaWriter(SlotWriter):
     def discard_slots(self, slots: range) -> None:
         """Free the memory of adjacent slots at the end of a run. No slot is published afterwards."""
         self._is_closed = True
+        self.release_slots(slots)
+
+    def release_slots(self, slots: Sequence[int]) -> None:
+        """Free the memory of slots that nothing writes. A reader that copies one sees its new generation."""
         for slot in slots:
             self.invalidate_slot(slot)
-        start = self._data_offset + (slots.start << BLOCK_SHIFT)
-        self._mapping.madvise(mmap.MADV_REMOVE, start, len(slots) << BLOCK_SHIFT)
+        for _, pairs in itertools.groupby(enumerate(sorted(slots)), lambda pair: pair[1] - pair[0]):
+            adjacent_pairs = list(pairs)
+            first_slot, count = adjacent_pairs[0][1], len(adjacent_pairs)
+            self._was_filled[first_slot : first_slot + count] = bytes(count)
+            start = self._data_offset + (first_slot << BLOCK_SHIFT)
+            with contextlib.suppress(OSError):  # A sandbox may lack MADV_REMOVE, which must not fail the run.
+                self._mapping.madvise(mmap.MADV_REMOVE, start, count << BLOCK_SHIFT)
+
+    def get_allocated_bytes(self) -> int:
+        return os.fstat(self.descriptor).st_blocks * 512
 
     def get_slot_seal(self, slot: int) -> tuple[bytes, int]:
         """Return the seal and the length of a published block."""

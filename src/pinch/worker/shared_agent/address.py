@@ -10,10 +10,13 @@ from pinch.worker.ipc.credentials import is_same_user
 # A job's cgroup and lifetime are its own, so it uses no agent from outside, and lends its agent to nobody.
 JOB_VARIABLES = ("SLURM_JOB_ID", "PBS_JOBID", "LSB_JOBID", "JOB_ID")
 SCOPE_VARIABLES = ("PINCH_CACHE_DIR", *JOB_VARIABLES)
+# The tasks of an LSF or Grid Engine array have one job ID.
+TASK_VARIABLES = ("LSB_JOBINDEX", "SGE_TASK_ID")
 
 
 def get_address() -> str:
     values = [os.path.normpath(os.environ.get(name, "")) for name in SCOPE_VARIABLES]
+    values += [f"{name}={os.environ[name]}" for name in TASK_VARIABLES if name in os.environ]
     return f"pinch-agent-{os.geteuid()}-{blake3(ascii(values).encode()).hexdigest(8)}"
 
 

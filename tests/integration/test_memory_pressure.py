@@ -1,0 +1,113 @@
+"""An analysis gets the memory that the cache and the prediction process hold, without an OOM kill."""
+
+import zlib
+
+import psutil
+import pytest
+
+from benchmarks.cgroup import create_memory_cgroup
+from tests.support.runs import Analysis
+from tests.support.trees import create_random_bytes
+from tests.support.waiting import wait_until
+
+MIB = 1 << 20
+CONTENT_BYTES = 96 * MIB
+# The local peak is about 185 MiB. With a full memory tier or the prediction process, 256 MiB do not suffice.
+CODE = f"""
+    import os, random, sys, time, zlib
+    if sys.argv[1] == "mount":
+        file = open(os.environ["PINCH_DATA"] + "/data.bin", "rb")
+    else:
+        import pinch
+        file = pinch.open().open("data.bin")
+
+    def print_checksum():
+        checksum = 0
+        for index in random.Random(1).sample(range({CONTENT_BYTES} >> 18), {CONTENT_BYTES} >> 18):
+            file.seek(index << 18)
+            checksum ^= zlib.crc32(file.read(1 << 18))
+        print(checksum, flush=True)
+        input()
+
+    print_checksum()
+    buffers = []
+    for _ in range(90):
+        buffers.append(b"x" * (2 << 20))
+        time.sleep(0.02)
+    print_checksum()
+    buffers.clear()
+    print_checksum()
+"""
+
+
+def has_prediction_process(agent):
+    return any(child.status() != psutil.STATUS_ZOMBIE for child in agent.children())
+
+
+@pytest.mark.parametrize(("interface", "budget"), [("mount", "128MiB"), ("handles", "64MiB")])
+def test_cache_and_prediction_process_yield_to_the_analysis(cluster, tmp_path, interface, budget):
+    content = create_random_bytes(CONTENT_BYTES, 1)
+    version = cluster.publish_files({"data.bin": content})
+    expected_checksum = 0
+    for offset in range(0, CONTENT_BYTES, 1 << 18):
+        expected_checksum ^= zlib.crc32(content[offset : offset + (1 << 18)])
+    options = ["--cache-budget", budget, "--max-fetch", "100%"]
+    with create_memory_cgroup(256 * MIB) as cgroup:
+        analysis = Analysis(
+            cluster, version.label, CODE, tmp_path, options, [interface], cgroup.build_prefix()
+        )
+
+        def run_next_phase():
+            print(file=analysis.process.stdin, flush=True)
+            assert analysis.process.stdout.readline() == f"{expected_checksum}\n"
+
+        assert analysis.process.stdout.readline() == f"{expected_checksum}\n"
+        agent = analysis.get_children()[0]
+        wait_until(lambda: has_prediction_process(agent))
+        assert cgroup.get_unreclaimable_bytes() > 90 * MIB
+        run_next_phase()
+        assert not has_prediction_process(agent)
+        run_next_phase()
+        analysis.finish(0, "\n")
+        assert cgroup.get_oom_kill_count() == 0
+
+
+def test_fixed_count_of_fetch_processes_is_lowered_to_what_fits(cluster, tmp_path):
+    content = create_random_bytes(CONTENT_BYTES, 1)
+    version = cluster.publish_files({"data.bin": content})
+    code = """
+        import os, zlib
+        for _ in range(4):
+            checksum = 0
+            with open(os.environ["PINCH_DATA"] + "/data.bin", "rb") as file:
+                while data := file.read(1 << 18):
+                    checksum = zlib.crc32(data, checksum)
+        print(checksum)
+    """
+    options, variables = ["--max-fetch", "100%"], {"PINCH_FETCH_PROCESSES": "8"}
+    with create_memory_cgroup(128 * MIB) as cgroup:
+        analysis = Analysis(
+            cluster, version.label, code, tmp_path, options, (), cgroup.build_prefix(), variables
+        )
+        assert analysis.finish().stdout == f"{zlib.crc32(content)}\n"
+        assert cgroup.get_oom_kill_count() == 0
+
+
+def test_default_budgets_of_concurrent_runs_share_the_memory(cluster, tmp_path):
+    """Four memory tiers of a quarter of the limit would leave nothing for any process."""
+    version = cluster.publish_files({"data.bin": create_random_bytes(CONTENT_BYTES, 1)})
+    code = """
+        import os
+        with open(os.environ["PINCH_DATA"] + "/data.bin", "rb") as file:
+            print(sum(map(len, iter(lambda: file.read(1 << 18), b""))), flush=True)
+        input()
+    """
+    with create_memory_cgroup(448 * MIB) as cgroup:
+        analyses = []
+        for index in range(4):
+            (directory := tmp_path / str(index)).mkdir()
+            analyses.append(Analysis(cluster, version.label, code, directory, prefix=cgroup.build_prefix()))
+            assert analyses[-1].process.stdout.readline() == f"{CONTENT_BYTES}\n"
+        for analysis in analyses:
+            analysis.finish(0, "\n")
+        assert cgroup.get_oom_kill_count() == 0

@@ -1,0 +1,64 @@
+"""The headroom of both cgroup versions, and the memory that the policy derives from it."""
+
+import pytest
+
+from pinch.common.system import memory_headroom
+from pinch.policy.scheduler.memory_pressure import MIN_SAMPLE_SECONDS, MemoryPressure
+
+MIB = 1 << 20
+V1_FILES = {
+    "memory.usage_in_bytes": f"{90 * MIB}\n",
+    "memory.kmem.usage_in_bytes": f"{5 * MIB}\n",
+    "memory.stat": f"cache {50 * MIB}\nactive_file {MIB}\ntotal_shmem {30 * MIB}\n"
+    f"total_inactive_file {12 * MIB}\ntotal_active_file {8 * MIB}\n",
+}
+V2_FILES = {
+    "memory.current": f"{90 * MIB}\n",
+    "memory.stat": f"anon {30 * MIB}\nfile {50 * MIB}\nsock {4 * MIB}\nshmem {30 * MIB}\n"
+    f"inactive_file {12 * MIB}\nactive_file {8 * MIB}\nslab_reclaimable {5 * MIB}\nslab_unreclaimable {MIB}\n"
+    "workingset_activate_file 1000\n",
+}
+
+
+@pytest.mark.parametrize(
+    ("limit_name", "files"),
+    [("memory.limit_in_bytes", V1_FILES), ("memory.max", V2_FILES), ("memory.high", V2_FILES)],
+)
+def test_headroom_is_that_of_the_tightest_cgroup(monkeypatch, tmp_path, limit_name, files):
+    limits = {(tmp_path, limit_name, 100 * MIB), (tmp_path / "child", limit_name, 120 * MIB)}
+    for directory, _, limit_bytes in limits:
+        directory.mkdir(exist_ok=True)
+        for name, text in (files | {limit_name: f"{limit_bytes}\n"}).items():
+            (directory / name).write_text(text)
+    monkeypatch.setattr(memory_headroom, "list_memory_limits", lambda: limits)
+    gauge = memory_headroom.HeadroomGauge()
+    assert gauge.read_headroom() == 35 * MIB
+    (tmp_path / limit_name).write_text("max\n")
+    assert gauge.read_headroom() == 55 * MIB
+    gauge.close()
+
+
+def test_tier_shrinks_before_optional_processes_end():
+    pressure, outcomes = MemoryPressure(64 * MIB), []
+    for time, usable_mib in enumerate([200, 60, 32, 20]):
+        for delay_seconds in range(0, 100, 10):
+            pressure.add_sample(100 * time + delay_seconds, usable_mib * MIB)
+        outcomes.append((round(pressure.allowed_tier_bytes / MIB), pressure.spare_bytes >= 0))
+    assert outcomes == [(184, True), (44, True), (16, True), (10, False)]
+
+
+def test_allocation_in_progress_is_extrapolated_and_its_peak_is_remembered():
+    pressure = MemoryPressure(64 * MIB)
+    for index in range(11):
+        pressure.add_sample(index * 0.002, (120 - 4 * index) * MIB)
+    assert pressure.allowed_tier_bytes < 32 * MIB
+    pressure.add_sample(1, 120 * MIB)
+    assert pressure.allowed_tier_bytes < 70 * MIB
+    pressure.add_sample(100, 120 * MIB)
+    assert pressure.allowed_tier_bytes > 100 * MIB
+
+
+def test_samples_are_frequent_only_near_the_limit():
+    pressure = MemoryPressure(64 * MIB)
+    assert pressure.get_sample_delay(20 * MIB) == MIN_SAMPLE_SECONDS
+    assert pressure.get_sample_delay(8 << 30) > 0.5
