@@ -9,6 +9,7 @@ from collections.abc import Callable
 from itertools import pairwise
 
 from pinch.common.system.signals import ignore_job_signals
+from pinch.common.system.threads import reduce_thread_address_space
 
 
 class Child:
@@ -34,6 +35,7 @@ class Child:
         try:
             os.setsid()
             ignore_job_signals()
+            reduce_thread_address_space()
             owner_descriptor = child_end.detach()
             for descriptor in (0, 1):
                 os.dup2(null_descriptor, descriptor)

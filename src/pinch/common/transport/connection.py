@@ -14,12 +14,12 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from typing import Protocol
 
 import httptools
 
 from pinch.common.errors import UsageError
+from pinch.common.system.executor import FallbackExecutor
 from pinch.common.transport.addresses import parse_address
 from pinch.common.transport.sockets import open_socket, wait_for_socket
 from pinch.common.transport.tls import requires_tls
@@ -34,7 +34,7 @@ TCP_INFO_MIN_RTT = slice(148, 152)  # In microseconds.
 WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 
 # A TLS handshake takes 3 ms of CPU time, without the interpreter lock.
-_handshake_threads = ThreadPoolExecutor(3)
+_handshake_threads = FallbackExecutor(3)
 
 
 class ResponseHandler(Protocol):

@@ -1,5 +1,6 @@
 """The first connection to a metadata replica, which a thread opens while the agent is being imported."""
 
+import contextlib
 import importlib
 import os
 import socket
@@ -22,12 +23,16 @@ class EarlyConnection:
         self._ca_certificate = config.ca_certificate
         self._result: socket.socket | Exception = OSError("not connected")
         self._thread = threading.Thread(target=self._connect, daemon=True)
-        self._thread.start()
+        with contextlib.suppress(RuntimeError):  # The limit on processes has been reached.
+            self._thread.start()
         importlib.import_module("pinch.common.transport.tls")  # During the TCP handshake.
 
     def wait_for_socket(self) -> socket.socket:
         """Block until the handshakes have ended, and return the non-blocking socket or raise their error."""
-        self._thread.join()
+        if self._thread.ident is None:
+            self._connect()
+        else:
+            self._thread.join()
         if isinstance(self._result, Exception):
             raise self._result
         return self._result

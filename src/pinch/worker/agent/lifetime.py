@@ -14,6 +14,7 @@ from typing import TYPE_CHECKING, Any, NoReturn
 import uvloop
 
 from pinch.common.errors import PinchError
+from pinch.common.system.executor import FallbackExecutor
 from pinch.common.system.notices import print_notice
 from pinch.common.system.process_exit import wait_for_exit
 from pinch.worker.agent.admission import AdmissionClient
@@ -60,6 +61,7 @@ def run_agent(
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
     loop = uvloop.new_event_loop()
     loop.set_exception_handler(exit_on_exception)
+    loop.set_default_executor(FallbackExecutor())
     end = watch_owner(loop, owner, pidfds, lease)
     loop.run_until_complete(
         serve(launch, socket.socket(fileno=listener_descriptor), end, lease, early_connection)

@@ -9,6 +9,7 @@ import socket
 from typing import NoReturn
 
 from pinch.common.system.signals import ignore_job_signals
+from pinch.common.system.threads import reduce_thread_address_space
 from pinch.worker.agent.early_connection import EarlyConnection
 from pinch.worker.ipc.launch import Launch, receive_launch
 
@@ -37,4 +38,5 @@ if __name__ == "__main__":
     # As a child of the script, it would be killed with a pool's workers, and waited for by `os.wait`.
     if os.fork():
         os._exit(0)
+    reduce_thread_address_space()
     run_private_agent(0)

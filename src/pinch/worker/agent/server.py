@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import errno
 import mmap
 import os
+import resource
 import socket
 from collections import deque
 from collections.abc import Callable
@@ -12,6 +14,7 @@ import msgspec
 
 from pinch.common.errors import UnavailableError
 from pinch.common.system.linux import create_memory_file
+from pinch.common.system.resources import get_process_limit
 from pinch.policy.scheduler.budget import Budget
 from pinch.worker.ipc.access_log import LOG_BYTES, AccessLog, Record
 from pinch.worker.ipc.credentials import get_peer_credentials, is_same_user
@@ -29,6 +32,9 @@ from pinch.worker.ipc.messages import (
 )
 
 MAX_MESSAGES_PER_EVENT = 64
+RESERVED_DESCRIPTOR_COUNT = 256  # For files, nodes and peers. At most half of the limit.
+PERSISTENT_READER_SHARE = 3 / 4
+RETRY_SECONDS = 0.01
 
 
 class Reader:
@@ -82,8 +88,10 @@ class ReaderServer:
         self._descriptors = [arena_descriptor, log_descriptor]
         self._free_log_indexes = list(reversed(range(log_count)))
         self._logs: dict[int, AccessLog] = {}
+        limit = get_process_limit(resource.RLIMIT_NOFILE)
+        self._max_reader_count = limit - min(RESERVED_DESCRIPTOR_COUNT, limit // 2)
         listener.setblocking(False)
-        self._loop.add_reader(listener.fileno(), self._accept_reader)
+        self._resume_accepting()
 
     def consume_records(self) -> list[Record]:
         """Return the hits logged since the last call, oldest first."""
@@ -93,16 +101,29 @@ class ReaderServer:
         records.sort()
         return records
 
+    def _resume_accepting(self) -> None:
+        self._loop.add_reader(self._listener.fileno(), self._accept_reader)
+
+    def _pause_accepting(self) -> None:
+        """New readers wait in the listener's backlog until transient ones have disconnected."""
+        self._loop.remove_reader(self._listener.fileno())
+        self._loop.call_later(RETRY_SECONDS, self._resume_accepting)
+
     def _accept_reader(self) -> None:
+        if len(self.readers) >= self._max_reader_count:
+            return self._pause_accepting()
         try:
             connection, _ = self._listener.accept()
         except (BlockingIOError, ConnectionError):
             return
+        except OSError:  # No descriptor or no memory is free.
+            return self._pause_accepting()
         if not is_same_user(connection):
             connection.close()
             return
         connection.setblocking(False)
-        log_index = self._free_log_indexes.pop() if self._free_log_indexes else None
+        is_transient = len(self.readers) >= PERSISTENT_READER_SHARE * self._max_reader_count
+        log_index = self._free_log_indexes.pop() if self._free_log_indexes and not is_transient else None
         if log_index is not None:
             self._logs[log_index] = AccessLog(self._log_memory, log_index)
         budget = self._budget
@@ -112,12 +133,23 @@ class ReaderServer:
             log_index,
             READER_PROTOCOL_VERSION,
             os.environb.get(b"PINCH_CONFIG", b""),
+            is_transient,
         )
-        with contextlib.suppress(ConnectionError):
-            socket.send_fds(connection, [encode_packet((0, greeting))], self._descriptors)
         reader = Reader(connection, log_index)
         self.readers.add(reader)
         self._loop.add_reader(connection.fileno(), self.receive_requests, reader)
+        self._send_greeting(reader, greeting)
+
+    def _send_greeting(self, reader: Reader, greeting: Greeting) -> None:
+        try:
+            if not reader.is_closed:
+                socket.send_fds(reader.connection, [encode_packet((0, greeting))], self._descriptors)
+        except ConnectionError:
+            pass
+        except OSError as error:  # `ulimit -n` also bounds the descriptors that a user has in transit.
+            if error.errno != errno.ETOOMANYREFS:
+                raise
+            self._loop.call_later(RETRY_SECONDS, self._send_greeting, reader, greeting)
 
     def receive_requests(self, reader: Reader) -> None:
         for _ in range(MAX_MESSAGES_PER_EVENT):

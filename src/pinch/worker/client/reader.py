@@ -88,7 +88,9 @@ class AgentClient:
         try:
             state: ThreadState = self._local.state
         except AttributeError:
-            state = self._local.state = self.create_thread_state()
+            state = self.create_thread_state()
+            if not state.channel.greeting.is_transient:  # Otherwise it closes with its last reference.
+                self._local.state = state
         return state
 
     def create_thread_state(self) -> ThreadState:

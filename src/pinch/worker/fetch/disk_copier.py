@@ -5,10 +5,11 @@ import mmap
 import threading
 import time
 from collections.abc import Callable
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
 
 import msgspec
 
+from pinch.common.system.executor import FallbackExecutor
 from pinch.model.digest import BLOCK_BYTES, DIGEST_BYTES, hash_block
 from pinch.worker.fetch.block_file import BlockFile
 from pinch.worker.ipc.arena import SlotWriter
@@ -42,7 +43,7 @@ class DiskCopier:
     def __init__(self, file: BlockFile, arena: SlotWriter) -> None:
         self._file = file
         self._arena = arena
-        self._threads = ThreadPoolExecutor(DISK_THREAD_COUNT)
+        self._threads = FallbackExecutor(DISK_THREAD_COUNT)
         self._operations: set[Future[bool]] = set()  # Queued or running, even if abandoned.
         self._deadline = 0.0
         self._copy_lock = threading.Lock()

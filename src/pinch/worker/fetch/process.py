@@ -19,6 +19,7 @@ import uvloop
 
 from pinch.common.system.linux import set_parent_death_signal
 from pinch.common.system.notices import print_notice
+from pinch.common.system.threads import reduce_thread_address_space
 from pinch.common.transport.sources import SourcePool
 from pinch.common.transport.tls import create_client_context
 from pinch.worker.fetch import jobs
@@ -108,6 +109,7 @@ def serve_agent() -> None:
     # A paused process would miss the end of its input, and keep the cache allocated.
     with contextlib.suppress(OSError):
         set_parent_death_signal(signal.SIGKILL)
+    reduce_thread_address_space()
     gc.freeze()
     gc.set_threshold(20_000)
     loop = uvloop.new_event_loop()

@@ -6,11 +6,11 @@ import os
 import socket
 import subprocess
 import sys
-import threading
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+from pinch.common.system.threads import try_start_thread
 from pinch.common.transport.sources import Source
 from pinch.model.chunk_request import RangeRequest
 from pinch.model.digest import ChunkReference
@@ -94,7 +94,8 @@ class FetchProcess:
     def _start_reaping(self) -> None:
         self.is_ready = False
         self._process.kill()
-        threading.Thread(target=self._reap_process, daemon=True).start()
+        if not try_start_thread(self._reap_process):
+            self._reap_process()
 
     def _reap_process(self) -> None:
         self._process.wait()  # It returns after the last thread's exit.

@@ -35,6 +35,7 @@ class Greeting(Message):
     log_index: int | None
     protocol_version: int = 0  # A reader may be of another release, and sends only what the agent knows.
     config_path: bytes | None = None  # The PINCH_CONFIG of the run's owner.
+    is_transient: bool = False  # The agent is short of descriptors, so the reader disconnects after each use.
 
 
 class OpenVersion(Message):

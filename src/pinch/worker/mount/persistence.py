@@ -32,7 +32,7 @@ def sync_node(overlay: Overlay, node: Node) -> None:
 
 def sync_output(overlay: Overlay) -> None:
     """Give the files and directories that this mount has changed their exact mtime, and sync them."""
-    from concurrent.futures import ThreadPoolExecutor
+    from pinch.common.system.executor import FallbackExecutor
 
     def sync_nodes(nodes: list[Node]) -> None:
         for node in nodes:
@@ -50,7 +50,7 @@ def sync_output(overlay: Overlay) -> None:
         and not (node.is_in_snapshot or stat.S_ISLNK(node.mode))
     ]
     shares = [nodes[index::SYNC_THREAD_COUNT] for index in range(min(SYNC_THREAD_COUNT, len(nodes)))]
-    with ThreadPoolExecutor(SYNC_THREAD_COUNT) as executor:
+    with FallbackExecutor(SYNC_THREAD_COUNT) as executor:
         list(executor.map(sync_nodes, shares))
 
 

@@ -11,6 +11,7 @@ import threading
 import time
 from dataclasses import dataclass
 
+from pinch.common.system.threads import try_start_thread
 from pinch.worker.mount.mountpoint import libc
 from pinch.worker.mount.threads import LeaderPool
 
@@ -60,8 +61,10 @@ class Readahead:
             return None
         try:
             self._threads.pass_lead()
-            if not self._files:
-                threading.Thread(target=self._close_idle_files, daemon=True).start()
+            if self._threads.thread_count < 2 or not (
+                self._files or try_start_thread(self._close_idle_files)
+            ):
+                return None
             if node_id not in self._files:
                 self._files[node_id] = OpenFile(self._open_path(b"%b/%b" % (self._directory, path)))
             return self._files[node_id]
@@ -70,8 +73,10 @@ class Readahead:
 
     def _open_path(self, path: bytes) -> int | None:
         if self._opener is None:
-            self._opener, connection = socket.socketpair(type=socket.SOCK_SEQPACKET)
-            threading.Thread(target=self._serve_opens, args=[connection], daemon=True).start()
+            opener, connection = socket.socketpair(type=socket.SOCK_SEQPACKET)
+            if not try_start_thread(lambda: self._serve_opens(connection)):
+                return None
+            self._opener = opener
         self._opener.send(path[:MAX_PATH_BYTES])
         descriptors = socket.recv_fds(self._opener, 1, 1)[1]
         return descriptors[0] if descriptors else None

@@ -15,6 +15,7 @@ from collections.abc import Callable
 
 from pinch.common.errors import PinchError
 from pinch.common.system.notices import print_notice
+from pinch.common.system.threads import M_ARENA_MAX
 from pinch.worker.client.reader import AgentClient, VersionReader
 from pinch.worker.ipc.launch import AgentHandle
 from pinch.worker.ipc.settings import AgentSettings
@@ -35,7 +36,6 @@ from pinch.worker.mount.recovery import WAIT_INTERVAL_SECONDS, AgentRecovery
 from pinch.worker.mount.threads import LeaderPool
 from pinch.worker.mount.writes import WriteOperations
 
-M_ARENA_MAX = -8
 LONG_WAIT_SECONDS = 5
 # Manifest pages average 24 KiB, so the server keeps about 1/64 of the memory tier's size (journal/mount.md).
 SLOTS_PER_MANIFEST_PAGE, MAX_MANIFEST_PAGE_COUNT = 24, 2048

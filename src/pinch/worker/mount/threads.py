@@ -11,6 +11,8 @@ import time
 import traceback
 from collections.abc import Callable
 
+from pinch.common.system.threads import can_add_thread, try_start_thread
+
 MAX_THREAD_COUNT = 128
 WATCHDOG_INTERVAL_SECONDS = 0.02
 
@@ -30,14 +32,16 @@ class LeaderPool:
         self._serve_requests = serve_requests
         self._lead = threading.Lock()
         self._idle_threads = threading.Semaphore(0)
-        self._thread_count = 0
+        self.thread_count = 0
         self._watched_calls: list[object] = []  # Whichever thread removes an item has the lead.
         self._has_new_call = threading.Event()
-        self._watchdog = threading.Thread(target=self._watch_calls, daemon=True)
+        self._has_watchdog = False
 
-    def start_thread(self) -> None:
-        self._thread_count += 1
-        threading.Thread(target=self._run_thread, daemon=True).start()
+    def start_thread(self) -> bool:
+        """Return False if a limit prevents it. Requests then wait for the existing threads."""
+        is_started = try_start_thread(self._run_thread)
+        self.thread_count += is_started
+        return is_started
 
     def wait_for_lead(self, is_new_thread: bool) -> None:
         if not is_new_thread:
@@ -54,8 +58,10 @@ class LeaderPool:
         """Call `function`, which seldom blocks, and pass the lead only if it does."""
         if not self.state.is_leader:
             return function()
-        if self._watchdog.ident is None:
-            self._watchdog.start()
+        self._has_watchdog = self._has_watchdog or try_start_thread(self._watch_calls)
+        if not self._has_watchdog:
+            self.pass_lead()
+            return function()
         self._watched_calls.append(call := object())
         if not self._has_new_call.is_set():
             self._has_new_call.set()
@@ -68,7 +74,8 @@ class LeaderPool:
                 self.state.is_leader = False
 
     def _release_lead(self) -> None:
-        if not self._idle_threads.acquire(blocking=False) and self._thread_count < MAX_THREAD_COUNT:
+        is_needed = not self._idle_threads.acquire(blocking=False)
+        if is_needed and self.thread_count < MAX_THREAD_COUNT and can_add_thread(self.thread_count):
             self.start_thread()
         self._lead.release()
 

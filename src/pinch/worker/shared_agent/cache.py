@@ -3,9 +3,9 @@
 import asyncio
 from collections import deque
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
+from pinch.common.system.executor import FallbackExecutor
 from pinch.model.digest import BLOCK_BYTES
 from pinch.policy.scheduler.budget import Budget
 from pinch.worker.agent.session import Services
@@ -46,7 +46,7 @@ class SharedCache:
         self._services = services
         self._loop = asyncio.get_running_loop()
         self._processes = processes
-        self._threads = ThreadPoolExecutor(1)
+        self._threads = FallbackExecutor(1)
         # Memory slots are not pinned for it, so a slow disk costs later hits and never delays this run.
         self._unwritten: deque[tuple[bytes, bytes, int, int]] = deque(
             maxlen=services.budget.memory_slot_count
