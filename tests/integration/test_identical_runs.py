@@ -1,5 +1,6 @@
 """An earlier large run gets only an identical run refused."""
 
+import os
 import subprocess
 
 import pytest
@@ -47,3 +48,30 @@ def test_run_with_another_input_is_admitted(cluster, tmp_path, change):
     with open(tmp_path / "other/settings/subject") as file:
         result = run_analysis("50%", **options, **({"stdin": file} if change == "standard input" else {}))
     assert (result.returncode, result.stdout) == ((0, f"{1 << 20}\n") if change else (75, "")), result.stderr
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "package",
+        pytest.param("database", marks=pytest.mark.xfail(strict=True, reason="Pinch cannot see that input")),
+    ],
+)
+def test_run_with_an_input_that_no_argument_names_is_admitted(cluster, tmp_path, source):
+    version = cluster.publish_files(FILES)
+    packages = "environment/lib/python3.11/site-packages"
+    files = {"work": None, "environment/bin": None, f"{packages}/subject-1.dist-info": None, "subject": b"*"}
+    write_tree(tmp_path, files)
+    environment = cluster.environment | {"PATH": f"{tmp_path}/environment/bin:{os.environ['PATH']}"}
+    script = 'subject=$(cat ../subject); cat "$PINCH_DATA"/sub-$subject | wc -c'
+
+    def run_analysis(max_fetch):
+        command = ["run", version.label, "--max-fetch", max_fetch, "sh", "-c", script]
+        options = {"cwd": tmp_path / "work", "stdin": subprocess.DEVNULL, "environment": environment}
+        return cluster.run_pinch(*command, check=False, **options)
+
+    assert run_analysis("100%").stdout == f"{4 << 20}\n"
+    (tmp_path / "subject").write_text("1")
+    if source == "package":
+        (tmp_path / packages / "subject-1.dist-info").rename(tmp_path / packages / "subject-2.dist-info")
+    assert run_analysis("50%").stdout == f"{1 << 20}\n"

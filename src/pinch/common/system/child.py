@@ -8,8 +8,11 @@ import sys
 from collections.abc import Callable
 from itertools import pairwise
 
+from pinch.common.errors import AdmissionError
 from pinch.common.system.signals import ignore_job_signals
 from pinch.common.system.threads import reduce_thread_address_space
+
+PROCESS_LIMIT_MESSAGE = "cannot start a process: raise `ulimit -u`, or the limit on the processes of this job"
 
 
 class Child:
@@ -26,7 +29,10 @@ class Child:
         self.connection.settimeout(None)
         child_end.settimeout(None)
         gc.freeze()  # A collection would copy every shared page.
-        self.pid = os.fork()
+        try:
+            self.pid = os.fork()
+        except BlockingIOError:
+            raise AdmissionError(PROCESS_LIMIT_MESSAGE) from None
         if self.pid:
             child_end.close()
             os.close(null_descriptor)

@@ -15,6 +15,7 @@ M_ARENA_MAX = -8
 LIMITED_STACK_BYTES = 2 << 20
 ADDRESS_SPACE_RESERVE_BYTES = 48 << 20
 TASK_LIMIT_DIVISOR = 16  # The analysis needs the rest of the limit.
+DESCRIPTOR_LIMIT_DIVISOR = 8  # A thread has a connection to the agent, and gets two descriptors with it.
 MIN_THREAD_COUNT = 4
 
 
@@ -45,7 +46,8 @@ def can_add_thread(thread_count: int) -> bool:
         page_count = int(read_process_file(os.getpid(), "statm").partition(b" ")[0] or 0)
         if page_count * resource.getpagesize() + ADDRESS_SPACE_RESERVE_BYTES > limit_bytes:
             return False
-    return thread_count < get_task_limit() // TASK_LIMIT_DIVISOR
+    max_descriptor_count = get_process_limit(resource.RLIMIT_NOFILE) // DESCRIPTOR_LIMIT_DIVISOR
+    return thread_count < min(get_task_limit() // TASK_LIMIT_DIVISOR, max_descriptor_count)
 
 
 @functools.cache

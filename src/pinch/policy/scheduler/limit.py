@@ -39,6 +39,20 @@ class BlockSet:
             self._masks[index] = mask
             self.size += size
 
+    def encode_masks(self) -> Iterator[tuple[int, bytes]]:
+        """Other threads may add blocks meanwhile."""
+        for index, mask in self._masks.copy().items():
+            yield index, mask.to_bytes(-(-mask.bit_length() // 8))
+
+    def list_page_ids(self) -> list[int]:
+        return list(self._page_ids)
+
+    def merge_counted(self, masks: list[tuple[int, bytes]], page_ids: list[int]) -> None:
+        """Add another set's blocks and pages, whose bytes `size` already includes."""
+        self._page_ids.update(page_ids)
+        for index, data in masks:
+            self._masks[index] = self._masks.get(index, 0) | int.from_bytes(data)
+
     def _find_new_blocks(self, keys: range, file_size: int) -> Iterator[tuple[int, int, int]]:
         """Yield each mask that `keys` would change: its index, its new value and the bytes that it gains."""
         start = keys.start

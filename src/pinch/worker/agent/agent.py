@@ -275,6 +275,10 @@ class Agent:
                 reply = messages.OpenedVersion(
                     session.file_id_base, session.version, session.registration.run_id
                 )
+            elif isinstance(request, messages.AddReadBlocks):
+                for session in self._sessions[:1]:
+                    session.read_blocks.merge_counted(request.masks, request.page_ids)
+                    session.fetched_blocks.merge_counted(request.masks, request.page_ids)
             elif isinstance(request, messages.SetLimit):
                 for session in self._sessions:
                     session.max_fetch_bytes = resolve_max_fetch(request.max_fetch, session.version.size, 0)

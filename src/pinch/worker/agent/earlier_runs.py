@@ -8,6 +8,7 @@ import contextlib
 import fcntl
 import itertools
 import os
+import sys
 import termios
 import time
 
@@ -21,6 +22,14 @@ from pinch.worker.reports.history import get_history_directory
 
 IGNORED_VARIABLES = {b"PINCH_CACHE_DIR", b"PINCH_CONFIG", b"TMPDIR", b"OLDPWD", b"SHLVL", b"_"}
 LOG_SUFFIXES = (b".log", b".out", b".err")
+# What the installation of a Python, conda, R or Debian package writes, relative to a prefix.
+PACKAGE_PATTERNS = (
+    b"*.dist-info",
+    b"lib/python*/*-packages/*.dist-info",
+    b"conda-meta",
+    b"lib/R/*library",
+    b"var/lib/dpkg/status",
+)
 MAX_ENTRY_COUNT = 10_000
 MAX_PATH_BYTES, MAX_TOTAL_PATH_BYTES = 512, 32 << 10  # So that the settings fit into one packet.
 
@@ -65,6 +74,7 @@ def check_earlier_runs(
             and trace.version_number == version_number
             and trace.distinct_bytes > limit_bytes
             and are_files_unchanged(inputs, trace.started_at)
+            and are_packages_unchanged(inputs, trace.started_at)
         ):
             raise AdmissionError(
                 f"an identical earlier run read at least {format_size(trace.distinct_bytes)}, more than the "
@@ -93,6 +103,26 @@ def are_files_unchanged(inputs: RunInputs, unix_time: float) -> bool:
     except OSError:
         return False
     return True
+
+
+def are_packages_unchanged(inputs: RunInputs, unix_time: float) -> bool:
+    """Whether no package has been installed since `unix_time` in the environments that the run may use."""
+    import glob  # Most runs have no identical earlier one.
+
+    prefixes = {sys.prefix.encode(), os.path.expanduser(b"~/.local")}
+    for value in inputs.paths:  # They include the interpreter, $PATH and $PYTHONPATH.
+        for path in value.split(b":"):
+            path = os.path.normpath(os.path.join(inputs.directory, path))
+            prefixes |= {path, os.path.dirname(path), os.path.dirname(os.path.dirname(path))}
+    try:
+        return not any(
+            os.stat(path).st_ctime >= unix_time
+            for prefix in prefixes
+            for pattern in PACKAGE_PATTERNS
+            for path in glob.iglob(os.path.join(glob.escape(prefix), pattern))
+        )
+    except OSError:
+        return False
 
 
 def list_possible_inputs(directory: bytes) -> list[bytes]:

@@ -35,6 +35,7 @@ MAX_MESSAGES_PER_EVENT = 64
 RESERVED_DESCRIPTOR_COUNT = 256  # For files, nodes and peers. At most half of the limit.
 PERSISTENT_READER_SHARE = 3 / 4
 RETRY_SECONDS = 0.01
+MAX_ACCEPT_FAILURE_COUNT = 3000
 
 
 class Reader:
@@ -88,6 +89,7 @@ class ReaderServer:
         self._descriptors = [arena_descriptor, log_descriptor]
         self._free_log_indexes = list(reversed(range(log_count)))
         self._logs: dict[int, AccessLog] = {}
+        self._accept_failure_count = 0
         limit = get_process_limit(resource.RLIMIT_NOFILE)
         self._max_reader_count = limit - min(RESERVED_DESCRIPTOR_COUNT, limit // 2)
         listener.setblocking(False)
@@ -117,12 +119,20 @@ class ReaderServer:
         except (BlockingIOError, ConnectionError):
             return
         except OSError:  # No descriptor or no memory is free.
+            self._accept_failure_count += 1
+            if self._accept_failure_count > MAX_ACCEPT_FAILURE_COUNT:
+                raise
             return self._pause_accepting()
+        self._accept_failure_count = 0
         if not is_same_user(connection):
             connection.close()
             return
         connection.setblocking(False)
-        is_transient = len(self.readers) >= PERSISTENT_READER_SHARE * self._max_reader_count
+        # A new descriptor has the lowest free number, so that many are in use.
+        is_transient = (
+            connection.fileno() >= self._max_reader_count
+            or len(self.readers) >= PERSISTENT_READER_SHARE * self._max_reader_count
+        )
         log_index = self._free_log_indexes.pop() if self._free_log_indexes and not is_transient else None
         if log_index is not None:
             self._logs[log_index] = AccessLog(self._log_memory, log_index)

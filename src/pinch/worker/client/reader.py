@@ -173,12 +173,9 @@ class VersionReader:
         self,
         client: AgentClient,
         reference: str,
-        encoded_page_count: int = 0,
         ca_certificate: str | None = None,
     ) -> None:
-        """It keeps `encoded_page_count` manifest pages, each of which saves a round trip to the agent."""
         self.client = client
-        self._get_page_data = functools.lru_cache(encoded_page_count)(self._fetch_page_data)
         opened = client.get_thread_state().channel.call(OpenVersion(reference, ca_certificate), OpenedVersion)
         self.version = opened.version
         self.label, self.manifest_digest = opened.version.label, opened.version.manifest_digest
@@ -292,7 +289,7 @@ class VersionReader:
         return self.client.get_thread_state().channel.call(GetPage(self._file_id_base, chunk), PageData).data
 
     def _fetch_page(self, chunk: ChunkReference) -> Page:
-        data = self._get_page_data(chunk)
+        data = self._fetch_page_data(chunk)
         try:
             return decode_page(data)
         except FormatError as error:

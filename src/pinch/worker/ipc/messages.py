@@ -16,7 +16,8 @@ from pinch.model.protocol import Version
 MAX_MESSAGE_BYTES = 2 * BLOCK_BYTES
 AGENT_ADDRESS_VARIABLE = "PINCH_AGENT"
 LIST_PINS_PROTOCOL_VERSION = 1
-READER_PROTOCOL_VERSION = 1
+READ_BLOCKS_PROTOCOL_VERSION = 2
+READER_PROTOCOL_VERSION = 2
 RELEASE_MISMATCH_MESSAGE = (
     "the analysis and its agent are different releases of Pinch, and cannot understand each other: "
     "install the launcher's release in the analysis's environment"
@@ -110,6 +111,13 @@ class Hint(Message):
 
 class SetLimit(Message):
     max_fetch: str
+
+
+class AddReadBlocks(Message):
+    """Blocks and pages of the first version that are part of `AgentSettings.earlier_read_bytes`."""
+
+    masks: list[tuple[int, bytes]]
+    page_ids: list[int]
 
 
 class Interrupt(Message):
@@ -224,6 +232,7 @@ Request = (
     | Release
     | Hint
     | SetLimit
+    | AddReadBlocks
     | KeepRegistration
     | Interrupt
     | GetFailure

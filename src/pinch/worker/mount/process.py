@@ -250,7 +250,9 @@ class Mount:
             if not owner.recv(1):  # The launcher was killed.
                 kill_descendants(self._agent_address)
         else:
-            server.threads.start_thread()
+            if not server.threads.start_thread():
+                print_notice("the mount server cannot start a thread: raise the limit on processes")
+                os._exit(os.EX_OSERR)
             run_address = None if self._agent_connection else self._agent_address
             guard = MountGuard(self.point, self._descriptor, run_address)
             lifetime = MountLifetime(server, owner, self.point, guard, self._agent_address, release_path)

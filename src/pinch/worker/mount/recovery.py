@@ -16,7 +16,9 @@ from pinch.worker.ipc.channel import AgentLostError, finish_agent
 from pinch.worker.ipc.enclosing_run import EnclosingRun
 from pinch.worker.ipc.launch import AgentHandle, Launch
 from pinch.worker.ipc.settings import AgentSettings
+from pinch.worker.mount.read_counts import CountingReader
 from pinch.worker.mount.registration import MountRegistration
+from pinch.worker.reports.history import record_run
 from pinch.worker.shared_agent.protocol import launch_shared_run
 
 WAIT_INTERVAL_SECONDS = 0.05
@@ -34,7 +36,7 @@ class DisconnectedClient(AgentClient):
 
 
 class AgentRecovery:
-    def __init__(self, reader: VersionReader, settings: AgentSettings, agent: AgentHandle | None) -> None:
+    def __init__(self, reader: CountingReader, settings: AgentSettings, agent: AgentHandle | None) -> None:
         """`agent` is the handle of the reader's current agent, if this process may stop that agent."""
         self.is_allowed = threading.Event()  # Set once no other process needs the current agent's report.
         self.has_started_agent = False
@@ -45,6 +47,7 @@ class AgentRecovery:
         )
         self._agent = agent
         self._address: str | None = None  # Of an agent that this process has started.
+        self._started_at = 0.0
         self._lock = threading.Lock()
         self._is_replacing = False
         self._next_start_time = 0.0
@@ -72,11 +75,15 @@ class AgentRecovery:
         return isinstance(self._reader.client, DisconnectedClient)
 
     def _stop_agent(self) -> None:
+        if not self._is_disconnected():
+            self._keep_fetch_count()
         client, self._reader.client = self._reader.client, DisconnectedClient(self._reader.client.on_wait)
         # The cache's memory is freed with its last mapping, and waiting requests still refer to `client`.
         client.arena = cast(ArenaReader, self._reader.client)
         if self._address is not None and (report := finish_agent(self._address, 0)).bytes_read:
             print_notice(report.format_summary().removeprefix("pinch: "))
+            # Standard error may be closed by now.
+            record_run(report, ["(readers of a mount)", self._reader.version.label], self._started_at)
         if self._agent is not None:
             self._agent.stop()
         self._agent = self._address = None
@@ -87,10 +94,6 @@ class AgentRecovery:
         if self._is_disconnected():
             reason = "a process has used the mount after its command exited"
             self._next_start_time = 0.0
-        if self._agent is None:  # The count of a command that has ended does not continue.
-            self._settings = msgspec.structs.replace(self._settings, earlier_read_bytes=0)
-        else:
-            self._keep_fetch_count()
         while True:
             print_notice(f"reads wait for a new agent for {self._reader.version.label}, because: {reason}")
             self._stop_agent()
@@ -108,18 +111,22 @@ class AgentRecovery:
 
     def _keep_fetch_count(self) -> None:
         """Make the next agent continue the current one's --max-fetch count, with its limit."""
-        read_bytes, max_fetch_bytes = self._reader.client.arena.fetch_counters
-        if read_bytes:  # Otherwise the agent has not written them yet.
-            # Blocks that are read again count twice, which must not stall a reader that may read everything.
-            read_bytes *= max_fetch_bytes < self._reader.version.size
-            self._settings = msgspec.structs.replace(
-                self._settings, max_fetch=str(max_fetch_bytes), earlier_read_bytes=read_bytes
+        read_bytes, max_fetch_bytes = self._reader.get_fetch_count()
+        settings = self._settings
+        if max_fetch_bytes is not None:
+            # What handles have read counts twice, which must not stall a reader that may read everything.
+            is_limited = max_fetch_bytes < self._reader.version.size
+            settings = msgspec.structs.replace(
+                settings, max_fetch=str(max_fetch_bytes) if is_limited else "100%"
             )
+        self._settings = msgspec.structs.replace(
+            settings, earlier_read_bytes=max(read_bytes, settings.earlier_read_bytes)
+        )
 
     def _start_agent(self) -> None:
         from pinch.worker.client.script_run import spawn_private_agent
 
-        self.has_started_agent = True
+        self.has_started_agent, self._started_at = True, time.time()
         version = self._reader.version
         launch = Launch(self._settings, version.label)
         if shared := launch_shared_run(launch):

@@ -16,7 +16,7 @@ from collections.abc import Callable
 from pinch.common.errors import PinchError
 from pinch.common.system.notices import print_notice
 from pinch.common.system.threads import M_ARENA_MAX
-from pinch.worker.client.reader import AgentClient, VersionReader
+from pinch.worker.client.reader import AgentClient
 from pinch.worker.ipc.launch import AgentHandle
 from pinch.worker.ipc.settings import AgentSettings
 from pinch.worker.mount import kernel
@@ -31,14 +31,13 @@ from pinch.worker.mount.overlay import Overlay
 from pinch.worker.mount.persistence import close_overlay, restore_overlay
 from pinch.worker.mount.polling import RequestReader
 from pinch.worker.mount.processes import ProcessSet, get_pending_signals, has_fatal_signal
+from pinch.worker.mount.read_counts import CountingReader
 from pinch.worker.mount.readahead import Readahead
 from pinch.worker.mount.recovery import WAIT_INTERVAL_SECONDS, AgentRecovery
 from pinch.worker.mount.threads import LeaderPool
 from pinch.worker.mount.writes import WriteOperations
 
 LONG_WAIT_SECONDS = 5
-# Manifest pages average 24 KiB, so the server keeps about 1/64 of the memory tier's size (journal/mount.md).
-SLOTS_PER_MANIFEST_PAGE, MAX_MANIFEST_PAGE_COUNT = 24, 2048
 REQUEST_BUFFER_BYTES = MAX_WRITE_BYTES + mmap.PAGESIZE
 RESIDENT_REQUEST_BYTES = 8 << 10  # Only a WRITE request is longer.
 IN_HEADER_BYTES, unpack_in_header = kernel.IN_HEADER.size, kernel.IN_HEADER.unpack_from
@@ -86,8 +85,7 @@ class FuseServer:
         self._is_closing = False
         self.is_unmounted = False
         client = AgentClient(agent_address, self._handle_wait)
-        page_count = client.get_thread_state().channel.greeting.slot_count // SLOTS_PER_MANIFEST_PAGE
-        reader = self.reader = VersionReader(client, reference, min(page_count, MAX_MANIFEST_PAGE_COUNT))
+        reader = self.reader = CountingReader(client, reference)
         self.recovery = AgentRecovery(reader, settings, standalone_agent)
         self._overlay = Overlay(reader.manifest, reader.version, output, threads.pass_lead)
         self._writes = WriteOperations(self._overlay, threads.pass_lead, on_write_failure)

@@ -7,7 +7,8 @@ import signal
 import subprocess
 from collections.abc import Callable
 
-from pinch.common.errors import PinchError
+from pinch.common.errors import AdmissionError, PinchError
+from pinch.common.system.child import PROCESS_LIMIT_MESSAGE
 from pinch.common.system.procfs import read_process_file
 from pinch.common.system.signals import JOB_SIGNALS
 
@@ -61,6 +62,8 @@ def run_analysis(
 
     try:
         process = subprocess.Popen(command, env=environment, close_fds=False, preexec_fn=prepare_process)
+    except BlockingIOError:
+        raise AdmissionError(PROCESS_LIMIT_MESSAGE) from None
     except OSError as error:
         raise CommandError(f"cannot run {command[0]!r}: {error.strerror}") from None
     on_start()

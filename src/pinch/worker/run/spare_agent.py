@@ -4,7 +4,7 @@ import contextlib
 import functools
 
 from pinch.common.config import ClientConfig, load_client_config
-from pinch.common.errors import UsageError
+from pinch.common.errors import PinchError
 from pinch.common.system.child import Child
 from pinch.worker.agent.early_connection import EarlyConnection
 from pinch.worker.shared_agent.address import connect_to_shared_agent
@@ -19,7 +19,7 @@ def fork_spare_agent() -> None:
     if connection := connect_to_shared_agent():
         connection.close()
         return
-    with contextlib.suppress(UsageError):  # The command reports it, after any error in its arguments.
+    with contextlib.suppress(PinchError):  # The command reports it, after any error in its arguments.
         spare_agents.append(fork_agent(load_config_once()))
 
 

@@ -1,0 +1,147 @@
+"""Pinch's own processes fit the limits on address space, descriptors and processes, and a run always ends."""
+
+import contextlib
+import os
+import signal
+import uuid
+import zlib
+from pathlib import Path
+
+import psutil
+import pytest
+
+from benchmarks.cgroup import create_memory_cgroup
+from tests.support.runs import Analysis
+from tests.support.trees import create_random_bytes
+from tests.support.waiting import TIMEOUT_SECONDS, wait_until
+
+MIB = 1 << 20
+CONTENT_BYTES = 64 * MIB
+PARALLEL_READS = f"""
+    import os, random, sys
+    process_count = int(sys.argv[1])
+    for seed in range(process_count):
+        if not os.fork():
+            generator, descriptor = random.Random(seed), os.open(os.environ["PINCH_DATA"] + "/data.bin", 0)
+            for _ in range(640 // process_count):
+                assert len(os.pread(descriptor, 65536, generator.randrange({CONTENT_BYTES} - 65536))) == 65536
+            os._exit(0)
+    sys.exit(any(os.wait()[1] for _ in range(process_count)))
+"""
+
+
+@pytest.fixture(scope="module")
+def version(cluster):
+    return cluster.publish_files({"data.bin": create_random_bytes(CONTENT_BYTES, 1)})
+
+
+@contextlib.contextmanager
+def create_pids_cgroup(limit):
+    """Yield the file of its limit, and a command prefix that joins it."""
+    root = Path("/sys/fs/cgroup")
+    directory = (root / "pids" if (root / "pids").exists() else root) / f"pinch-test-{uuid.uuid4().hex[:8]}"
+    directory.mkdir()
+    try:
+        (directory / "pids.max").write_text(str(limit))
+        yield directory / "pids.max", ["sh", "-c", 'echo $$ > "$0" && exec "$@"', directory / "cgroup.procs"]
+    finally:
+        wait_until(lambda: not (directory / "cgroup.procs").read_text())
+        directory.rmdir()
+
+
+@pytest.mark.parametrize("limit", [f"--as={128 * MIB}", f"--as={256 * MIB}", "--nofile=64"])
+def test_many_readers_of_the_mount_fit_the_limit(cluster, version, tmp_path, limit):
+    options = ["--max-fetch", "100%"]
+    Analysis(cluster, version.label, PARALLEL_READS, tmp_path, options, [64], ["prlimit", limit]).finish()
+
+
+def test_more_reading_threads_than_the_agent_has_descriptors(cluster, version, tmp_path):
+    code = """
+        import multiprocessing, threading, zlib, pinch
+        dataset, context = pinch.open(), multiprocessing.get_context("fork")
+        barrier, results = context.Barrier(8 * 20), context.SimpleQueue()
+
+        def read_window(index):
+            with dataset.open("data.bin") as file:
+                file.seek(index << 18)
+                results.put(zlib.crc32(file.read(4096)))
+            barrier.wait(100)
+
+        def start_threads(first_index):
+            for index in range(first_index, first_index + 20):
+                threading.Thread(target=read_window, args=[index]).start()
+
+        processes = [context.Process(target=start_threads, args=[20 * index]) for index in range(8)]
+        for process in processes:
+            process.start()
+        for process in processes:
+            process.join()
+        print(sum(results.get() for _ in range(160) if not results.empty()))
+    """
+    options, prefix = ["--no-mount", "--max-fetch", "100%"], ["prlimit", "--nofile=128"]
+    outcome = Analysis(cluster, version.label, code, tmp_path, options, (), prefix).finish()
+    content = create_random_bytes(CONTENT_BYTES, 1)
+    assert int(outcome.stdout) == sum(zlib.crc32(content[index << 18 :][:4096]) for index in range(160))
+
+
+def test_run_continues_when_no_thread_can_start(cluster, version, tmp_path):
+    code = """
+        import mmap, os, zlib
+        directory = os.environ["PINCH_DATA"]
+        os.stat(directory)
+        print("started", flush=True)
+        input()
+        with open(directory + "/data.bin", "rb") as file:
+            for _ in range(2):
+                file.seek(0)
+                print(zlib.crc32(file.read()))
+            print(zlib.crc32(mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)))
+        with open(directory + "/result", "w") as file:
+            file.write("saved")
+    """
+    options = ["--max-fetch", "100%", "--cache-budget", "96MiB", "--output-directory", tmp_path / "output"]
+    with create_pids_cgroup(1000) as (limit_file, prefix):
+        variables = {"SLURM_MEM_PER_NODE": "64"}  # For a disk tier.
+        analysis = Analysis(cluster, version.label, code, tmp_path, options, (), prefix, variables)
+        assert analysis.process.stdout.readline() == "started\n"
+        limit_file.write_text("1")
+        outcome = analysis.finish(0, "\n")
+    assert outcome.stdout == f"{zlib.crc32(create_random_bytes(CONTENT_BYTES, 1))}\n" * 3
+    assert (tmp_path / "output/result").read_text() == "saved"
+
+
+@pytest.mark.parametrize("name", ["ulimit -v", "ulimit -Hn", "pids.max", "/memory."])
+def test_run_that_cannot_fit_is_refused(cluster, version, tmp_path, name):
+    with create_pids_cgroup(6) as (_, pids_prefix), create_memory_cgroup(44 * MIB) as cgroup:
+        prefix = {
+            "ulimit -v": ["prlimit", f"--as={64 * MIB}"],
+            "ulimit -Hn": ["prlimit", "--nofile=32"],
+            "pids.max": pids_prefix,
+            "/memory.": cgroup.build_prefix(),
+        }[name]
+        assert name in Analysis(cluster, version.label, "", tmp_path, prefix=prefix).finish(75).stderr
+
+
+@pytest.mark.parametrize(("index", "name"), [(0, "agent"), (1, "mount server")])
+def test_sigterm_ends_a_run_whose_helper_hangs(cluster, version, tmp_path, index, name):
+    code = """
+        import os
+        descriptor = os.open(os.environ["PINCH_DATA"] + "/data.bin", os.O_RDONLY)
+        print("started", flush=True)
+        input()
+        print("reading", flush=True)
+        os.read(descriptor, 4096)
+    """
+    analysis = Analysis(cluster, version.label, code, tmp_path)
+    assert analysis.process.stdout.readline() == "started\n"
+    helper = analysis.get_children()[index]
+    helper.suspend()
+    try:
+        print(file=analysis.process.stdin, flush=True)
+        assert analysis.process.stdout.readline() == "reading\n"
+        os.kill(analysis.process.pid, signal.SIGTERM)
+        analysis.process.wait(TIMEOUT_SECONDS)
+        assert f"the {name} was killed after hanging" in analysis.finish(69).stderr
+    finally:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            helper.kill()
