@@ -13,7 +13,7 @@ status 75.
 
 Every doubt admits the run, since the limit still stops its reads: data on standard input, more than 10,000 files, an output of the
 earlier run beside its script, or a trace without a key. The price is that a job which is resubmitted to another machine, or with
-another job ID in its environment, is not refused. Inputs that are not seen, such as a database or an installed package, can still
+another job ID in its environment, is not refused. Inputs that are not seen, such as a database, can still
 cause a refusal, whose message gives the option that avoids it.
 
 Traces are still shared between users by command line, since that affects only speed.

@@ -1,0 +1,11 @@
+# K32: a changed run was refused as identical, and a replacement agent counted blocks twice
+
+**Found by** the authors of both mechanisms, who recorded them as limits.
+
+**Counted twice.** Fixed with [K28](bug-K28-background-fetch-count.md). Test: `integration/test_mount_command.py::test_replacement_agent_continues_the_max_fetch_count`.
+
+**Installed packages.** The scan before a refusal saw only named files and two directories. It now also looks for package records that are newer than the earlier run, in the
+prefixes of the interpreter, `$PATH` and other variables. Test: `integration/test_identical_runs.py::test_run_with_an_input_that_no_argument_names_is_admitted`.
+
+**Open: a database,** or any file that nothing names. At admission, a run whose remote input has changed looks exactly like one whose input has not, so no rule can refuse the
+second, as the manual promises, and admit the first. The refusal loses nothing, and names the option that avoids it. The same test shows it as an expected failure.
