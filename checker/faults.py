@@ -241,6 +241,7 @@ class FaultInjector:
                 fault=kind,
                 target="cluster" if is_outage else node.role,
                 node=node.name,
+                address=node.address,
                 is_outage=is_outage,
                 seconds=seconds,
                 start=start_time,

@@ -23,6 +23,7 @@ def restart_node(injector: FaultInjector, node: Node) -> None:
         fault="upgrade",
         target=node.role,
         node=node.name,
+        address=node.address,
         is_outage=False,
         start=start_time,
         end=time.time(),

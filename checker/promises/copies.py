@@ -55,24 +55,17 @@ def list_changes(old: dict[str, list], new: dict[str, list]) -> set[tuple[str, s
     }
 
 
-def has_fault(node_name: str, event: Event, faults: list[Event]) -> bool:
-    """Whether one of `faults` may have made the storage node `node_name` unavailable during `event`."""
-    return overlaps_outage(
-        event,
-        [
-            fault
-            for fault in faults
-            if fault["is_outage"]
-            or fault["fault"] in MULTIPLE_NODE_FAULTS
-            or fault.get("node", node_name) == node_name
-        ],
-    )
+def is_affected(node: str, fault: Event) -> bool:
+    """`node` is the name of a storage node, or the address of a metadata replica."""
+    if fault["is_outage"] or "node" not in fault or node in (fault["node"], fault["address"]):
+        return True
+    return fault["target"] == "storage" and fault["fault"] in MULTIPLE_NODE_FAULTS
 
 
 def check_copies(events: list[Event]) -> Violations:
     trees = {publish["version"]: publish["tree"] for publish in select_acknowledged(events)}
     outages, deletions = select_outages(events), select_possible_deletions(events)
-    faults = [fault for fault in select_events(events, "fault") if fault["target"] != "metadata"]
+    all_faults = select_events(events, "fault")
     for event in events:
         kind = event["kind"]
         if kind not in ("export", "verify", "diff") or event["was_killed"]:
@@ -88,12 +81,14 @@ def check_copies(events: list[Event]) -> Violations:
             replicas = result if entries is None else result.get("replicas", {})
             counts, unchecked_nodes = replicas.get("counts", {}), replicas.get("unchecked_nodes", {})
             is_equal = entries is None or entries == sources[0]
+            faults = [fault for fault in all_faults if overlaps_outage(event, [fault])]
             if counts.get("lost") and not is_deleted:
                 yield event, f"verify reports a loss: {event['stdout'][:400]} {event['stderr'][-400:]}"
-            elif any(counts.values()) and not is_deleted and not overlaps_outage(event, faults):
+            elif any(counts.values()) and not is_deleted and not faults:
                 yield event, f"verify reports a bad replica without a fault: {event['stdout'][:400]}"
-            if healthy_nodes := [name for name in unchecked_nodes if not has_fault(name, event, faults)]:
-                yield event, f"verify did not check {healthy_nodes}, which had no fault: {unchecked_nodes}"
+            for node, error in unchecked_nodes.items():
+                if not any(is_affected(node, fault) for fault in faults):
+                    yield event, f"verify did not check {node}, which had no fault: {error}"
             if result and entries is not None and result["is_equal"] != is_equal:
                 yield event, f"verify misjudges the directory: {event['stdout'][:400]}"
             is_unavailable = counts.get("lost") or unchecked_nodes

@@ -12,7 +12,7 @@ PUBLISH = {"kind": "publish", "version": "study@1", "tree": "study initial 0 100
 
 
 def create_fault(target="storage", node="storage-0", start=9):
-    fields = {"fault": "kill", "target": target, "node": node, "is_outage": False}
+    fields = {"fault": "kill", "target": target, "node": node, "address": f"{node}:1", "is_outage": False}
     return {"kind": "fault", **fields, "start": start, "end": start + 3}
 
 
@@ -31,14 +31,15 @@ def create_verification(status, unchecked_nodes=(), **counts):
         (create_verification(69, ["storage-0"]), [create_fault()], False),
         (create_verification(69, ["storage-0"]), [create_fault(start=20)], True),
         (create_verification(69, ["storage-1"]), [create_fault()], True),
+        (create_verification(69, ["metadata-0:1"]), [create_fault("metadata", "metadata-0")], False),
+        (create_verification(69, ["storage-0"]), [create_fault("metadata", "metadata-0")], True),
         (create_verification(0, ["storage-0"]), [create_fault()], True),
         (create_verification(1, damaged=1), [], True),
-        (create_verification(1, damaged=1), [create_fault("metadata", "metadata-0")], True),
         (create_verification(1, damaged=1), [create_fault()], False),
         (create_verification(69, lost=1), [create_fault()], True),
     ],
 )
-def test_verify_fails_only_for_a_faulty_storage_node(verification, faults, is_violation):
+def test_verify_fails_only_for_a_faulty_node(verification, faults, is_violation):
     assert bool(list(check_copies([PUBLISH, verification, *faults]))) == is_violation
 
 
