@@ -10,4 +10,7 @@
 **Fix.** A member asks the sponsor to remove the learner of a peer that reports being stopped. The sponsor does so only if it is still a learner, since
 removing a voter could leave one that acknowledges writes alone. A sponsor of an earlier release ignores the request.
 
+**Failed on the way.** The first version acted on one round of reports. In 2 of 30 first starts, a peer's report preceded its join and the sponsor's followed
+it, so a live learner was removed. A second round now has to confirm it (`tests/unit/test_store_member.py`).
+
 **Test.** `test_member_that_cannot_join_does_not_keep_the_third_out` in `tests/faults/test_store_faults.py`.

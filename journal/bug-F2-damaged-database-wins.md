@@ -26,6 +26,16 @@ at the lower revision. A field in `member.json` would fail the checksum of every
 **Remains.** A peer of an earlier release cannot summarize its copy, and is not compared. If a record is missing that is newer than the
 third copy but is not among the last writes, or the third copy is over 1,000 revisions old, an operator has to choose.
 
-**Test.** `tests/faults/test_store_comparison.py`.
+**Test.** `tests/faults/test_store_comparison.py` and `test_store_scrub.py`.
 
 **Cost.** A recovery needs disk space for a clone on each peer, and each replica keeps two copies. A join reads the records on all three replicas.
+With 50,000 records of 300 bytes, and both builds running at once on 32 cores at a load average of about 100, the medians of three trials were:
+
+| Until it serves | 820a07a | With the comparison |
+|---|---|---|
+| One replica, after SIGKILL | 5.7 s | 10.0 s |
+| All three, after SIGKILL | 15.1 s | 20.2 s |
+
+**Other checks.** In 60 recoveries with random damage to one member's database or log, all three members ended with every acknowledged write, and none
+waited; 12 set a copy aside. Clusters of 585ef15 and of 820a07a kept every version through five power cuts and four clean restarts with old and new
+replicas mixed. Eight of the comparison tests also ran, and pass, with etcd 3.4.16. etcd 3.5 was not tried.

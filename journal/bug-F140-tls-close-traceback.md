@@ -1,0 +1,12 @@
+# F140: a closed TLS connection logged a traceback
+
+**Found by** reading a replica's log after a test on a loaded machine.
+
+**Symptom.** Twice, a starting replica logged "Fatal error on SSL protocol", with uvloop's `RuntimeError` "the handler is closed". Nothing else failed, but a
+healthy cluster should log no error, and the tests fail on any traceback.
+
+**Cause.** uvloop's TLS layer writes a pending record to a transport that has closed. Cancelling a connection at each step of its handshake did not reproduce it.
+
+**Fix.** A node's event loop logs this one case at the debug level.
+
+**Test.** `tests/unit/test_loop_exceptions.py` passes the logged context to the handler.
