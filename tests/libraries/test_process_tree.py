@@ -125,3 +125,16 @@ def test_exit_of_an_orphaned_fork_does_not_end_the_run(cluster, name, tmp_path):
     result = run_script(cluster, PREAMBLE + code, tmp_path, name, "fork")
     assert (result.returncode, result.stdout) == (0, "1000000\n"), result.stderr
     assert result.stderr.count("fetched") == 1
+
+
+@pytest.mark.xfail(strict=True, reason="only the exit handler of the main process prints the summary")
+def test_summary_is_printed_if_only_a_worker_imports_pinch(cluster, name, tmp_path):
+    code = """
+        import os, sys
+        if os.fork():
+            os.wait()
+        else:
+            import pinch
+            pinch.open(sys.argv[1]).open("data.bin").read()
+    """
+    assert "fetched" in run_script(cluster, code, tmp_path, name).stderr
