@@ -322,6 +322,7 @@ def test_killed_mount_leaves_a_state_that_existed(cluster, label, run_shell, tmp
             mount.terminate()
     wait_until(lambda: not is_mounted(str(directory)))
     assert run_shell(DESCRIBE_TREE).stdout in states
+    assert not (tmp_path / "output/.pinch-overlay/temporary").exists()
 
 
 def has_fuse_descriptor(process):

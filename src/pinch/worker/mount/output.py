@@ -241,6 +241,8 @@ class OutputDirectory:
         elif not self.has_state:  # Nothing differs from the version.
             snapshot.delete_snapshot(self.path)
             self._remove_state_directory()
+        else:  # A killed `pinch mount` leaves it.
+            snapshot.remove_tree(f"{self.state_directory}/{snapshot.TEMPORARY_NAME}")
 
     def _remove_state_directory(self) -> None:
         while len(self.locks) > 1:
