@@ -101,8 +101,8 @@ def test_cache_node_enrolls_again_after_a_rotation(create_cluster, tmp_path):
         "a",
     ]
 
-    def start_cache_once():
-        with subprocess.Popen(command, env=cluster.environment) as process:
+    def start_cache_once(**variables):
+        with subprocess.Popen(command, env=cluster.environment | variables) as process:
             try:
                 wait_until(
                     lambda: (
@@ -120,3 +120,6 @@ def test_cache_node_enrolls_again_after_a_rotation(create_cluster, tmp_path):
     run_pinch("cluster", "rotate-keys", cluster.directory, "--yes")
     run_pinch("cluster", "up", cluster.directory)
     assert start_cache_once() == name
+    run_pinch("cluster", "down", cluster.directory)  # So that the status forgets the node.
+    run_pinch("cluster", "up", cluster.directory)
+    assert start_cache_once(PINCH_CONFIG=str(tmp_path / "deleted.toml")) == name

@@ -17,7 +17,13 @@ from pinch.model.messages import CacheStatus
 from pinch.model.names import parse_size
 from pinch.server.cache.server import serve_cache
 from pinch.server.node.runner import run_node
-from pinch.server.node.settings import MIN_CACHE_BYTES, SETTINGS_FILE_NAME, Enrollment, load_node_settings
+from pinch.server.node.settings import (
+    MIN_CACHE_BYTES,
+    SETTINGS_FILE_NAME,
+    Enrollment,
+    NodeSettings,
+    load_node_settings,
+)
 from pinch.tools.cluster import provisioning
 from pinch.tools.cluster.administration import call_cluster
 from pinch.tools.cluster.ports import reserve_port
@@ -30,6 +36,18 @@ def parse_cache_size(context: click.Context, parameter: click.Parameter, value: 
     if value is not None and parse_size(value) < MIN_CACHE_BYTES:
         raise click.BadParameter(f"expected at least {MIN_CACHE_BYTES >> 20}MiB")
     return None if value is None else parse_size(value)
+
+
+def are_keys_outdated(saved: NodeSettings) -> bool:
+    """Whether $PINCH_CONFIG, which a later start does not need, has another CA for the node's replicas."""
+    try:
+        config = load_client_config()
+    except UsageError:
+        return False
+    return (
+        any(replica.address in config.metadata_addresses for replica in saved.replicas)
+        and config.ca_certificate.split() != read_configuration_file(saved.ca_certificate_file).split()
+    )
 
 
 @click.group()
@@ -63,11 +81,8 @@ def serve_node(
     """
     saved = load_node_settings(directory, "cache") if (directory / SETTINGS_FILE_NAME).exists() else None
     saved_host, saved_port = parse_address(saved.address) if saved else (None, None)
-    has_old_keys = False
+    has_old_keys = saved is not None and host is not None and are_keys_outdated(saved)
     if saved is not None:
-        if host and os.environ.get("PINCH_CONFIG"):
-            ca_certificate = read_configuration_file(saved.ca_certificate_file)
-            has_old_keys = load_client_config().ca_certificate.split() != ca_certificate.split()
         host, size, site = host or saved_host, size or saved.cache_bytes, site or saved.site
     if not (host and size and site):
         raise UsageError(f"{directory} configures no cache node yet: pass --host, --size and --site")
