@@ -20,20 +20,25 @@ def iterate_leaf_offsets(data, page_number):
 
 
 def drop_record(database, value):
-    """Lower a leaf's element count in place, so that it ends before the record that contains value."""
-    data = database.read_bytes()
+    """Lower element counts in place, so that the write of value and the rest of its leaf are missing.
+
+    A write has several records, which may continue in the next leaf. Their keys start with its revision.
+    """
+    data, revision = database.read_bytes(), None
     _, root = max(struct.unpack_from("<Q24xQ", data, page * PAGE_BYTES + 32)[::-1] for page in (0, 1))
     for page_offset in iterate_leaf_offsets(data, root):
         for index in range(struct.unpack_from("<H", data, page_offset + 10)[0]):
             offset = page_offset + 16 + 16 * index
             is_bucket, key_offset, key_bytes, value_bytes = struct.unpack_from("<IIII", data, offset)
             start = offset + key_offset + key_bytes
-            if not is_bucket and value in data[start : start + value_bytes]:
+            key = data[offset + key_offset : start]
+            if not is_bucket and (key[:8] == revision or value in data[start : start + value_bytes]):
+                revision = key[:8]
                 with database.open("r+b") as file:
                     file.seek(page_offset + 10)
                     file.write(struct.pack("<H", index))
-                return
-    raise AssertionError(f"{database} has no record with {value}")
+                break
+    assert revision is not None, f"{database} has no record with {value}"
 
 
 def truncate_log(copy, value):

@@ -1,4 +1,4 @@
-"""A clean stop while the third member is down, with an election at the worst moments."""
+"""Restarts of one member, with an election or a failure at the worst moments."""
 
 import asyncio
 import contextlib
@@ -7,6 +7,8 @@ import pytest
 from aiohttp import web
 from msgspec.structs import replace
 
+from pinch.common.errors import FormatError
+from pinch.server.metadata.store.peers import PromoteLearner
 from tests.store_cluster import NAMES, create_settings, wait_until
 from tests.store_replica import create_application, get_host
 
@@ -102,3 +104,25 @@ async def test_election_during_a_clean_stop_does_not_need_the_third_member(start
 
     store, _ = await start_member("b")
     assert (await wait_until(lambda: store.get("key"))).value == b"last"
+
+
+async def test_repeated_join_keeps_the_copy_from_before_the_restart(start_member, tmp_path):
+    members = {name: await start_member(name, bootstrap=True) for name in NAMES}
+    for store, _ in members.values():
+        await wait_until(lambda store=store: store.commit(puts={"key": b""}))
+    await stop_member(*members["c"])
+    (copy,) = (tmp_path / "c").glob("copy-*")
+    store, _ = await start_member("c")
+    send_request = store._peers.send_request
+
+    async def fail_first_promotion(name, request, result_type):
+        if isinstance(request, PromoteLearner):
+            store._peers.send_request = send_request
+            raise FormatError("the response is malformed")
+        return await send_request(name, request, result_type)
+
+    store._peers.send_request = fail_first_promotion
+    await wait_until(lambda: store.get("key"))
+    assert [path.name for path in (tmp_path / "c").glob("previous-*")] == [
+        copy.name.replace("copy", "previous")
+    ]

@@ -135,13 +135,18 @@ class MemberDirectory:
             path.unlink(missing_ok=True)
 
     @_run_in_disk_thread
-    def adopt_copy(self, copy: Path) -> None:
-        """Durably make copy the one that a recovery uses, and keep the one that it replaces."""
+    def adopt_copy(self, copy: Path, keep_replaced: bool = True) -> None:
+        """Durably make copy the one that a recovery uses. With keep_replaced, keep the one before it."""
         for path in copy / "member" / "snap", copy / "member", copy:
             sync_path(path)  # etcd does not sync the directories it creates.
         previous_name = self._content.current_copy
         self._write_member_file(msgspec.structs.replace(self._content, current_copy=copy.name))
-        if previous_name and previous_name != copy.name and (self.path / previous_name).exists():
+        if (
+            keep_replaced
+            and previous_name
+            and previous_name != copy.name
+            and (self.path / previous_name).exists()
+        ):
             self._delete_directories("previous-*")
             (self.path / previous_name).rename(self.path / previous_name.replace("copy-", "previous-"))
 

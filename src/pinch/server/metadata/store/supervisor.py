@@ -79,6 +79,7 @@ class Supervisor:
         self._serving_process: EtcdProcess | None = None
         self._tail_task: asyncio.Task[LogTail | None] | None = None
         self._membership_lock = asyncio.Lock()
+        self._has_unused_copy = False
         self._crash_count = 0
         self._stop_notice: StopNotice | None = None
         self._complete_log: CompleteLog | None = None
@@ -287,7 +288,9 @@ class Supervisor:
             await catch_up()  # The compared revision must be recent, since etcd compacts earlier ones.
             # A snapshot is the leader's database file, with any damage that it has.
             check_joined_copy(await self._comparer.compare_with_serving_peers(sponsors, catch_up))
-            await self._directory.adopt_copy(copy)
+            # A copy that has never served must not displace the one that it has replaced.
+            await self._directory.adopt_copy(copy, keep_replaced=not self._has_unused_copy)
+            self._has_unused_copy = True
             await wait_until(process, promote_learner, check_sponsor)
             self._is_voter = True
             await self._serve(process)
@@ -354,7 +357,7 @@ class Supervisor:
     async def _serve(self, process: EtcdProcess) -> None:
         """Serve until etcd exits, a record is corrupt, or a recovery needs this member to stop."""
         self.state, self._may_bootstrap = StoreState("serving"), False
-        self._serving_process = process
+        self._serving_process, self._has_unused_copy = process, False
         scrub_task = asyncio.create_task(repeat_forever(self._scrub_records, 0))
         quota_task = asyncio.create_task(
             repeat_forever(functools.partial(reclaim_space, self.gateway), CHECK_INTERVAL_SECONDS)
