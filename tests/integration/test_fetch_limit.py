@@ -1,5 +1,9 @@
 """What --max-fetch counts, and what it stops."""
 
+import os
+import signal
+import time
+
 import pytest
 
 from tests.support.runs import Analysis
@@ -66,3 +70,20 @@ def test_listing_and_stat_transfer_no_file_contents(cluster, inline_version, tmp
     outcome = Analysis(cluster, inline_version.label, code, tmp_path).finish()
     assert int(outcome.stdout) == inline_version.size
     assert 0 < outcome.report["bytes_fetched"] <= outcome.report["distinct_bytes_fetched"] < 40 * 2000
+
+
+def test_suspension_of_the_launcher_alone_does_not_count_towards_a_stall(cluster, tmp_path):
+    """Ctrl-Z does not reach the agent, which has its own session."""
+    version = cluster.publish_files({"data.bin": create_random_bytes(4 << 20, 1)})
+    code = 'import os; print(len(open(os.environ["PINCH_DATA"] + "/data.bin", "rb").read()))'
+    analysis = Analysis(
+        cluster, version.label, code, tmp_path, ["--max-fetch", "1MiB", "--stall-timeout", "10"]
+    )
+    line = next(line for line in analysis.process.stderr if "pinch limit " in line)
+    os.killpg(analysis.process.pid, signal.SIGSTOP)
+    try:
+        time.sleep(11)
+        cluster.run_pinch("limit", *line.split("pinch limit ")[1].split())
+    finally:
+        os.killpg(analysis.process.pid, signal.SIGCONT)
+    assert analysis.finish().stdout == f"{4 << 20}\n"

@@ -181,8 +181,11 @@ def test_replacement_agent_continues_the_max_fetch_count(cluster, tmp_path):
         agent.kill()
         wait_until(lambda: read_start_time(agent.pid) is None)
         # A block that the dead agent has counted does not count again.
-        command = ["dd", f"if={tmp_path}/data/0.bin", "iflag=direct", "bs=1M", "status=none"]
-        assert subprocess.check_output(command, timeout=TIMEOUT_SECONDS) == create_random_bytes(1 << 20, 0)
+        for index in range(2):
+            command = ["dd", f"if={tmp_path}/data/{index}.bin", "iflag=direct", "bs=1M", "status=none"]
+            assert subprocess.check_output(command, timeout=TIMEOUT_SECONDS) == create_random_bytes(
+                1 << 20, index
+            )
         check_read_stalls("2.bin", "2.5 MiB", "100%")
 
 

@@ -1,6 +1,7 @@
 """A scratch disk that fills or fails during a run, and `ulimit`."""
 
 import hashlib
+import json
 import os
 import resource
 import subprocess
@@ -10,7 +11,7 @@ import pytest
 
 from tests.support.runs import Analysis
 from tests.support.trees import create_random_bytes
-from tests.support.waiting import TIMEOUT_SECONDS
+from tests.support.waiting import wait_until
 
 MIB = 1 << 20
 CONTENT = create_random_bytes(96 * MIB, 1)
@@ -102,10 +103,34 @@ def test_run_ends_while_its_scratch_disk_hangs(cluster, tmp_path, scratch_direct
     subprocess.run(["fsfreeze", "--freeze", scratch_directory], check=True)
     try:
         print(file=analysis.process.stdin, flush=True)
-        analysis.process.wait(2 * TIMEOUT_SECONDS)
+        assert analysis.finish().stdout == expected_line  # It reads both pipes to their end.
     finally:
         subprocess.run(["fsfreeze", "--unfreeze", scratch_directory], check=True)
-    assert analysis.finish().stdout == expected_line
+
+
+def test_runs_of_a_shared_agent_return_their_shares_while_its_disk_hangs(
+    cluster, version, tmp_path, scratch_directory
+):
+    variables = {"PINCH_CACHE_DIR": str(scratch_directory)}
+    environment = cluster.environment | variables
+    cluster.run_pinch(
+        "agent", "serve", "--detach", "--cache-budget", "200MiB", "--max-runs", 1, environment=environment
+    )
+    subprocess.run(["fsfreeze", "--freeze", scratch_directory], check=True)
+    try:
+        for _ in range(2):
+            analysis = Analysis(cluster, version.label, CHECKSUM, tmp_path, variables=variables)
+            assert analysis.finish().stdout == hashlib.md5(CONTENT).hexdigest() + "\n"
+            wait_until(
+                lambda: (
+                    not json.loads(
+                        cluster.run_pinch("agent", "status", "--json", environment=environment).stdout
+                    )["runs"]
+                )
+            )
+    finally:
+        subprocess.run(["fsfreeze", "--unfreeze", scratch_directory], check=True)
+        cluster.run_pinch("agent", "stop", "--force", environment=environment)
 
 
 @pytest.mark.parametrize("upper_type", ["tmpfs", "ext4"])

@@ -47,3 +47,15 @@ def test_few_large_random_reads_fetch_little_more_than_they_need(seed, round_tri
     ]
     budget = divide_budget(1024 * MIB, 512 * MIB)
     assert measure_traffic_ratio({b"data.bin": 401 * MIB}, [reads], budget, round_trip_seconds) < 1.5
+
+
+@pytest.mark.parametrize("round_trip_seconds", [0.005, 0.1])
+def test_repeated_sparse_passes_stream_through_the_file_only_once(round_trip_seconds):
+    generator = random.Random(7)
+    reads = [
+        Read(b"data.bin", offset, 4096, 0.0002)
+        for _ in range(6)
+        for offset in sorted(generator.sample(range(199 * MIB), 200))
+    ]
+    budget = divide_budget(16 * MIB, 64 * MIB)
+    assert measure_traffic_ratio({b"data.bin": 200 * MIB}, [reads], budget, round_trip_seconds) < 4

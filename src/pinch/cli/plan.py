@@ -13,11 +13,12 @@ from pinch.common.errors import FormatError, UsageError
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.names import format_size, parse_size
 from pinch.model.timeline import decode_timeline
+from pinch.policy.scheduler.budget import divide_budget
 from pinch.policy.scheduler.limit import resolve_max_fetch
 from pinch.policy.scheduler.link import INITIAL_BLOCKS_PER_SECOND
 from pinch.worker.agent.earlier_runs import describe_inputs
 from pinch.worker.agent.identity import create_trace_query
-from pinch.worker.agent.scratch import resolve_budget
+from pinch.worker.agent.scratch import get_max_memory_bytes, resolve_budget
 from pinch.worker.ipc.enclosing_run import pin_reference
 from pinch.worker.reports.formatting import format_duration, format_share, print_fields
 from pinch.worker.reports.history import iterate_runs
@@ -66,7 +67,10 @@ def command(
     from pinch.tools.planning.download import download_trace
     from pinch.tools.planning.estimate import create_estimate
 
-    budget = resolve_budget(None if cache_budget is None else parse_size(cache_budget))
+    if cache_budget is None:
+        budget = resolve_budget(None)
+    else:  # It may be for another machine, so this one's scratch space does not matter.
+        budget = divide_budget(parse_size(cache_budget), get_max_memory_bytes())
     resolve_max_fetch(max_fetch, 0, 0)
     bytes_per_second = parse_size(bandwidth.removesuffix("/s")) if bandwidth else find_measured_bandwidth()
     if bandwidth and bytes_per_second < MIN_BYTES_PER_SECOND:

@@ -51,6 +51,11 @@ def read_process_status(pid: int) -> ProcessStatus:
     return parse_process_status(read_process_file(pid, "stat"))
 
 
+def read_thread_state(thread_id: int) -> bytes:
+    """Return the letter that `ps` shows, or no bytes if the thread has exited."""
+    return read_process_file(thread_id, "stat").rpartition(b") ")[2][:1]
+
+
 def iterate_ancestor_pids(pid: int) -> Iterator[int]:
     while pid := read_process_status(pid).parent_pid:
         yield pid

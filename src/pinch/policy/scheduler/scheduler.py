@@ -72,7 +72,7 @@ class Scheduler:
         self.unused_prefetch_bytes = 0
         slot_count = budget.memory_slot_count
         self._budget = budget
-        self._waste_limit = WasteLimit(self.cache.capacity)
+        self._waste_limit = WasteLimit()
         self._recent_count = min(32, slot_count // 8)
         self._recent = RecentBlocks(self._recent_count)
         self._demand_reserve = budget.max_request_blocks + self._recent_count

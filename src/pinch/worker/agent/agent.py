@@ -31,6 +31,7 @@ from pinch.worker.agent.report import create_report
 from pinch.worker.agent.scratch import ScratchFile, get_cache_directory, resolve_budget
 from pinch.worker.agent.server import Reader, ReaderServer
 from pinch.worker.agent.session import Services, Session
+from pinch.worker.agent.suspension import SuspensionMeter
 from pinch.worker.fetch.disk_copier import DISK_TIMEOUT_SECONDS
 from pinch.worker.fetch.fetcher import Fetcher
 from pinch.worker.fetch.pool import ProcessPool
@@ -109,6 +110,7 @@ class Agent:
             self._start_task,
         )
         self._lookahead = LookaheadAccess(settings.memory_scope, listener, memory_descriptor)
+        self._suspension = SuspensionMeter(self._lookahead.owner_pid)
         address = listener.getsockname()[1:].decode()
         self._shared_cache = (
             None if lease is None else lease.create_cache(self._arena, self._services, self._fetch_processes)
@@ -179,6 +181,9 @@ class Agent:
 
     def _poll_logs(self) -> None:
         is_active = self._consume_logs()
+        if suspended_seconds := self._suspension.take_suspended_seconds():
+            self._stalls.extend_deadlines(suspended_seconds)
+            self._services.fetcher.extend_stall_timeouts(suspended_seconds)
         self._reads.check_misses()
         self._page_requests.retry_blocked_requests()
         # Slow down gradually, so that a reader with pauses is still followed closely.

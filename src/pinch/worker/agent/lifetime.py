@@ -66,6 +66,9 @@ def run_agent(
     loop.run_until_complete(
         serve(launch, socket.socket(fileno=listener_descriptor), end, lease, early_connection)
     )
+    # A thread that is blocked on a hung disk delays the exit, and others wait for these descriptors' end.
+    for descriptor in (2, *([owner.fileno(), lease.supervisor_descriptor] if lease else [])):
+        os.close(descriptor)
     os._exit(0)
 
 

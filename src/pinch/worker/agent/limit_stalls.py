@@ -28,8 +28,7 @@ class LimitStalls:
         limit = f"the --max-fetch limit of {format_size(session.max_fetch_bytes)}"
         now = time.monotonic()
         if (suspended_seconds := now - self._last_attempt_time - MAX_RETRY_GAP_SECONDS) > 0:
-            for other, deadline in self._deadlines.items():
-                self._deadlines[other] = deadline + suspended_seconds
+            self.extend_deadlines(suspended_seconds)
         self._last_attempt_time = now
         if request not in self._deadlines:
             timeout = self._services.settings.stall_timeout
@@ -42,6 +41,10 @@ class LimitStalls:
             self._deadlines[request] = now + timeout
         elif now > self._deadlines[request]:
             self._services.record.fail_chunk(chunk, f"was not fetched, because the run reached {limit}")
+
+    def extend_deadlines(self, suspended_seconds: float) -> None:
+        for request, deadline in self._deadlines.items():
+            self._deadlines[request] = deadline + suspended_seconds
 
     def release_request(self, request: Hashable) -> None:
         self._deadlines.pop(request, None)

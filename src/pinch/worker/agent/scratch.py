@@ -81,7 +81,7 @@ def resolve_budget(budget_bytes: int | None) -> Budget:
         if get_free_disk_bytes(directory) < disk_bytes:
             raise AdmissionError(
                 f"{limit}, and {directory} lacks {format_size(disk_bytes)} of scratch space. "
-                "Lower --cache-budget"
+                "Lower --cache-budget, or set PINCH_CACHE_DIR to another directory"
             )
         print_notice(f"{limit}, so the lower budget is in force")
     return budget

@@ -341,7 +341,7 @@ class Fetcher:
         # While this process waited for a CPU, responses may have arrived that it has not read.
         lag_seconds = max(now - (self._check_time or now), 0)
         if lag_seconds > MIN_SUSPENSION_SECONDS:
-            self._extend_stall_timeouts(lag_seconds)
+            self.extend_stall_timeouts(lag_seconds)
         silent_sources = set()
         data_times: dict[Source, float] = {}
         for source, silence, data_time, close_connection in self._list_silences():
@@ -374,7 +374,7 @@ class Fetcher:
             silences.append((self._sources.get_source(address, fingerprint), seconds, data_time, close))
         return silences
 
-    def _extend_stall_timeouts(self, suspended_seconds: float) -> None:
+    def extend_stall_timeouts(self, suspended_seconds: float) -> None:
         """A job that was suspended could not ask any node meanwhile."""
         for transfer in self._transfers:
             if transfer.awaited_since is not None:

@@ -10,6 +10,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+from pinch.common.system.notices import print_notice
 from pinch.common.system.threads import try_start_thread
 from pinch.common.transport.sources import Source
 from pinch.model.chunk_request import RangeRequest
@@ -46,6 +47,7 @@ class FetchProcess:
                 [sys.executable, "-I", "-S", "-c", BOOTSTRAP, str(Path(__file__).parents[3]), *import_path],
                 stdin=child_connection.fileno(),
                 stdout=subprocess.DEVNULL,
+                stderr=subprocess.PIPE,  # On a hung disk, it would keep the run's standard error open.
                 pass_fds=[
                     item for item in (setup.arena_descriptor, setup.disk_descriptor) if item is not None
                 ],
@@ -98,7 +100,9 @@ class FetchProcess:
             self._reap_process()
 
     def _reap_process(self) -> None:
-        self._process.wait()  # It returns after the last thread's exit.
+        _, error_output = self._process.communicate()  # It returns after the last thread's exit.
+        if text := error_output.decode(errors="replace").strip():
+            print_notice(text.removeprefix("pinch: "))
         self._loop.call_soon_threadsafe(self._fail_jobs)
 
     def _fail_jobs(self) -> None:

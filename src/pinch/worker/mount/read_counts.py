@@ -25,7 +25,7 @@ class CountingReader(VersionReader):
         read_bytes, max_fetch_bytes = self.client.arena.fetch_counters
         if self._file_id_base or not read_bytes:
             return self._read_blocks.size, None
-        return read_bytes, max_fetch_bytes
+        return max(read_bytes, self._read_blocks.size), max_fetch_bytes  # It may not have seen the last hits.
 
     def adopt_agent(self, other: VersionReader) -> None:
         channel = other.client.get_thread_state().channel

@@ -8,7 +8,7 @@ import struct
 import time
 
 from pinch.common.system.notices import print_notice
-from pinch.common.system.procfs import read_process_file, read_process_status, read_status_numbers
+from pinch.common.system.procfs import read_process_status, read_status_numbers, read_thread_state
 from pinch.common.system.threads import try_start_thread
 
 CHECK_SECONDS = 1
@@ -54,7 +54,7 @@ class WatchedProcess:
         if not self._is_event_loop:
             with contextlib.suppress(OSError):
                 thread_ids = list(map(int, os.listdir(f"/proc/{self.pid}/task")))
-        states = {read_process_file(item, "stat").rpartition(b") ")[2][:1] for item in thread_ids}
+        states = set(map(read_thread_state, thread_ids))
         count = sum(sum(read_status_numbers(item, b"voluntary_ctxt_switches")) for item in thread_ids)
         # Syncing a large output may take any time. A sandbox may count no context switches.
         is_busy = b"R" in states or (b"D" in states and not self._is_event_loop)

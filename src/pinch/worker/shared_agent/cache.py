@@ -27,9 +27,12 @@ class Lease(NamedTuple):
     budget: Budget
     lane: Lane
     supervisor_descriptor: int  # Readable once the supervisor has exited or is stopping.
+    is_disk_hung: bool
 
-    def create_cache(self, arena: ArenaWriter, services: Services, processes: ProcessPool) -> "SharedCache":
-        return SharedCache(self.lane, arena, services, processes)
+    def create_cache(
+        self, arena: ArenaWriter, services: Services, processes: ProcessPool
+    ) -> "SharedCache | None":
+        return None if self.is_disk_hung else SharedCache(self.lane, arena, services, processes)
 
 
 class Hit(NamedTuple):

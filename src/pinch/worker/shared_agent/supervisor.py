@@ -46,6 +46,7 @@ from pinch.worker.shared_agent.protocol import (
 from pinch.worker.shared_agent.store import BlockStore, Lane
 
 JOB_POLL_SECONDS = 0.5
+EXIT_POLL_SECONDS, MAX_EXIT_POLL_COUNT = 0.002, 2500
 ACCEPT_RETRY_SECONDS = 0.1
 VERSION_ERROR = "the shared agent is another release of Pinch: stop it, and start it from this installation"
 
@@ -71,6 +72,7 @@ class Supervisor:
         file = ScratchFile(self._directory, layout.disk_slot_count * BLOCK_BYTES, budget_bytes is not None)
         self._store = BlockStore(file, layout.disk_slot_count, layout.max_run_count)
         self._runs: dict[int, Run] = {}  # By lane.
+        self._hung_pids: set[int] = set()  # Agents that have ended, but have a thread blocked on the disk.
         self._selector = selectors.PollSelector()
         self._selector.register(self._listener, selectors.EVENT_READ, self._accept_client)
         self._stop_requester: socket.socket | None = None
@@ -184,10 +186,14 @@ class Supervisor:
                 "higher --max-runs, or pass --cache-budget for a separate cache"
             )
 
+        self._reap_agents()
+
         def main(supervisor_descriptor: int) -> None:
             os.environb.update(launch.variables)
             lane = Lane(self._store, lane_index)
-            lease = Lease(self._layout.create_run_budget(), lane, supervisor_descriptor)
+            lease = Lease(
+                self._layout.create_run_budget(), lane, supervisor_descriptor, bool(self._hung_pids)
+            )
             run_agent(owner, launch, descriptors, lease)
 
         with socket.fromfd(descriptors[0], socket.AF_UNIX, socket.SOCK_SEQPACKET) as listener:
@@ -201,8 +207,18 @@ class Supervisor:
     def _end_run(self, lane_index: int) -> None:
         run = self._runs.pop(lane_index)
         self._selector.unregister(run.agent.connection)
-        run.agent.stop()
+        with run.agent.connection as connection, contextlib.suppress(ConnectionError):
+            connection.recv(1)  # It returns once the agent uses its lane no more.
+        self._hung_pids.add(run.agent.pid)
+        for _ in range(MAX_EXIT_POLL_COUNT):
+            self._reap_agents()
+            if run.agent.pid not in self._hung_pids:
+                break
+            time.sleep(EXIT_POLL_SECONDS)
         run.owner.close()
+
+    def _reap_agents(self) -> None:
+        self._hung_pids = {pid for pid in self._hung_pids if not os.waitpid(pid, os.WNOHANG)[0]}
 
 
 def send_reply(connection: socket.socket, reply: Reply) -> None:
