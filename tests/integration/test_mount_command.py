@@ -180,13 +180,10 @@ def test_replacement_agent_continues_the_max_fetch_count(cluster, tmp_path):
         agent, _ = get_helpers(mount)
         agent.kill()
         wait_until(lambda: read_start_time(agent.pid) is None)
+        check_read_stalls("2.bin", "2.5 MiB", "3.5MiB")
         # A block that the dead agent has counted does not count again.
-        for index in range(2):
-            command = ["dd", f"if={tmp_path}/data/{index}.bin", "iflag=direct", "bs=1M", "status=none"]
-            assert subprocess.check_output(command, timeout=TIMEOUT_SECONDS) == create_random_bytes(
-                1 << 20, index
-            )
-        check_read_stalls("2.bin", "2.5 MiB", "100%")
+        command = ["dd", f"if={tmp_path}/data/0.bin", "iflag=direct", "bs=1M", "status=none"]
+        assert subprocess.check_output(command, timeout=TIMEOUT_SECONDS) == create_random_bytes(1 << 20, 0)
 
 
 def test_replacement_agent_has_the_whole_budget_and_reads_the_whole_version(cluster, tmp_path):

@@ -35,6 +35,12 @@ def test_budget_parts_fit_the_budget(total_bytes, memory_bytes):
     assert budget.max_request_blocks >= 2
 
 
+def test_budget_has_room_for_the_private_memory_of_a_long_run():
+    """Two passes over 47 GiB with this budget added 61 MiB to the agent's private memory."""
+    budget = divide_budget(2720 * MIB, 160 * MIB)
+    assert (budget.memory_slot_count + budget.disk_slot_count) * BLOCK_BYTES + 61 * MIB <= budget.total_bytes
+
+
 def test_too_small_budget_is_refused():
     with pytest.raises(AdmissionError, match="at least 4 MiB"):
         divide_budget(MIN_BUDGET_BYTES - 1, 1 << 30)

@@ -12,6 +12,8 @@ MIN_DISK_SLOT_COUNT = 16
 # The shared slot table's row and the scheduler's dictionary entries, for a slot of either tier.
 SLOT_OVERHEAD_BYTES = 640
 PLAN_ENTRY_BYTES = 128
+# In a long run, tables and plans outgrow both estimates. This much memory is left for each disk slot.
+DISK_SLOT_MARGIN_BYTES = 512
 
 
 class Budget(NamedTuple):
@@ -57,12 +59,14 @@ def divide_budget(total_bytes: int, max_memory_bytes: int) -> Budget:
         )
     memory_bytes = min(total_bytes, max(max_memory_bytes, MIN_BUDGET_BYTES))
     metadata_bytes = max(MIN_METADATA_BYTES, memory_bytes // 10)
-    # The disk tier's tables are in memory, and may take a quarter of it.
+    # The disk tier's tables are in memory, and may take a quarter of it, besides their margin.
     total_bytes = min(total_bytes, memory_bytes + memory_bytes // 4 // SLOT_OVERHEAD_BYTES * BLOCK_BYTES)
     disk_slot_count = (total_bytes - memory_bytes) // BLOCK_BYTES
     if disk_slot_count < MIN_DISK_SLOT_COUNT:
         disk_slot_count = 0
-    slot_bytes = memory_bytes - metadata_bytes - disk_slot_count * SLOT_OVERHEAD_BYTES
+    slot_bytes = (
+        memory_bytes - metadata_bytes - disk_slot_count * (SLOT_OVERHEAD_BYTES + DISK_SLOT_MARGIN_BYTES)
+    )
     return Budget(
         total_bytes, slot_bytes // (BLOCK_BYTES + SLOT_OVERHEAD_BYTES), disk_slot_count, metadata_bytes
     )

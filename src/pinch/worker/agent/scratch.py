@@ -20,7 +20,7 @@ from pinch.policy.scheduler.budget import MIN_BUDGET_BYTES, Budget, divide_budge
 from pinch.worker.fetch.block_file import BlockFile, get_free_bytes
 
 MAX_DEFAULT_MEMORY_BYTES = 2 << 30
-# The tables of a disk tier this many times the memory take an eighth of that memory.
+# The tables of a disk tier this many times the memory take, with their margin, 28% of that memory.
 MAX_DEFAULT_DISK_RATIO = 16
 DIRECTORY_VARIABLES = ("SLURM_TMPDIR", "TMPDIR")
 FALLBACK_DIRECTORY = Path("/var/tmp")

@@ -1,0 +1,10 @@
+# K16: two passes over 47 GiB did not end
+
+**Found by** the benchmark of a worker of the real size, which had 225 s for publishing, a small run and these passes.
+
+**Not reproduced as a hang.** Two passes over 47 GiB, by two threads through the mount, ended after 704 s with equal checksums for all 480 files read, and transferred 95.25 GiB to read 93.75.
+Every twentieth of the run took 27 to 46 s, on a machine whose load was three times its cores. The budget was the default for a 640 MiB worker, since the disk had no room for that of 16 GB.
+
+At the 511 to 1,006 MB/s that the benchmark itself measured, the passes alone take 100 to 198 s, so its limit was probably too short. Nothing was changed. [K15](bug-K15-private-memory.md) has that run's memory.
+
+Two related leads passed in 256 MiB without a kill: twenty `--with` datasets, all read, and 240 threads under a 16 MiB budget, which added 4 MiB to the agent by their end.
