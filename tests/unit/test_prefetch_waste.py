@@ -55,7 +55,7 @@ def test_repeated_sparse_passes_stream_through_the_file_only_once(round_trip_sec
     reads = [
         Read(b"data.bin", offset, 4096, 0.0002)
         for _ in range(6)
-        for offset in sorted(generator.sample(range(199 * MIB), 200))
+        for offset in sorted(generator.sample(range(199 * MIB), 400))
     ]
     budget = divide_budget(16 * MIB, 64 * MIB)
     assert measure_traffic_ratio({b"data.bin": 200 * MIB}, [reads], budget, round_trip_seconds) < 4

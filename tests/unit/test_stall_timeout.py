@@ -10,7 +10,7 @@ import pytest
 from pinch.model.digest import BLOCK_BYTES, create_chunk_reference, hash_blocks
 from pinch.model.placement import OWNER_PAIR, ClusterMap, StorageNode
 from pinch.worker.agent import limit_stalls
-from pinch.worker.fetch.fetcher import Fetcher
+from pinch.worker.fetch.fetcher import STALL_NOTICE_SECONDS, Fetcher
 from pinch.worker.fetch.transfer import Transfer
 
 CONTENTS = [bytes([index]) * BLOCK_BYTES for index in range(2)]
@@ -73,7 +73,7 @@ async def test_read_outlasts_the_timeout_while_its_data_or_an_earlier_prefetch_a
 
 @pytest.mark.parametrize("is_available", [True, False])
 async def test_interrupt_fails_only_a_stalled_read(is_available):
-    async with serve_slowly(1, None if is_available else CHUNKS[0]) as origin:
+    async with serve_slowly(STALL_NOTICE_SECONDS + 1, None if is_available else CHUNKS[0]) as origin:
         fetcher = create_fetcher(3600)
         read = start_read(fetcher, origin, CHUNKS[0])
         fetcher.expire_awaited_transfers(0)
