@@ -1,6 +1,6 @@
 # F2: one damaged database replaced two intact ones
 
-**Found by** the core tester. A reviewer found the same mistake in a join (N6) by reading.
+**Found by** the core tester. A reviewer found the same mistake in a join by reading.
 
 **Symptom.** After a power cut and one flipped bit in a leaf's element count, the latest versions were gone on all three replicas,
 the status was healthy, and the next publish reused a number.

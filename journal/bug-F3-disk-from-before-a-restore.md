@@ -1,6 +1,6 @@
 # F3: a disk from before a restore won the next recovery
 
-**Found by** the core tester. A reviewer found the storage nodes' part (N6) by reading.
+**Found by** the core tester. A reviewer found the storage nodes' part by reading.
 
 **Symptom.** One replica started with its disk from before a restore. The versions published since then vanished, and `gc` deleted their chunks.
 
