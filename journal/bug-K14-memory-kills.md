@@ -8,7 +8,7 @@
 measurements of its first version, which were not repeated for this one. The tier gives back up to 50 MiB on such a worker, more than the processes have grown.
 A cgroup below 48 MiB is refused: at 32 MiB the agent was killed during its imports, and at 48 MiB a small run passed.
 
-**Test.** `integration/test_memory_pressure.py`, whose analysis peaks at 185 of 256 MiB; `unit/test_memory_pressure.py`; `unit/test_scheduler.py` with random resizes.
+**Test.** `ecog_band_power` itself was not run again. `integration/test_memory_pressure.py`, whose analysis peaks at 185 of 256 MiB, shows the kill; `unit/test_memory_pressure.py`; `unit/test_scheduler.py` with random resizes.
 
 **Cost.** A sample every 2 to 16 ms on a small worker, and refetches of the blocks that a shrinking tier drops. An allocation that takes nearly all remaining
 memory faster than the agent can free it can still be killed: only the kernel could delay it.
