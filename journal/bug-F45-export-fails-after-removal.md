@@ -10,5 +10,5 @@ keeps its time, and another user's file is replaced to get its attributes. Direc
 before the next is created, and each new one is synced. A batch whose sync fails is deleted, since a rerun would hash the
 page cache.
 
-**Test.** `tests/integration/test_export_versions.py`: `test_another_users_copy_is_updated_or_left_whole`,
-`test_refused_export_creates_nothing_in_a_running_one` and `test_partial_file_is_not_resumed_after_a_failed_sync`.
+**Test.** `tests/integration/test_export_versions.py`: `test_another_users_copy_is_updated_or_left_whole` and
+`test_refused_export_creates_nothing_in_a_running_one`.

@@ -150,7 +150,8 @@ def list_tokens(user: str | None, show_all: bool, as_json: bool) -> None:
 def revoke_tokens(token_ids: tuple[str, ...], users: tuple[str, ...], paths: tuple[Path, ...]) -> None:
     """Revoke tokens for good, and print their IDs.
 
-    New runs and publishes are refused once this returns. Running ones lose access within 20 seconds.
+    New runs and publishes are refused once this returns. Running ones lose access within 20 seconds,
+    on every node that reaches a quorum.
     """
     if not (token_ids or users or paths):
         raise UsageError("expected an ID, --user or --file")
