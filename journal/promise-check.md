@@ -39,7 +39,9 @@ fuzzer. `checker/README.md` describes the load, the faults and the checks.
 | Guarantees 2, 3, Libraries | A second version in one run is an error; fsspec, the Zarr store, real libraries and linked files; notebooks and dask; `fsync` under the mount | Not by the checker |
 | Guarantees 4, Workers | Status 75 for a budget that the machine cannot give, or beyond `--max-runs`; signal forwarding; Slurm | Not by the checker |
 | Access, Scale | Missing tokens, tokens for another dataset, peers' tickets; refusals under overload; the relay of small reads | Not by the checker |
-| Datasets, Runbooks | A source that changes during a publish, or holds credentials, is refused; moving a replica; rolling upgrades; rotating keys | Not by the checker |
+| Datasets, Runbooks | A source that changes during a publish, or holds credentials, is refused; moving a replica; rotating keys | Not by the checker |
+| Runbooks | Nothing fails or is lost in a rolling upgrade, while the old release's datasets are appended to, tagged and deleted | `checker upgrade` |
+| Guarantees 1 | A refused request never takes effect later; one damaged disk, or one from before a restore, never wins | durability, tags and version numbers, with `--metadata-faults` |
 
 ## Can it fail?
 
@@ -417,7 +419,7 @@ No byte was wrong, no version was lost, no budget was exceeded, and all 206 audi
 | | Finding | Outcome |
 | --- | --- | --- |
 | 25 | Without a mount namespace, a run that followed a stored path into another run's mount could swallow a failed read and exit 0 | 40b70c0: it is refused and exits 69. A `--mount-path` keeps this limit |
-| 26 | Three runs lost their agent or mount server and exited 69, which gave 8 violations. The kernel logged OOM kills in the checker's 96 MiB cgroup, which is lifted only after the analysis starts. All three had `PINCH_FETCH_PROCESSES=2` | Open. The run was not repeated |
+| 26 | Three runs lost their agent or mount server and exited 69, which gave 8 violations. The kernel logged OOM kills in the checker's 96 MiB cgroup, which is lifted only after the analysis starts. All three had `PINCH_FETCH_PROCESSES=2` | An error of the checker: see [the check of the last fixes](#the-check-of-the-last-fixes) |
 
 Not covered: real machines, power loss, partitions, and every later commit, including the cache tier, cache nodes and 40b70c0.
 
@@ -503,3 +505,52 @@ commands and no violation.
 
 A review left two rare ways in which an intact replacement can still be quarantined, which starts a repair: the damaged file's inode is
 reused between its read and the comparison, or `open` itself fails with EIO. Keeping the file open until the comparison would close the first.
+
+## The check of the last fixes
+
+These runs followed the fixes that `bug-*.md` record, with [stricter rules](weakened-tests.md). All ran on one machine with 32 cores, at a load
+average of 15 to 135 from other work. Each row is one run.
+
+### Corrections of the checker
+
+| | Error | Correction |
+| --- | --- | --- |
+| 26 | It lifted a run's limit of 96 MiB only once it had seen the analysis start. An unreleased branch delayed that by 1.5 s, and had OOM kills in 10 of 12 runs with fetch processes, and in none at 256 MiB | The launcher joins the cgroup before it starts, and the analysis's first act raises the limit. It is now 256 MiB instead of none, and an OOM kill is a violation |
+| 30 | With `PINCH_SHARING=peers` in a large cluster, the cache tier's bytes counted as an excluded source | Those runs have no cache tier. The rule is unchanged |
+| 32 | A deleted output file counted against the budget once its mount was detached | Files on the mount's device are excluded. The prefixes end with a slash, so that the deleted mount point does not exclude its disk |
+| | Another run's mount on the same default path counted as a leftover | It counts only without a server |
+| | The `overlay` client ended its round if a launcher was killed after the analysis's end | It continues in a new directory |
+
+That branch's findings 30 and 32 were not reproduced here. Its 37 concerns a rule that no release has.
+
+### Faults under load
+
+ALL stands for `--isolate --memory-cgroup CGROUP --disk-faults also --storage-nodes 4 --machines 3 --publishers 1`. Every run ends with a restore.
+
+| Build | `python -m checker run DIRECTORY` | Node faults | Client faults | Operations | Violations |
+| --- | --- | --- | --- | --- | --- |
+| df924cd | `--seed 12 --seconds 200 --longest-fault 8 ALL --readers 2 --recording-mib 4 --herd-size 6 --herd-period 60` | 8 | 457 | 349,015 | None, after [a correction of the new `verify` rule](weakened-tests.md) |
+| d45b694 | `--seed 13 --seconds 600 --longest-fault 12 ALL --metadata-faults also --readers 1 --recording-mib 3 --clients exports tags appends commands overlay` | 49, every kind for each role | 270 | 271,435 | None |
+| ffdf1d5 | `--seed 14 --seconds 100 --longest-fault 8 ALL --metadata-faults also --readers 2 --recording-mib 4 --herd-size 6 --herd-period 60` | 9 | 224 | 203,731 | None |
+| 820a07a | `--pinch OLD --seed 3 --faults 8 --longest-fault 8 --storage-nodes 3 --readers 1 --publishers 1 --recording-mib 2 --metadata-faults only --clients tags` | 10 | 11 | 29,470 | 4 |
+
+`--metadata-faults` adds a paused etcd, a restart of all nodes with one replica's files damaged, and one with a disk from before the restore.
+The last row shows that it can fail: on the release, the disk from before the restore won, so an acknowledged version vanished and a deleted one
+returned (F3). Its four pauses and four damaged disks did not hit F1 or F2, which need an exact moment or byte; `tests/faults/` has both.
+The same faults passed on d2912ee, with `--readers 2 --recording-mib 5 --budgets-mib 4 6` and no further client.
+
+### Rolling upgrades
+
+`python -m checker upgrade DIRECTORY --old-pinch OLD --seconds 45 --storage-nodes 3 --readers 1 --publishers 1 --recording-mib 2`, and:
+
+| From | To | Options | Publishes; deletions; tags of the load | Audit runs | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 585ef15 | e8426a1 | `--seed 21 --clients tags tokens` | 27; 19; 57 | 44 | None |
+| 820a07a | d2912ee | `--seed 22 --clients tags tokens appends deletions exports` | 30; 22; 67 | 44 | None, after that correction |
+| 585ef15 | ffdf1d5 | `--seed 23 --isolate --clients tags tokens` | 28; 20; 59 | 48 | None |
+| 820a07a | ffdf1d5 | `--seed 24 --isolate --clients tags tokens appends deletions exports` | 28; 21; 63 | 36 | None |
+
+Each run also completed the workflow on one dataset of the old build: 8 moves of its tag, deletions and collections by the new build, of which
+the first met only old nodes, and an append. 585ef15 has no `--base`, so the old build publishes the whole grown tree.
+
+Not covered: real machines, power loss, more than 4 storage nodes, and a fault during an upgrade.
