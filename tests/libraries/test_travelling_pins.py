@@ -7,9 +7,10 @@ import subprocess
 import sys
 
 import pytest
+import xarray
 
 from tests.libraries.launching import run_command
-from tests.support.cluster import run_pinch
+from tests.support.cluster import create_dataset_name, run_pinch
 from tests.support.runs import Analysis, run_script, write_script
 from tests.support.waiting import TIMEOUT_SECONDS
 
@@ -65,10 +66,33 @@ def test_pickles_that_were_never_read_keep_the_version(cluster, tmp_path, suffix
         code = f"""
             import pickle, sys, pinch
             item = pickle.loads(pickle.dumps(pickle.load(open(sys.argv[1], "rb"))))
-            print({expression}, pinch.open(sys.argv[2]).open("number").read())
+            filesystem = getattr(item.fs, "sync_fs", item.fs)
+            print({expression}, filesystem.cat_file(f"{{sys.argv[2]}}/number"))
         """
         result = run_script(cluster, code, tmp_path, tmp_path / f"{index}.pickle", other_name)
         assert result.stdout == "b'1' b'1'\n", result.stderr
+
+
+def test_saved_pickle_pins_no_other_dataset(cluster, tmp_path):
+    name, other_name = publish_first_version(cluster), publish_first_version(cluster)
+    code = """
+        import pickle, sys, fsspec, pinch
+        pinch.open(f"{sys.argv[2]}@stable")
+        dataset, mapper = pinch.open(sys.argv[1]), fsspec.get_mapper(f"pinch://{sys.argv[1]}")
+        print(pickle.dumps([dataset, dataset.open("number"), dataset.get_store(), mapper]).hex())
+    """
+    pickled = run_script(cluster, code, tmp_path, name, other_name).stdout
+    for item in (name, other_name):
+        publish_second_version(cluster, item)
+    code = """
+        import pickle, sys, fsspec
+        items = pickle.loads(bytes.fromhex(sys.argv[1]))
+        print(*(fsspec.filesystem("pinch").cat_file(f"{item}/number").decode() for item in sys.argv[2:]))
+        print(items[1].read().decode(), items[3]["number"].decode())
+    """
+    for suffix in ("", "@latest", "@stable"):
+        result = run_script(cluster, code, tmp_path, pickled, other_name + suffix, name)
+        assert result.stdout == "2 1\n1 1\n", result.stderr
 
 
 def test_worker_of_another_version_refuses_a_pickle_at_its_first_use(cluster, tmp_path):
@@ -203,6 +227,25 @@ def test_child_with_the_configuration_of_another_cluster_is_refused(cluster, cre
     assert result.stdout == "b'1'\n" and "in another cluster" in result.stderr, result.stderr
 
 
+def test_relative_configuration_path_is_resolved_in_each_process(cluster, create_cluster, tmp_path):
+    name, other_cluster = publish_first_version(cluster), create_cluster(2)
+    other_cluster.publish_files({"number": b"other"}, name)
+    for directory, item in {"own": cluster, "other": other_cluster}.items():
+        (tmp_path / directory).mkdir()
+        shutil.copy(item.config_file, tmp_path / directory / "client.toml")
+    code = """
+        import os, subprocess, sys, pinch
+        os.chdir(sys.argv[2])
+        os.environ["PINCH_CONFIG"] = "client.toml"
+        pinch.open(sys.argv[1])
+        code = f"import pinch; print(pinch.open({sys.argv[1]!r}).open('number').read())"
+        for directory in (".", "..", "../other"):
+            subprocess.run([sys.executable, "-c", code], cwd=directory)
+    """
+    result = run_script(cluster, code, tmp_path, name, tmp_path / "own")
+    assert result.stdout == "b'1'\n" * 2 and "in another cluster" in result.stderr, result.stderr
+
+
 @pytest.mark.pinned
 def test_pool_ends_after_a_failure_although_zarr_2_reads_while_it_unpickles(cluster, tmp_path):
     code = "import zarr; zarr.open('source').array('values', [1] * 99_999, compressor=None)"
@@ -247,3 +290,72 @@ def test_name_that_reaches_another_task_system_as_text_mixes_no_versions(cluster
         worker.communicate(sys.argv[1])
     """
     assert f"{name}@2" not in run_script(cluster, code, tmp_path, name).stdout
+
+
+def publish_arrays(cluster, directory, value, name):
+    data = xarray.Dataset({"power": ("time", [value] * 200_000)})
+    data.to_zarr(directory / "power.zarr", mode="w", zarr_format=2)
+    data.to_netcdf(directory / "power.nc", engine="h5netcdf")
+    cluster.publish_directory(directory, name)
+
+
+def test_dask_keys_of_xarray_differ_between_versions(cluster, tmp_path):
+    code = """
+        import sys, xarray
+        url = f"pinch://{sys.argv[1]}/power.zarr"
+        print(xarray.open_zarr(url).power.data.name)
+        print(xarray.open_dataset(url, engine="zarr", chunks={}).power.data.name)
+    """
+    name, outputs = create_dataset_name(), []
+    for value in (1, 2):
+        publish_arrays(cluster, tmp_path / "source", value, name)
+        outputs += run_script(cluster, code, tmp_path, name).stdout.split()
+    assert len(outputs) == 4 and not set(outputs[:2]) & set(outputs[2:])
+    assert run_script(cluster, code, tmp_path, name).stdout.split() == outputs[2:]
+
+
+def test_dask_scheduler_shares_no_key_between_versions(cluster, tmp_path):
+    name = publish_first_version(cluster)
+    publish_second_version(cluster, name)
+    code = """
+        import os, subprocess, sys, distributed, fsspec
+
+        def read_number(client, name, version):
+            filesystem = fsspec.filesystem("pinch")
+            filesystem.info(f"{name}@{version}")
+            return client.submit(lambda item: item.cat_file(f"{name}/number"), filesystem, key="same-key")
+
+        if len(sys.argv) == 3:
+            with distributed.Client(sys.argv[2]) as client:
+                print(read_number(client, sys.argv[1], 2).result(), flush=True)
+        else:
+            environment = dict(os.environ)
+            options = {"dashboard_address": None, "protocol": "tcp", "host": "127.0.0.1"}
+            with distributed.Client(processes=False, **options) as client:
+                future = read_number(client, sys.argv[1], 1)
+                print(future.result(), flush=True)
+                subprocess.run([sys.executable, *sys.argv, client.scheduler.address], env=environment)
+    """
+    result = run_script(cluster, code, tmp_path, name)
+    assert result.stdout == "b'1'\n" and f"has tasks of {name}@1" in result.stderr, result.stderr
+
+
+@pytest.mark.parametrize("method", ["fork", "spawn"])
+def test_pool_ends_after_a_failure_although_xarray_reads_while_it_unpickles(cluster, tmp_path, method):
+    publish_arrays(cluster, tmp_path / "source", 3, name := create_dataset_name())
+    code = """
+        import multiprocessing, pickle, sys, pinch, xarray
+
+        def compute_mean(data):
+            return float(data.power.mean())
+
+        if __name__ == "__main__":
+            file = pinch.open(sys.argv[1], max_fetch=sys.argv[3], stall_timeout=0.1).open("power.nc")
+            data = pickle.loads(pickle.dumps(xarray.open_dataset(file, engine="h5netcdf")))
+            with multiprocessing.get_context(sys.argv[2]).Pool(1) as pool:
+                print(pool.map(compute_mean, [data] * 3, chunksize=1))
+    """
+    result = run_script(cluster, code, tmp_path, name, method, "1GB")
+    assert result.stdout == "[3.0, 3.0, 3.0]\n", result.stderr
+    result = run_script(cluster, code, tmp_path, name, method, "1MB")
+    assert result.returncode == 69 and "in compute_mean" in result.stderr, result.stderr

@@ -231,6 +231,13 @@ def test_bypassing_the_exit_handler_hides_no_other_failure(cluster, name, tmp_pa
     assert "the run failed" in result.stderr
 
 
+@pytest.mark.parametrize("statement", ["os._exit(0)", "os.execlp('true', 'true')", "pass"])
+def test_closing_all_descriptors_hides_no_failure_of_a_worker(cluster, name, tmp_path, statement):
+    body = f"import pinch; call_in_worker('fork', count_bytes, LIMITED); os.closerange(3, 999); {statement}"
+    result = run_script(cluster, create_script(body), tmp_path, name)
+    assert result.returncode in (69, -signal.SIGSYS) and "the run failed" in result.stderr, result.stderr
+
+
 @pytest.mark.xfail(strict=True, reason="no code of Pinch runs in the main process before a native exit")
 def test_native_exit_hides_no_failure_of_a_worker(cluster, name, tmp_path):
     body = "import ctypes, pinch; call_in_worker('fork', count_bytes, LIMITED); ctypes.CDLL(None)._exit(0)"

@@ -31,6 +31,11 @@ LISTINGS = """
         pyarrow.dataset.dataset(f"{prefix}//hive", filesystem=filesystem).count_rows(),
         xarray.open_mfdataset(cohort, engine="zarr", consolidated=False).sizes["trial"],
         xarray.open_mfdataset(cohort.replace("*", "*/."), engine="zarr", consolidated=False).sizes["trial"],
+        *(
+            xarray.open_mfdataset(f"{root}/{pattern}/power.zarr", engine="zarr").trial.values.tolist()
+            for pattern in ("cohort/.*", "cohort/?*", "cohort/**", "**/sub-01")
+        ),
+        pyarrow.dataset.dataset(f"{prefix}/hive//", filesystem=filesystem, partitioning="hive").schema.names,
         dask.bag.read_text(f"{root}/cohort/*/notes.txt").compute(scheduler="sync"),
         len(filesystem.glob(f"{prefix}/cohort/*/notes.txt")),
         len(filesystem.find(prefix)),
@@ -100,7 +105,7 @@ def published_source(cluster, tmp_path_factory):
     for index, path in enumerate(["flat/0.parquet", "hive/day=1/0.parquet", "pilot/day=2/0.parquet"]):
         (source / path).parent.mkdir(parents=True)
         pd.DataFrame({"trial": np.arange(10) + 10 * index}).to_parquet(source / path)
-    for index, path in enumerate(["cohort/sub-01", "pilot/sub-02"]):
+    for index, path in enumerate(["cohort/sub-01", "pilot/sub-02", "cohort/.sub-03"]):
         power = xarray.Dataset({"power": ("trial", np.ones(10))}, {"trial": np.arange(10) + 10 * index})
         power.to_zarr(source / path / "power.zarr", consolidated=False)
         (source / path / "notes.txt").write_text(path)

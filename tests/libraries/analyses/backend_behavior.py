@@ -3,10 +3,12 @@
 import io
 import os
 import pickle
+import queue
 import signal
 import subprocess
 import sys
-from concurrent.futures import ThreadPoolExecutor, wait
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
 import pytest
@@ -18,6 +20,7 @@ from pinch.common.config import load_client_config
 from pinch.tools.publisher.publish import publish_directory
 from tests.support.cluster import create_dataset_name
 from tests.support.trees import create_random_bytes, write_tree
+from tests.support.waiting import TIMEOUT_SECONDS
 
 FILES = {
     "lines.bin": create_random_bytes(140_000, 1) + bytes(20_000),
@@ -125,15 +128,42 @@ def test_reads_are_atomic_without_the_gil(name, monkeypatch, read_record):
     monkeypatch.setattr("pinch.worker.ipc.arena.IS_FREE_THREADED", True, raising=False)
     file, futures = pinch.open(name).open("large.bin"), []
     file.seek(0)
+    progress = queue.SimpleQueue()  # One item for each other read, once it has ended or is blocked.
+    is_blocked = threading.local()
+
+    class ObservedLock:
+        lock = threading.RLock()
+
+        def __enter__(self):
+            if not self.lock.acquire(blocking=False):
+                if not getattr(is_blocked, "value", False) and threading.current_thread() in readers:
+                    is_blocked.value = True
+                    progress.put(None)
+                self.lock.acquire()
+
+        def __exit__(self, *_):
+            self.lock.release()
+
+    def read_and_report():
+        readers.add(threading.current_thread())
+        is_blocked.value = False
+        try:
+            return read_record(file)
+        finally:
+            if not is_blocked.value:
+                progress.put(None)
+
+    readers = set()
+    getattr(file, "_locks", {})[os.getpid()] = ObservedLock()
 
     def start_read(frame, event, argument):
         if frame.f_code.co_name in ("read", "readline", "readinto") and frame.f_locals.get("self") is file:
             if len(futures) < 50:  # A readline starts again after each other read.
-                futures.append(executor.submit(read_record, file))
-                wait(futures[-1:], timeout=0.02)
+                futures.append(executor.submit(read_and_report))
+                progress.get(timeout=TIMEOUT_SECONDS)
             return start_read
 
-    with ThreadPoolExecutor(4) as executor:
+    with ThreadPoolExecutor(50) as executor:
         sys.settrace(start_read)
         try:
             records = [read_record(file)]
