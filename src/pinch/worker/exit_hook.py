@@ -40,6 +40,8 @@ class ExitHook:
 
 
 def has_record_entries() -> bool:
+    if own_record.has_failure_marker():
+        return True
     try:
         return os.fstat(own_record.descriptor).st_size > 0
     except OSError:  # The process has closed all its descriptors.

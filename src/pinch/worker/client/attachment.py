@@ -38,7 +38,7 @@ class Attachment:
     def __init__(self) -> None:
         self.client: AgentClient | None = None
         self.readers: dict[str, VersionReader] = {}
-        self.received_pins: Pins = {}  # From pickles.
+        self.received_pins: Pins = {}  # Of the datasets of unpickled handles.
         self.forget_parent()
 
     def forget_parent(self) -> None:
@@ -108,11 +108,6 @@ def add_reader(reference: str, reader: VersionReader) -> None:
     os.environ[PINS_VARIABLE] = format_pins(reader.client.address, get_run_pins())  # For submitted jobs.
 
 
-def receive_pins(pins: Pins) -> None:
-    """Let `pins` resolve the names that this process's run has not resolved otherwise."""
-    _attachment.received_pins.update(pins)
-
-
 def get_run_pins() -> Pins:
     """Return what any process of the run has pinned."""
     pins, channel = read_inherited_pins(), None
@@ -178,7 +173,10 @@ def open_reader(reference: str, options: AgentOptions) -> VersionReader:
 def find_other_ca_certificate(client: AgentClient) -> str | None:
     """The agent checks the cluster of a process whose PINCH_CONFIG differs from its own."""
     agent_config_path = client.get_thread_state().channel.greeting.config_path
-    if agent_config_path is None or os.environb.get(b"PINCH_CONFIG", agent_config_path) == agent_config_path:
+    config_path = os.environb.get(b"PINCH_CONFIG")
+    if agent_config_path is None or config_path is None:
+        return None
+    if config_path == agent_config_path and os.path.isabs(config_path):  # Working directories can differ.
         return None
     from pinch.common.config import load_client_config
 
@@ -187,16 +185,16 @@ def find_other_ca_certificate(client: AgentClient) -> str | None:
     return None
 
 
-def restore_reader(label: str, manifest_digest: str, run_pins: Pins | None = None) -> VersionReader:
+def restore_reader(label: str, manifest_digest: str) -> VersionReader:
     """Return the reader of a pickled handle, possibly on another machine."""
-    pins = (run_pins or {}) | create_pins(label, label, manifest_digest)
-    receive_pins(pins)
-    return DeferredReader(label, pins, lambda: get_reader(label, pins=pins))
+    # A pickle can outlast its run, so it pins no other dataset and no tag.
+    pins = create_pins(label, label, manifest_digest)
+    _attachment.received_pins.update(pins)
+    return DeferredReader(label, manifest_digest, lambda: get_reader(label, pins=pins))
 
 
 def reduce_reader(reader: VersionReader) -> tuple[Any, ...]:
-    pins = reader.pins if isinstance(reader, DeferredReader) else get_run_pins()
-    return restore_reader, (reader.label, reader.manifest_digest, pins)
+    return restore_reader, (reader.label, reader.manifest_digest)
 
 
 copyreg.pickle(VersionReader, reduce_reader)

@@ -25,8 +25,12 @@ def get_module_name(frame: FrameType | None) -> str:
     return "" if frame is None else str(frame.f_globals.get("__name__"))
 
 
+def get_package_name(frame: FrameType | None) -> str:
+    return get_module_name(frame).partition(".")[0]
+
+
 def follows_local_symlinks(caller: FrameType | None) -> bool:
-    return get_module_name(caller).partition(".")[0] in SYMLINK_FOLLOWING_PACKAGES
+    return get_package_name(caller) in SYMLINK_FOLLOWING_PACKAGES
 
 
 def is_duckdb_glob(caller: FrameType | None) -> bool:

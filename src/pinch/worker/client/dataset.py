@@ -13,7 +13,7 @@ from pinch.model.access import Extent
 from pinch.model.manifest import File
 from pinch.model.names import normalize_path, parse_reference, parse_size
 from pinch.worker.client.attachment import get_reader
-from pinch.worker.client.file import LazyFile, create_file
+from pinch.worker.client.file import LazyFile
 from pinch.worker.client.paths import PathLike, create_os_error, is_path_error, resolve_file
 from pinch.worker.client.reader import HINT_BATCH_SIZE, VersionReader
 
@@ -60,7 +60,7 @@ class Dataset:
     def open(self, path: PathLike, mode: str = "rb") -> LazyFile:
         if mode != "rb":
             raise ValueError(f"mode must be 'rb', not {mode!r}; wrap the file in io.TextIOWrapper for text")
-        return create_file(self.reader, self.get_regular_file(path), path=normalize_path(path))
+        return LazyFile(self.reader, self.get_regular_file(path), path=normalize_path(path))
 
     def exists(self, path: PathLike) -> bool:
         return self.find_file(path) is not None

@@ -7,13 +7,11 @@ from collections.abc import Callable
 from typing import Any
 
 from pinch.worker.client.reader import VersionReader
-from pinch.worker.ipc.pins import Pins
 
 
 class DeferredReader(VersionReader):
-    def __init__(self, label: str, pins: Pins, open_reader: Callable[[], VersionReader]) -> None:
-        self.label, self.manifest_digest = pins[label]
-        self.pins = pins
+    def __init__(self, label: str, manifest_digest: str, open_reader: Callable[[], VersionReader]) -> None:
+        self.label, self.manifest_digest = label, manifest_digest
         self._open_reader = open_reader
 
     def __getattr__(self, name: str) -> Any:

@@ -24,6 +24,7 @@ from pinch.worker.client.script_record import (
     Failed,
     FailureWithdrawn,
     ScriptRecord,
+    find_marked_failure,
     find_open_failures,
     find_record,
 )
@@ -111,7 +112,11 @@ def store_failure(error: PinchError, subject: str) -> bool:
     failure = Failure.from_error(error)
     main_pid = find_main_pid()
     entry = Failed(key, error.exit_status, failure.text)
-    reporting_pids = [record.pid for record in find_reporting_records(main_pid) if record.append_entry(entry)]
+    records = [record for record in find_reporting_records(main_pid) if record.append_entry(entry)]
+    reporting_pids = [record.pid for record in records]
+    if not subject:
+        for record in records:
+            record.mark_failure()
     if not (is_under_launcher() and report_to_launcher(error, failure)):
         if not reporting_pids:
             return False
@@ -137,9 +142,11 @@ def protect_exit_status(error: PinchError, main_pid: int, reporting_pids: list[i
 
 def protect_abrupt_exit() -> None:
     """Call this before `os._exit` or `exec`, which bypass the handler that reports a worker's failure."""
-    record = find_record(os.getpid()) if find_main_pid() == os.getpid() else None
-    open_failures = find_open_failures(record.read_entries()) if record and not hasattr(sys, "ps1") else {}
-    if failure := next(iter(open_failures.values()), None):
+    if find_main_pid() != os.getpid() or hasattr(sys, "ps1"):
+        return
+    record = find_record(os.getpid())
+    open_failures = find_open_failures(record.read_entries()) if record else {}
+    if failure := next(iter(open_failures.values()), None) or find_marked_failure():
         print_notice(f"the run failed: {failure.message}")
         if not forbid_successful_exit():
             flush_and_exit(failure.exit_status)

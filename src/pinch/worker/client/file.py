@@ -12,6 +12,7 @@ from pinch.model.digest import BLOCK_BYTES
 from pinch.model.manifest import File
 from pinch.worker.client.linked_files import LinkDetector
 from pinch.worker.client.reader import VersionReader
+from pinch.worker.client.xarray_pickles import register_manager_reducer
 from pinch.worker.ipc import arena
 
 if TYPE_CHECKING:
@@ -54,6 +55,10 @@ class LazyFile(io.BufferedIOBase):
 
     mode = "rb"
 
+    def __new__(cls, *args: object, **kwargs: object) -> "LazyFile":
+        """The class depends on the interpreter that creates or unpickles the object."""
+        return super().__new__(LockedFile if arena.IS_FREE_THREADED else cls)
+
     def __init__(self, reader: VersionReader, file: File, position: int = 0, path: bytes = b"") -> None:
         """`path` gives the name, which for a symlink differs from that of `file`."""
         self._reader = reader
@@ -69,7 +74,7 @@ class LazyFile(io.BufferedIOBase):
         self.size = file.entry.size
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return create_file, (self._reader, self._file, self._cursor[0], self._links.path)
+        return LazyFile, (self._reader, self._file, self._cursor[0], self._links.path)
 
     def __repr__(self) -> str:
         return self._links.create_repr()
@@ -93,6 +98,7 @@ class LazyFile(io.BufferedIOBase):
 
     def tell(self) -> int:
         self._check_open()
+        register_manager_reducer()  # Each of xarray's engines calls `tell` when it opens a file object.
         return self._cursor[0]
 
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
@@ -264,7 +270,3 @@ class LockedFile(LazyFile):
 
     def _get_lock(self) -> "threading.RLock":
         return self._locks.get(os.getpid()) or self._locks.setdefault(os.getpid(), threading.RLock())
-
-
-def create_file(reader: VersionReader, file: File, position: int = 0, path: bytes = b"") -> LazyFile:
-    return (LockedFile if arena.IS_FREE_THREADED else LazyFile)(reader, file, position, path)

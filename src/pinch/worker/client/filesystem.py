@@ -17,13 +17,15 @@ from fsspec.utils import tokenize
 from pinch.common.errors import AuthorizationError, UsageError
 from pinch.model.access import Extent
 from pinch.model.manifest import File
-from pinch.worker.client.attachment import get_reader, get_run_pins, receive_pins
+from pinch.worker.client.attachment import get_reader, get_run_pins
 from pinch.worker.client.callers import (
     ListedPath,
     follows_local_symlinks,
+    get_package_name,
     is_duckdb_glob,
     protect_handler_errors,
 )
+from pinch.worker.client.dask_keys import add_version_to_xarray_keys, check_scheduler_versions
 from pinch.worker.client.dataset import Dataset, convert_to_seconds, parse_options
 from pinch.worker.client.file import LazyFile
 from pinch.worker.client.paths import create_os_error, is_path_error
@@ -77,11 +79,14 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
         return make_instance, (type(self), self.storage_args, options), pins | (self._pins or {})
 
     def __setstate__(self, state: dict[str, Pin | str]) -> None:
-        """A pickle of an earlier release has the manifest digest of each label."""
+        """The pins apply only to this instance, since a pickle can outlast its run.
+
+        A pickle of an earlier release has the manifest digest of each label.
+        """
         pins: Pins = {}
         for key, value in state.items():
             pins |= create_pins(key, key, value) if isinstance(value, str) else {key: value}
-        receive_pins(pins)
+        check_scheduler_versions(self, pins)
         self._pins, self._datasets = pins, {}
 
     @classmethod
@@ -147,16 +152,27 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
         yield from super().walk(path, maxdepth, topdown, handle_error, **kwargs)
 
     def find(self, path: str, *args: Any, **kwargs: Any) -> Any:
-        kwargs.setdefault("follow_symlinks", follows_local_symlinks(sys._getframe().f_back))
-        return protect_handler_errors(super().find)(path, *args, **kwargs)
+        caller = sys._getframe().f_back
+        kwargs.setdefault("follow_symlinks", follows_local_symlinks(caller))
+        results = protect_handler_errors(super().find)(path, *args, **kwargs)
+        if get_package_name(caller) == "pyarrow" and path.endswith("//") and kwargs.get("detail"):
+            # pyarrow removes len(path) characters from each name before it parses the partitions.
+            directory = self._strip_protocol(path)
+            prefix = directory + path[len(path.rstrip("/")) :]
+            return {name.replace(f"{directory}/", prefix, 1): info for name, info in results.items()}
+        return results
 
     def glob(self, path: str, maxdepth: int | None = None, **kwargs: Any) -> Any:
         caller = sys._getframe().f_back
+        is_xarray = get_package_name(caller) == "xarray"  # For a local path, it calls `glob.glob`.
+        if is_xarray:
+            path = re.sub(r"\*+", "*", path)
         if "**" not in path and (follows_local_symlinks(caller) or is_duckdb_glob(caller)):
             # These callers also accept redundant components after a wildcard.
             path = REDUNDANT_COMPONENT_PATTERN.sub("", self._strip_protocol(path))
             kwargs.setdefault("follow_symlinks", True)
-        return super().glob(path, maxdepth, **kwargs)
+        results = super().glob(path, maxdepth, **kwargs)
+        return [name for name in results if not is_hidden_match(name, path)] if is_xarray else results
 
     def modified(self, path: str) -> datetime:
         return datetime.fromtimestamp(self.info(path)["mtime"], UTC)
@@ -239,6 +255,7 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def _resolve_path(self, path: str) -> tuple[Dataset, str, str]:
         """Return the dataset, the reference as it was written, and the path inside the version."""
         reference, _, relative_path = self._strip_protocol(path).lstrip("/").partition("/")
+        add_version_to_xarray_keys()
         if reference not in self._datasets:
             if not reference:
                 raise UsageError(f"{path!r} names no dataset: expected pinch://NAME[@VERSION]/PATH")
@@ -263,6 +280,12 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
         file = dataset.get_regular_file(relative_path)
         start, end, _ = slice(start, end).indices(file.entry.size)
         return dataset, (file, start, max(end - start, 0))
+
+
+def is_hidden_match(name: str, pattern: str) -> bool:
+    """Whether a wildcard of `pattern` has matched a leading dot in `name`, which `glob.glob` excludes."""
+    components = zip(name.strip("/").split("/"), pattern.strip("/").split("/"), strict=False)
+    return any(actual.startswith(".") and not expected.startswith(".") for actual, expected in components)
 
 
 def describe_child(dataset: Dataset, directory: str, file: File, follows_symlink: bool) -> dict[str, Any]:

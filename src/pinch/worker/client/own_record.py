@@ -5,6 +5,7 @@ Every process of Pinch imports this module, so it imports little.
 """
 
 import os
+import resource
 import sys
 
 from pinch.common.system.linux import create_memory_file
@@ -34,6 +35,20 @@ def choose_record_name() -> str:
     if is_kernel or any(name in sys.modules or name == main_module_name for name in DASK_WORKER_MODULES):
         return SERVICE_RECORD_NAME
     return WORKER_RECORD_NAME if may_be_fork_server else SCRIPT_RECORD_NAME
+
+
+def create_failure_limits(pid: int) -> tuple[int, int]:
+    """Return the RLIMIT_RSS that marks the script `pid` as failed, even once it has closed its record.
+
+    Linux has not enforced that limit since 2.4.30. A child inherits it, but has another marker.
+    """
+    hard_limit = resource.prlimit(pid, resource.RLIMIT_RSS)[1]
+    return max((hard_limit if hard_limit >= 0 else 2**62) - pid, 0), hard_limit
+
+
+def has_failure_marker() -> bool:
+    limits = resource.getrlimit(resource.RLIMIT_RSS)
+    return limits[0] > 0 and limits == create_failure_limits(os.getpid())
 
 
 is_kernel = "ipykernel" in sys.modules and hasattr(sys, "ps1")

@@ -7,6 +7,7 @@ import contextlib
 import fcntl
 import io
 import os
+import resource
 from typing import NamedTuple
 
 import msgspec
@@ -57,6 +58,11 @@ class ScriptRecord(NamedTuple):
             return True
         return False
 
+    def mark_failure(self) -> None:
+        """Store a failure that cannot be withdrawn where closing the descriptor does not remove it."""
+        with suppress_system_errors:
+            resource.prlimit(self.pid, resource.RLIMIT_RSS, own_record.create_failure_limits(self.pid))
+
     def take_entries(self) -> list[RecordEntry]:
         """Empty and close this process's own record. A daemon that has inherited it then starts afresh."""
         entries = self.read_entries()
@@ -84,6 +90,12 @@ def find_open_failures(entries: list[RecordEntry]) -> dict[str, Failed]:
         elif isinstance(entry, FailureWithdrawn):
             open_failures.pop(entry.key, None)
     return open_failures
+
+
+def find_marked_failure() -> Failed | None:
+    """Return a failure of this script even if the script has closed its record."""
+    message = "a read has failed, and the script has since closed the descriptor of its failure record"
+    return Failed("", os.EX_UNAVAILABLE, message) if own_record.has_failure_marker() else None
 
 
 def find_record(pid: int) -> ScriptRecord | None:

@@ -29,7 +29,13 @@ from pinch.worker.client.process_tree import (
     read_command,
 )
 from pinch.worker.client.reader import AgentClient
-from pinch.worker.client.script_record import AgentStarted, Failed, find_open_failures, find_record
+from pinch.worker.client.script_record import (
+    AgentStarted,
+    Failed,
+    find_marked_failure,
+    find_open_failures,
+    find_record,
+)
 from pinch.worker.ipc.arena import IS_FREE_THREADED
 from pinch.worker.ipc.channel import AgentLostError, Channel, finish_agent
 from pinch.worker.ipc.credentials import is_same_user
@@ -168,7 +174,7 @@ def finish_script() -> None:
     open_failures = find_open_failures(entries)
     if len(starts) > 1:  # The second agent may have resolved a name to a later version.
         open_failures[""] = Failed("", os.EX_UNAVAILABLE, "the script's first agent exited during the run")
-    failure = next(iter(open_failures.values()), None)
+    failure = next(iter(open_failures.values()), None) or find_marked_failure()
     exit_status = failure.exit_status if failure else 0
     if starts:
         exit_status = finish_run(starts[0], agent, failure)
