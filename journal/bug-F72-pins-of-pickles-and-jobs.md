@@ -14,4 +14,6 @@ PINCH_VERSION` still leaves the run. A process with no launcher among its ancest
 0.13 to 0.44 ms in all, as the mean of 1,000 on a busy machine. The environment cannot carry a pin that only another process of the run has made since the
 submitter's last open.
 
+F143 later restricted these pins to the unpickled object.
+
 **Test.** `test_travelling_pins.py`.
