@@ -98,7 +98,7 @@ class LazyFile(io.BufferedIOBase):
 
     def tell(self) -> int:
         self._check_open()
-        register_manager_reducer()  # Each of xarray's engines calls `tell` when it opens a file object.
+        register_manager_reducer()  # xarray calls `tell` when it opens a file object.
         return self._cursor[0]
 
     def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
