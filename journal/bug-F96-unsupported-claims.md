@@ -11,7 +11,7 @@ figures named no build, and left out the later study start, which went worse.
 **Fix.** docs/benchmarks.md lists each check that it cites with its commit and violations, and the runbook links to it. Every measured table
 names a commit. Where the measured build was not written down, that is the commit that recorded the figure (`git log -S`). No benchmark was repeated.
 
-The upgrade check on 6c9c432 was `python -m checker upgrade --seconds 60 --readers 2 --publishers 2 --recording-mib 4 --storage-nodes 4`, with
+Besides those in the promise check, there was an upgrade check on 6c9c432: `python -m checker upgrade --seconds 60 --readers 2 --publishers 2 --recording-mib 4 --storage-nodes 4`, with
 `--clients tags tokens appends deletions` from 820a07a and `--clients tags tokens` from 585ef15. Each ran once, with no violation.
 
 Costs of fixes were timed for [an append](bug-K1-append-inherits-damage.md), [a run that writes](bug-F51-output-not-synced.md),

@@ -419,7 +419,7 @@ No byte was wrong, no version was lost, no budget was exceeded, and all 206 audi
 | | Finding | Outcome |
 | --- | --- | --- |
 | 25 | Without a mount namespace, a run that followed a stored path into another run's mount could swallow a failed read and exit 0 | 40b70c0: it is refused and exits 69. A `--mount-path` keeps this limit |
-| 26 | Three runs lost their agent or mount server and exited 69, which gave 8 violations. The kernel logged OOM kills in the checker's 96 MiB cgroup, which is lifted only after the analysis starts. All three had `PINCH_FETCH_PROCESSES=2` | An error of the checker: see [the check of the last fixes](#the-check-of-the-last-fixes) |
+| 26 | Three runs lost their agent or mount server and exited 69, which gave 8 violations. The kernel logged OOM kills in the checker's 96 MiB cgroup, which is lifted only after the analysis starts. All three had `PINCH_FETCH_PROCESSES=2` | The checker's [low limit](#the-check-of-the-last-fixes) exposed [a bug](bug-K13-fetch-processes-cause-memory-kills.md) |
 
 Not covered: real machines, power loss, partitions, and every later commit, including the cache tier, cache nodes and 40b70c0.
 
@@ -515,13 +515,13 @@ average of 15 to 135 from other work. Each row is one run.
 
 | | Error | Correction |
 | --- | --- | --- |
-| 26 | It lifted a run's limit of 96 MiB only once it had seen the analysis start. An unreleased branch delayed that by 1.5 s, and had OOM kills in 10 of 12 runs with fetch processes, and in none at 256 MiB | The launcher joins the cgroup before it starts, and the analysis's first act raises the limit. It is now 256 MiB instead of none, and an OOM kill is a violation |
+| 26 | It lifted a run's limit of 96 MiB only once it had seen the analysis start. A trial on an unreleased build delayed that by 1.5 s, and had OOM kills in 10 of 12 runs with fetch processes, and in none at 256 MiB | The launcher joins the cgroup before it starts, and the analysis's first act raises the limit. It is now 256 MiB instead of none, and an OOM kill is a violation |
 | 30 | With `PINCH_SHARING=peers` in a large cluster, the cache tier's bytes counted as an excluded source | Those runs have no cache tier. The rule is unchanged |
 | 32 | A deleted output file counted against the budget once its mount was detached | Files on the mount's device are excluded. The prefixes end with a slash, so that the deleted mount point does not exclude its disk |
 | | Another run's mount on the same default path counted as a leftover | It counts only without a server |
 | | The `overlay` client ended its round if a launcher was killed after the analysis's end | It continues in a new directory |
 
-That branch's findings 30 and 32 were not reproduced here. Its 37 concerns a rule that no release has.
+Findings 30 and 32 are from checks of that build, and were not reproduced here.
 
 ### Faults under load
 
