@@ -3,12 +3,13 @@
 import asyncio
 import contextlib
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlencode
 
 import pytest
 
 from pinch.common.errors import PinchError, UnavailableError
-from pinch.common.transport.client import HttpClient, decode_message
+from pinch.common.transport.client import HttpClient, MetadataClient, decode_message
 from pinch.common.transport.pipelined_client import PipelinedClient
 from pinch.common.transport.revocations import RevocationRequest
 from pinch.common.transport.status import ConflictError
@@ -148,6 +149,50 @@ def test_end_of_an_overlapping_publish_spares_the_other_one(cluster, tmp_path):
     assert "1 unfinished publish" in messages[0]
     assert len(cluster.list_versions(name)) == 1
     cluster.run_pinch("gc", name)
+
+
+def drop_publish_end(monkeypatch):
+    """Lose the requests with which publishers of this process end their registrations."""
+    send_original = MetadataClient.send_request
+
+    async def send_unless_end(client, method, target, *arguments, **options):
+        if method == "DELETE" and "/publishes/" in target:
+            raise UnavailableError("the link is cut")
+        return await send_original(client, method, target, *arguments, **options)
+
+    monkeypatch.setattr(MetadataClient, "send_request", send_unless_end)
+
+
+def raise_interrupt(*_):
+    raise InterruptedError
+
+
+@pytest.mark.parametrize("has_committed", [False, True])
+def test_rerun_completes_a_killed_publish_that_overlapped_another(
+    cluster, tmp_path, monkeypatch, has_committed
+):
+    source, name = write_tree(tmp_path / "source", {"a": b"a" * 5000}), create_dataset_name()
+
+    def publish_until_killed():
+        options = {"acknowledge" if has_committed else "check_commit": raise_interrupt}
+        with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+            drop_publish_end(patch)
+            cluster.publish_directory(source, name, **options)
+
+    def overlap_publish():
+        with ThreadPoolExecutor(1) as pool:
+            pool.submit(publish_until_killed).result()
+
+    cluster.publish_directory(source, name, report_progress=call_at_step("committing", overlap_publish))
+    cluster.publish_files({"b": b"b"}, name)
+    # Only a publish that has sent its commit recognizes an earlier version than the latest as its own.
+    assert cluster.publish_directory(source, name).number == (1 if has_committed else 3)
+    cluster.run_pinch("gc", name)
+
+
+def test_publisher_that_is_cut_off_after_its_commit_does_not_block_collection(cluster, monkeypatch):
+    drop_publish_end(monkeypatch)
+    cluster.run_pinch("gc", cluster.publish_files({"a": b"a" * 5000}).dataset_name)
 
 
 def test_worker_does_not_register_again_after_its_run(cluster, name, monkeypatch):

@@ -9,8 +9,11 @@ from msgspec.structs import replace
 
 from pinch.common.system.files import read_checked_file, write_checked_file
 from pinch.common.transport.client import connect_cluster
+from pinch.server.metadata.store.interface import MAX_TRANSACTION_KEYS
+from pinch.server.metadata.token_endpoints import encode_revocations
 from pinch.server.node.runner import BOOTSTRAP_FILE_NAME
 from pinch.server.storage.checkpoint import Checkpoint
+from pinch.tools.cluster import backup as backup_module
 from pinch.tools.cluster.administration import call_cluster
 from pinch.tools.cluster.backup import fetch_backup
 from pinch.tools.datasets import fetcher as fetcher_module
@@ -188,3 +191,15 @@ def test_restarted_storage_node_refuses_the_placement_of_an_outdated_catalog(cre
         wait_until(lambda: request_path(cluster, "metadata-0", "/v1/placement") == 200)
         status, body = send_request(cluster.config, address, "GET", "/v1/heartbeat?epoch=1")[:2]
         assert (status, b"they run on outdated disks" in body) == (503, True)
+
+
+def test_restore_of_more_records_than_one_transaction_holds(create_cluster):
+    cluster = create_cluster(2)
+    version = cluster.publish_files(FIRST_FILES, "study")
+    backup = call_cluster(fetch_backup, cluster.config)
+    revocations = encode_revocations({f"{index:016x}": 1 for index in range(3 * MAX_TRANSACTION_KEYS)})
+    backup.records.update(revocations)
+    bootstrap_replicas(cluster, cluster.metadata_names)
+    call_cluster(lambda metadata: backup_module.restore_backup(metadata, backup, ()), cluster.config)
+    assert call_cluster(fetch_backup, cluster.config).select_records("revocations/") == revocations
+    assert cluster.list_versions("study") == [version]

@@ -1,33 +1,42 @@
 """A chunk counts as a copy, for the status and for an append, only with current evidence."""
 
 import asyncio
+import contextlib
 import json
 import os
+import shutil
 import time
 from pathlib import Path
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
+from aiohttp.test_utils import make_mocked_request
 from click.testing import CliRunner
 
 from pinch.cli import verify
 from pinch.common.errors import ChunkUnavailableError, UnavailableError, UsageError
 from pinch.common.transport.client import decode_message
-from pinch.model.digest import BLOCK_BYTES, create_chunk_reference
+from pinch.common.transport.tokens import TokenVerifier
+from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES, create_chunk_reference
 from pinch.model.manifest import MAX_LEVEL, Entry, Page, PageReference, create_entry_key
-from pinch.model.messages import CacheStatus, Chunk, CommitRequest, PublishRegistration
+from pinch.model.messages import CacheStatus, Chunk, ClusterStatus, CommitRequest, PublishRegistration
+from pinch.model.ownership import Placement
 from pinch.model.protocol import AdmissionRequest
-from pinch.server.node.settings import Enrollment
+from pinch.server.metadata import cluster_endpoints
+from pinch.server.metadata.auditor import Auditor
+from pinch.server.node.settings import Enrollment, load_node_settings
 from pinch.server.storage.chunk_store import ChunkStore
 from pinch.server.storage.client import fetch_placement
-from pinch.server.storage.inspection import MAX_FULL_HASH_BYTES, Inspector
+from pinch.server.storage.inspection import MAX_FULL_HASH_BYTES, TIMESTAMP_RESOLUTION_SECONDS, Inspector
+from pinch.tools.cluster import launcher
 from pinch.tools.cluster.administration import call_cluster
 from pinch.tools.cluster.processes import find_process
 from pinch.tools.cluster.provisioning import write_node_directory
 from pinch.tools.datasets import replicas
 from pinch.tools.publisher.derivation import Derivation
 from pinch.tools.publisher.uploader import Uploader
-from tests.support.faults import count_replicas, list_chunks, wait_for_node_state
+from tests.support.faults import count_replicas, list_chunks, replace_disk, wait_for_node_state
 from tests.support.trees import create_random_files
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 from tests.support.wire import call_metadata, create_range_path, send_request
@@ -57,11 +66,46 @@ def rot_file(path):
     record_path.write_text(json.dumps({"hashed_before": time.time()}))
 
 
+def fail_disk_probe(data_directory):
+    """The node cannot write its probe any more, but its chunks stay readable."""
+    (link_path := data_directory / "link").symlink_to(".")
+    link_path.replace(data_directory / "probe")
+
+
+def replace_with_directory(path):
+    path.unlink()
+    path.mkdir()
+    (path / "notes").write_text("notes")
+
+
+def replace_with_dangling_symlink(path):
+    path.unlink()
+    path.symlink_to("absent")
+
+
+@contextlib.contextmanager
+def block_inspection(cluster, version):
+    """Stall the inspection of storage-0, which reads its record from a FIFO."""
+    path = cluster.get_data_directory("storage-0") / "hashed" / version.dataset_id
+    path.parent.mkdir(exist_ok=True)
+    os.mkfifo(fifo_path := path.with_name("fifo"))
+    descriptor = os.open(fifo_path, os.O_RDWR)
+    fifo_path.replace(path)
+    try:
+        yield
+    finally:
+        path.unlink()
+        os.close(descriptor)
+
+
 def append_file(cluster, name, derivation=None, **options):
     return cluster.publish_files({"new": b"new"}, name, derivation=derivation or Derivation(), **options)
 
 
-@pytest.mark.parametrize("damage_file", [corrupt_file, truncate_file, rot_file])
+@pytest.mark.parametrize(
+    "damage_file",
+    [corrupt_file, truncate_file, rot_file, replace_with_directory, replace_with_dangling_symlink],
+)
 def test_append_repairs_one_damaged_replica_and_refuses_two(create_cluster, damage_file):
     cluster = create_cluster(2)
     base = cluster.publish_files(FILES, "study")
@@ -77,7 +121,9 @@ def test_append_repairs_one_damaged_replica_and_refuses_two(create_cluster, dama
         cluster.publish_files({"other": b"other"}, "study", derivation=Derivation())
 
 
-@pytest.mark.parametrize("damage_file", [corrupt_file, truncate_file])
+@pytest.mark.parametrize(
+    "damage_file", [corrupt_file, truncate_file, replace_with_directory, replace_with_dangling_symlink]
+)
 def test_first_check_after_the_damage_names_the_file(create_cluster, damage_file):
     cluster = create_cluster(2)
     version = cluster.publish_files(FILES, "study")
@@ -108,11 +154,19 @@ def test_append_waits_for_the_repair_after_a_forced_removal(create_cluster):
 
 
 def test_forced_removal_keeps_a_silent_last_holder(create_cluster):
-    cluster = create_cluster(4, failure_timeout_seconds=2)
+    cluster = create_cluster(4)
     files = create_random_files(60, 5000, 0)
     version = cluster.publish_files(files, "study")
     cluster.wait_until_healthy()
-    cluster.kill_nodes("storage-2", "storage-3")
+    cluster.kill_nodes("storage-3")
+    # A failed disk makes its node dead without a failure timeout, which other nodes could miss under load.
+    directory = cluster.get_data_directory("storage-2")
+    fail_disk_probe(directory)
+    (directory / "chunks").rename(directory / "unmounted")  # No chunk can be rescued.
+    wait_for_node_state(cluster, "storage-2", "dead")
+    cluster.kill_nodes("storage-2")
+    (directory / "unmounted").rename(directory / "chunks")
+    (directory / "probe").unlink()
     cluster.run_pinch("node", "remove", "storage-3", "--force")
     cluster.wait_for_status(
         lambda status: any("waiting for storage-2" in node.error for node in status.storage_nodes)
@@ -129,10 +183,7 @@ def test_last_copy_is_rescued_from_a_failed_disk(create_cluster):
     version = cluster.publish_files(FILES, "study")
     cluster.wait_until_healthy()
     (failed_name, _), (_, (other_path,)) = cluster.find_chunk_files(version.dataset_id, DIGEST).items()
-    # The node cannot write its probe any more, but its chunks stay readable.
-    probe_path = cluster.get_data_directory(failed_name) / "probe"
-    (link_path := probe_path.with_name("link")).symlink_to(".")
-    link_path.replace(probe_path)
+    fail_disk_probe(cluster.get_data_directory(failed_name))
     wait_for_node_state(cluster, failed_name, "dead")
     cluster.wait_for_status(
         lambda status: not (status.migrating_group_count or status.audit.damaged_versions)
@@ -255,12 +306,159 @@ def test_replica_without_a_leader_is_not_healthy(create_cluster):
     assert not cluster.wait_for_status(lambda status: status.metadata_replicas[2].detail).is_healthy
 
 
-@pytest.mark.xfail(strict=True, reason="a node hashes in full only up to 256 MiB of a dataset")
-def test_append_to_a_large_dataset_finds_damage_that_leaves_the_status_unchanged(tmp_path):
+def test_check_finds_symlinks_whose_targets_have_disappeared(create_cluster, tmp_path):
+    cluster = create_cluster(2)
+    version = cluster.publish_files(FILES, "study")
+    cluster.wait_until_healthy()
+    (disk_path := tmp_path / "other-disk").mkdir()
+    for name, (path,) in cluster.find_chunk_files(version.dataset_id, DIGEST).items():
+        path.rename(disk_path / name)
+        path.symlink_to(disk_path / name)
+    changed_at = time.time()
+    wait_until(lambda: time.time() > changed_at + TIMESTAMP_RESOLUTION_SECONDS, "a stable fingerprint")
+    cluster.wait_until_healthy()
+    disk_path.rename(tmp_path / "unmounted")
+    result = cluster.run_pinch("cluster", "status", "--check", check=False)
+    assert result.returncode == 1 and "  file-00007\n" in result.stdout
+    (tmp_path / "unmounted").rename(disk_path)
+    cluster.wait_until_healthy()
+
+
+def test_directory_with_a_chunks_name_is_kept_and_fails_no_disk(tmp_path):
     store, dataset_id = ChunkStore(tmp_path), "0" * 32
-    contents = [b"%d" % index for index in range(MAX_FULL_HASH_BYTES // BLOCK_BYTES + 1)]
-    chunks = [Chunk(create_chunk_reference(data * 8), memoryview(data * 8)) for data in contents]
-    store.write_chunks(dataset_id, chunks)
-    rot_file(Path(store.get_path(dataset_id, chunks[0].reference.digest.hex())))
+    chunk = Chunk(create_chunk_reference(b"data"), memoryview(b"data"))
+    path = Path(store.get_path(dataset_id, chunk.reference.digest.hex()))
+    store.write_chunks(dataset_id, [chunk])
+    replace_with_directory(path)
+    assert store.read_chunk(dataset_id, chunk.reference.digest, is_direct=True) is None
+    store.write_chunks(dataset_id, [chunk])
+    assert store.read_chunk(dataset_id, chunk.reference.digest) == chunk
+    replace_with_directory(path)
+    store.delete_chunks(dataset_id, [chunk.reference])
+    assert not path.exists() and len(list(tmp_path.glob("quarantine/*/notes"))) == 2
+
+
+def test_start_succeeds_during_a_long_audit(create_cluster, monkeypatch):
+    cluster = create_cluster(2)
+    version = cluster.publish_files(FILES, "study")
+    cluster.kill_nodes("storage-0")
+    monkeypatch.setattr(launcher, "RECONCILE_WAIT_SECONDS", -1)
+    with block_inspection(cluster, version):
+        cluster.start_nodes()
+        assert cluster.wait_for_status(lambda status: status.is_audit_running).storage_nodes
+    cluster.wait_until_healthy()
+
+
+async def test_status_client_of_an_earlier_release_gets_the_audit_of_its_previous_request(monkeypatch):
+    auditor = Auditor(None, None, None, None)
+    monkeypatch.setattr(cluster_endpoints, "AUDIT_TIMEOUT_SECONDS", 0)
+    monkeypatch.setattr(cluster_endpoints, "check_placement_confirmed", AsyncMock())
+    auditor._refresh_report = asyncio.Event().wait  # Every audit outlasts its request.
+    endpoints = cluster_endpoints.ClusterEndpoints(
+        Mock(replicas=[]),
+        None,
+        None,
+        Mock(refresh_placement=AsyncMock(return_value=Placement())),
+        Mock(probe_nodes=AsyncMock(return_value={})),
+        auditor,
+        None,
+        Mock(list_nodes=list),
+    )
+
+    async def is_audit_running(query=""):
+        response = await endpoints._get_status(make_mocked_request("GET", f"/v1/status{query}"))
+        return decode_message(response.body, ClusterStatus).is_audit_running
+
+    auditor._inspected_at = time.monotonic()
+    assert [await is_audit_running() for _ in range(2)] == [True, True]
+    auditor._inspected_at = time.monotonic()
+    assert await is_audit_running("?max_audit_age_ms=0")
+    assert [await is_audit_running() for _ in range(2)] == [False, True]
+    auditor._inspected_at = time.monotonic()
+    monkeypatch.setattr(cluster_endpoints, "MAX_STATUS_POLL_INTERVAL_SECONDS", 0, raising=False)
+    assert await is_audit_running()
+
+
+def test_verification_during_a_drain_reports_only_chunks_that_lack_2_replicas(create_cluster):
+    cluster = create_cluster(3, repair_bytes_per_second=1)
+    version = cluster.publish_files(create_random_files(60, 5000, 0), "study")
+    cluster.wait_until_healthy()
+    cluster.run_pinch("node", "drain", "storage-0")
+    assert "0 damaged, 0 missing" in cluster.run_pinch("verify", "study@1").stderr
+    assert cluster.get_status().migrating_group_count
+    for path in cluster.find_chunk_files(version.dataset_id)["storage-0"]:
+        path.unlink(missing_ok=True)
+    assert cluster.run_pinch("verify", "study@1", check=False).returncode == 1
+
+
+def test_collection_continues_after_an_unreadable_manifest(create_cluster):
+    cluster = create_cluster(2)
+    damaged = cluster.publish_files(FILES, "first")
+    deleted = cluster.publish_files(FILES, "second")
+    cluster.publish_files({"other": b"other"}, "second")
+    cluster.run_pinch("delete", deleted.label)
+    cluster.kill_nodes(*cluster.metadata_names)
+    for (path,) in cluster.find_chunk_files(damaged.dataset_id, damaged.root.chunk.digest).values():
+        path.unlink()
+    cluster.start_nodes()
+    result = cluster.run_pinch("gc", check=False)
+    assert result.returncode == 69 and "garbage remains in first" in result.stderr
+    assert not cluster.find_chunk_files(deleted.dataset_id, DIGEST)
+    assert len(cluster.find_chunk_files(damaged.dataset_id, DIGEST)) == 2
+
+
+def test_catalog_that_awaits_its_restore_is_not_listed_as_empty(create_cluster):
+    cluster = create_cluster(2)
+    assert cluster.run_pinch("versions", "--json").stdout.strip() == "[]"
+    cluster.publish_files(FILES, "study")
+    cluster.kill_nodes("metadata-0")
+    replace_disk(cluster, "metadata-0")
+    (directory := cluster.get_data_directory("metadata-0")).mkdir()
+    (directory / "bootstrap").touch()
+    cluster.start_node("metadata-0")
+    assert call_metadata(cluster.config, "GET", "/v1/datasets")[0] == 200
+    result = cluster.run_pinch("versions", check=False)
+    assert result.returncode and "pinch metadata restore" in result.stderr
+
+
+def test_cache_token_is_issued_after_and_covered_by_revocations_of_its_name(create_cluster):
+    cluster = create_cluster(2)
+    message = CacheStatus("cache", "127.0.0.1:1", "east", 1 << 20)
+    verifier = TokenVerifier(load_node_settings(cluster.directory / "nodes/storage-0", "storage").public_key)
+    for _ in range(2):
+        enrolled = decode_message(call_metadata(cluster.config, "POST", "/v1/caches", message)[1], Enrollment)
+        token = enrolled.settings.token
+        assert call_metadata(cluster.config, "GET", "/v1/revocations", token=token)[0] == 200
+        # A revocation by ID depends on no clock.
+        result = cluster.run_pinch("token", "revoke", "--user", "cache")
+        assert verifier.decode_token(token).token_id in result.stdout
+        assert call_metadata(cluster.config, "GET", "/v1/revocations", token=token)[0] == 401
+
+
+@pytest.mark.parametrize(
+    ("file_count", "file_size"),
+    [
+        (MAX_FULL_HASH_BYTES // BLOCK_BYTES + 1, 16),
+        (MAX_FULL_HASH_BYTES // CHUNK_BYTES, CHUNK_BYTES),
+        pytest.param(
+            MAX_FULL_HASH_BYTES // CHUNK_BYTES + 1,
+            CHUNK_BYTES,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="a node hashes in full only up to 256 MiB of a dataset",
+            ),
+        ),
+    ],
+)
+def test_append_finds_damage_that_leaves_the_status_unchanged(tmp_path, file_count, file_size):
+    store, dataset_id = ChunkStore(tmp_path), "0" * 32
+    contents = ((b"%d" % index).ljust(file_size) for index in range(file_count))
+    store.write_chunks(
+        dataset_id, (Chunk(create_chunk_reference(data), memoryview(data)) for data in contents)
+    )
+    digest = create_chunk_reference(b"0".ljust(file_size)).digest
+    rot_file(Path(store.get_path(dataset_id, digest.hex())))
     asyncio.run(Inspector(store).inspect_dataset(dataset_id, hashes_all=True))
-    assert store.list_quarantined_digests() == [chunks[0].reference.digest]
+    shutil.rmtree(store.root)
+    assert store.list_quarantined_digests() == [digest]

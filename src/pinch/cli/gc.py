@@ -1,5 +1,6 @@
 """`pinch gc`."""
 
+import os
 import sys
 
 import click
@@ -9,7 +10,7 @@ from pinch.common.transport.client import MetadataClient
 from pinch.common.transport.status import ConflictError
 from pinch.model.names import format_size
 from pinch.tools.cluster.administration import call_cluster, fetch_datasets, parse_dataset_name
-from pinch.tools.cluster.collector import collect_garbage
+from pinch.tools.cluster.collector import UnreadableManifestError, collect_garbage
 
 
 @click.command()
@@ -23,8 +24,8 @@ def command(names: tuple[str, ...], force: bool) -> None:
     Exits with status 1 if a dataset or a node was skipped.
     """
 
-    async def collect_datasets(metadata: MetadataClient) -> bool:
-        is_complete = True
+    async def collect_datasets(metadata: MetadataClient) -> int:
+        exit_status = 0
         for name in [parse_dataset_name(name) for name in names] or await fetch_datasets(metadata):
             try:
                 result = await collect_garbage(metadata, name, force)
@@ -32,10 +33,12 @@ def command(names: tuple[str, ...], force: bool) -> None:
                 click.echo(f"{name}: deleted {file_count} chunk files, {format_size(size)}")
             except (ConflictError, FormatError) as error:
                 errors = [str(error)]
+            except UnreadableManifestError as error:
+                errors, exit_status = [str(error)], os.EX_UNAVAILABLE
             for message in errors:
                 click.echo(f"pinch: garbage remains in {name}: {message}", err=True)
-                is_complete = False
-        return is_complete
+                exit_status = exit_status or 1
+        return exit_status
 
-    if not call_cluster(collect_datasets):
-        sys.exit(1)
+    if exit_status := call_cluster(collect_datasets):
+        sys.exit(exit_status)

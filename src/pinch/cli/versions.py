@@ -6,8 +6,10 @@ import click
 
 from pinch.cli._output import print_json, print_table
 from pinch.common.transport.client import MetadataClient, decode_message
+from pinch.common.transport.status import ConflictError
 from pinch.model.names import format_size
 from pinch.model.protocol import Provenance, Version
+from pinch.server.storage.client import fetch_placement
 from pinch.tools.cluster.administration import (
     call_cluster,
     fetch_datasets,
@@ -21,6 +23,11 @@ async def fetch_tagged_versions(
 ) -> list[tuple[Version, list[str]]]:
     if name is None:
         versions = [version for versions in (await fetch_datasets(metadata)).values() for version in versions]
+        if not versions and not (await fetch_placement(metadata)).members:
+            raise ConflictError(
+                "the catalog has no storage nodes: finish `pinch metadata restore` or, in a new cluster, "
+                "run `pinch node add`"
+            )
     else:
         versions = await fetch_versions(metadata, parse_dataset_name(name))
     tags = decode_message(await metadata.send_request("GET", "/v1/tags"), dict[str, dict[str, int]])

@@ -178,6 +178,7 @@ class PublishRegistration(msgspec.Struct, frozen=True):
     placement: Placement
     collection_epoch: int
     first_number: int  # An equal version with this number or a later one is this publish's own result.
+    registered_ids: list[str] = []  # Of the requester's unfinished publishes of the dataset.
 
 
 class CommitRequest(msgspec.Struct, frozen=True):
@@ -191,6 +192,8 @@ class CommitRequest(msgspec.Struct, frozen=True):
     nonce: Annotated[str, msgspec.Meta(max_length=32)] = ""  # The same in the retries of one publisher.
     base: Version | None = None  # It must still exist, so that no collection has deleted an inherited chunk.
     provenance: Provenance | None = None
+    # The registration that this commit completes, and that then no longer excludes garbage collection.
+    publish_id: Annotated[str, msgspec.Meta(max_length=32)] = ""
 
 
 class CommitResult(msgspec.Struct, frozen=True):

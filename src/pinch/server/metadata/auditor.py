@@ -106,6 +106,10 @@ class Auditor:
                     return self._inspected_at >= since or self.report is None
         return self._inspected_at >= since
 
+    def has_report_since(self, since: float) -> bool:
+        """Return whether an audit that began after the monotonic time `since` has ended."""
+        return self._inspected_at >= since
+
     async def update_dataset(
         self, dataset: DatasetSnapshot, since: float, timeout_seconds: float
     ) -> DatasetAudit:

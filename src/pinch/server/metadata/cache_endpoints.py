@@ -7,9 +7,10 @@ from msgspec.structs import replace
 
 from pinch.common.config import read_configuration_file
 from pinch.common.transport.certificates import create_peer_certificate
-from pinch.common.transport.server import create_response, read_message, require_role
-from pinch.common.transport.tokens import TokenSigner, create_claims
+from pinch.common.transport.server import create_response, get_claims, read_message, require_role
+from pinch.common.transport.tokens import Claims, create_token_id
 from pinch.model.messages import CacheStatus
+from pinch.server.metadata.token_endpoints import TokenEndpoints
 from pinch.server.node.settings import Enrollment, NodeSettings
 
 LIVE_SECONDS = 5
@@ -17,9 +18,9 @@ LISTED_SECONDS = 3600
 
 
 class CacheEndpoints:
-    def __init__(self, settings: NodeSettings, signer: TokenSigner) -> None:
+    def __init__(self, settings: NodeSettings, tokens: TokenEndpoints) -> None:
         self._settings = settings
-        self._signer = signer
+        self._tokens = tokens
         self._announcements: dict[str, tuple[CacheStatus, float]] = {}  # By address.
 
     def get_routes(self) -> list[web.RouteDef]:
@@ -53,6 +54,7 @@ class CacheEndpoints:
 
     async def _enroll_node(self, request: web.Request) -> web.Response:
         node, own = await read_message(request, CacheStatus), self._settings
+        claims = Claims("node", subject=node.name, token_id=create_token_id(), is_cache=True)
         settings = NodeSettings(
             format_version=1,
             name=node.name,
@@ -60,7 +62,7 @@ class CacheEndpoints:
             address=node.address,
             public_key=own.public_key,
             first_public_key=own.first_public_key,
-            token=self._signer.sign_claims(create_claims("node", node.name, is_cache=True)),
+            token=await self._tokens.issue_token(claims, get_claims(request).subject),
             replicas=own.replicas,
             tuning=own.tuning,
             site=node.site,

@@ -58,7 +58,7 @@ class DatasetRecord(msgspec.Struct, frozen=True):
     next_number: int = 1
     collection_epoch: int = 0  # The epoch in which garbage collection last began.
     publishes: dict[str, PublishRecord] = {}
-    # Those that a forced collection unregistered. A retry still has to recognize its own version.
+    # Those that their commit or a forced collection unregistered. A retry has to recognize its own version.
     evicted_publishes: dict[str, PublishRecord] = {}
     tags: dict[str, int] = {}  # Tag -> version number.
     format_version: Literal[1] = 1
@@ -79,6 +79,15 @@ class RunRecord(msgspec.Struct, frozen=True):
 
     def get_silent_seconds(self) -> float:
         return time.time() - max(self.started_at, self.renewed_at)
+
+
+def _evict_publishes(record: DatasetRecord, publish_ids: Collection[str]) -> DatasetRecord:
+    selected = {key: item for key, item in record.publishes.items() if key in publish_ids}
+    return replace(
+        record,
+        publishes={key: item for key, item in record.publishes.items() if key not in selected},
+        evicted_publishes=dict(list((record.evicted_publishes | selected).items())[-MAX_PUBLISH_COUNT:]),
+    )
 
 
 class PublishGrant(msgspec.Struct, frozen=True):
@@ -267,8 +276,10 @@ class Catalog:
                 base.number if base else None,
                 request.provenance,
             )
+            # The publisher may be killed or cut off before it ends its registration.
+            record = _evict_publishes(dataset.record, [request.publish_id])
             puts: dict[str, object] = {
-                dataset.key: replace(dataset.record, next_number=number + 1),
+                dataset.key: replace(record, next_number=number + 1),
                 dataset.get_version_key(number): VersionRecord(version, placement.epoch),
             }
             if request.nonce:
@@ -375,10 +386,7 @@ class Catalog:
                     "wait for them, or pass --force, after which they upload their chunks again"
                 )
             placement_revision, placement = await self._load_placement()
-            evicted = dict(list((dataset.record.evicted_publishes | publishes).items())[-MAX_PUBLISH_COUNT:])
-            record = replace(
-                dataset.record, collection_epoch=placement.epoch, publishes={}, evicted_publishes=evicted
-            )
+            record = replace(_evict_publishes(dataset.record, publishes), collection_epoch=placement.epoch)
             if await self._commit(
                 guard,
                 {dataset.key: dataset.revision, PLACEMENT_KEY: placement_revision},

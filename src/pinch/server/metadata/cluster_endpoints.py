@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Callable
 from functools import partial
@@ -41,6 +42,7 @@ from pinch.server.node.settings import NodeSettings
 from pinch.server.storage.epoch import EpochFence
 
 AUDIT_TIMEOUT_SECONDS = 8
+MAX_STATUS_POLL_INTERVAL_SECONDS = 600  # Of a client that sends no max_audit_age_ms.
 PUBLISH_AUDIT_TIMEOUT_SECONDS = (
     0.5  # Below a client's hedge delay, so that one replica audits. It asks again.
 )
@@ -68,6 +70,8 @@ class ClusterEndpoints:
         self._monitor = monitor
         self._auditor = auditor
         self._http = http
+        # Monotonic times of consecutive requests without max_audit_age_ms whose audit had not ended.
+        self._first_poll_time = self._last_poll_time = -math.inf
 
     def get_routes(self) -> list[web.RouteDef]:
         admin_routes = [
@@ -101,6 +105,8 @@ class ClusterEndpoints:
             ),
             self._auditor.update_report(since, AUDIT_TIMEOUT_SECONDS),
         )
+        if "max_audit_age_ms" not in request.query:
+            has_audit_ended = self._record_poll(since, has_audit_ended)
         status = create_cluster_status(
             placement,
             heartbeats,
@@ -110,6 +116,17 @@ class ClusterEndpoints:
             not has_audit_ended,
         )
         return create_response(replace(status, cache_nodes=self._caches.list_nodes()))
+
+    def _record_poll(self, requested_at: float, has_audit_ended: bool) -> bool:
+        """Return whether an audit has answered this request, or an earlier one that it repeats.
+
+        A client of an earlier release cannot state when it began to wait, so the replica remembers that.
+        """
+        if requested_at - self._last_poll_time > MAX_STATUS_POLL_INTERVAL_SECONDS:
+            self._first_poll_time = requested_at
+        has_audit_ended = has_audit_ended or self._auditor.has_report_since(self._first_poll_time)
+        self._last_poll_time = -math.inf if has_audit_ended else requested_at
+        return has_audit_ended
 
     async def _get_replication(self, request: web.Request) -> web.Response:
         get_claims(request).require_dataset_name("publish", name := request.match_info["name"])

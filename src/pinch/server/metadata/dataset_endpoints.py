@@ -20,7 +20,7 @@ from pinch.common.transport.tokens import TokenSigner
 from pinch.model.messages import CommitRequest, PublishRegistration, Role, TagRequest
 from pinch.model.names import validate_tag
 from pinch.model.ownership import Placement
-from pinch.server.metadata.catalog import Catalog, DatasetSnapshot, PublishGrant
+from pinch.server.metadata.catalog import Catalog, DatasetRecord, DatasetSnapshot, PublishGrant
 from pinch.server.metadata.deduplication import get_request_guard
 from pinch.server.metadata.manifests import ManifestStore
 
@@ -96,23 +96,31 @@ class DatasetEndpoints:
         name, publish_id = _authorize_dataset(request, "publish"), request.match_info["publish_id"]
         claims = get_claims(request)
 
-        def create_registration(grant: PublishGrant, placement: Placement) -> web.Response:
+        def create_registration(
+            grant: PublishGrant, placement: Placement, record: DatasetRecord
+        ) -> web.Response:
             capability = self._signer.create_capability("publish", grant.dataset_id, holder=claims)
             return create_response(
                 PublishRegistration(
-                    grant.dataset_id, capability, placement, grant.collection_epoch, grant.first_number
+                    grant.dataset_id,
+                    capability,
+                    placement,
+                    grant.collection_epoch,
+                    grant.first_number,
+                    [key for key, item in record.publishes.items() if item.subject == claims.subject],
                 )
             )
 
         async def replay_result(result: bytes) -> web.Response:
+            record = (await self._catalog.load_dataset(name)).record
             return create_registration(
-                decode_message(result, PublishGrant), await self._catalog.read_placement()
+                decode_message(result, PublishGrant), await self._catalog.read_placement(), record
             )
 
         dataset, placement = await self._catalog.register_publish(
             name, publish_id, claims.subject, get_request_guard(replay_result)
         )
-        return create_registration(PublishGrant.from_record(dataset, publish_id), placement)
+        return create_registration(PublishGrant.from_record(dataset, publish_id), placement, dataset)
 
     async def _end_publish(self, request: web.Request) -> web.Response:
         name = _authorize_dataset(request, "publish")

@@ -138,7 +138,7 @@ async def serve_metadata(settings: NodeSettings, bootstrap: bool, disk: DiskMoni
         checkpoints = CheckpointFile(data_directory, fence, verifier)
         tokens = TokenEndpoints(settings, store, catalog, signer, verifier)
         live_trace_endpoints = LiveTraceEndpoints(http, peer_addresses)
-        caches = CacheEndpoints(settings, signer)
+        caches = CacheEndpoints(settings, tokens)
         deduplicator = Deduplicator(store)
         routes = [
             *deduplicator.get_routes(),

@@ -135,22 +135,28 @@ class TokenEndpoints:
             raise UsageError(f"a token with the role {message.role!r} cannot be limited to datasets")
         if message.subject in self._replica_names or not message.subject.isprintable():
             raise UsageError(f"the user {message.subject!r} is unprintable, or names a metadata replica")
-        now = int(self._verifier.clock.get_time())
+        lifetime_seconds = message.lifetime_seconds
         claims = Claims(
             message.role,
             message.dataset_names,
             subject=message.subject,
-            expires_at=message.lifetime_seconds and now + message.lifetime_seconds,
+            expires_at=lifetime_seconds and int(self._verifier.clock.get_time()) + lifetime_seconds,
             token_id=token_id,
-            issued_at=max(now, self._verifier.revocations.get(get_user_key(message.subject), 0) + 1),
         )
-        key = self._token_prefix + token_id
+        return create_response(await self.issue_token(claims, get_claims(request).subject))
+
+    async def issue_token(self, claims: Claims, requester: str) -> str:
+        """Set the time of issue, and list the token, so that a revocation of its subject needs no clock."""
+        revoked_at = self._verifier.revocations.get(get_user_key(claims.subject), 0)
+        issued_at = max(int(self._verifier.clock.get_time()), revoked_at + 1)
+        claims = msgspec.structs.replace(claims, issued_at=issued_at)
+        key = self._token_prefix + claims.token_id
         if await self._store.commit({key: ABSENT}, {key: msgspec.msgpack.encode(claims)}):
-            details = {"token_id": token_id, "role": claims.role, "user": claims.subject}
-            logger.info("created a token", extra={**details, "requester": get_claims(request).subject})
+            details = {"token_id": claims.token_id, "role": claims.role, "user": claims.subject}
+            logger.info("created a token", extra={**details, "requester": requester})
         elif record := await self._store.get(key):
             claims = decode_record(record, Claims)
-        return create_response(self._signer.sign_claims(claims))
+        return self._signer.sign_claims(claims)
 
     async def _load_tokens(self) -> dict[str, Claims]:
         records = await self._store.get_range(self._token_prefix)

@@ -1,7 +1,6 @@
 """Tells an auditor which chunk files exist (journal/audit.md)."""
 
 import asyncio
-import contextlib
 import os
 import time
 from collections.abc import Callable
@@ -51,7 +50,12 @@ class AuditEndpoints:
         for dataset_id in dataset_ids if inspection else ():
             await self._inspector.inspect_dataset(dataset_id, inspection == Inspection.CONTENT)
         return await self._respond_from_thread(
-            lambda: {item: _compute_fingerprint(Path(self._store.root, item)) for item in dataset_ids}
+            lambda: {
+                item: _compute_fingerprint(
+                    Path(self._store.root, item), self._inspector.unusable_digests.get(item, [])
+                )
+                for item in dataset_ids
+            }
         )
 
     async def _list_digest_prefixes(self, request: web.Request) -> web.Response:
@@ -78,21 +82,30 @@ class AuditEndpoints:
             return create_response(await asyncio.to_thread(read_directories))
 
 
-def _compute_fingerprint(directory: Path) -> bytes:
+def _compute_fingerprint(directory: Path, unusable_digests: list[bytes]) -> bytes:
+    """unusable_digests are included because a symlink can lose its target without a change of `directory`."""
     now = time.time()
-    statuses = []
-    with contextlib.suppress(FileNotFoundError, NotADirectoryError), os.scandir(directory) as entries:
-        statuses = [entry.stat() for entry in entries]
+    try:
+        with os.scandir(directory) as entries:
+            statuses = [entry.stat() for entry in entries]
+    except (FileNotFoundError, NotADirectoryError):
+        return os.urandom(FINGERPRINT_BYTES)
     if any(abs(now - status.st_ctime) < TIMESTAMP_RESOLUTION_SECONDS for status in statuses):
         return os.urandom(FINGERPRINT_BYTES)
     versions = sorted((status.st_ino, status.st_ctime_ns) for status in statuses)
-    return blake3(repr(versions).encode()).digest(FINGERPRINT_BYTES)
+    return blake3(repr((versions, unusable_digests)).encode()).digest(FINGERPRINT_BYTES)
 
 
 def _list_prefixes(dataset_directory: str, first_byte: int) -> bytes:
     directory_name = f"{first_byte:02x}"
     try:
-        names = os.listdir(f"{dataset_directory}/{directory_name}")
+        with os.scandir(f"{dataset_directory}/{directory_name}") as entries:
+            # Only a symlink costs a system call. os.path.isfile is false if it cannot be resolved.
+            names = [
+                entry.name
+                for entry in entries
+                if entry.is_file(follow_symlinks=False) or os.path.isfile(entry)
+            ]
     except (FileNotFoundError, NotADirectoryError):
         return b""
     names = [name for name in filter(DIGEST_PATTERN.fullmatch, names) if name.startswith(directory_name)]

@@ -13,8 +13,10 @@ import logging
 import os
 import random
 import re
+import stat
 import struct
 import threading
+import uuid
 from collections.abc import Callable, Collection, Iterable, Iterator
 from pathlib import Path
 
@@ -85,7 +87,7 @@ class ChunkStore:
             filter(_QUARANTINE_PATTERN.fullmatch, self._list_names(str(self._quarantine_directory)))
         )
         for dataset_id, digest_hex in [name.split("-") for name in tuple(self._quarantined_names)]:
-            if os.path.exists(self.get_path(dataset_id, digest_hex)):
+            if os.path.isfile(self.get_path(dataset_id, digest_hex)):
                 self._clear_quarantine(dataset_id, [digest_hex])
 
     def restore_quarantined_chunks(self) -> None:
@@ -128,7 +130,7 @@ class ChunkStore:
                 self._unsynced_paths.update(paths.values())
                 for temporary_path, path in paths.items():
                     with self.disk.guard_operation("write", path), self._rename_lock:
-                        os.rename(temporary_path, path)
+                        self._replace_file(temporary_path, path)
                         with contextlib.suppress(FileNotFoundError):  # A collection has deleted it.
                             self.on_write(dataset_id, os.stat(path))
             except BaseException:
@@ -197,13 +199,13 @@ class ChunkStore:
         self.disk.check_directories()
         return chunks
 
-    def iterate_file_statuses(self, dataset_id: str) -> Iterator[tuple[bytes, os.stat_result]]:
-        """Yield the digest and the status of each of the dataset's chunk files."""
+    def iterate_file_statuses(self, dataset_id: str) -> Iterator[tuple[bytes, os.stat_result | None]]:
+        """Yield the digest and the status of each chunk name. The status is None without a regular file."""
         for prefix in self._list_prefix_names(dataset_id):
             directory = f"{self.root}/{dataset_id}/{prefix}"
             for name in filter(DIGEST_PATTERN.fullmatch, self._list_names(directory)):
-                if name.startswith(prefix) and (status := self._get_file_status(f"{directory}/{name}")):
-                    yield bytes.fromhex(name), status
+                if name.startswith(prefix):
+                    yield bytes.fromhex(name), self._get_file_status(f"{directory}/{name}")
 
     def list_first_bytes(self) -> set[int]:
         """Return a superset of the first bytes of all stored digests."""
@@ -253,7 +255,8 @@ class ChunkStore:
 
     def _get_file_status(self, path: str) -> os.stat_result | None:
         with self.disk.guard_operation("read", path), contextlib.suppress(FileNotFoundError):
-            return os.stat(path)
+            status = os.stat(path)
+            return status if stat.S_ISREG(status.st_mode) else None
         return None
 
     def _verify_file(self, dataset_id: str, digest: bytes, is_direct: bool) -> Chunk | None:
@@ -261,7 +264,7 @@ class ChunkStore:
         try:
             if chunk := self.load_chunk(path, digest, is_direct):
                 return chunk
-        except FileNotFoundError:
+        except (FileNotFoundError, IsADirectoryError):
             return None
         except OSError:
             pass
@@ -293,7 +296,23 @@ class ChunkStore:
 
     def _delete_file(self, path: str) -> None:
         with self.disk.guard_operation("write", path), contextlib.suppress(FileNotFoundError):
-            os.unlink(path)
+            try:
+                os.unlink(path)
+            except IsADirectoryError:
+                self._move_directory(path)
+
+    def _replace_file(self, source_path: str, path: str) -> None:
+        try:
+            os.rename(source_path, path)
+        except IsADirectoryError:
+            self._move_directory(path)
+            os.rename(source_path, path)
+
+    def _move_directory(self, path: str) -> None:
+        """Free a chunk's name of a directory, whose content may be an operator's and is never deleted."""
+        destination = self._quarantine_directory / f"directory-{uuid.uuid4().hex}"
+        os.rename(path, destination)
+        logger.error("moved the directory %s, which has a chunk's name, to %s", path, destination)
 
     @contextlib.contextmanager
     def _begin_writes(self) -> Iterator[Callable[[Collection[str]], None]]:
@@ -317,7 +336,7 @@ class ChunkStore:
     def _quarantine_chunk(self, dataset_id: str, digest: bytes) -> None:
         name, path = f"{dataset_id}-{digest.hex()}", self.get_path(dataset_id, digest.hex())
         with self.disk.guard_operation("write", path):
-            os.rename(path, self._quarantine_directory / name)
+            self._replace_file(path, f"{self._quarantine_directory}/{name}")
         self._quarantined_names.add(name)
         logger.error("quarantined the damaged chunk %s of dataset %s", digest.hex(), dataset_id)
         self.on_quarantine(digest)

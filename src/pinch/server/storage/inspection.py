@@ -15,14 +15,13 @@ from typing import Literal
 import msgspec
 
 from pinch.common.system.files import write_private_file
-from pinch.model.digest import BLOCK_BYTES
-from pinch.server.storage.chunk_store import ChunkStore
+from pinch.server.storage.chunk_store import ChunkStore, get_data_size
 from pinch.server.storage.scrubber import load_scrub_position
 
 DIRECTORY_NAME = "hashed"
 # A second change within the file system's timestamp resolution leaves a ctime as it is.
 TIMESTAMP_RESOLUTION_SECONDS = 2
-MAX_FULL_HASH_BYTES = 256 << 20  # Of one dataset on this node. A small file counts as a block, for its seek.
+MAX_FULL_HASH_BYTES = 256 << 20  # Of one dataset on this node.
 THREAD_CALL_SECONDS = 0.1  # A node that stops waits for its threads.
 
 
@@ -37,6 +36,8 @@ def _get_signature(status: os.stat_result) -> int:
 
 class Inspector:
     def __init__(self, store: ChunkStore) -> None:
+        # By dataset ID, the names that led to no regular file in the last inspection.
+        self.unusable_digests: dict[str, list[bytes]] = {}
         self._store = store
         self._directory = store.data_directory / DIRECTORY_NAME
         self._signatures: defaultdict[str, set[int]] = defaultdict(set)  # By dataset ID.
@@ -66,8 +67,13 @@ class Inspector:
         signatures = self._signatures[dataset_id]
         obsolete_signatures = signatures.copy()
         trusted_digests: list[bytes] = []
+        unusable_digests: list[bytes] = []
         trusted_bytes, has_new_file = 0, False
         for digest, status in self._store.iterate_file_statuses(dataset_id):
+            if status is None:
+                unusable_digests.append(digest)
+                self._store.on_missing(digest)
+                continue
             signature = _get_signature(status)
             has_new_file |= status.st_ctime >= hashed_before
             if (
@@ -75,7 +81,7 @@ class Inspector:
                 or (status.st_ctime < scrubbed_before and digest[0] < scrub.next_first_byte)
                 or signature in signatures
             ):
-                trusted_bytes += max(status.st_size, BLOCK_BYTES)
+                trusted_bytes += get_data_size(status.st_size)
                 if hashes_all and trusted_bytes <= MAX_FULL_HASH_BYTES:
                     trusted_digests.append(digest)
             elif not self._store.read_chunk(dataset_id, digest, is_direct=True):
@@ -84,6 +90,7 @@ class Inspector:
                 signatures.add(signature)
                 obsolete_signatures.discard(signature)
             yield
+        self.unusable_digests[dataset_id] = sorted(unusable_digests)
         for digest in trusted_digests if trusted_bytes <= MAX_FULL_HASH_BYTES else ():
             self._store.read_chunk(dataset_id, digest, is_direct=True)
             yield

@@ -36,6 +36,8 @@ from pinch.server.storage.checkpoint import Checkpoint
 CHECKPOINT_CONCURRENCY = 64
 CHECKPOINT_TIMEOUT_SECONDS = 10
 EXPORT_TIMEOUT_SECONDS = 120
+# A replica adds a comparison of the placement, and a comparison and a write of the request's outcome.
+MAX_BATCH_RECORD_COUNT = MAX_TRANSACTION_KEYS - 3
 
 
 async def fetch_backup(metadata: MetadataClient) -> Backup:
@@ -214,7 +216,7 @@ def _split_into_transactions(records: Mapping[str, bytes | None]) -> Iterator[di
     for key, value in records.items():
         record_size = len(key.encode()) + len(value or b"")
         if batch and (
-            size + record_size > MAX_TRANSACTION_BYTES // 2 or len(batch) == MAX_TRANSACTION_KEYS - 1
+            size + record_size > MAX_TRANSACTION_BYTES // 2 or len(batch) == MAX_BATCH_RECORD_COUNT
         ):
             yield batch
             batch, size = {}, 0

@@ -29,6 +29,10 @@ INVENTORY_PAGE_SIZE = 4096
 MIN_MERGE_COUNT = 1 << 16
 
 
+class UnreadableManifestError(UnavailableError):
+    """The live chunks of one dataset are unknown, which does not affect the other datasets."""
+
+
 @dataclass
 class CollectionResult:
     deleted_file_count: int = 0
@@ -180,4 +184,4 @@ async def _fetch_pages(
         if not (missing := [reference for reference in missing if reference not in pages]):
             return {reference: pages[reference] for reference in batch}
         addresses.sort(key=address.__eq__)
-    raise UnavailableError(f"no metadata replica supplied the manifest page {missing[0].digest.hex()}")
+    raise UnreadableManifestError(f"no metadata replica supplied the manifest page {missing[0].digest.hex()}")

@@ -21,7 +21,7 @@ from pinch.server.metadata.client import probe_replica
 from pinch.server.metadata.store.process import find_etcd
 from pinch.server.metadata.store.settings import MEMBER_COUNT
 from pinch.server.node.settings import NodeRole, Replica, Tuning
-from pinch.tools.cluster.administration import call_cluster, fetch_status
+from pinch.tools.cluster.administration import STATUS_TIMEOUT_SECONDS, call_cluster, fetch_status
 from pinch.tools.cluster.ports import reserve_port
 from pinch.tools.cluster.processes import (
     STATE_FILE_NAME,
@@ -223,7 +223,8 @@ async def _wait_until_ready(
                 await metadata.send_request("POST", "/v1/nodes", members, retry_seconds=5 + len(members) / 10)
                 for node in new_nodes:
                     node.is_registered = True
-            status = await fetch_status(metadata, retry_seconds=5 + len(cluster.nodes) / 100)
+            # A replica delays its response while an audit runs, and the first may take hours.
+            status = await fetch_status(metadata, STATUS_TIMEOUT_SECONDS + len(cluster.nodes) / 100)
             problem = _describe_unready_node(status, {node.name for node in nodes})
         except UnavailableError as error:
             problem = str(error)

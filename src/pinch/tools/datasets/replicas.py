@@ -1,8 +1,8 @@
 """Has every node hash its replicas of a version's chunks. Nodes repair those that fail."""
 
 import asyncio
+import itertools
 import time
-from collections import Counter
 from collections.abc import Callable, Iterable
 from typing import Literal, NamedTuple
 
@@ -12,7 +12,7 @@ from pinch.common.transport.failover import ConnectionFailedError
 from pinch.common.transport.tasks import capture_error, run_for_each
 from pinch.model.digest import ChunkReference
 from pinch.model.messages import MAX_VERIFICATION_BYTES, VerificationResult
-from pinch.model.ownership import REPLICA_COUNT, Placement
+from pinch.model.ownership import REPLICA_COUNT, Member, Placement
 from pinch.model.topology import count_machines
 from pinch.server.storage.client import ChunkClient, fetch_placement, split_into_batches
 from pinch.tools.datasets.fetcher import ChunkFetcher
@@ -84,6 +84,15 @@ def _describe_holders(placement: Placement, reference: ChunkReference) -> dict[s
     return {placement.members[index].name: group.owners.get(index) for index in group.holders}
 
 
+def _are_independent(members: list[Member], spans_machines: bool) -> bool:
+    """Return whether two of `members` may hold a chunk's replicas. spans_machines describes the cluster."""
+    return any(
+        first.failure_domain != second.failure_domain
+        and not (spans_machines and first.machine_id and first.machine_id == second.machine_id)
+        for first, second in itertools.combinations(members, 2)
+    )
+
+
 class _Verification:
     def __init__(
         self,
@@ -123,7 +132,15 @@ class _Verification:
         self, placement: Placement, chunks: Buckets, pages: set[ChunkReference]
     ) -> list[tuple[ProblemKind, str | None, ChunkReference]]:
         problems: list[tuple[ProblemKind, str | None, ChunkReference]] = []
-        failure_counts: Counter[ChunkReference] = Counter()
+        failed_indexes: dict[ChunkReference, list[int]] = {}  # Of the members without a valid replica.
+        spans_machines = count_machines(placement.members) > 1
+
+        def is_awaiting_migration(reference: ChunkReference) -> bool:
+            """An owner may lack a chunk of which the other holders have 2 valid replicas."""
+            holders = set(placement.get_group(reference.digest).holders).difference(failed_indexes[reference])
+            members = (placement.members[index] for index in holders)
+            checked = [item for item in members if item.is_live and item.name not in self.unchecked_nodes]
+            return _are_independent(checked, spans_machines)
 
         async def verify_member(work: tuple[int, Iterable[ChunkReference]]) -> None:
             member = placement.members[work[0]]
@@ -131,7 +148,8 @@ class _Verification:
                 self.unchecked_nodes[member.name] = "the node is dead"
                 return
             damaged, missing = await self._verify_node(member.name, member.address, work[1])
-            failure_counts.update(damaged + missing)
+            for reference in damaged + missing:
+                failed_indexes.setdefault(reference, []).append(work[0])
             problems.extend(("damaged", member.name, item) for item in damaged)
             problems.extend(
                 ("missing", member.name, item)
@@ -148,16 +166,18 @@ class _Verification:
             for index, owned_buckets in buckets.items()
         )
         await run_for_each(verify_member, owned, NODE_CONCURRENCY)
-        # During a migration, a former owner may have a chunk that both owners lack.
+        # During a migration, a former owner may have a chunk that an owner lacks.
         suspects: dict[int, list[ChunkReference]] = {}
-        for reference, count in failure_counts.items():
-            for index in placement.get_group(reference.digest).sources if count == REPLICA_COUNT else ():
-                suspects.setdefault(index, []).append(reference)
+        for reference, indexes in failed_indexes.items():
+            for index in placement.get_group(reference.digest).sources:
+                if placement.members[index].is_live or len(indexes) == REPLICA_COUNT:
+                    suspects.setdefault(index, []).append(reference)
         await run_for_each(verify_member, suspects.items(), NODE_CONCURRENCY)
+        problems = [item for item in problems if item[0] == "damaged" or not is_awaiting_migration(item[2])]
         problems.extend(
             ("lost", None, reference)
-            for reference, count in failure_counts.items()
-            if count == len(placement.get_group(reference.digest).holders) and reference not in pages
+            for reference, indexes in failed_indexes.items()
+            if len(indexes) == len(placement.get_group(reference.digest).holders) and reference not in pages
         )
         return problems
 

@@ -45,7 +45,7 @@ from pinch.tools.publisher.inherited import wait_for_inherited_chunks
 from pinch.tools.publisher.local_source import LocalSource
 from pinch.tools.publisher.manifest_writer import ManifestSummary, ManifestWriter
 from pinch.tools.publisher.path_filter import PathFilter
-from pinch.tools.publisher.publish_id import reserve_publish_id
+from pinch.tools.publisher.publish_id import PublishIds
 from pinch.tools.publisher.source import (
     PlaceholderError,
     Source,
@@ -117,10 +117,13 @@ def publish_source(
     publish_id = source_id
     if derivation := options.derivation:
         publish_id = uuid.uuid5(source_id, repr((derivation.directory, sorted(derivation.removed_paths))))
+    publish_ids = PublishIds(publish_id, f"{dataset_name} {config.ca_certificate}")
     with (
         open_spool() as database,
         contextlib.closing(DigestCache(source_id.hex)) as cache,
-        reserve_publish_id(publish_id, f"{dataset_name} {config.ca_certificate}") as reserved_id,
+        publish_ids.reserve_id(
+            lambda item: bool(cache.list_attempts(_get_registration_path(dataset_name, item)))
+        ) as reserved_id,
     ):
         options.report_progress("scanning", 0, 0)
         files = FileTable(database, source.scan_files())
@@ -138,6 +141,7 @@ def publish_source(
                     cache,
                     dataset_name,
                     reserved_id,
+                    publish_ids,
                     options,
                 ).run(),
                 config,
@@ -153,6 +157,10 @@ def publish_source(
         return result
 
 
+def _get_registration_path(dataset_name: str, publish_id: str) -> str:
+    return f"/v1/datasets/{dataset_name}/publishes/{publish_id}"
+
+
 class _Publish:
     def __init__(
         self,
@@ -163,6 +171,7 @@ class _Publish:
         cache: DigestCache,
         dataset_name: str,
         publish_id: str,
+        publish_ids: PublishIds,
         options: PublishOptions,
     ) -> None:
         self._pool = pool
@@ -178,7 +187,9 @@ class _Publish:
         self._options = options
         self._timeout_seconds = options.timeout_seconds
         self._report_progress = options.report_progress
-        self._registration_path = f"{self._dataset_path}/publishes/{publish_id}"
+        self._publish_id = publish_id
+        self._publish_ids = publish_ids
+        self._registration_path = _get_registration_path(dataset_name, publish_id)
         self._attempts = cache.list_attempts(self._registration_path)
         self._confirmations: set[Confirmation] = set()
         self._may_be_committed = False
@@ -227,6 +238,7 @@ class _Publish:
         self._options.acknowledge(published)
         await self._end_publish()
         self._cache.set_attempts(self._registration_path, [])
+        await self._end_abandoned_publishes()
         return published
 
     async def _register_publish(self) -> None:
@@ -236,7 +248,22 @@ class _Publish:
         self._registration = decode_message(body, PublishRegistration)
 
     async def _end_publish(self) -> None:
-        await capture_error(self._metadata.send_request("DELETE", self._registration_path, retry_seconds=10))
+        await self._end_registration(self._registration_path)
+
+    async def _end_registration(self, registration_path: str) -> bool:
+        """Return whether a replica has confirmed the end."""
+        request = self._metadata.send_request("DELETE", registration_path, retry_seconds=10)
+        return isinstance(await capture_error(request), bytes)
+
+    async def _end_abandoned_publishes(self) -> None:
+        """End the registrations of this command's killed attempts that overlapped another."""
+        if other_ids := set(self._registration.registered_ids) - {self._publish_id}:
+            with self._publish_ids.reserve_abandoned_ids(other_ids) as abandoned_ids:
+                for publish_id in abandoned_ids:
+                    if not await self._end_registration(
+                        _get_registration_path(self._dataset_name, publish_id)
+                    ):
+                        break
 
     async def _fetch_versions(self) -> list[Version]:
         try:
@@ -448,6 +475,7 @@ class _Publish:
             nonce,
             self._base,
             self._options.provenance,
+            publish_id=self._publish_id,
         )
 
     async def _commit_version(self) -> CommitResult:
