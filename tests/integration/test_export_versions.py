@@ -317,6 +317,40 @@ def test_own_files_are_kept_in_an_export_below_another_datasets(cluster, name, t
     assert read_files(copy) == NEW_FILES | {"a/notes": b"mine"}
 
 
+@pytest.mark.parametrize("outer_path", ["data/other", "data/copy/a/outer"])
+def test_outer_export_matters_only_if_it_has_the_inner_directory(cluster, name, tmp_path, outer_path):
+    outer_name = cluster.publish_files({"other": b""}).dataset_name
+    cluster.run_pinch("export", outer_name, tmp_path)
+    cluster.run_pinch("export", name, copy := tmp_path / "data/copy")
+    write_tree(copy, {"a/notes": b"mine"})
+    cluster.publish_files({"other": b"", outer_path: b""}, outer_name)
+    cluster.run_pinch("export", outer_name, tmp_path, "--overwrite", "--keep-extra")
+    if outer_path == "data/other":
+        cluster.run_pinch("export", name, copy)
+    else:
+        assert_refused(cluster, copy, "may be from an earlier export", name, copy, "--overwrite")
+
+
+def test_keep_extra_does_not_make_another_datasets_files_the_users(cluster, tmp_path):
+    cluster.run_pinch("export", cluster.publish_files({"array/0": b"7", "array/1": b"7"}).label, tmp_path)
+    name = cluster.publish_files({"raw": b""}).dataset_name
+    cluster.run_pinch("export", name, tmp_path, "--keep-extra")
+    cluster.publish_files({"raw": b"", "array/0": b"1"}, name)
+    assert_refused(cluster, tmp_path, "may be from an earlier export", name, tmp_path, "--overwrite")
+    cluster.run_pinch("export", name, tmp_path, "--overwrite", "--delete")
+    write_tree(tmp_path, {"notes": b"mine"})
+    cluster.run_pinch("export", name, tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows who wrote the extra file")
+def test_copy_without_a_record_is_not_mixed_with_another_dataset(cluster, tmp_path):
+    cluster.run_pinch("export", cluster.publish_files({"0": b"7", "1": b"7"}).label, tmp_path / "first")
+    copy = write_tree(tmp_path / "copy", read_files(tmp_path / "first"))
+    label = cluster.publish_files({"0": b"1"}).label
+    result = cluster.run_pinch("export", label, copy, "--overwrite", check=False)
+    assert result.returncode == 1 or read_files(copy) == {"0": b"1"}
+
+
 @pytest.mark.parametrize("mode", [0o775, 0o755, 0o1775])
 def test_another_users_copy_is_updated_or_left_whole(cluster, tmp_path, mode):
     source, copy, name = tmp_path / "source", tmp_path / "copy", create_dataset_name()

@@ -31,6 +31,7 @@ class ExportRecord(msgspec.Struct, frozen=True):
     root: bytes | None  # None if the directory may still have paths of an export that no manifest describes.
     format_version: int = 1
     exported_at_ns: int = 0  # 0 if it is unknown.
+    is_overwritten: bool = False  # A later export to a directory above has had this one too.
 
 
 class DestinationSynchronizer:
@@ -62,12 +63,13 @@ def load_record(destination: bytes) -> ExportRecord | None:
 def load_covering_records(directory: bytes) -> list[ExportRecord]:
     """Return the records of the exports to or above `directory`, each with the root that it put there.
 
-    An export is left out if a later one to a directory further down has taken its place.
+    An export is left out if one to a directory further down has not been overwritten since. Records without
+    a time are of releases that do not set is_overwritten.
     """
     records: list[ExportRecord] = []
     for ancestor in iterate_ancestors(directory):
         if record := load_record(ancestor):
-            if any(0 < record.exported_at_ns < item.exported_at_ns for item in records):
+            if record.exported_at_ns and not all(item.is_overwritten for item in records):
                 continue
             if record.root is not None and ancestor != directory:
                 root = join_path(record.root, directory[len(ancestor) + 1 :])
@@ -80,6 +82,11 @@ def save_record(destination: bytes, record: ExportRecord) -> None:
     """Some file systems have no extended attributes."""
     with contextlib.suppress(OSError):
         os.setxattr(destination, RECORD_ATTRIBUTE, msgspec.msgpack.encode(record))
+
+
+def mark_record_overwritten(directory: bytes) -> None:
+    if (record := load_record(directory)) and not record.is_overwritten:
+        save_record(directory, msgspec.structs.replace(record, is_overwritten=True))
 
 
 @contextlib.contextmanager

@@ -28,6 +28,7 @@ from pinch.tools.datasets.destination import (
     DestinationSynchronizer,
     ExportRecord,
     lock_destination,
+    mark_record_overwritten,
     save_record,
 )
 from pinch.tools.datasets.directory import (
@@ -315,6 +316,8 @@ class _Export:
                 os.mkdir(local_path, 0o700)
             if (local_path != self._destination or self._is_new) and can_set_attributes(local_path):
                 os.chmod(local_path, stat.S_IMODE(piece.entry.mode) | 0o700)
+            if local_path != self._destination and state <= FileState.METADATA:
+                mark_record_overwritten(local_path)
             return
         self.result.file_count += 1
         self.result.size += piece.entry.size

@@ -53,7 +53,7 @@ class Leftovers:
     removals: list[Removal] = field(default_factory=list)  # A directory follows its content.
     partial_paths: list[bytes] = field(default_factory=list)
     kept_paths: list[bytes] = field(default_factory=list)
-    has_unknown_origin: bool = False  # An excluded path may be of an export that no manifest describes.
+    has_unknown_origin: bool = False  # A kept path may be of an export that no manifest describes.
 
 
 def create_conflict_error(problem: str, local_paths: Collection[bytes], remedy: str) -> ConflictError:
@@ -104,7 +104,10 @@ async def plan_leftovers(
                 f"may be the last copy of data of {version.label}",
                 f"run `pinch verify {version.label}`, and publish or move what is lost",
             )
+    origins = OriginChecker(pool, selection, directory, versions, replaced_paths, has_version_paths)
     if options.keeps_extra:
+        kept_paths = planner.unknown_paths + planner.excluded_paths
+        planner.result.has_unknown_origin = not await origins.is_history_complete(kept_paths)
         return planner.result
     refuse_paths(
         planner.removable_paths,
@@ -113,7 +116,6 @@ async def plan_leftovers(
     )
     choice = "pass --delete to remove every path that it lacks, or --keep-extra to keep them"
     refuse_paths(planner.edited_paths, f"are edited files of other versions, and {label} lacks them", choice)
-    origins = OriginChecker(pool, selection, directory, versions, replaced_paths, has_version_paths)
     if not await origins.is_history_complete(planner.unknown_paths):
         refuse_paths(planner.unknown_paths, f"may be from an earlier export, and {label} lacks them", choice)
     copies = planner.other.copies.keys() - planner.removed_paths
