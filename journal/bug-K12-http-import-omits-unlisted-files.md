@@ -13,3 +13,7 @@ metadata files are requested by name. A Zarr store whose metadata the server den
 
 **Cost and limits.** Two more requests for each directory. HTTP has no way to ask for names that a listing leaves out, so
 other dot files stay undetectable: a server with such a file and one without answer every request alike, except for its name.
+
+**Still open.** The transfers tester found that Debian's Apache also hides `a~`, `a#`, `CVS` and the like. A server's responses
+are the same with and without a hidden file, except at that file's own URL, and the names cannot be enumerated. The expected
+failure is `test_file_that_the_listing_hides_is_imported`.

@@ -3,6 +3,8 @@
 import contextlib
 import os
 import signal
+import socket
+import socketserver
 import subprocess
 import tarfile
 import threading
@@ -13,6 +15,7 @@ from urllib.parse import parse_qs, unquote, urlsplit
 import pytest
 
 from pinch.common.errors import UsageError
+from pinch.model.digest import CHUNK_BYTES
 from pinch.tools.publisher.publish import PublishOptions, publish_source
 from pinch.tools.publisher.remote_source import RemoteSource
 from tests.support.cluster import PINCH_COMMAND, create_dataset_name
@@ -130,6 +133,49 @@ def test_zarr_metadata_that_the_listing_hides_is_imported(cluster):
     )
 
 
+def test_listing_whose_heading_splits_the_path_into_links_is_imported(cluster):
+    """Caddy's has this form."""
+    page = '<title>study</title><h1><a href="../">/</a><a href="">study</a>/</h1>Name <a href="./a">a</a>'
+    assert import_site(cluster, {"/study/": page, "/study/a": DATA}) == {"a": DATA}
+
+
+@pytest.mark.parametrize(
+    ("paths", "is_refused"),
+    [(["zarr.json", "c/0/0"], False), (["101/a", "102/a"], False), (["0/0", "1/0"], True)],
+)
+def test_numeric_names_on_a_server_that_forbids_dot_files(cluster, paths, is_refused):
+    def get_response(request):
+        path = request.path.removeprefix("/study/")
+        if "/." in request.path:
+            return 403, {}, b""
+        if path in paths:
+            return DATA
+        names = (item.removeprefix(path).partition("/") for item in paths if item.startswith(path))
+        return create_listing(*(name + slash for name, slash, _ in names))
+
+    expectation = pytest.raises(UsageError, match="Zarr store") if is_refused else contextlib.nullcontext()
+    with serve_responses(get_response) as port, expectation:
+        assert import_url(cluster, f"http://127.0.0.1:{port}/study/") == dict.fromkeys(paths, DATA)
+
+
+@pytest.mark.parametrize(
+    ("name", "headers"),
+    [("menu.shtml", {}), ("menu.inc", {"Last-Modified": "Wed, 01 Jan 2020 00:00:00 GMT"})],
+)
+def test_page_of_links_is_a_file(cluster, name, headers):
+    body = b'<a href="a">a</a>'
+    response = 200, {"Content-Type": "text/html"} | headers, body
+    assert import_site(cluster, {"/study/": create_listing(name), f"/study/{name}": response}) == {name: body}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no response reveals the unlisted name")
+@pytest.mark.parametrize("name", [".bidsignore", "a~"])
+def test_file_that_the_listing_hides_is_imported(cluster, name):
+    site = {"/study/": create_listing("b"), "/study/b": DATA, f"/study/{name}": DATA}
+    with contextlib.suppress(UsageError):
+        assert import_site(cluster, site) == {"b": DATA, name: DATA}
+
+
 def test_dvc_file_is_refused_only_without_its_data(cluster):
     pointer = b"outs:\n- md5: 0123456789abcdef0123456789abcdef\n  path: a\n"
     site = {"/study/": create_listing("a.dvc"), "/study/a.dvc": pointer}
@@ -224,6 +270,53 @@ def test_ambiguous_keys_are_not_misread(cluster, extra_objects, url, message):
         assert result.returncode == 2 and message in result.stderr, result.stderr
     else:
         assert cluster.read_files(name) == {"a": DATA}
+
+
+def test_prefix_without_keys_is_an_empty_directory(cluster):
+    def get_response(request):
+        response = get_s3_response({"study/a": DATA}, request)
+        if parse_qs(urlsplit(request.path).query).get("prefix") == ["study/"]:
+            prefix = b"<CommonPrefixes><Prefix>study/empty/</Prefix></CommonPrefixes>"
+            return response.replace(b"<Contents>", prefix + b"<Contents>")
+        return response
+
+    name = create_dataset_name()
+    with serve_responses(get_response) as port:
+        environment = cluster.environment | create_client_environment(port)
+        cluster.run_pinch("publish", "s3://bucket/study", name, environment=environment)
+    assert "empty" in cluster.run_pinch("ls", name).stdout
+
+
+def test_ftp_server_without_abor_serves_a_file_of_several_chunks(cluster):
+    data = create_random_bytes(max(2 * CHUNK_BYTES, 6 << 20) + 1, 0)
+    listings = {"": b"type=dir; study\r\n", "study": b"type=file;size=%d; a\r\n" % len(data)}
+
+    class Handler(socketserver.StreamRequestHandler):
+        def handle(self):
+            offset = 0
+            with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", 0)) as listener:
+                self.wfile.write(b"220 ready\r\n")
+                for line in self.rfile:
+                    command, _, argument = line.decode().strip().partition(" ")
+                    reply = "200 ok"
+                    if command == "PASV":
+                        reply = "227 (127,0,0,1,{},{})".format(*divmod(listener.getsockname()[1], 256))
+                    elif command == "REST":
+                        offset, reply = int(argument), "350 ok"
+                    elif command == "ABOR":
+                        return
+                    elif command in ("MLSD", "RETR"):
+                        self.wfile.write(b"150 ok\r\n")
+                        with listener.accept()[0] as connection, contextlib.suppress(OSError):
+                            is_listing = command == "MLSD"
+                            connection.sendall(listings[argument.strip("/")] if is_listing else data[offset:])
+                        offset, reply = 0, "226 done"
+                    self.wfile.write(f"{reply}\r\n".encode())
+
+    server = socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler)
+    server.daemon_threads, server.server_port = True, server.server_address[1]
+    with serve_in_thread(server) as port:
+        assert import_url(cluster, f"ftp://127.0.0.1:{port}/study") == {"a": data}
 
 
 @pytest.mark.parametrize("ending", ["timeout", "signal"])

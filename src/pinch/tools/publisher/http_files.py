@@ -12,11 +12,13 @@ from fsspec.asyn import sync
 
 from pinch.model.digest import CHUNK_BYTES
 from pinch.model.manifest import join_path
+from pinch.tools.publisher.exclusions import iterate_ancestors
 from pinch.tools.publisher.listing_page import ListingPage
 from pinch.tools.publisher.remote_files import TIME_TAG_PREFIX, Details, Listing, RemoteFiles
 from pinch.tools.publisher.source import Piece, SourceFile, create_directory, create_source_error
 
 HTML_TYPES = ("text/html", "application/xhtml+xml")
+HTML_SUFFIXES = (b".html", b".htm", b".xhtml", b".shtml", b".shtm")
 OBJECT_STORE_HEADERS = ("x-amz-request-id", "x-goog-generation", "x-ms-request-id")
 MAX_LISTING_BYTES = 256 << 20
 # nginx and Apache serve these, but do not list them.
@@ -36,6 +38,11 @@ class HttpFiles(RemoteFiles):
         timeout = aiohttp.ClientTimeout(sock_connect=self._stall_seconds, sock_read=self._stall_seconds)
         file_system = fsspec.filesystem("http", client_kwargs={"timeout": timeout, "trust_env": True})
         return file_system, urldefrag(self.url).url
+
+    @cached_property
+    def _zarr_3_directories(self) -> set[bytes]:
+        """Those listed so far that have a zarr.json."""
+        return set()
 
     def find_file_name(self) -> bytes:
         url = urlsplit(self.url)
@@ -74,7 +81,9 @@ class HttpFiles(RemoteFiles):
             problem = "its page is no generated listing, and may omit files: download them and publish those"
             raise create_source_error(self.root, path, problem)
         children = page.list_children()
-        if b"zarr.json" not in children and not children.keys() & {*ZARR_NODE_NAMES, *ZARR_ATTRIBUTE_NAMES}:
+        if b"zarr.json" in children:
+            self._zarr_3_directories.add(path)
+        elif not children.keys() & {*ZARR_NODE_NAMES, *ZARR_ATTRIBUTE_NAMES}:
             children |= dict.fromkeys(self._find_zarr_files(path, url, children), False)
         return children
 
@@ -93,13 +102,14 @@ class HttpFiles(RemoteFiles):
             statuses |= {
                 name: self._request_status(url + name.decode(), False) for name in ZARR_ATTRIBUTE_NAMES
             }
-        elif children and (
-            url.endswith(".zarr/")
-            or (
-                HTTPStatus.FORBIDDEN in statuses.values() and all(map(ZARR_CHUNK_PATTERN.fullmatch, children))
-            )
+        elif self._zarr_3_directories.isdisjoint({b"", *iterate_ancestors(path)}) and (
+            (children and url.endswith(".zarr/"))
+            or (HTTPStatus.FORBIDDEN in statuses.values() and _has_only_chunks(children))
         ):
-            problem = "it looks like a Zarr store, but the server has or permits no .zarray or .zgroup in it"
+            problem = (
+                "it looks like a Zarr store, but the server has or permits no .zarray or .zgroup in it: "
+                "exclude it, or download the files and publish those"
+            )
             raise create_source_error(self.root, path, problem)
         return [name for name, status in statuses.items() if status == HTTPStatus.OK]
 
@@ -146,12 +156,16 @@ class HttpFiles(RemoteFiles):
             raise ValueError(f"it redirects to the page {response.url.with_query(None)}")
         if has_slash or not is_html:
             return has_slash
-        if name.lower().endswith((b".html", b".htm", b".xhtml")) and "Last-Modified" in response.headers:
+        has_html_suffix = name.lower().endswith(HTML_SUFFIXES)
+        is_stored = "Last-Modified" in response.headers
+        if has_html_suffix and is_stored:
             return False
         page = ListingPage(
             str(response.url.with_query(None)) + "/", self._request_body("GET", url, CHUNK_BYTES)[1]
         )
-        return page.has_listing_title or page.has_only_links
+        if page.has_listing_title or not page.has_only_links or has_html_suffix:
+            return page.has_listing_title
+        return not is_stored or self._request_status(f"{url}/") != HTTPStatus.NOT_FOUND
 
     def _read_contents(self, pieces: list[Piece]) -> list[bytes]:
         if self.has_ranges:
@@ -224,6 +238,11 @@ async def _read_body(response: aiohttp.ClientResponse, max_bytes: int) -> bytes:
     while len(data) < max_bytes and (part := await response.content.read(max_bytes - len(data))):
         data += part
     return bytes(data)
+
+
+def _has_only_chunks(children: dict[bytes, bool]) -> bool:
+    """Numeric directories are no evidence: an array with nested chunks also has some with numeric files."""
+    return not all(children.values()) and all(map(ZARR_CHUNK_PATTERN.fullmatch, children))
 
 
 def _check_length(response: aiohttp.ClientResponse, file: SourceFile) -> None:

@@ -29,6 +29,7 @@ class ListingPage(HTMLParser):
         self._tags: set[str] = set()
         self._open_tags: set[str] = set()
         self._title = ""  # With the main headings.
+        self._heading = ""  # The text of <h1>, whose links may split a path.
         self._has_text = False  # Outside the links.
         self.feed(body.decode("utf-8-sig", "surrogateescape"))
         self.close()
@@ -48,6 +49,8 @@ class ListingPage(HTMLParser):
     def handle_data(self, data: str) -> None:
         if self._open_tags & {"title", "h1", "h2"}:
             self._title += f" {data}"
+        if "h1" in self._open_tags:
+            self._heading += data
         if "a" in self._open_tags:
             self._links[-1][1] += data
         elif data.strip():
@@ -57,6 +60,8 @@ class ListingPage(HTMLParser):
     def has_listing_title(self) -> bool:
         """Whether it has a server's usual title, or one that ends with the directory's path."""
         path = unquote(urlsplit(self._url).path).rstrip("/")
+        if "".join(self._heading.split()) == "".join(path.split()) + "/":
+            return True
         path_pattern = rf"(^|\s){re.escape(path)}(/|\s|$)" if path else r"(^|\s)/\s*$"
         return bool(GENERATED_TITLE_PATTERN.search(self._title) or re.search(path_pattern, self._title))
 

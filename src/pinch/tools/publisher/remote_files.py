@@ -16,6 +16,7 @@ from typing import Any, TypeVar
 import aiohttp
 import fsspec
 from fsspec.implementations.cached import CachingFileSystem
+from fsspec.implementations.ftp import FTPFileSystem
 from fsspec.implementations.tar import TarFileSystem
 
 from pinch.common.errors import PinchError, UnavailableError
@@ -112,7 +113,7 @@ class RemoteFiles:
     def list_directory(self, path: bytes) -> Listing:
         directory = self._get_remote_path(path)
         children: Listing = []
-        for details in self._call(path, lambda: self._location[0].ls(directory, detail=True)):
+        for details in self._call(path, partial(self._request_listing, path)):
             name = os.fsencode(details["name"].lstrip("/").removeprefix(directory.lstrip("/"))).removeprefix(
                 b"/"
             )
@@ -122,6 +123,20 @@ class RemoteFiles:
                 continue
             children.append((name, partial(self._describe_child, join_path(path, name), details)))
         return children
+
+    def _request_listing(self, path: bytes) -> list[Details]:
+        file_system, directory = self._location[0], self._get_remote_path(path)
+        try:
+            return list(file_system.ls(directory, detail=True))
+        except FileNotFoundError:
+            if not path or "s3" not in file_system.protocol:
+                raise
+            # A server on a file system lists an empty directory as a prefix without any key.
+            bucket, _, key = directory.partition("/")
+            page = file_system.call_s3("list_objects_v2", Bucket=bucket, Prefix=f"{key}/", Delimiter="/")
+            if page.get("Contents") or page.get("CommonPrefixes") or page.get("IsTruncated"):
+                raise
+            return []
 
     def _describe_child(self, path: bytes, details: Details) -> SourceFile:
         if b"?versionId=" in path and "s3" in self._location[0].protocol:
@@ -171,6 +186,8 @@ class RemoteFiles:
 
     def _read_range(self, piece: Piece) -> bytes:
         remote_path, offset = self._get_remote_path(piece.file.path), piece.chunk_index * CHUNK_BYTES
+        if isinstance(self._location[0], FTPFileSystem):
+            return _read_ftp_range(self._location[0], remote_path, offset, piece.size)
         return bytes(self._location[0].cat_file(remote_path, start=offset, end=offset + piece.size))
 
     def _get_remote_path(self, path: bytes) -> str:
@@ -235,6 +252,29 @@ class RemoteFiles:
                 )
             time.sleep(draw_backoff_seconds(MIN_BACKOFF_SECONDS, retry_count))
             retry_count += 1
+
+
+def _read_ftp_range(file_system: FTPFileSystem, path: str, offset: int, size: int) -> bytes:
+    """fsspec ends a range with ABOR and awaits two replies, which not every server sends."""
+    try:
+        file_system.ftp.voidcmd("TYPE I")
+        connection = file_system.ftp.transfercmd(f"RETR {path}", offset or None)
+        with connection, connection.makefile("rb") as stream:
+            data: bytes = stream.read(size)
+            is_complete = not stream.read(1)
+        if is_complete:
+            file_system.ftp.voidresp()
+            return data
+    except Exception:  # Also the AttributeError after a failed connection.
+        _reconnect_ftp(file_system)
+        raise
+    _reconnect_ftp(file_system)  # Servers differ in their replies to an unfinished transfer.
+    return data
+
+
+def _reconnect_ftp(file_system: FTPFileSystem) -> None:
+    file_system.ftp.close()
+    file_system._connect()
 
 
 def _get_tracking(piece: Piece) -> Tracking:

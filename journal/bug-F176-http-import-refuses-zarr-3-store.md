@@ -1,0 +1,10 @@
+# Numeric names were taken for a Zarr 2 array
+
+**Found.** By the transfers tester, retesting the earlier fixes. On a server that forbids all dot files, a Zarr 3 array and
+numbered subjects were refused.
+
+**Cause.** The check ignored a `zarr.json` above the directory, and counted directories as chunks.
+
+**Fix.** It needs a numeric file and no `zarr.json` above. A directory of numeric files alone is still refused there.
+
+**Test.** `test_import_sources.py`: `test_numeric_names_on_a_server_that_forbids_dot_files`.
