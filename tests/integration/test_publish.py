@@ -23,6 +23,8 @@ from pinch.tools.publisher import batches, publish
 from pinch.tools.publisher.derivation import Derivation
 from pinch.tools.publisher.local_source import LocalSource
 from pinch.tools.publisher.publish import publish_directory
+from pinch.tools.publisher.source import SourceFile
+from pinch.tools.publisher.source_filter import SourceFilter
 from tests.support.cluster import call_at_step, create_dataset_name
 from tests.support.trees import create_random_bytes, create_random_files, write_tree
 from tests.support.wire import Run, call_metadata
@@ -297,9 +299,14 @@ def test_write_through_mapping_that_is_undone_is_refused(cluster, parent):
             cluster.publish_directory(Path(directory), report_progress=change_source)
 
 
-def test_reads_wait_until_a_whole_second_timestamp_has_passed(tmp_path):
+@pytest.mark.parametrize("newer_ctime_offset_ns", [0, 1])
+def test_reads_wait_until_a_whole_second_timestamp_has_passed(tmp_path, monkeypatch, newer_ctime_offset_ns):
     ctime_seconds = int(time.time())
-    LocalSource(tmp_path, (), False, False, b"").prepare_reads([], ctime_seconds * 10**9)
+    ctimes_ns = [ctime_seconds * 10**9, ctime_seconds * 10**9 + newer_ctime_offset_ns]
+    files = [SourceFile(b"a", 0o100644, 0, 0, ctime_ns, 0, 1) for ctime_ns in ctimes_ns]
+    monkeypatch.setattr(SourceFilter, "scan_source", lambda self: iter(files))
+    source = LocalSource(tmp_path, (), False, True, b"")
+    source.prepare_reads(list(source.scan_files()), max(ctimes_ns))
     assert time.time() >= ctime_seconds + 2
 
 

@@ -122,8 +122,10 @@ def test_exclusion_removes_nothing_from_the_dataset(cluster, tmp_path):
     version = cluster.publish_files(files, includes_git=True)
     name = version.dataset_name
     run_shell(cluster, version, tmp_path / "a", "mv raw moved")
-    for pattern in (".pinch-overlay", "moved"):
-        assert_refused(cluster, "only as a change to", tmp_path / "a", name, "--exclude", pattern)
+    assert_refused(cluster, "only as a change to", tmp_path / "a", name, "--exclude", ".pinch-overlay")
+    assert (
+        cluster.run_pinch("save", tmp_path / "a", name, "--exclude", "moved").stdout.strip() == version.label
+    )
     run_shell(cluster, version, tmp_path / "b", "cp -r d copy; rm -r d; mv copy d")
     assert_refused(cluster, "would remove it", tmp_path / "b", name, "--exclude", "*.log")
     run_shell(cluster, version, tmp_path / "c", "rm b.log; echo new | tee a.log code/.git/index raw")
@@ -210,6 +212,56 @@ def test_array_is_not_merged_with_the_chunks_of_an_earlier_result(cluster, versi
     assert [cluster.read_files(name)[f"array/{index}"] for index in range(2)] == [b"2\n", b"1\n"]
 
 
+def create_array_script(*indexes):
+    return "mkdir array; echo {} > array/.zarray; " + "; ".join(f"echo 1 > array/{item}" for item in indexes)
+
+
+def test_tasks_save_their_own_regions_of_one_array(cluster, version, tmp_path):
+    name = create_dataset_name()
+    for index in range(3):
+        run_shell(cluster, version, tmp_path / str(index), create_array_script(index))
+    cluster.run_pinch("save", tmp_path / "0", name)
+    assert_refused(cluster, "array/0 would become", tmp_path / "1", name, "--overwrite")
+    for index in (1, 2):
+        cluster.run_pinch("save", tmp_path / str(index), name)
+    assert sorted(cluster.read_files(name)) == ["array/.zarray", "array/0", "array/1", "array/2"]
+    run_shell(cluster, version, tmp_path / "empty", create_array_script())
+    assert_refused(cluster, "would become", tmp_path / "empty", name)
+
+
+def test_parts_with_random_names_are_not_added_to_an_earlier_results(cluster, version, tmp_path):
+    name = version.dataset_name
+    paths = [f"table/day={day}/{index:032x}-0.parquet" for index, day in enumerate([1, 2, 1, 1])]
+    scripts = [f"mkdir -p {os.path.dirname(path)}; echo 1 > {path}" for path in paths]
+    for index in range(3):
+        run_shell(cluster, version, tmp_path / str(index), scripts[index])
+    for index in (0, 1, 0):
+        cluster.run_pinch("save", tmp_path / str(index), name)
+    assert_refused(cluster, f"{paths[0]} would become", tmp_path / "2", name)
+    # A run that has seen the partition may append to it.
+    run_shell(cluster, cluster.list_versions(name)[-1], tmp_path / "3", scripts[3])
+    cluster.run_pinch("save", tmp_path / "3", name)
+    assert cluster.read_files(name).keys() == {*FILES, *paths} - {paths[2]}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rerun cannot be told from another task")
+@pytest.mark.parametrize(
+    "scripts",
+    [
+        ("mkdir array; echo 1 | tee array/part-0 array/part-1", "mkdir array; echo 1 > array/part-0"),
+        (create_array_script(0), create_array_script(1)),
+    ],
+    ids=["fewer_files", "disjoint_chunks"],
+)
+def test_rerun_is_not_merged_with_the_earlier_result(cluster, version, tmp_path, scripts):
+    name = create_dataset_name()
+    for index, script in enumerate(scripts):
+        run_shell(cluster, version, tmp_path / str(index), script)
+        result = cluster.run_pinch("save", tmp_path / str(index), name, check=not index)
+    expected_paths = {f"array/{item}" for item in os.listdir(tmp_path / "1/array")}
+    assert result.returncode == 2 or cluster.read_files(name).keys() == expected_paths
+
+
 @pytest.mark.parametrize("prefix", [[], ["env", "-u", "PINCH_AGENT", "-u", "PINCH_VERSION"]])
 def test_publish_from_a_mount_does_not_undo_a_later_version(cluster, version, prefix):
     name = version.dataset_name
@@ -230,6 +282,21 @@ def test_publish_from_a_mount_does_not_undo_a_later_version(cluster, version, pr
     assert result.returncode == 2 and "would undo the change to 'appended'" in result.stderr, result.stderr
     cluster.run_pinch(*arguments, "--allow-removal")
     assert cluster.read_files(name) == FILES
+
+
+def test_mount_may_replace_only_the_changes_that_it_has_published(cluster, version, tmp_path):
+    name, pinch = version.dataset_name, shlex.join(PINCH_COMMAND)
+    publish = f"{pinch} publish . {name}"
+    other = write_tree(tmp_path / "other", {"appended": b"1"})
+    script = f"""cd $PINCH_DATA; echo 1 | tee notes removed; {publish}; echo 2 > notes; rm removed; {publish}
+        {pinch} publish {other} {name} --base {name}@3; echo 3 > notes; {publish}"""
+    for index, text in enumerate([script, f"cd $PINCH_DATA; {publish}"]):
+        options = ["--output-directory", tmp_path / str(index), "--max-fetch", "100%"]
+        result = cluster.run_pinch("run", version.label, *options, "--", "sh", "-ec", text, check=False)
+        assert result.returncode == 2 and "would undo the change to 'appended'" in result.stderr, (
+            result.stderr
+        )
+    assert cluster.read_files(name) == FILES | {"notes": b"2\n", "appended": b"1"}
 
 
 def test_base_tag_is_resolved_once_in_a_run(cluster, version, tmp_path):

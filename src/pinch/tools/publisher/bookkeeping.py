@@ -81,5 +81,6 @@ def list_partial_paths(directory: bytes) -> list[bytes]:
 def describe_partial_path(path: bytes) -> str:
     return (
         f"its output directory has {os.fsdecode(path)} only as a change to the run's version: copy that path "
-        "from a mount with this --output-directory, and add the copy with `pinch publish --base`"
+        "from a mount with this --output-directory, add the copy with `pinch publish --base --overwrite`, "
+        "and exclude that path here"
     )

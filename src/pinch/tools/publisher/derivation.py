@@ -46,6 +46,10 @@ class Derivation(NamedTuple):
     origin: str = ""  # Others' changes since this version are conflicts. By default, the latest at the start.
     creates_dataset: bool = False
     origin_digest: str = ""  # The manifest digest that `origin` must have, if it is known.
+    spared_paths: frozenset[bytes] = frozenset()  # They and their ancestors stay, despite removed_paths.
+    directory_modes: tuple[
+        tuple[bytes, int], ...
+    ] = ()  # The path and the new mode of the base's directories.
 
 
 def parse_version_path(text: str, option: str) -> bytes:
@@ -66,6 +70,7 @@ class ManifestEditor(ManifestWriter):
         self._files = files
         self._entries = BlobTable(database, "entries")
         self._removed_keys = BlobTable(database, "removed")
+        self._spared_ancestors: set[bytes] = set()  # Of the spared paths that the current base has.
 
     async def check_removed_paths(self, trees: list[VersionTree]) -> None:
         """Raise NotFoundError for a removed path that none of `trees` has."""
@@ -78,6 +83,7 @@ class ManifestEditor(ManifestWriter):
 
     async def check_replacements(self, base: VersionTree) -> None:
         """Raise the conflicts that types and sizes alone show, before any upload."""
+        await self._find_spared_ancestors(base)
         async for path, old, new in self._iterate_collisions(base):
             if old.size != new.size:
                 self._check_overwrite(base, path)
@@ -109,6 +115,7 @@ class ManifestEditor(ManifestWriter):
         kept_keys = set()  # A directory that both have keeps the base's mode and time.
         touched_directories: list[Edit] = []
         if base:
+            await self._find_spared_ancestors(base)
             size, file_count = size + base.version.size, file_count + base.version.file_count
             async for path, entry in self._iterate_displaced_entries(base):
                 if stat.S_ISDIR(entry.mode) and not self._is_removed(path):
@@ -135,7 +142,10 @@ class ManifestEditor(ManifestWriter):
         return ManifestSummary(builder.finish_manifest(), size, file_count)
 
     async def _touch_directories(self, base: VersionTree) -> list[Edit]:
-        """Return the base's directories that gain or lose an entry, with the current time as their mtime."""
+        """Return the base's directories that gain or lose an entry, with the current time as their mtime.
+
+        Those in `directory_modes` are returned with that mode.
+        """
         paths = [path for path, _ in self._list_parent_directories()]
         source_paths = (self.get_version_path(file.path) for file in self._files.iterate_in_manifest_order())
         new_counts = Counter(os.path.dirname(path) for path in chain(paths, source_paths) if path)
@@ -143,14 +153,25 @@ class ManifestEditor(ManifestWriter):
             new_counts[os.path.dirname(path)] -= bool(path)
         removed_keys = await base.find_items(map(create_entry_key, self.derivation.removed_paths))
         directories = {*+new_counts, *(os.path.dirname(parse_entry_key(key)) for key in removed_keys)}
+        directories |= {path for path in self._spared_ancestors if self._is_in_removed_path(path)}
+        modes = dict(self.derivation.directory_modes)
         entries = await base.find_items(
-            create_entry_key(path) for path in directories if not self._is_removed(path)
+            create_entry_key(path) for path in {*directories, *modes} if not self._is_removed(path)
         )
         self.time_ns = self.repeated_time_ns or time.time_ns()
-        return [
-            (key, msgspec.structs.replace(entry, mtime_ns=max(self.time_ns, entry.mtime_ns + 1)))
-            for key, entry in sorted(entries.items())
-        ]
+        edits: list[Edit] = []
+        for key, entry in sorted(entries.items()):
+            if stat.S_ISDIR(entry.mode):
+                path = parse_entry_key(key)
+                mtime_ns = max(self.time_ns, entry.mtime_ns + 1) if path in directories else entry.mtime_ns
+                mode = modes.get(path, entry.mode)
+                edits.append((key, msgspec.structs.replace(entry, mode=mode, mtime_ns=mtime_ns)))
+        return edits
+
+    async def _find_spared_ancestors(self, base: VersionTree) -> None:
+        keys = await base.find_items(map(create_entry_key, self.derivation.spared_paths))
+        parents = (os.path.dirname(parse_entry_key(key)) for key in keys)
+        self._spared_ancestors = {path for parent in parents for path in iterate_ancestors(parent)}
 
     def is_inherited(self, path: bytes) -> bool:
         """Return whether the base's file at `path` is also in the derived version."""
@@ -166,6 +187,13 @@ class ManifestEditor(ManifestWriter):
         return [(os.path.dirname(path), entry) for path in iterate_ancestors(self.derivation.directory)][::-1]
 
     def _is_removed(self, path: bytes) -> bool:
+        return (
+            self._is_in_removed_path(path)
+            and path not in self._spared_ancestors
+            and self.derivation.spared_paths.isdisjoint(iterate_ancestors(path))
+        )
+
+    def _is_in_removed_path(self, path: bytes) -> bool:
         removed_paths = self.derivation.removed_paths
         return bool(removed_paths) and not removed_paths.isdisjoint(iterate_ancestors(path))
 
@@ -178,13 +206,16 @@ class ManifestEditor(ManifestWriter):
     async def _iterate_displaced_entries(self, base: VersionTree) -> AsyncIterator[tuple[bytes, Entry]]:
         """Yield once each entry of `base` that is removed, or that the source has too."""
         roots = [
-            path for path in self.derivation.removed_paths if not self._is_removed(os.path.dirname(path))
+            path
+            for path in self.derivation.removed_paths
+            if not self._is_in_removed_path(os.path.dirname(path))
         ]
         for root_key, root_entry in (await base.find_items(map(create_entry_key, roots))).items():
             if stat.S_ISDIR(root_entry.mode):
                 async for key, entry in base.iterate_items(create_entry_ranges(parse_entry_key(root_key))):
-                    yield parse_entry_key(key), entry
-            else:
+                    if self._is_removed(path := parse_entry_key(key)):
+                        yield path, entry
+            elif self._is_removed(parse_entry_key(root_key)):
                 yield parse_entry_key(root_key), root_entry
         async for path, entry, _ in self._iterate_collisions(base):
             yield path, entry

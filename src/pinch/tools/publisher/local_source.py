@@ -39,18 +39,21 @@ class LocalSource(Source):
         self.has_path = partial(_has_path, self.root)
         self.path_filter = self._filter = SourceFilter(self.root, patterns, includes_git, prefix)
         self._allows_hard_links = allows_hard_links
+        self._latest_coarse_ctime_ns = 0  # A tree may span file systems with different resolutions.
         self.mounted_label = _find_mounted_label(directory)
+        self.mount_id = _find_mount_id(directory) if self.mounted_label else ""
 
     def scan_files(self) -> Iterator[SourceFile]:
-        return self._filter.scan_source()
+        for file in self._filter.scan_source():
+            if file.ctime_ns % 10**9 == 0:
+                self._latest_coarse_ctime_ns = max(self._latest_coarse_ctime_ns, file.ctime_ns)
+            yield file
 
     def prepare_reads(self, files: Iterable[SourceFile], latest_ctime_ns: int) -> None:
         if not self._allows_hard_links:
             self._filter.excluded_files.refuse_hard_links(files)
-        is_coarse = latest_ctime_ns % 10**9 == 0
-        wait_for_timestamp_tick(
-            latest_ctime_ns, COARSE_TIMESTAMP_TICK_SECONDS if is_coarse else TIMESTAMP_TICK_SECONDS
-        )
+        wait_for_timestamp_tick(self._latest_coarse_ctime_ns, COARSE_TIMESTAMP_TICK_SECONDS)
+        wait_for_timestamp_tick(latest_ctime_ns, TIMESTAMP_TICK_SECONDS)
 
 
 class EmptySource(Source):
@@ -74,6 +77,16 @@ def _find_mounted_label(directory: Path) -> str:
     mounts = [item for item in psutil.disk_partitions(all=True) if path.is_relative_to(item.mountpoint)]
     mount = max(reversed(mounts), key=lambda item: len(item.mountpoint), default=None)
     return mount.device if mount and mount.fstype == "fuse.pinch" else ""
+
+
+def _find_mount_id(directory: Path) -> str:
+    """Later mounts reuse the path and the device number, but not the inode of the device's entry in sysfs."""
+    try:
+        device = directory.stat().st_dev
+        inode = os.stat(f"/sys/class/bdi/{os.major(device)}:{os.minor(device)}").st_ino
+        return f"{Path('/proc/sys/kernel/random/boot_id').read_text().strip()} {device} {inode}"
+    except OSError:
+        return ""
 
 
 def _has_path(root: bytes, path: bytes) -> bool:

@@ -191,6 +191,9 @@ class _Publish:
         self._publish_ids = publish_ids
         self._registration_path = _get_registration_path(dataset_name, publish_id)
         self._attempts = cache.list_attempts(self._registration_path)
+        self._mount_key = (
+            f"{self._dataset_path} {source.mount_id}"  # Of the mount's last version, in `cache`.
+        )
         self._confirmations: set[Confirmation] = set()
         self._may_be_committed = False
         self._origin: Version | None = None  # See Derivation.origin.
@@ -235,6 +238,9 @@ class _Publish:
             self._source.path_filter,
             self._transfer.read_bytes,
         )
+        if self._source.mount_id and not self._editor:
+            attempt = CommitAttempt(result.version.root.chunk.digest, result.version.number, 0)
+            self._cache.set_attempts(self._mount_key, [attempt])
         self._options.acknowledge(published)
         await self._end_publish()
         self._cache.set_attempts(self._registration_path, [])
@@ -368,11 +374,20 @@ class _Publish:
         return None
 
     async def _create_mount_checker(self, versions: list[Version]) -> Callable[[Change], None] | None:
-        """Return a function that refuses to undo what was published since the source's mounted version."""
+        """Return a function that refuses to undo what was published since the source's mounted version.
+
+        If this mount has been published before, only the changes since then count.
+        """
         mounted = next((item for item in versions[:-1] if item.label == self._source.mounted_label), None)
         if mounted is None or self._editor or self._options.allows_removal:
             return None
-        changes = iterate_changes(self._open_tree(mounted), self._open_tree(versions[-1]), b"")
+        own_versions = {
+            (item.number, item.root_digest) for item in self._cache.list_attempts(self._mount_key)
+        }
+        origin = next(
+            (item for item in versions if (item.number, item.root.chunk.digest) in own_versions), mounted
+        )
+        changes = iterate_changes(self._open_tree(origin), self._open_tree(versions[-1]), b"")
         later_paths = {change.path async for change in changes if change.kind != "metadata"}
 
         def check_change(change: Change) -> None:

@@ -2,31 +2,29 @@
 
 import contextlib
 import fcntl
-import json
 import os
 import shlex
 import stat
-from collections.abc import AsyncIterator, Collection, Iterator
+from collections.abc import Collection, Iterator
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import unquote_to_bytes
 
 from pinch.common.errors import NotFoundError, UsageError
-from pinch.model.manifest import parse_entry_key
 from pinch.model.protocol import MAX_COMMAND_CHARACTERS, Provenance
-from pinch.tools.datasets.tree import VersionTree, create_entry_ranges
-from pinch.tools.publisher.bookkeeping import OutputError, describe_partial_path, load_output_state
+from pinch.tools.datasets.tree import VersionTree
+from pinch.tools.publisher.bookkeeping import OutputError, load_output_state
 from pinch.tools.publisher.derivation import Derivation
 from pinch.tools.publisher.exclusions import iterate_ancestors
 from pinch.tools.publisher.local_source import LocalSource
 from pinch.tools.publisher.path_filter import is_git_repository
+from pinch.tools.publisher.result_merge import MergeChecker, iterate_files
 from pinch.tools.publisher.source import SourceFile, create_source_error
 from pinch.worker.mount.output import FORMAT_VERSION, Change, State
 from pinch.worker.mount.snapshot import STATE_DIRECTORY_NAME
 from pinch.worker.reports.history import RecordedRun, find_run, get_history_directory, iterate_runs
 
 MAX_CLOCK_SKEW_SECONDS = 2  # Between a worker and its file server.
-STORE_MARKER_NAMES = (b".zarray", b"zarr.json", b"_SUCCESS", b"_metadata", b"_common_metadata")
 
 
 class LockedOutput(NamedTuple):
@@ -51,13 +49,14 @@ class RunOutput(LocalSource):
         self._filter.requires_own_targets = output is not None
         self._hidden_paths: set[bytes] = set()  # What the run has deleted or replaced in its own dataset.
         self._removed_paths: frozenset[bytes] = frozenset()  # Those that the save applies.
-        self._store_paths: set[bytes] = set()  # See `_is_store_marker`.
+        self._merge_checker = MergeChecker(self.root, prefix)
 
     def add_removals(self, derivation: Derivation, dataset_name: str) -> Derivation:
         """Add the paths that runs have deleted or rewritten, if they belong to a version of dataset_name.
 
         Raises SourceError for any other change to that version, which a save cannot represent.
         """
+        self._merge_checker.overwrites = derivation.overwrites
         if self._output is None or self._prefix or os.path.realpath(self.root) != self._output.path:
             return derivation
         state = self._output.state
@@ -65,13 +64,28 @@ class RunOutput(LocalSource):
         name, _, number = ((is_same_content and self._run.version) or state.version).partition("@")
         if name != dataset_name:
             return derivation
+        self._hidden_paths = {unquote_to_bytes(item.path) for item in state.changes if item.source is None}
+        self._merge_checker.extended_directories = set(map(unquote_to_bytes, state.directory_times))
+        spared_paths: set[bytes] = set()
+        directory_modes = []
         for change in state.changes:
-            path = unquote_to_bytes(change.path)
             if change.source is None:
-                self._hidden_paths.add(path)
-            elif change.source != change.path or not self._filter.is_path_excluded(path):
+                continue
+            path, source = unquote_to_bytes(change.path), unquote_to_bytes(change.source)
+            if self._filter.is_path_excluded(path):
+                self._check_renamed_source(path, source)
+                spared_paths |= {path, source}
+            elif stat.S_ISDIR(change.mode) and source == path and not self._is_hidden(path):
+                if not self._is_skipped(path):
+                    directory_modes.append((path, change.mode))
+            else:
                 raise create_source_error(self.root, path, _describe_change(change))
-        self._removed_paths = frozenset(path for path in self._hidden_paths if not self._is_skipped(path))
+        self._removed_paths = frozenset(
+            path for path in self._hidden_paths - spared_paths if not self._is_skipped(path)
+        )
+        derivation = derivation._replace(
+            spared_paths=frozenset(spared_paths), directory_modes=tuple(directory_modes)
+        )
         if not self._removed_paths:
             return derivation
         return derivation._replace(
@@ -81,41 +95,32 @@ class RunOutput(LocalSource):
     async def check_base(self, base: VersionTree) -> None:
         for root in self._removed_paths:
             if os.path.isdir(os.path.join(self.root, root)):
-                async for path in _iterate_files(base, root):
+                async for path in iterate_files(base, root):
                     if self._is_skipped(path) and os.path.lexists(os.path.join(self.root, path)):
-                        problem = f"it is skipped, so replacing {os.fsdecode(root)} would remove it"
+                        problem = (
+                            f"it is skipped, so replacing {os.fsdecode(root)} would remove it: exclude "
+                            f"./{os.fsdecode(root)} to keep that directory as it is in the dataset"
+                        )
                         raise create_source_error(self.root, path, problem)
-        for store_path in self._store_paths:
-            root = os.path.join(self._prefix, store_path).rstrip(b"/")
-            async for path in _iterate_files(base, root):
-                source_path = path.removeprefix(self._prefix).lstrip(b"/")
-                if not os.path.lexists(os.path.join(self.root, source_path)):
-                    problem = (
-                        f"{base.version.label} has an earlier result there, whose {os.fsdecode(path)} would "
-                        "become a part of this one: choose another --into, or first remove that result "
-                        "with `pinch publish --base --remove`"
-                    )
-                    raise create_source_error(self.root, store_path, problem)
+        await self._merge_checker.check_base(base)
+
+    def _check_renamed_source(self, path: bytes, source: bytes) -> None:
+        """The excluded `path` has the content of the version's `source`, which must stay in the dataset."""
+        for item in iterate_ancestors(source):
+            local_path = os.path.join(self.root, item)
+            is_parent = item != source and os.path.isdir(local_path) and not os.path.islink(local_path)
+            if os.path.lexists(local_path) and not is_parent and not self._is_skipped(item):
+                problem = (
+                    f"it would replace {os.fsdecode(source)}, which the run has renamed to the excluded "
+                    f"{os.fsdecode(path)}: exclude it too, to keep it as it is in the dataset"
+                )
+                raise create_source_error(self.root, item, problem)
+
+    def _is_hidden(self, path: bytes) -> bool:
+        return not self._hidden_paths.isdisjoint(iterate_ancestors(path))
 
     def _is_skipped(self, path: bytes) -> bool:
         return self._filter.is_path_excluded(path) or any(map(is_git_repository, iterate_ancestors(path)))
-
-    def _is_store_marker(self, path: bytes) -> bool:
-        """Return whether the run has created a Zarr array or a partitioned table around the file `path`.
-
-        Readers take every file in such a directory for a part of it, and Zarr writes none for fill values.
-        """
-        name = os.path.basename(path)
-        if name not in STORE_MARKER_NAMES or not self._hidden_paths.isdisjoint(iterate_ancestors(path)):
-            return False
-        if name != b"zarr.json":
-            return True
-        with contextlib.suppress(OSError, ValueError, AttributeError):
-            return bool(
-                json.loads(Path(os.fsdecode(os.path.join(self.root, path))).read_bytes()).get("node_type")
-                == "array"
-            )
-        return False
 
     def scan_files(self) -> Iterator[SourceFile]:
         ended_at = self._run.started_at + self._run.wall_seconds
@@ -130,24 +135,25 @@ class RunOutput(LocalSource):
                     "exclude it, or use `pinch publish --base`"
                 )
                 raise create_source_error(self.root, file.path, problem)
-            if stat.S_ISREG(file.mode) and self._is_store_marker(file.path):
-                self._store_paths.add(os.path.dirname(file.path))
+            if stat.S_ISREG(file.mode) and not self._is_hidden(file.path):
+                self._merge_checker.add_file(file.path)
             yield file
 
 
 def _describe_change(change: Change) -> str:
-    if change.has_patch or change.source != change.path:
-        return describe_partial_path(unquote_to_bytes(change.path))
+    source = os.fsdecode(unquote_to_bytes(change.source or ""))
+    is_renamed = change.source != change.path
+    if is_renamed or change.has_patch:
+        problem = f"its output directory has it only as a change to the version's {source}"
+    else:
+        problem = "the run has renamed it and renamed it back, or changed its mode, size or time"
+    subject = "it" + ", with everything in it," * stat.S_ISDIR(change.mode) + f" and {source}" * is_renamed
     return (
-        "the run has renamed it and renamed it back, or changed its mode, size or time, which a save cannot "
-        "represent: exclude it to keep it as it is in the dataset"
+        f"{problem}, which a save cannot represent: exclude it to save the rest, and to keep {subject} "
+        "unchanged in the dataset. To apply the change too, then copy it from a mount with this "
+        "--output-directory, and add the copy with `pinch publish --base --overwrite`, with --remove for "
+        "the paths that the run no longer has"
     )
-
-
-async def _iterate_files(tree: VersionTree, root: bytes) -> AsyncIterator[bytes]:
-    async for key, entry in tree.iterate_items(create_entry_ranges(root)):
-        if not stat.S_ISDIR(entry.mode):
-            yield parse_entry_key(key)
 
 
 def find_successful_run(selector: str) -> RecordedRun:

@@ -94,6 +94,7 @@ class Source(abc.ABC):
     has_path: Callable[[bytes], bool]  # It is picklable too.
     batch_piece_count: int | None = None  # A lower limit than the default, if each read is costly.
     mounted_label = ""  # NAME@NUMBER, if the source is in a mount of that version.
+    mount_id = ""  # Unique to that mount, if the kernel shows it.
     is_sequential = False  # One process must read all pieces, in order.
     keeps_digests = True  # Otherwise, cached digests only resume an interrupted publish.
 

@@ -142,7 +142,7 @@ class SourceFilter(PathFilter):
             return str(error)
         for path in () if is_state_excluded else partial_paths:
             if not self.is_path_excluded(os.path.join(directory, path)):
-                return f"{describe_partial_path(path)}, or exclude it"
+                return describe_partial_path(path)
         return None
 
     def is_path_excluded(self, path: bytes) -> bool:
