@@ -176,6 +176,14 @@ def test_file_that_the_listing_hides_is_imported(cluster, name):
         assert import_site(cluster, site) == {"b": DATA, name: DATA}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the page equals a generated listing")
+def test_index_file_of_links_does_not_hide_a_file(cluster):
+    page = '<a href="a">a</a>'
+    site = {"/study/": page, "/study/index.html": page, "/study/a": DATA, "/study/b": DATA}
+    with contextlib.suppress(UsageError):
+        assert "b" in import_site(cluster, site)
+
+
 def test_dvc_file_is_refused_only_without_its_data(cluster):
     pointer = b"outs:\n- md5: 0123456789abcdef0123456789abcdef\n  path: a\n"
     site = {"/study/": create_listing("a.dvc"), "/study/a.dvc": pointer}

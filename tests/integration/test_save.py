@@ -151,6 +151,21 @@ def test_writes_of_a_run_on_another_machine_are_not_saved(cluster, version, tmp_
         assert_refused(cluster, "the later run", tmp_path / "output.json", version.dataset_name, *options)
 
 
+@pytest.mark.parametrize("first_status", [0, 1])
+def test_output_that_an_earlier_release_has_continued_is_saved(cluster, version, tmp_path, first_status):
+    name, output_directory = create_dataset_name(), tmp_path / "output"
+    run_shell(cluster, version, output_directory, f"echo 1 > first; exit {first_status}")
+    state_path = output_directory / ".pinch-overlay/changes.json"
+    first_state = state_path.read_bytes()
+    run_shell(cluster, version, output_directory, "echo 2 > second")
+    state_path.write_bytes(first_state)  # An earlier release does not rewrite it for a new file.
+    if first_status:  # Such a release also records a run that only reads as a writer.
+        assert_refused(cluster, "is not the output of run", output_directory, name)
+    else:
+        cluster.run_pinch("save", output_directory, name)
+        assert cluster.read_files(name) == {"first": b"1\n", "second": b"2\n"}
+
+
 def test_output_directory_in_use_is_refused_and_a_copy_is_saved(cluster, version, tmp_path):
     name, output_directory = version.dataset_name, tmp_path / "output"
     run_shell(cluster, version, output_directory, "rm -r sub-0; echo 1 > result")

@@ -214,6 +214,10 @@ def lock_output(run: RecordedRun, directory: str) -> Iterator[LockedOutput | Non
         writer_id = state.writer_run_id if state else ""
         if (last_run := _find_last_writer(path)) and last_run.started_at > run.started_at:
             writer_id = last_run.run_id
+        elif (
+            last_run and last_run.run_id == run.run_id != writer_id and _has_succeeded_before(writer_id, run)
+        ):
+            writer_id = run.run_id
         if writer_id not in ("", run.run_id):
             raise UsageError(
                 f"the later run or mount {writer_id} has written to {path}, so it is not the output of run "
@@ -228,6 +232,17 @@ def create_provenance(run: RecordedRun, output: LockedOutput | None) -> Provenan
         command = command[: MAX_COMMAND_CHARACTERS - 1] + "…"
     inputs = {run.version or "": run.manifest_digest or ""} | run.input_versions
     return Provenance(inputs | (output.state.input_versions if output else {}), command)
+
+
+def _has_succeeded_before(run_id: str, run: RecordedRun) -> bool:
+    """Return whether the history has run_id as a successful run that ended before `run` did."""
+    other = next((item for item in iterate_runs() if item.run_id == run_id), None)
+    return (
+        other is not None
+        and other.status == "succeeded"
+        and not (other.exit_status or other.failure)
+        and other.started_at + other.wall_seconds < run.started_at + run.wall_seconds
+    )
 
 
 def _find_last_writer(output_directory: str) -> RecordedRun | None:
