@@ -12,3 +12,4 @@
 that has ended from one that is suspended, since neither sends anything, and a suspended one must keep its version.
 
 **Test.** `test_restore_protects_a_job_that_began_after_the_backup` in `tests/faults/test_restore_faults.py`.
+`test_restored_version_without_a_job_is_deleted_without_force` there is an expected failure.

@@ -20,3 +20,5 @@ that it was C's follower to the end.
 | A witness on the storage nodes | Every election would wait for them, and they follow the replicas. |
 
 **Avoid it** by starting the third replica, or an empty replacement at its address.
+
+**Test.** `test_replica_restarts_after_a_crash_while_another_is_down` in `tests/faults/test_replica_restart.py` is an expected failure.

@@ -1,5 +1,6 @@
 """Damage to a member's etcd files that no checksum reveals."""
 
+import re
 import struct
 
 PAGE_BYTES = 4096
@@ -39,6 +40,16 @@ def drop_record(database, value):
                     file.write(struct.pack("<H", index))
                 break
     assert revision is not None, f"{database} has no record with {value}"
+
+
+def flip_bit(database, value):
+    """Change one bit of each occurrence of value in place, so that its record fails its checksum."""
+    with database.open("r+b") as file:
+        offsets = [match.start() for match in re.finditer(re.escape(value), file.read())]
+        assert offsets, f"{database} has no record with {value}"
+        for offset in offsets:
+            file.seek(offset)
+            file.write(bytes([value[0] ^ 1]))
 
 
 def truncate_log(copy, value):

@@ -1,4 +1,4 @@
-"""A clean restart of one metadata replica while another runs but is of no use."""
+"""A restart of one metadata replica while another is down, or runs but is of no use."""
 
 import pytest
 
@@ -14,12 +14,15 @@ def request_path(cluster, name, path):
         return None, b""
 
 
-@pytest.mark.parametrize("fault", ["paused", "unmounted disk"])
+@pytest.mark.parametrize("fault", ["paused", "unmounted disk", "hung etcd"])
 def test_replica_restarts_while_another_is_silent_or_without_its_disk(create_cluster, tmp_path, fault):
     cluster = create_cluster(2, embedded_metadata=False)
     version = cluster.publish_files({"file": b"content" * 1000})
     if fault == "paused":
         cluster.pause_node("metadata-2")
+    elif fault == "hung etcd":
+        for process in find_process(cluster.get_node("metadata-2")).children():
+            process.suspend()
     else:
         etcd_processes = find_process(cluster.get_node("metadata-2")).children()
         cluster.get_data_directory("metadata-2").rename(tmp_path / "disk")
@@ -32,3 +35,14 @@ def test_replica_restarts_while_another_is_silent_or_without_its_disk(create_clu
 
     wait_until(lambda: request_path(cluster, "metadata-1", "/v1/datasets")[0] == 200, "a quorum", 240)
     assert version.dataset_name.encode() in request_path(cluster, "metadata-1", "/v1/datasets")[1]
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a crashed replica's disk may be rolled back")
+def test_replica_restarts_after_a_crash_while_another_is_down(create_cluster):
+    cluster = create_cluster(2, embedded_metadata=False)
+    cluster.publish_files({"file": b"content"})
+    cluster.kill_nodes("metadata-2")
+    wait_until(lambda: request_path(cluster, "metadata-1", "/v1/datasets")[0] == 200, "a quorum")
+    cluster.kill_nodes("metadata-1")
+    cluster.start_node("metadata-1")
+    wait_until(lambda: request_path(cluster, "metadata-1", "/v1/datasets")[0] == 200, "a quorum", 30)

@@ -3,13 +3,17 @@
 import asyncio
 import shutil
 import time
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
+from pinch.common.errors import NotFoundError
 from pinch.common.system.files import read_checked_file, write_checked_file
-from pinch.common.transport.client import connect_cluster
-from pinch.server.metadata.store.interface import MAX_TRANSACTION_KEYS
+from pinch.common.transport.client import HttpClient, connect_cluster, decode_message
+from pinch.common.transport.revocations import MAX_REVOCATION_COUNT, RevocationRequest, RevocationResult
+from pinch.model.messages import TokenRequest
+from pinch.server.metadata.backup import Backup
 from pinch.server.metadata.token_endpoints import encode_revocations
 from pinch.server.node.runner import BOOTSTRAP_FILE_NAME
 from pinch.server.storage.checkpoint import Checkpoint
@@ -122,8 +126,13 @@ def test_completed_restore_can_be_rerun_and_changes_nothing(create_cluster, tmp_
     bootstrap_replicas(cluster, cluster.metadata_names)
     output = restore_backup(cluster, backup_file)
     versions.append(cluster.publish_files(SECOND_FILES, "study"))
+    cluster.run_pinch("delete", versions.pop(0).label, "--force")
 
-    assert restore_backup(cluster, backup_file) == output
+    second_output = restore_backup(cluster, backup_file)
+    date = read_checked_file(Path(backup_file), Backup).date
+    assert second_output.startswith(f"Nothing was changed: the restore of the records as of {date}")
+    assert "Restored" not in second_output
+    assert second_output.splitlines()[-3:] == output.splitlines()[-3:]
     result = cluster.run_pinch("metadata", "restore", other_file, check=False)
     assert (result.returncode, "is complete" in result.stderr) == (1, True)
     assert cluster.list_versions("study") == versions
@@ -193,13 +202,77 @@ def test_restarted_storage_node_refuses_the_placement_of_an_outdated_catalog(cre
         assert (status, b"they run on outdated disks" in body) == (503, True)
 
 
-def test_restore_of_more_records_than_one_transaction_holds(create_cluster):
+def test_restore_of_more_records_than_one_transaction_holds(create_cluster, monkeypatch):
+    monkeypatch.setattr(backup_module, "MAX_BATCH_RECORD_COUNT", 1023)  # As every released command sends.
     cluster = create_cluster(2)
     version = cluster.publish_files(FIRST_FILES, "study")
     backup = call_cluster(fetch_backup, cluster.config)
-    revocations = encode_revocations({f"{index:016x}": 1 for index in range(3 * MAX_TRANSACTION_KEYS)})
+    revocations = encode_revocations({f"{index:016x}": 1 for index in range(3 * 1024)})
     backup.records.update(revocations)
     bootstrap_replicas(cluster, cluster.metadata_names)
     call_cluster(lambda metadata: backup_module.restore_backup(metadata, backup, ()), cluster.config)
     assert call_cluster(fetch_backup, cluster.config).select_records("revocations/") == revocations
     assert cluster.list_versions("study") == [version]
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [(("tag", "study@1", "paper"), "tags differ"), (("delete", "study@1"), "later than the backup")],
+    ids=["tag", "deletion"],
+)
+def test_backup_without_a_revision_undoes_no_later_change(create_cluster, tmp_path, arguments, message):
+    cluster = create_cluster(2, embedded_metadata=False)
+    for files in FIRST_FILES, SECOND_FILES:
+        cluster.publish_files(files, "study")
+    write_checked_file(tmp_path / "earlier", replace(call_cluster(fetch_backup, cluster.config), revision=0))
+    cluster.run_pinch(*arguments)
+    listing = cluster.run_pinch("versions", "study", "--json").stdout
+    assert request_path(cluster, "metadata-0", "/v1/datasets") == 200  # It has applied the change.
+    bootstrap_replicas(cluster, ["metadata-1", "metadata-2"])
+
+    result = cluster.run_pinch("metadata", "restore", tmp_path / "earlier", check=False)
+    assert (result.returncode, message in result.stderr) == (1, True)
+    restore_backup(cluster)
+    assert cluster.run_pinch("versions", "study", "--json").stdout == listing
+
+
+def test_restore_keeps_the_registrations_for_a_replica_of_an_earlier_release(create_cluster, monkeypatch):
+    cluster = create_cluster(2)
+    label = cluster.publish_files(FIRST_FILES, "study").label
+    Run(cluster.config, label)
+    backup = call_cluster(fetch_backup, cluster.config)
+    bootstrap_replicas(cluster, cluster.metadata_names)
+    send_http_request = HttpClient.send_request
+
+    async def send_without_clock(self, address, method, path, *arguments, **options):
+        if path == "/v1/clock":
+            raise NotFoundError(path)
+        return await send_http_request(self, address, method, path, *arguments, **options)
+
+    monkeypatch.setattr(HttpClient, "send_request", send_without_clock)
+    result = call_cluster(lambda metadata: backup_module.restore_backup(metadata, backup, ()), cluster.config)
+    assert "has 1 registered run(s)" in cluster.run_pinch("delete", label, check=False).stderr
+    assert not result.has_deletion_hold
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an ended job looks like a suspended one")
+def test_restored_version_without_a_job_is_deleted_without_force(create_cluster, tmp_path):
+    cluster = create_cluster(2)
+    label = cluster.publish_files(FIRST_FILES, "study").label
+    with Run(cluster.config, label):
+        backup_file = write_backup(cluster, tmp_path)
+    bootstrap_replicas(cluster, cluster.metadata_names)
+    restore_backup(cluster, backup_file)
+    assert cluster.run_pinch("delete", label, check=False).returncode == 0
+
+
+def test_revocation_of_the_most_users_with_many_node_tokens_fits_in_one_transaction(create_cluster):
+    users = [f"user-{index}" for index in range(MAX_REVOCATION_COUNT)]
+
+    async def revoke_users(metadata):
+        for user in 2 * users:
+            await metadata.send_request("POST", "/v1/tokens", TokenRequest("node", None, user, None))
+        return await metadata.send_request("POST", "/v1/revocations", RevocationRequest([], [], users))
+
+    result = decode_message(call_cluster(revoke_users, create_cluster(2).config), RevocationResult)
+    assert len(result.token_ids) == 2 * len(users)

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from pinch.server.metadata.store.wal import read_log_tail
 from tests.store_cluster import NAMES, StoreCluster, wait_until
-from tests.store_damage import drop_record, truncate_log
+from tests.store_damage import drop_record, flip_bit, truncate_log
 
 
 @pytest.fixture
@@ -146,6 +146,26 @@ async def test_joining_member_refuses_a_snapshot_that_lacks_records(cluster):
     records = await wait_until(lambda: cluster.call(name, "get_range", ""))
     assert [record.key for record in records] == keys
     await assert_keys(cluster, keys)
+
+
+async def test_member_joins_while_its_first_peer_has_a_corrupt_record(cluster):
+    keys = await write_keys(cluster, "key", 20)
+    # The leader must be intact, and the damaged member must be the first that the joining one asks.
+    while (leader := await cluster.find_leader()) == "a":
+        cluster.kill("a")
+        await wait_until(lambda: cluster.call("b", "commit", {}, {"election": ""}))
+        cluster.start("a")
+        await cluster.wait_until_serving(*NAMES)
+    (name,) = set(NAMES) - {"a", leader}
+    await wait_until(lambda: cluster.call("a", "sync_database"))
+    cluster.pause("a")  # Otherwise etcd may reuse a free page between the search and the write.
+    flip_bit(get_database(cluster, "a"), get_value(keys[3]).encode())
+    cluster.resume("a")
+    cluster.kill(name)
+    cluster.start(name)
+    await cluster.wait_until_serving(name)
+    records = await wait_until(lambda: cluster.call(name, "get_range", "key/"))
+    assert [record.key for record in records] == keys
 
 
 @pytest.fixture

@@ -91,14 +91,29 @@ def restore_catalog(file: Path | None, lost_names: tuple[str, ...]) -> None:
     """
     with report_file_errors():
         saved = read_checked_file(file, Backup) if file else None
-    backup, placement = call_cluster(lambda metadata: restore_backup(metadata, saved, lost_names))
+    result = call_cluster(lambda metadata: restore_backup(metadata, saved, lost_names))
     source = "" if file else ", when the surviving disk's newest version was published"
+    if result.was_complete:
+        click.echo(
+            f"Nothing was changed: the restore of the records as of {result.backup.date} was already "
+            "complete.\nDeletions and changes of tags since that restore stay. To undo them, restore into "
+            "three empty data directories."
+        )
+    else:
+        click.echo(
+            f"Restored {result.backup.describe_content()}{source}.\n"
+            "Later versions are not listed, and later changes of tags are undone.\n"
+            "Versions deleted later are listed, but may lack chunks: check them with `pinch verify`."
+        )
+    consequence = (
+        ", so deleting a restored version needs --force"
+        if result.has_deletion_hold
+        else ". A replica has an earlier release or did not answer, and may delete their versions without "
+        "--force: upgrade all three before you delete one"
+    )
     click.echo(
-        f"Restored {backup.describe_content()}{source}.\n"
-        "Later versions are not listed, and later changes of tags are undone.\n"
-        f"New versions are numbered from {get_first_version_number(placement.epoch)}.\n"
-        "Versions deleted later are listed, but may lack chunks: check them with `pinch verify`.\n"
-        "Jobs from before the restore may be unregistered, so deleting a restored version needs --force.\n"
+        f"New versions are numbered from {get_first_version_number(result.placement.epoch)}.\n"
+        f"Jobs from before the restore may be unregistered{consequence}.\n"
         "Garbage collection is refused until you run `pinch metadata allow-gc`."
     )
 

@@ -3,13 +3,14 @@
 import math
 import time
 from collections.abc import Collection, Iterator, Mapping
+from typing import NamedTuple
 
 import msgspec
 
 from pinch.common.errors import PinchError, UnavailableError, UsageError
 from pinch.common.transport.client import HttpClient, MetadataClient, decode_message
 from pinch.common.transport.status import ConflictError
-from pinch.common.transport.tasks import run_for_each
+from pinch.common.transport.tasks import capture_error, gather_all, run_for_each
 from pinch.common.transport.tokens import Revocations
 from pinch.model.ownership import Member, Placement
 from pinch.server.metadata.backup import Backup
@@ -23,7 +24,7 @@ from pinch.server.metadata.restores import (
     get_first_version_number,
     get_next_generation_epoch,
 )
-from pinch.server.metadata.store.interface import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS
+from pinch.server.metadata.store.interface import MAX_TRANSACTION_BYTES
 from pinch.server.metadata.token_endpoints import (
     REVOCATION_PREFIX,
     REVOCATION_REVISION_KEY,
@@ -36,8 +37,16 @@ from pinch.server.storage.checkpoint import Checkpoint
 CHECKPOINT_CONCURRENCY = 64
 CHECKPOINT_TIMEOUT_SECONDS = 10
 EXPORT_TIMEOUT_SECONDS = 120
-# A replica adds a comparison of the placement, and a comparison and a write of the request's outcome.
-MAX_BATCH_RECORD_COUNT = MAX_TRANSACTION_KEYS - 3
+MAX_BATCH_RECORD_COUNT = 1023  # The most that a replica of an earlier release accepts.
+
+
+class RestoreResult(NamedTuple):
+    backup: Backup
+    placement: Placement
+    has_deletion_hold: bool
+    """False unless every replica is known to enforce the hold."""
+    was_complete: bool = False
+    """An earlier call has completed this restore, and this one has changed nothing."""
 
 
 async def fetch_backup(metadata: MetadataClient) -> Backup:
@@ -52,7 +61,7 @@ async def fetch_backup(metadata: MetadataClient) -> Backup:
 
 async def restore_backup(
     metadata: MetadataClient, backup: Backup | None, lost_names: Collection[str]
-) -> tuple[Backup, Placement]:
+) -> RestoreResult:
     """Fill a catalog that has no placement. The placement is written last, so a retry is safe.
 
     Without `backup`, use the records that a recovery from one disk left, dated by their newest version. The
@@ -61,17 +70,15 @@ async def restore_backup(
     current = await fetch_backup(metadata)
     if backup is not None and current.cluster_id != backup.cluster_id:
         raise UsageError("the backup is of another cluster")
+    has_deletion_hold = await _supports_deletion_hold(metadata)
     if PLACEMENT_KEY in current.records:
-        return _find_completed_restore(current, backup)
+        return RestoreResult(*_find_completed_restore(current, backup), has_deletion_hold, was_complete=True)
     if backup is None:
         backup = msgspec.structs.replace(current, created_at=_get_last_publish_time(current))
     if not (saved_placement := _get_placement_record(backup)):
         raise UsageError("no replica's disk has survived: pass a backup as FILE")
-    if UNCONFIRMED_PLACEMENT_KEY in current.records and _has_later_writes(current, backup):
-        raise ConflictError(
-            "the catalog has the records of a surviving disk, which are later than the backup: omit FILE to "
-            "keep them, or start again with three empty data directories"
-        )
+    if UNCONFIRMED_PLACEMENT_KEY in current.records:
+        _check_surviving_disk(current, backup)
     revocations = {
         key.removeprefix(REVOCATION_PREFIX): decode_message(value, int)
         for source in (backup, current)
@@ -90,16 +97,18 @@ async def restore_backup(
         for key, value in backup.select_records("datasets/").items()
     }
     records: dict[str, bytes | None] = {
+        COLLECTION_HOLD_KEY: None,  # Puts the key in the first batch, where it marks an interrupted restore.
         # An interrupted restore of another backup may have left records.
         **{key: None for key in current.records if not key.startswith(TOKEN_PREFIX)},
+        **backup.records,
         # The deletion hold stands for all runs, and those of the backup have mostly ended.
-        **{key: value for key, value in backup.records.items() if not key.startswith("runs/")},
+        **dict.fromkeys(backup.select_records("runs/") if has_deletion_hold else ()),
         **encode_revocations(latest.revocations),
-        COLLECTION_HOLD_KEY: backup.date.encode(),
         DELETION_HOLD_KEY: msgspec.msgpack.encode(
             DeletionHold(time.time(), get_first_version_number(placement.epoch))
         ),
     }
+    records[COLLECTION_HOLD_KEY] = backup.date.encode()
     # Replicas cache versions and revocations by the revisions of these keys, which therefore follow them.
     indexes = {**datasets, REVOCATION_REVISION_KEY: b""}
     last_batch = {PLACEMENT_KEY: msgspec.msgpack.encode(placement), UNCONFIRMED_PLACEMENT_KEY: None}
@@ -108,7 +117,7 @@ async def restore_backup(
         await metadata.send_request("POST", "/v1/records", batch)
     await wait_for_lease_expiry()
     await metadata.send_request("POST", "/v1/records", last_batch)
-    return backup, placement
+    return RestoreResult(backup, placement, has_deletion_hold)
 
 
 async def collect_checkpoints(
@@ -155,6 +164,19 @@ async def collect_checkpoints(
     return Checkpoint(placement, revocations)
 
 
+async def _supports_deletion_hold(metadata: MetadataClient) -> bool:
+    """Return True if every replica has `/v1/clock`, which the releases that ignore the hold lack."""
+    results = await gather_all(
+        capture_error(
+            metadata.http.send_request(
+                address, "GET", "/v1/clock", timeout_seconds=CHECKPOINT_TIMEOUT_SECONDS
+            )
+        )
+        for address in metadata.addresses
+    )
+    return all(isinstance(result, bytes) for result in results)
+
+
 def _get_placement_record(backup: Backup) -> bytes:
     return backup.records.get(PLACEMENT_KEY) or backup.records.get(UNCONFIRMED_PLACEMENT_KEY, b"")
 
@@ -183,8 +205,23 @@ def _get_last_publish_time(backup: Backup, end_number: float = math.inf) -> int:
     )
 
 
-def _has_later_writes(survivor: Backup, backup: Backup) -> bool:
-    """Return True if survivor is known to have a write that backup lacks. Clocks are not compared."""
+def _check_surviving_disk(survivor: Backup, backup: Backup) -> None:
+    """Raise ConflictError if survivor may have a write that backup lacks."""
+    if (is_later := _has_later_writes(survivor, backup)) is None:
+        raise ConflictError(
+            "the catalog has the records of a surviving disk, whose tags differ from the backup's. An "
+            f"earlier release does not record which is later: if that replica ran after {backup.date}, omit "
+            "FILE to keep its records. Otherwise start again with three empty data directories"
+        )
+    if is_later:
+        raise ConflictError(
+            "the catalog has the records of a surviving disk, which are later than the backup: omit FILE to "
+            "keep them, or start again with three empty data directories"
+        )
+
+
+def _has_later_writes(survivor: Backup, backup: Backup) -> bool | None:
+    """Return whether survivor has a write that backup lacks, or None if unknown. Clocks are not compared."""
     survivor_generation, generation = (
         decode_generation(_get_placement_record(item)) for item in (survivor, backup)
     )
@@ -192,14 +229,22 @@ def _has_later_writes(survivor: Backup, backup: Backup) -> bool:
         return survivor_generation > generation
     if survivor.revision and backup.revision:
         return survivor.revision > backup.revision
-    survivor_numbers, numbers = (
-        {
-            key: decode_message(value, DatasetRecord).next_number
-            for key, value in item.select_records("datasets/").items()
-        }
+    survivor_datasets, datasets = (
+        {key: decode_message(value, DatasetRecord) for key, value in item.select_records("datasets/").items()}
         for item in (survivor, backup)
     )
-    return any(number > numbers.get(key, 0) for key, number in survivor_numbers.items())
+    survivor_numbers, numbers = (
+        {key: record.next_number for key, record in item.items()} for item in (survivor_datasets, datasets)
+    )
+    if survivor_numbers != numbers:
+        return any(number > numbers.get(key, 0) for key, number in survivor_numbers.items())
+    if survivor.records.get(COLLECTION_HOLD_KEY) == backup.date.encode():
+        return False  # An interrupted restore of this backup has passed this check.
+    # Both have the same publishes, so the one that lacks a version has deleted it.
+    survivor_versions, versions = (item.select_records("versions/").keys() for item in (survivor, backup))
+    if survivor_versions != versions:
+        return bool(versions - survivor_versions)
+    return None if any(survivor_datasets[key].tags != item.tags for key, item in datasets.items()) else False
 
 
 def _fence_publishes(value: bytes, epoch: int) -> bytes:

@@ -136,9 +136,11 @@ class CopyComparer:
             await catch_up()
             await self._summarize_records(self._gateway)
             return []
-        first = await self._fetch_result(peers[0])
-        if first.summary is None:
-            raise UnavailableError(f"{peers[0].name} cannot read its copy of the metadata: {first.failure}")
+        while (first := await self._fetch_result(peers[0])).summary is None:
+            failure = f"{peers.pop(0).name} cannot read its copy of the metadata: {first.failure}"
+            if not peers:
+                raise UnavailableError(failure)
+            logger.warning("%s", failure)
         revision, summaries = first.summary.revision, {peers[0].name: first.summary}
 
         async def fetch_summary(report: MemberReport) -> None:

@@ -110,6 +110,18 @@ def decide_action(
     return _create_recovery(reports)
 
 
+def is_recovery_blocked(peers: Sequence[MemberReport], settings: MemberSettings) -> bool:
+    """For a running member without a leader: return True if all three could recover once they stop.
+
+    A stopped peer can join only through a leader, which a member whose etcd hangs never helps to elect.
+    """
+    return (
+        len(peers) == len(settings.peer_names)
+        and any(peer.is_stopped for peer in peers)
+        and not any(peer.members for peer in peers)
+    )
+
+
 def _create_recovery(reports: Sequence[MemberReport]) -> Recover:
     # A recovery writes entries in its own term, and then in the next as leader.
     return Recover(term=max(report.highest_term for report in reports) + 2)

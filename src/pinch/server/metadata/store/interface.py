@@ -12,7 +12,8 @@ from pinch.common.errors import UsageError
 ABSENT = 0
 """The revision to expect for a key that must not exist."""
 
-MAX_TRANSACTION_KEYS = 1024
+MAX_TRANSACTION_KEYS = 4096
+"""A restore's batch or a revocation has about 1024 keys, to which the replica adds its own."""
 MAX_TRANSACTION_BYTES = 1024 * 1024
 
 

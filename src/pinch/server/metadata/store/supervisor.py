@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import logging
+import math
 import random
 import secrets
 import time
@@ -17,7 +18,15 @@ from pinch.server.metadata.store.client_listener import ClientListener
 from pinch.server.metadata.store.comparison import CopyConflictError, OutvotedCopyError
 from pinch.server.metadata.store.copies import CopyComparer, check_joined_copy
 from pinch.server.metadata.store.directory import MemberDirectory
-from pinch.server.metadata.store.gate import CompleteLog, Join, MemberReport, Recover, Wait, decide_action
+from pinch.server.metadata.store.gate import (
+    CompleteLog,
+    Join,
+    MemberReport,
+    Recover,
+    Wait,
+    decide_action,
+    is_recovery_blocked,
+)
 from pinch.server.metadata.store.gateway import EtcdGateway, Member
 from pinch.server.metadata.store.interface import StoreState
 from pinch.server.metadata.store.peers import (
@@ -45,6 +54,7 @@ from pinch.server.metadata.store.wal import EMPTY_POSITION, LogPosition, LogTail
 MONITOR_SECONDS = 0.2
 QUIET_RETRY_COUNT = 7
 SCRUB_INTERVAL_SECONDS = 600.0
+NO_LEADER_TIMEOUT_SECONDS = 20.0  # While a peer waits to join. An election takes about a second.
 CRASHES_BEFORE_QUARANTINE = 2
 PERSISTENT_FAILURE_COUNT = 6  # More than the quarantine of a corrupt copy takes.
 
@@ -364,6 +374,7 @@ class Supervisor:
         )
         try:
             await self._directory.delete_other_copies()
+            blocked_since = math.inf
             while self.corruption is None:
                 process.check_running()
                 leader_id = own_id = 0
@@ -372,6 +383,7 @@ class Supervisor:
                     leader_id, own_id = status.leader, status.header.member_id
                 if leader_id:
                     self.state = StoreState("serving", is_leader=leader_id == own_id)
+                    blocked_since = math.inf
                 else:
                     self.state = StoreState("serving", detail="no leader")
                     reports = await self._peers.collect_reports()
@@ -382,6 +394,13 @@ class Supervisor:
                     if self._complete_log is not None:
                         raise UnavailableError(
                             "the only follower has restarted; stopping etcd for the recovery"
+                        )
+                    is_blocked = is_recovery_blocked(reports, self._settings)
+                    blocked_since = min(blocked_since, time.monotonic()) if is_blocked else math.inf
+                    if time.monotonic() - blocked_since > NO_LEADER_TIMEOUT_SECONDS:
+                        raise UnavailableError(
+                            f"no leader for {NO_LEADER_TIMEOUT_SECONDS:g} s while a peer waits to join; "
+                            "stopping etcd for the recovery"
                         )
                 await asyncio.sleep(MONITOR_SECONDS)
             raise self.corruption

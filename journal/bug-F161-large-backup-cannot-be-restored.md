@@ -1,0 +1,18 @@
+# F161: a catalog of over 1,021 records could not be restored
+
+**Found by** the recovery tester.
+
+**Symptom.** Every restore failed with "transaction has 1026 keys". The backup itself was intact.
+
+**Cause.** The command filled each batch up to the store's limit of 1,024 keys, and the request guard of F1 added two. The largest
+revocation exceeded the limit in the same way.
+
+**Fix.** The store takes 4,096 keys. A first fix made the command's batches smaller, which left out the commands of earlier releases. The
+batch is now fixed at 1,023 records, which every release accepts. The other guarded transactions have room: a batch of admissions has at
+most 768 keys, one of ended runs 384, and `gc`, `delete`, tags and commits fewer than ten. An outcome adds at most one version, of under 64
+KiB, or a revocation's token IDs.
+
+**Test.** `test_restore_of_more_records_than_one_transaction_holds` and
+`test_revocation_of_the_most_users_with_many_node_tokens_fits_in_one_transaction` in `tests/faults/test_restore_faults.py`.
+
+**Remains.** One revocation of users who have over about 3,300 `node` tokens together is refused whole, with the limit in its message.
