@@ -1,9 +1,14 @@
 """A mount's later agents continue the --max-fetch count, and count no block twice."""
 
+import contextlib
 import json
+import os
+import select
+import signal
 
 import pytest
 
+from tests.support.cluster import PINCH_COMMAND
 from tests.support.runs import Analysis
 from tests.support.trees import create_random_bytes
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
@@ -51,3 +56,44 @@ def test_background_reader_continues_the_count_and_is_recorded(cluster, tmp_path
 
     assert wait_until(read_history)[1]["distinct_bytes_read"] == 3 << 20
     assert log_file.read_text().count("transferred") == 2
+
+
+@pytest.mark.parametrize("is_raised", [False, True])
+@pytest.mark.parametrize(("is_first_dataset", "earlier_mib"), [(False, 20), (False, 0), (True, 0)])
+def test_background_reader_has_the_limit_of_its_run(
+    cluster, tmp_path, is_raised, is_first_dataset, earlier_mib
+):
+    """The version fits the run's budget, but not the half of it that the background agent has."""
+    code = """
+        import os, subprocess, sys
+        path, earlier_mib, *limit_command = sys.argv[1:]
+        if limit_command:
+            subprocess.run([*limit_command, os.environ["PINCH_AGENT"], "100%"], check=True, stdout=2)
+        if int(earlier_mib):
+            with open(path, "rb") as file:
+                file.read(int(earlier_mib) << 20)
+        if not os.fork():
+            sys.stdin.readline()
+            with open(path, "rb") as file:
+                print(len(file.read()), flush=True)
+    """
+    label = cluster.publish_files({"data.bin": create_random_bytes(24 << 20, 1)}).label
+    other_label = cluster.publish_files({"other": b"x"}).label
+    main_label, second_label = (label, other_label) if is_first_dataset else (other_label, label)
+    options = ["--cache-budget", "32MiB", "--with", second_label, *["--max-fetch", "1MiB"] * is_raised]
+    arguments = [f"{{data:{label.partition('@')[0]}}}/data.bin", earlier_mib]
+    arguments += [*PINCH_COMMAND, "limit"] * is_raised
+    log_file = tmp_path / "stderr.txt"
+    prefix = ["sh", "-c", 'exec "$@" 2> "$0"', log_file]
+    variables = {"XDG_STATE_HOME": str(tmp_path / "state")}
+    analysis = Analysis(cluster, main_label, code, tmp_path, options, arguments, prefix, variables)
+    try:
+        assert analysis.process.wait(TIMEOUT_SECONDS) == 0, log_file.read_text()
+        print(file=analysis.process.stdin, flush=True)
+        output = analysis.process.stdout
+        wait_until(lambda: select.select([output], [], [], 0)[0] or "are stalled" in log_file.read_text())
+        assert "are stalled" not in log_file.read_text()
+        assert output.readline() == f"{24 << 20}\n"
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(analysis.process.pid, signal.SIGKILL)

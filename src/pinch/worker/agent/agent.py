@@ -14,7 +14,7 @@ from pinch.model.digest import BLOCK_BYTES
 from pinch.model.manifest import PageMissingError
 from pinch.model.names import parse_reference
 from pinch.model.protocol import Admission
-from pinch.policy.scheduler.limit import resolve_max_fetch
+from pinch.policy.scheduler.limit import UNLIMITED_BYTES, resolve_max_fetch
 from pinch.policy.scheduler.scheduler import Scheduler
 from pinch.worker.agent.admission import AdmissionClient
 from pinch.worker.agent.disk import DiskTier
@@ -278,7 +278,10 @@ class Agent:
                 async with self._open_lock:
                     session = await self._open_version(*parse_reference(request.reference))
                 reply = messages.OpenedVersion(
-                    session.file_id_base, session.version, session.registration.run_id
+                    session.file_id_base,
+                    session.version,
+                    session.registration.run_id,
+                    min(session.max_fetch_bytes, UNLIMITED_BYTES),
                 )
             elif isinstance(request, messages.AddReadBlocks):
                 for session in self._sessions[:1]:

@@ -48,6 +48,7 @@ class OpenedVersion(Message):
     file_id_base: int
     version: Version
     run_id: str = ""  # Of its registration.
+    max_fetch_bytes: int | None = None  # The limit that is in force for this version.
 
 
 class ListPins(Message):

@@ -142,6 +142,8 @@ class FuseServer:
             self._overlay.output.end_writes()
         self._overlay.output.unlock()
         self._is_closing = not self.retries_failures
+        if self.retries_failures and not self._is_standalone and self.other_runs.has_launcher():
+            self.reader.update_limit()  # The launcher is about to end the run's agent.
 
     def _serve_requests(self) -> None:
         state, read_request = self._state, self._requests.read_request
