@@ -10,4 +10,5 @@ caches. One machine does not reproduce a failure: 16 workers on 36 nodes all suc
 Unreleased work ended a replay where traces diverge, routed by response time and earned direct connections sooner. On real machines that took a quarter-size model from stalls of 12 s to 1.6 and
 3.9 s. It rewrites the router and three predictors, was measured only as a whole, and cannot be measured again without those machines, so it was not taken over.
 
-No test shows the saturation, which needs many machines.
+No test shows the saturation, which needs many machines. `integration/test_worker_limits.py::test_distinct_runs_of_a_study_fetch_only_their_shards`, an expected failure, shows the
+excess: four runs of 12 MiB each fetched 155 MiB.

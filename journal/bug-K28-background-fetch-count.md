@@ -6,10 +6,11 @@
 
 **Fix.** The mount server keeps the set of blocks and pages that it has read, and sends it to each later agent with the count and the limit. Each such agent's report goes to
 the history, since standard error may be closed. Asking the old agent for its set would also cover handles, but not a killed agent ([K32](bug-K32-identical-runs.md)).
-For a `--with` dataset, the count is the server's own, and the limit is that of the command line.
+For a `--with` dataset, the count is the server's own, and it asks the agent for the limit ([F184](bug-F184-background-reader-loses-limit.md)).
 
 Concurrent default budgets fit the machine through the [memory monitor](memory-pressure.md). Refetches still count once, which docs/guarantees.md now says plainly: they are
-forced by the budget, and the summary states them. The script `k28_refetches_have_no_bound` therefore still exits with 1.
+forced by the budget, and the summary states them. The script `k28_refetches_have_no_bound` therefore still exits with 1, and
+`integration/test_worker_limits.py::test_max_fetch_bounds_refetches` is an expected failure.
 
 **Test.** `integration/test_continued_fetch_count.py`; `integration/test_memory_pressure.py::test_default_budgets_of_concurrent_runs_share_the_memory`.
 
