@@ -6,7 +6,7 @@
 **Cause.** A restore filled its transactions up to the store's limit, and [the record of a request's
 outcome](bug-F1-late-requests.md) added two keys.
 
-**Fix.** A batch leaves room for them.
+**Fix.** A batch left room for them. [F161](bug-F161-large-backup-cannot-be-restored.md) then raised the limit instead, for the commands of earlier releases.
 
 **Test.** `tests/faults/test_restore_faults.py::test_restore_of_more_records_than_one_transaction_holds`.
 
