@@ -1,13 +1,14 @@
 """Observes the processes, cache files and mounts of a run from outside, through /proc."""
 
 import contextlib
-import errno
 import os
-import subprocess
+import zlib
 from collections.abc import Callable
 from pathlib import Path
 
 import psutil
+
+SERVER_LOCK_OFFSET, DEPENDENT_LOCK_OFFSET = 1 << 32, 2 << 32
 
 
 def list_children(pid: int) -> list[int]:
@@ -30,15 +31,16 @@ def find_script_agent(script_pid: int) -> psutil.Process | None:
     return next((process for parent_pid, process in agents if parent_pid not in pids), None)
 
 
-def is_abandoned_mount(directory: str) -> bool:
-    """Another run may have mounted the same default path, unless `directory` has no server."""
-    if f" {directory} " not in Path("/proc/mounts").read_text():
-        return False
-    if "/pinch-mounts-" not in directory:
-        return True
-    # A paused server blocks the request. If it is this run's, it is a leftover process.
-    result = subprocess.run(["timeout", "-sKILL", "1", "stat", "-f", directory], capture_output=True)
-    return os.strerror(errno.ENOTCONN).encode() in result.stderr
+def list_lock_holders(directory: str, offset: int) -> list[int]:
+    """Return the processes that hold one of the record locks of a default mount path."""
+    start = str(offset + zlib.crc32(os.fsencode(directory)))
+    records = [line.split() for line in Path("/proc/locks").read_text().splitlines()]
+    return [int(fields[-4]) for fields in records if fields[-2] == start and fields[-5] == "READ"]
+
+
+def has_dependent_runs(directory: str | None) -> bool:
+    """Whether the mount on a default path must stay for a concurrent run of its version."""
+    return directory is not None and bool(list_lock_holders(directory, DEPENDENT_LOCK_OFFSET))
 
 
 class RunObserver:
@@ -97,9 +99,19 @@ class RunObserver:
         )
         self.peak_allocated_bytes = max(self.peak_allocated_bytes, total_bytes)
 
+    def is_abandoned_mount(self, directory: str) -> bool:
+        """Any mount at `directory` counts, unless its server is known to belong to another run."""
+        if f" {directory} " not in Path("/proc/mounts").read_text():
+            return False
+        for pid in list_lock_holders(directory, SERVER_LOCK_OFFSET):
+            with contextlib.suppress(psutil.Error):  # A server has its launcher's environment.
+                cache_directory = psutil.Process(pid).environ().get("PINCH_CACHE_DIR")
+                return pid in self.processes or cache_directory == str(self.cache_directory)
+        return True
+
     def list_leftovers(self, mount_point: str | None) -> list[str]:
         leftovers = [f"process {process.pid}" for process in self.list_live_processes()]
-        if mount_point and is_abandoned_mount(mount_point):
+        if mount_point and self.is_abandoned_mount(mount_point):
             return [*leftovers, f"mount {mount_point}"]
         for directory, _, names in os.walk(self.cache_directory):
             leftovers += [f"file {directory}/{name}" for name in names]

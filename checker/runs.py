@@ -9,7 +9,7 @@ from dataclasses import asdict, dataclass
 from pathlib import Path
 
 from checker import analysis
-from checker.allocation import RunObserver
+from checker.allocation import RunObserver, has_dependent_runs
 from checker.commands import HANG_TIMEOUT_SECONDS, Pinch, signal_group, wait_until
 from checker.history import Event, History
 from checker.memory_limit import ANALYSIS_PREFIX, MemoryLimit
@@ -113,6 +113,8 @@ def execute_run(
         time.sleep(SAMPLE_INTERVAL_SECONDS)
     end_time, has_hung = time.time(), launcher.poll() is None
     mount_point = start_record[3] if start_record else None
+    while observer.list_live_processes() and has_dependent_runs(mount_point):
+        time.sleep(SAMPLE_INTERVAL_SECONDS)
     is_clean = wait_until(lambda: not observer.list_leftovers(mount_point), CLEANUP_TIMEOUT_SECONDS)
     leftovers = [] if is_clean else observer.list_leftovers(mount_point)
     if has_hung:

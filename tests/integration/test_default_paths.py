@@ -10,7 +10,7 @@ import pytest
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.runs import Analysis
 from tests.support.users import USER_ID, create_user_prefix
-from tests.support.waiting import TIMEOUT_SECONDS
+from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
 READ_TWICE = 'realpath "$PINCH_DATA"; read line; cat {data}/value; ls {data}'
 
@@ -65,7 +65,7 @@ def test_path_names_one_version_for_every_process(cluster, tmp_path, on_node, st
         [*on_node, *as_user, "cat", *(f"{path}/value" for path in paths)], text=True
     )
     assert outside.split() == ["one", "one", "second"]
-    outputs = [finish_run(process) for process, _ in runs]
+    outputs = [finish_run(process) for process, _ in reversed(runs)][::-1]
     assert outputs == [["one", "value", "written", "one", "one"], ["one", "value"], ["second", "value"]]
     assert not any(map(os.path.exists, paths))
     process, path = start_run(prefix, first, READ_TWICE)
@@ -156,6 +156,20 @@ def test_run_that_follows_a_stored_path_into_another_run_fails(cluster, tmp_path
         69,
         "one\n",
     ) and f"{first_path}, the mount of another run" in stderr
+
+
+@pytest.mark.parametrize("is_root", [True, False])
+@pytest.mark.parametrize("access", ["cat {}/value", "ls {}"])
+def test_stored_path_outlasts_the_run_that_had_it(cluster, tmp_path, on_node, start_run, is_root, access):
+    label = publish_value(cluster, tmp_path / "source", b"value\n")
+    prefix = [] if is_root else create_user_prefix(has_user_namespaces=True)
+    first, first_path = start_run(prefix, label, READ_TWICE)
+    second, _ = start_run(prefix, label, f"echo; read line; {access.format(first_path)} || true")
+    finish_run(first)
+    stdout, stderr = second.communicate("\n", timeout=TIMEOUT_SECONDS)
+    # In a namespace, the stored path leads to the run's own mount.
+    assert (second.returncode, stdout) == (69 if is_root else 0, "value\n"), stderr
+    wait_until(lambda: subprocess.run([*on_node, "test", "-e", first_path], check=False).returncode)
 
 
 def test_several_datasets_have_one_budget(cluster, tmp_path):

@@ -100,7 +100,15 @@ def test_run_that_reads_under_another_mount_path_fails(cluster, label, tmp_path)
 
 
 @pytest.mark.parametrize(
-    "wrapper", ["no mount", "nested run", "env -u PINCH_AGENT", "sh -c 'env -i \"$@\"; true' sh"]
+    "wrapper",
+    [
+        "no mount",
+        "nested run",
+        "env -u PINCH_AGENT",
+        "sh -c 'env -i \"$@\"; true' sh",
+        "env -i",
+        "env -i setsid",
+    ],
 )
 @pytest.mark.parametrize("preparation", ["true", "ls $PINCH_DATA > /dev/null"])
 def test_kill_of_the_launcher_ends_all_descendants(cluster, label, tmp_path, wrapper, preparation):

@@ -69,10 +69,52 @@ def test_shared_mapping_keeps_concurrent_writes(cluster, tmp_path):
     Analysis(cluster, label, code, tmp_path, ["--output-directory", tmp_path / "output"], ["{data}"]).finish()
 
 
-@pytest.mark.parametrize("consumer", ["exec > copy.gz; sleep 0.5; gzip", "sleep 0.5; gzip > copy.gz"])
-def test_process_substitution_finishes_its_file(run_shell, tmp_path, consumer):
-    run_shell(f"head -c 1000 first > >({consumer})")
+@pytest.mark.parametrize("steps", [("exec > copy.gz", "gzip"), ("true", "gzip > copy.gz")])
+def test_process_substitution_finishes_its_file(run_shell, tmp_path, steps):
+    """The consumer has its redirections before the analysis exits, and writes only after that."""
+    os.mkfifo(ready := tmp_path / "ready")
+    consumer = f"{steps[0]}; echo > {ready}; while kill -0 $$; do sleep 0.1; done; sleep 0.5; {steps[1]}"
+    run_shell(f"head -c 1000 first > >({consumer}); read line < {ready}")
     assert gzip.decompress((tmp_path / "output/copy.gz").read_bytes()) == FILES["first"][:1000]
+
+
+@pytest.mark.parametrize("command", ["seq 1000 > result", "(/bin/true; seq 1000 > result)"])
+def test_background_redirection_finishes_its_file(cluster, label, tmp_path, command):
+    for index in range(4):
+        (output := tmp_path / str(index)).mkdir()
+        script = f"cd $PINCH_DATA; {command} &"
+        cluster.run_pinch("run", label, "--output-directory", output, "bash", "-ec", script)
+        assert (output / "result").read_text().split() == [str(number) for number in range(1, 1001)]
+
+
+def test_pipe_consumer_that_is_still_computing_fails_the_run(run_shell, tmp_path):
+    os.mkfifo(ready := tmp_path / "ready")
+    consumer = f"exec &> /dev/null; echo > {ready}; until [ -e {tmp_path}/stop ]; do :; done; cat > result"
+    try:
+        result = run_shell(f"echo 1 > >({consumer}); read line < {ready}", check=False)
+    finally:
+        (tmp_path / "stop").touch()
+    assert result.returncode == 74 and "still producing output" in result.stderr
+
+
+def test_protected_subdirectory_fails_no_later_run(cluster, label, run_shell, tmp_path):
+    run_shell("mkdir -p done/deep; echo 1 > done/deep/result")
+    subprocess.run(["chmod", "-R", "a-w", tmp_path / "output/done"], check=True)
+    options, prefix = ["--output-directory", tmp_path / "output"], ["setpriv", "--bounding-set=-dac_override"]
+    code = "import sys; open(f'{sys.argv[1]}/{sys.argv[2]}', 'w').close(); sys.exit(int(sys.argv[3]))"
+    for name, status in [("kept", 0), ("rejected", 69), ("later", 0)]:
+        Analysis(cluster, label, code, tmp_path, options, ["{data}", name, str(status)], prefix).finish(
+            status
+        )
+    assert sorted(os.listdir(tmp_path / "output")) == [".pinch-overlay", "done", "kept", "later"]
+    assert (tmp_path / "output/done/deep/result").read_text() == "1\n"
+    assert not (tmp_path / "output/done").stat().st_mode & 0o222
+
+
+def test_temporary_file_keeps_an_earlier_directory_time(run_shell):
+    run_shell("touch -d @1000 sessions")
+    run_shell("touch temporary; rm temporary")
+    assert run_shell("stat -c %Y sessions").stdout == "1000\n"
 
 
 def test_writer_that_is_cut_off_fails_the_run(run_shell, tmp_path):
@@ -150,6 +192,31 @@ def test_listing_omits_the_files_of_its_own_loop(cluster, label, tmp_path):
             assert names == expected
     """
     Analysis(cluster, label, code, tmp_path, ["--output-directory", tmp_path / "output"], ["{data}"]).finish()
+
+
+@pytest.mark.parametrize("change", ["create", "delete"])
+def test_listing_is_complete_after_another_refills_the_kernel_cache(cluster, tmp_path, change):
+    (source := tmp_path / "trials").mkdir()
+    # With "." and "..", the second listing has a multiple of the 128 entries that fill a page of the cache.
+    file_count = 3072 - 2 + (-1 if change == "create" else 128)
+    for index in range(file_count):
+        (source / f"{index:04}").touch()
+    code = """
+        import os, sys
+        os.chdir(sys.argv[1])
+        expected, entries = os.listdir(), os.scandir()
+        names = [next(entries).name]
+        if sys.argv[2] == "create":
+            open("new", "w").close()
+        else:
+            for name in expected[:3072]:
+                os.unlink(name)
+        os.listdir()
+        names += [entry.name for entry in entries]
+        assert names[-100:] == expected[-100:] and len(names) == len(set(names)), len(names)
+    """
+    label, options = cluster.publish_directory(source).label, ["--output-directory", tmp_path / "output"]
+    Analysis(cluster, label, code, tmp_path, options, ["{data}", change]).finish()
 
 
 def test_link_and_unlink_leak_no_descriptor(cluster, label, tmp_path):

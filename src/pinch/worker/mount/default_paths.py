@@ -6,21 +6,32 @@ All of the user's processes can read such a path, since a run may pass it to one
 import contextlib
 import functools
 import os
+import time
+from collections.abc import Iterator
 
 from pinch.common.config import is_switch_on
-from pinch.common.errors import AdmissionError, UsageError
+from pinch.common.errors import AdmissionError, UnavailableError, UsageError
 from pinch.common.system.linux import MS_NODEV, MS_NOSUID, MS_RDONLY, mount_file_system
 from pinch.common.system.notices import print_notice
 from pinch.model.protocol import Version
 from pinch.worker.mount import mountpoint
 from pinch.worker.mount.mountpoint import NAMESPACE_VARIABLE, MountPoint
 from pinch.worker.mount.namespace import enter_mount_namespace, succeeds_in_fork
-from pinch.worker.mount.path_locks import PathLocks
+from pinch.worker.mount.path_locks import POLL_SECONDS, PathLocks
 
 DIGEST_PREFIX_LENGTH = 12
 NAMESPACE_SUFFIX = ".namespace"
 NAMESPACE_MOUNT_NAME = "data"
 MS_REMOUNT = 32
+TRANSITION_TIMEOUT_SECONDS = 300  # For another run's start, or its end with the sync of its output.
+
+
+@contextlib.contextmanager
+def cover_directory(directory: str) -> Iterator[None]:
+    """Mount a tmpfs, which is read-only after the block: a file that is written there would vanish."""
+    mount_file_system("tmpfs", directory, MS_NOSUID | MS_NODEV, "mode=700,size=4k")
+    yield
+    mount_file_system("tmpfs", directory, MS_REMOUNT | MS_RDONLY | MS_NOSUID | MS_NODEV)
 
 
 class DefaultPaths:
@@ -64,13 +75,14 @@ class DefaultPaths:
             return point, descriptor
 
     def _mount_visibly(self, path: str, is_read_only: bool, label: str) -> tuple[MountPoint, int]:
-        if not self._reserve_path(path):
+        if not self._reserve_or_retain_path(path):
             raise UsageError(f"another run is using {path}")
         try:
             point, descriptor = mountpoint.create_mount(path, is_read_only, label)
-        except AdmissionError:
+        except (AdmissionError, UsageError):
             with contextlib.suppress(OSError):
                 os.rmdir(path)
+            self._locks.release_path(path)
             raise
         return point._replace(keeps_directory=False), descriptor  # An empty one would pass for the version.
 
@@ -80,18 +92,20 @@ class DefaultPaths:
         """Outside the namespace, the path is a symlink that leads into it. Inside, a tmpfs covers that."""
         prefix, suffix = f"{self._locks.parent}/{name}", f"{NAMESPACE_SUFFIX}/{NAMESPACE_MOUNT_NAME}"
         path = stable_path = prefix + suffix
-        while not self._reserve_path(path) or self._locks.has_server(path):
-            path = f"{prefix}-{os.urandom(4).hex()}{suffix}"
-        if path != stable_path:
+        if not self._reserve_or_retain_path(path):
+            while not self._reserve_path(path := f"{prefix}-{os.urandom(4).hex()}{suffix}"):
+                pass
+            if not mountpoint.is_mounted(stable_path):  # Its symlink does not lead into a sibling namespace.
+                os.makedirs(directory := os.path.dirname(stable_path), 0o700, exist_ok=True)
+                with cover_directory(directory):
+                    os.symlink(path, stable_path)
             print_notice(f"{label} is at {path}, which no later run has: another run is using {stable_path}")
         os.makedirs(directory := os.path.dirname(path), 0o700, exist_ok=True)
         with contextlib.suppress(FileNotFoundError):
             os.unlink(path)
         os.symlink(f"/proc/{server_pid}/root{path}", path)
-        mount_file_system("tmpfs", directory, MS_NOSUID | MS_NODEV, "mode=700,size=4k")
-        os.mkdir(path, 0o700)
-        # A file that is written beside the mount would vanish with the tmpfs.
-        mount_file_system("tmpfs", directory, MS_REMOUNT | MS_RDONLY | MS_NOSUID | MS_NODEV)
+        with cover_directory(directory):
+            os.mkdir(path, 0o700)
         descriptor = mountpoint.mount_directly(path, is_read_only, label)
         return MountPoint(path, mountpoint.get_mount_device(path), keeps_directory=True), descriptor
 
@@ -100,11 +114,33 @@ class DefaultPaths:
         enter_mount_namespace()
         mountpoint.mount_directly(parent, is_read_only=True, label="pinch")
 
+    def _reserve_or_retain_path(self, path: str) -> bool:
+        """Return False if another run's mount is at `path`. It then stays until this process exits.
+
+        The analysis may follow a stored path there, and libraries take an absent file for fill values.
+        """
+        deadline = time.monotonic() + TRANSITION_TIMEOUT_SECONDS
+        while not self._reserve_path(path):
+            if self._locks.add_dependent(path):
+                return False
+            if time.monotonic() > deadline:
+                raise UnavailableError(
+                    f"another run has been mounting or unmounting {path} for {TRANSITION_TIMEOUT_SECONDS} s. "
+                    "Resume or end that run, or pass --mount-path"
+                )
+            time.sleep(POLL_SECONDS)
+        return True
+
     def _reserve_path(self, path: str) -> bool:
         if not self._locks.reserve_path(path):
             return False
         # Removing the directory would unmount it in the namespace of that server.
-        if self._locks.has_server(path) and not mountpoint.is_mounted(path):
+        if self._locks.has_server(path) and (
+            self._has_namespace
+            or self._locks.has_dependents(path)
+            or not mountpoint.is_mounted(path)
+            or not mountpoint.is_replaceable(path)
+        ):
             self._locks.release_path(path)
             return False
         self._own_paths.add(path)
@@ -123,7 +159,7 @@ class DefaultPaths:
         for name in os.listdir(self._locks.parent):
             path = f"{self._locks.parent}/{name}/{NAMESPACE_MOUNT_NAME}"
             if name.endswith(NAMESPACE_SUFFIX) and self._locks.lock_for_cleanup(path):
-                if not self._locks.has_server(path):
+                if not (self._locks.has_server(path) or self._locks.has_dependents(path)):
                     with contextlib.suppress(OSError):
                         os.unlink(path)
                         os.rmdir(os.path.dirname(path))

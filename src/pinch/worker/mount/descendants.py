@@ -9,6 +9,7 @@ from pinch.common.system.procfs import read_descriptor_links, read_process_file,
 from pinch.worker.ipc.enclosing_run import RUNS_VARIABLE
 from pinch.worker.ipc.memory_access import is_infrastructure
 from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE
+from pinch.worker.ipc.run_marker import has_run_marker
 from pinch.worker.mount.processes import iterate_pids, read_start_time
 
 EXEC_TIMEOUT_SECONDS, EXEC_POLL_SECONDS = 2, 0.002
@@ -29,8 +30,14 @@ class Descendants:
 
 
 def find_descendants(agent_address: str) -> list[int]:
-    """Return the processes that have inherited the environment of the run with this agent."""
-    return [pid for pid in iterate_pids() if agent_address in read_agent_addresses(pid)]
+    return [pid for pid in iterate_pids() if is_run_member(pid, agent_address)]
+
+
+def is_run_member(pid: int, agent_address: str) -> bool:
+    """Whether the process has inherited the marker or the environment of the run with this agent."""
+    if has_run_marker(pid, agent_address):
+        return read_start_time(pid) is not None  # A zombie keeps its limits.
+    return agent_address in read_agent_addresses(pid)
 
 
 def read_environment(pid: int) -> bytes:

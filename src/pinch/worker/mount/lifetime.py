@@ -17,6 +17,7 @@ from pinch.worker.mount.descendants import Descendants, kill_descendants
 from pinch.worker.mount.guard import MountGuard, is_standard_error_a_pipe
 from pinch.worker.mount.messages import Detach, Stop
 from pinch.worker.mount.mountpoint import MountPoint, is_mounted
+from pinch.worker.mount.path_locks import PathLocks
 from pinch.worker.mount.processes import describe_processes, has_fatal_signal
 from pinch.worker.mount.server import FuseServer
 
@@ -35,10 +36,10 @@ class MountLifetime:
         mount_point: MountPoint,
         guard: MountGuard,
         address: str,
-        on_unmount: Callable[[], None],
+        path_locks: PathLocks | None,
     ) -> None:
-        """`on_unmount` is called before the mount is removed."""
-        self._on_unmount = on_unmount
+        """`path_locks` is None unless the mount is on a default path."""
+        self._path_locks = path_locks
         self._server = server
         self._mount_point = mount_point
         self._guard = guard
@@ -106,6 +107,7 @@ class MountLifetime:
             self._ignored_pids.add(caller_pid)
             is_needed = not all(map(has_fatal_signal, self._list_readers()))
         was_mounted = self._is_mounted()
+        is_needed = is_needed or not self._exclude_dependents()
         server.retries_failures = is_needed
         server.close(has_active_writers)
         if is_needed:
@@ -121,9 +123,11 @@ class MountLifetime:
         self._server.has_descendants = descendants.has_running_member
 
         def is_unused() -> bool:
-            return not descendants.has_running_member() and self._server.readers.seal_if_empty(
-                self._ignored_pids
-            )
+            if descendants.has_running_member() or self._list_readers() or not self._exclude_dependents():
+                return False
+            if not (is_sealed := self._server.readers.seal_if_empty(self._ignored_pids)) and self._path_locks:
+                self._path_locks.unlock_dependents(self._mount_point.directory)
+            return is_sealed
 
         if self._is_mounted() and (orphan_pids or not is_unused()):
             # Helpers such as multiprocessing's resource tracker exit a few milliseconds after the analysis.
@@ -165,7 +169,9 @@ class MountLifetime:
                 return
             had_owner = self._has_owner or not server.recovery.is_allowed.is_set()
             self._receive_message(poll_seconds)
-            poll_seconds = min(1.2 * poll_seconds, SAVE_INTERVAL_SECONDS)
+            has_dependents = self._path_locks and self._path_locks.has_dependents(self._mount_point.directory)
+            max_poll_seconds = READER_POLL_SECONDS if has_dependents else SAVE_INTERVAL_SECONDS
+            poll_seconds = min(1.2 * poll_seconds, max_poll_seconds)
             if server.readers.thread_ids or self._list_readers():
                 release_time = time.monotonic() + AGENT_IDLE_SECONDS
             if not self._has_owner and (had_owner or time.monotonic() > release_time):
@@ -174,8 +180,13 @@ class MountLifetime:
                 server.recovery.is_allowed.set()
                 gc.collect()  # The cache's memory is freed with its last mapping.
 
+    def _exclude_dependents(self) -> bool:
+        """Return False while a concurrent run of the version may follow a stored path into the mount."""
+        return not self._path_locks or self._path_locks.exclude_dependents(self._mount_point.directory)
+
     def _remove_mount(self) -> None:
-        self._on_unmount()
+        if self._path_locks:
+            self._path_locks.set_serving(self._mount_point.directory, False)
         self._mount_point.remove()
 
     def _list_readers(self) -> list[int]:

@@ -13,6 +13,7 @@ DIRECTORY_CACHE_SIZE = 16
 # An offset's higher bits have the number of added names at the start of the listing. A loop that writes into
 # the directory that it lists must not get its own files.
 INDEX_BITS = 32
+CACHED_HANDLE = 1
 
 
 class Listings:
@@ -26,6 +27,23 @@ class Listings:
         self._get_child_ordinals = functools.lru_cache(DIRECTORY_CACHE_SIZE)(
             reader.manifest.get_child_ordinals
         )
+        self._cached_node_ids: set[int] = set()  # The directories that have an open CACHED_HANDLE.
+
+    def open_directory(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        """Let one handle of a directory at a time use the kernel's cache of its listing.
+
+        A second handle could refill the cache after a change. If the first one's offset is then absent from
+        a cache that ends on a page boundary, the kernel reports the end of the directory.
+        """
+        if node_id in self._cached_node_ids:
+            return kernel.OPEN_OUT.pack(0, kernel.FOPEN_KEEP_CACHE)
+        self._cached_node_ids.add(node_id)
+        return kernel.OPEN_OUT.pack(CACHED_HANDLE, kernel.FOPEN_CACHE_DIR | kernel.FOPEN_KEEP_CACHE)
+
+    def release_directory(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        if kernel.HANDLE.unpack_from(arguments)[0] == CACHED_HANDLE:
+            self._cached_node_ids.discard(node_id)
+        return b""
 
     def _iterate_directory(
         self, node_id: int, offset: int, added_count: int

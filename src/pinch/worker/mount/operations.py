@@ -36,9 +36,7 @@ class Operations:
         threads: LeaderPool,
         readahead: Readahead,
         allows_direct_io: bool,
-        tracks_listings: bool,
     ) -> None:
-        self._tracks_listings = tracks_listings
         self._reader = reader
         self._ctime_ns = get_version_ctime(reader.version)
         self._writes = writes
@@ -58,12 +56,12 @@ class Operations:
             Opcode.ACCESS: self._check_access,
             Opcode.OPEN: self._open_file,
             Opcode.READ: self._reads.read_file,
-            Opcode.OPENDIR: self._open_directory,
+            Opcode.OPENDIR: listings.open_directory,
             Opcode.READDIR: functools.partial(listings.read_directory, False),
             Opcode.READDIRPLUS: functools.partial(listings.read_directory, True),
             Opcode.STATFS: self._get_statistics,
             Opcode.RELEASE: self._release,
-            Opcode.RELEASEDIR: self._release,
+            Opcode.RELEASEDIR: listings.release_directory,
             Opcode.DESTROY: lambda *_: b"",
             Opcode.FORGET: self._forget_node,
             Opcode.BATCH_FORGET: self._forget_nodes,
@@ -94,8 +92,6 @@ class Operations:
             | kernel.FUSE_INIT_EXT
         )
         flags |= kernel.FUSE_DO_READDIRPLUS  # For all of a listing, which saves a LOOKUP for each file.
-        if offered & kernel.FUSE_NO_OPENDIR_SUPPORT and not self._tracks_listings:
-            del self.table[Opcode.OPENDIR]  # The kernel then opens directories itself, and caches listings.
         # Direct I/O keeps a second copy of the data out of the page cache and shows every read as it is.
         # Before Linux 6.6 it rules out shared mappings, so those kernels get buffered reads.
         if self._allows_direct_io and offered & kernel.FUSE_DIRECT_IO_ALLOW_MMAP:
@@ -155,9 +151,6 @@ class Operations:
         # A direct write bypasses the pages of a shared mapping, whose writeback would then overwrite it.
         flags = CREATED_FILE_FLAGS if is_writable or node_id >= FIRST_CREATED_NODE_ID else self._open_flags
         return kernel.OPEN_OUT.pack(WRITABLE_HANDLE if is_writable else COUNTED_HANDLE, flags)
-
-    def _open_directory(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
-        return kernel.OPEN_OUT.pack(0, kernel.FOPEN_CACHE_DIR | kernel.FOPEN_KEEP_CACHE)
 
     def _get_statistics(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         version = self._reader.version

@@ -44,6 +44,7 @@ class Overlay:
         self.has_outdated_state = False  # A killed server left it. A mount that only reads leaves it too.
         self.has_unsaved_times = False
         self.has_set_directory_time = False  # Explicitly, for a directory of the version.
+        self.restored_times: dict[Node, int] = {}  # The mtime_ns that earlier mounts gave such directories.
         self._has_unsaved_renames = False
         self._discarded_directories: list[str] = []
         self._rewritten_nodes: set[Node] = set()  # Under `pinch mount`, those that were the version's.

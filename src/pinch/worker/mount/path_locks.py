@@ -3,16 +3,19 @@
 import contextlib
 import fcntl
 import os
+import struct
 import time
 import zlib
 
-SERVER_OFFSET = 1 << 32
+SERVER_OFFSET, DEPENDENT_OFFSET = 1 << 32, 2 << 32
+FLOCK = struct.Struct("hhqqi4x")  # Type, whence, start, length and process ID.
 CLEANUP_TIMEOUT_SECONDS, POLL_SECONDS = 2, 0.005
 
 
 class PathLocks:
-    """Each path has two bytes of one file: one for its launcher, and one for its mount server.
+    """Each path has three bytes of one file: for its launcher, its mount server, and its dependents.
 
+    A dependent is a concurrent run of the version. It has another path, but may follow a stored one here.
     A lock lasts until this process exits.
     """
 
@@ -52,9 +55,28 @@ class PathLocks:
 
     def has_server(self, path: str) -> bool:
         """Whether a server, in any mount namespace, has a mount at `path`."""
-        is_unlocked = self._set_lock(path, fcntl.LOCK_EX | fcntl.LOCK_NB, SERVER_OFFSET)
-        self._set_lock(path, fcntl.LOCK_UN, SERVER_OFFSET)
-        return not is_unlocked
+        return self._is_locked(path, SERVER_OFFSET)
+
+    def add_dependent(self, path: str) -> bool:
+        """Keep the mount at `path` until this process exits. Return False if none stays there."""
+        if self._set_lock(path, fcntl.LOCK_SH | fcntl.LOCK_NB, DEPENDENT_OFFSET) and self.has_server(path):
+            return True
+        self.unlock_dependents(path)
+        return False
+
+    def has_dependents(self, path: str) -> bool:
+        return self._is_locked(path, DEPENDENT_OFFSET)
+
+    def exclude_dependents(self, path: str) -> bool:
+        """Return False if `path` has a dependent. Otherwise it gets none until `unlock_dependents`."""
+        return self._set_lock(path, fcntl.LOCK_EX | fcntl.LOCK_NB, DEPENDENT_OFFSET)
+
+    def unlock_dependents(self, path: str) -> None:
+        self._set_lock(path, fcntl.LOCK_UN, DEPENDENT_OFFSET)
+
+    def _is_locked(self, path: str, offset: int) -> bool:
+        request = FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, offset + zlib.crc32(os.fsencode(path)), 1, 0)
+        return bool(FLOCK.unpack(fcntl.fcntl(self._descriptor, fcntl.F_GETLK, request))[0] != fcntl.F_UNLCK)
 
     def _set_lock(self, path: str, operation: int, offset: int = 0) -> bool:
         with contextlib.suppress(BlockingIOError):

@@ -72,9 +72,12 @@ def close_overlay(overlay: Overlay, syncs_output: bool, retains_files: bool) -> 
         overlay.retained_files = RetainedFiles(overlay.nodes.values(), overlay.get_stored_path)
     stored = [node for node in overlay.nodes.values() if node.is_stored and node.exists]
     changes = list(iterate_changes(overlay.version_nodes.values()))
+    has_earlier_times = any(
+        node.exists and node.mtime_ns == time for node, time in overlay.restored_times.items()
+    )
     if (
         overlay.has_changes
-        and not (changes or overlay.has_set_directory_time)
+        and not (changes or overlay.has_set_directory_time or has_earlier_times)
         and all(node.source for node in stored)
     ):
         for path in sorted(map(overlay.get_stored_path, stored), reverse=True):
@@ -124,7 +127,7 @@ def restore_overlay(overlay: Overlay) -> None:
                 node.link_target = os.readlink(overlay.get_stored_path(node))
     for quoted_path, mtime_ns in state.directory_times.items():
         if (node := find_directory(overlay, unquote_to_bytes(quoted_path), False)) and node.source:
-            node.mtime_ns = node.ctime_ns = mtime_ns
+            node.mtime_ns = node.ctime_ns = overlay.restored_times[node] = mtime_ns
     for node in overlay.nodes.values():
         node.is_in_snapshot = node.has_patch or (node.is_stored and stat.S_ISREG(node.mode))
 

@@ -224,10 +224,6 @@ class Mount:
                 path_locks = PathLocks()
                 path_locks.set_serving(self.directory, True)
 
-        def release_path() -> None:
-            if path_locks:
-                path_locks.set_serving(self.directory, False)
-
         # After a failure the mount stays, so that the analysis gets errors and not an empty directory.
         try:
             server = FuseServer(
@@ -255,7 +251,7 @@ class Mount:
                 os._exit(os.EX_OSERR)
             run_address = None if self._agent_connection else self._agent_address
             guard = MountGuard(self.point, self._descriptor, run_address)
-            lifetime = MountLifetime(server, owner, self.point, guard, self._agent_address, release_path)
+            lifetime = MountLifetime(server, owner, self.point, guard, self._agent_address, path_locks)
             if self._agent_connection:
                 lifetime.serve_standalone()
             elif not lifetime.serve_run():  # The analysis may have found no files.

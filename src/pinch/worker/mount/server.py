@@ -90,9 +90,7 @@ class FuseServer:
         self._overlay = Overlay(reader.manifest, reader.version, output, threads.pass_lead)
         self._writes = WriteOperations(self._overlay, threads.pass_lead, on_write_failure)
         readahead = Readahead(directory, threads)
-        operations = Operations(
-            reader, self._writes, threads, readahead, allows_direct_io, tracks_listings=self._is_standalone
-        )
+        operations = Operations(reader, self._writes, threads, readahead, allows_direct_io)
         self._operations = operations.table
         if not self._is_standalone:
             # A WRITE needs an open file, and may come from the kernel.

@@ -98,7 +98,14 @@ def list_content(directory: str) -> list[str]:
 
 def move_content(source: str, destination: str) -> None:
     for path in list_content(source):
-        os.rename(f"{source}/{path}", f"{destination}/{path}")
+        old_path, new_path = f"{source}/{path}", f"{destination}/{path}"
+        mode = os.lstat(old_path).st_mode
+        # Moving a directory changes its ".." entry, which needs write permission.
+        if is_protected := stat.S_ISDIR(mode) and not os.access(old_path, os.W_OK):
+            os.chmod(old_path, stat.S_IMODE(mode) | stat.S_IWUSR)
+        os.rename(old_path, new_path)
+        if is_protected:
+            os.chmod(new_path, stat.S_IMODE(mode))
     sync_content_directories(destination)
 
 
@@ -166,7 +173,12 @@ def remove_tree(path: str) -> None:
     if os.path.exists(path):
         import shutil  # A run that writes nothing does not pay for it.
 
-        shutil.rmtree(path)
+        try:
+            shutil.rmtree(path)
+        except PermissionError:  # A snapshot has the modes of the directories that the user has protected.
+            for directory, _, _ in os.walk(path):
+                os.chmod(directory, stat.S_IRWXU)
+            shutil.rmtree(path)
 
 
 def sync_path(path: str | bytes) -> None:

@@ -33,7 +33,7 @@ class WriteOperations:
         self.overlay = overlay
         self.is_closed = False  # The output directory is released, so the mount is read-only.
         self.writer_counts: Counter[int] = Counter()  # The positive ones, by node ID.
-        self.change_time = -math.inf  # Of the last change, on the monotonic clock.
+        self.change_time = -math.inf  # The end of the last change, on the monotonic clock.
         self._pass_lead = pass_lead
         self._on_failure = on_failure
         self._ctime_ns = get_version_ctime(overlay.version)
@@ -82,15 +82,23 @@ class WriteOperations:
             if is_writable:
                 self.writer_counts[node_id] += 1
 
+    def close_if_idle(self, is_writing: Callable[[], bool]) -> bool:
+        """Refuse further writes and return True, unless an operation is in progress or `is_writing`."""
+        if self._lock.acquire(blocking=False):
+            self.is_closed = not is_writing()
+            self._lock.release()
+        return self.is_closed
+
     def report_active_writers(self) -> None:
         """Fail the run, unless the only files that are open for writing are deleted. Needs the lock."""
         nodes = [self.overlay.nodes[node_id] for node_id in self.writer_counts]
         paths = [os.fsdecode(node.path) for node in nodes if node.exists]
         if paths or not nodes:
+            activity = f"writing {paths[0]}" if paths else "producing output"
             self._on_failure(
-                f"a background process was still writing {paths[0] if paths else 'files'} at the end of the "
+                f"a background process was still {activity} at the end of the "
                 "run, so the output may be incomplete. Make the analysis wait for that process, or have the "
-                "process write outside {data}"
+                "process write outside {data} and read no pipe from the analysis"
             )
 
     def release_file(self, node_id: int, is_writable: bool) -> None:
@@ -108,8 +116,11 @@ class WriteOperations:
             with self.lock_overlay():
                 if self.is_closed:
                     raise OperationError(errno.EROFS)
-                self.change_time = time.monotonic()
-                return operation(node_id, arguments, thread_id)
+                self.change_time = math.inf
+                try:
+                    return operation(node_id, arguments, thread_id)
+                finally:
+                    self.change_time = time.monotonic()
 
         return run_operation
 

@@ -11,6 +11,8 @@ from pinch.common.errors import AdmissionError, PinchError
 from pinch.common.system.child import PROCESS_LIMIT_MESSAGE
 from pinch.common.system.procfs import read_process_file
 from pinch.common.system.signals import JOB_SIGNALS
+from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE
+from pinch.worker.ipc.run_marker import set_run_marker
 
 PR_SET_PDEATHSIG = 1
 PR_SET_CHILD_SUBREAPER = 36
@@ -57,6 +59,7 @@ def run_analysis(
         prctl(PR_SET_PDEATHSIG, ctypes.c_ulong(signal.SIGKILL))
         if os.getppid() != launcher_pid:
             os._exit(1)
+        set_run_marker(environment[AGENT_ADDRESS_VARIABLE])
         signal.signal(signal.SIGCHLD, original_child_action)
         signal.pthread_sigmask(signal.SIG_SETMASK, original_mask)
 
