@@ -1,8 +1,10 @@
 """{data} names one version, is the same in its next run, and one run can mount several datasets."""
 
+import contextlib
 import os
 import shlex
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -170,6 +172,48 @@ def test_stored_path_outlasts_the_run_that_had_it(cluster, tmp_path, on_node, st
     # In a namespace, the stored path leads to the run's own mount.
     assert (second.returncode, stdout) == (69 if is_root else 0, "value\n"), stderr
     wait_until(lambda: subprocess.run([*on_node, "test", "-e", first_path], check=False).returncode)
+
+
+@contextlib.contextmanager
+def start_standing_worker():
+    """Yield a function that reads a file in a process outside any run."""
+    code = "import sys\nfor line in sys.stdin: print(open(line.strip()).read().strip(), flush=True)"
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([sys.executable, "-c", code], text=True, **pipes) as worker:
+
+        def read_file(path):
+            print(path, file=worker.stdin, flush=True)
+            return worker.stdout.readline().strip()
+
+        yield read_file
+
+
+def start_shell_run(cluster, label, directory, script="true"):
+    """Return the run, which ends after a line of input, and its {data}."""
+    directory.mkdir()
+    code = f"import os, sys; os.system({script!r}); print(sys.argv[1], flush=True); input()"
+    analysis = Analysis(
+        cluster, label, code, directory, ["--output-directory", directory / "out"], ["{data}"]
+    )
+    return analysis, analysis.process.stdout.readline().strip()
+
+
+@pytest.mark.parametrize("has_changes", [True, False])
+@pytest.mark.parametrize("uses_stored_path", [True, False])
+def test_standing_worker_passes_on_no_changes_of_an_ended_run(
+    cluster, tmp_path, has_changes, uses_stored_path
+):
+    label = publish_value(cluster, tmp_path / "source", b"one\n")
+    script = "echo changed > $PINCH_DATA/value" if has_changes else "true"
+    with start_standing_worker() as read_file:
+        first, first_path = start_shell_run(cluster, label, tmp_path / "first", script)
+        read_file(f"{first_path}/value")
+        first.finish(text="\n")
+        second, second_path = start_shell_run(cluster, label, tmp_path / "second")
+        content = read_file(f"{first_path if uses_stored_path else second_path}/value")
+        assert (content != "one") == (has_changes and uses_stored_path)
+        _, stderr = second.process.communicate("\n", timeout=TIMEOUT_SECONDS)
+        assert second.process.returncode == (0 if content == "one" else 69), stderr
 
 
 def test_several_datasets_have_one_budget(cluster, tmp_path):

@@ -97,6 +97,12 @@ def test_pipe_consumer_that_is_still_computing_fails_the_run(run_shell, tmp_path
     assert result.returncode == 74 and "still producing output" in result.stderr
 
 
+def test_late_nested_command_finishes_its_file(run_shell, label, tmp_path):
+    nested = f"{shlex.join(PINCH_COMMAND)} run {label} --no-mount -- echo done"
+    run_shell(f"exec 3> result; (while kill -0 $$; do sleep 0.1; done; {nested} >&3) &")
+    assert (tmp_path / "output/result").read_text() == "done\n"
+
+
 def test_protected_subdirectory_fails_no_later_run(cluster, label, run_shell, tmp_path):
     run_shell("mkdir -p done/deep; echo 1 > done/deep/result")
     subprocess.run(["chmod", "-R", "a-w", tmp_path / "output/done"], check=True)

@@ -38,6 +38,7 @@ class DefaultPaths:
     def __init__(self) -> None:
         self._own_paths: set[str] = set()
         self._has_namespace = False
+        self._tokens: dict[str, bytes] = {}  # By the path of each mount on which this run depends.
 
     @functools.cached_property
     def _locks(self) -> PathLocks:
@@ -73,6 +74,17 @@ class DefaultPaths:
             point, descriptor = mountpoint.create_mount(None, is_read_only, version.label)
             print_notice(f"{version.label} is at {point.directory}, a path that no later run has: {error}")
             return point, descriptor
+
+    def find_failure(self) -> str | None:
+        """Return why this run's result may contain an ended run's changes."""
+        for path, token in self._tokens.items():
+            if self._locks.read_token(path) != token:
+                return (
+                    f"a process outside any run, such as a standing dask worker, has read under {path}, "
+                    "where it gets an ended run's changes. It may have worked for this run. Restart that "
+                    "process, which frees the path, and repeat this run"
+                )
+        return None
 
     def _mount_visibly(self, path: str, is_read_only: bool, label: str) -> tuple[MountPoint, int]:
         if not self._reserve_or_retain_path(path):
@@ -122,6 +134,7 @@ class DefaultPaths:
         deadline = time.monotonic() + TRANSITION_TIMEOUT_SECONDS
         while not self._reserve_path(path):
             if self._locks.add_dependent(path):
+                self._tokens[path] = self._locks.read_token(path)
                 return False
             if time.monotonic() > deadline:
                 raise UnavailableError(

@@ -1,6 +1,7 @@
 """The main thread of the mount server: it decides when the mount is removed (journal/mount-lifetime.md)."""
 
 import contextlib
+import errno
 import gc
 import os
 import select
@@ -13,8 +14,9 @@ import msgspec
 from pinch.common.system.notices import print_notice
 from pinch.common.system.procfs import read_process_status
 from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES
-from pinch.worker.mount.descendants import Descendants, kill_descendants
+from pinch.worker.mount.descendants import Descendants, is_run_member, kill_descendants
 from pinch.worker.mount.guard import MountGuard, is_standard_error_a_pipe
+from pinch.worker.mount.kernel import OperationError
 from pinch.worker.mount.messages import Detach, Stop
 from pinch.worker.mount.mountpoint import MountPoint, is_mounted
 from pinch.worker.mount.path_locks import PathLocks
@@ -111,6 +113,8 @@ class MountLifetime:
         server.retries_failures = is_needed
         server.close(has_active_writers)
         if is_needed:
+            if server.has_output:
+                server.watch_opens(self._fail_dependents)
             self._serve_remaining_processes(pids)
         elif was_mounted:
             self._owner.close()  # It can finish the run while the unmount frees the mapped pages.
@@ -179,6 +183,20 @@ class MountLifetime:
                 server.recovery.release_agent()
                 server.recovery.is_allowed.set()
                 gc.collect()  # The cache's memory is freed with its last mapping.
+
+    def _fail_dependents(self, thread_id: int) -> None:
+        """A reader from outside this ended run may work for any of them, and would get its changes."""
+        locks, directory = self._path_locks, self._mount_point.directory
+        if locks and locks.has_dependents(directory):
+            self._server.threads.pass_lead()  # Reading `environ` can wait for a page fault on this mount.
+            if not (
+                is_run_member(thread_id, self._agent_address)
+                or self._server.other_runs.fail_run_of_thread(thread_id)
+            ):
+                try:
+                    locks.replace_token(directory)
+                except OSError:
+                    raise OperationError(errno.EIO) from None
 
     def _exclude_dependents(self) -> bool:
         """Return False while a concurrent run of the version may follow a stored path into the mount."""

@@ -9,7 +9,12 @@ import zlib
 
 SERVER_OFFSET, DEPENDENT_OFFSET = 1 << 32, 2 << 32
 FLOCK = struct.Struct("hhqqi4x")  # Type, whence, start, length and process ID.
+TOKEN_BYTES, TOKEN_COUNT = 8, 1 << 16
 CLEANUP_TIMEOUT_SECONDS, POLL_SECONDS = 2, 0.005
+
+
+def compute_token_offset(path: str) -> int:
+    return zlib.crc32(os.fsencode(path)) % TOKEN_COUNT * TOKEN_BYTES
 
 
 class PathLocks:
@@ -73,6 +78,13 @@ class PathLocks:
 
     def unlock_dependents(self, path: str) -> None:
         self._set_lock(path, fcntl.LOCK_UN, DEPENDENT_OFFSET)
+
+    def replace_token(self, path: str) -> None:
+        """Tell the dependents of `path` that an ended run's changes may have been read on their behalf."""
+        os.pwrite(self._descriptor, os.urandom(TOKEN_BYTES), compute_token_offset(path))
+
+    def read_token(self, path: str) -> bytes:
+        return os.pread(self._descriptor, TOKEN_BYTES, compute_token_offset(path)).ljust(TOKEN_BYTES, b"\0")
 
     def _is_locked(self, path: str, offset: int) -> bool:
         request = FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, offset + zlib.crc32(os.fsencode(path)), 1, 0)

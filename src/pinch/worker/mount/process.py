@@ -7,6 +7,7 @@ import select
 import signal
 import socket
 import sys
+from collections.abc import Callable
 
 import msgspec
 
@@ -122,16 +123,22 @@ class Mount:
         poller.register(self.server.connection, select.POLLHUP)
         if poller.poll(0) or not self.point.is_mounted():
             return f"the mount at {self.directory} has lost its server or was unmounted"
-        return self._get_write_failure()
+        return self.get_write_failure()
 
-    def _get_write_failure(self) -> str | None:
+    def get_write_failure(self) -> str | None:
         return self._write_failure[:].rstrip(b"\0").decode(errors="replace") or None
 
-    def detach(self, descendant_pids: list[int], exit_status: int | None = None) -> None:
+    def detach(
+        self,
+        descendant_pids: list[int],
+        exit_status: int | None = None,
+        wait_for_reply: Callable[[socket.socket], None] | None = None,
+    ) -> None:
         """Save what was written and unmount. Further calls do nothing.
 
         While `descendant_pids` or a standalone mount's readers run, the mount stays, read-only.
         With the analysis's `exit_status`, its background processes get some time to finish their writes.
+        `wait_for_reply` can do other work until its argument is readable.
         """
         if self._is_serving and self._is_detached is None:
             self._is_detached = False
@@ -139,6 +146,8 @@ class Mount:
                 exit_status = None
             message = Detach(descendant_pids[:MAX_DESCENDANT_COUNT], os.getppid(), exit_status)
             self.server.send(encode_packet(message))
+            if wait_for_reply:
+                wait_for_reply(self.server.connection)
             with contextlib.suppress(ConnectionError):
                 self._is_detached = bool(self.server.connection.recv(1))
 
@@ -177,7 +186,7 @@ class Mount:
             report.mark_unavailable(
                 f"the mount server exited with status {self._exit_status}, so reads may have failed"
             )
-        if (failure := self._get_write_failure()) and report.failure is None:
+        if (failure := self.get_write_failure()) and report.failure is None:
             report.mark_write_failure(failure)
         try:
             self._output.add_inputs(report.input_versions)  # It includes the datasets of handles.

@@ -83,6 +83,7 @@ class FuseServer:
             directory, launcher_pid, agent_address, settings.enclosing_run.agent_address, threads.pass_lead
         )
         self._is_closing = False
+        self.has_output = False  # Whether the mount differs from the version. Set by `close`.
         self.is_unmounted = False
         client = AgentClient(agent_address, self._handle_wait)
         reader = self.reader = CountingReader(client, reference)
@@ -114,6 +115,19 @@ class FuseServer:
             with contextlib.suppress(OperationError), self._writes.lock_overlay():
                 overlay.save_changes(includes_times=True)
 
+    def watch_opens(self, on_open: Callable[[int], None]) -> None:
+        """Call `on_open` with the ID of each thread of another process that opens a file or a directory."""
+
+        def open_node(
+            operation: Operation, node_id: int, arguments: memoryview, thread_id: int
+        ) -> bytes | memoryview:
+            if thread_id not in self.threads.thread_ids:
+                on_open(thread_id)
+            return operation(node_id, arguments, thread_id)
+
+        for opcode in (Opcode.OPEN, Opcode.OPENDIR):
+            self._operations[opcode] = functools.partial(open_node, self._operations[opcode])
+
     def wait_for_writers(self, orphan_pids: list[int], launcher_pid: int) -> bool:
         return wait_for_writers(self._writes, orphan_pids, launcher_pid)
 
@@ -136,6 +150,7 @@ class FuseServer:
                 self._writes.report_active_writers()
             is_kept = self._is_standalone or self.other_runs.has_launcher()  # Otherwise it is rolled back.
             if summary := close_overlay(self._overlay, is_kept, self.retries_failures):
+                self.has_output = True
                 print_notice(summary)
             self._overlay.output.end_writes()
         self._overlay.output.unlock()
