@@ -56,3 +56,9 @@ partial write under `PYTHONUNBUFFERED`.
 ## Not fixed
 
 A signal in the moment when a command closes its event loop prints a traceback after the command's result (1 of 309 signals).
+
+## A fixed epoch on the shared cluster
+
+`test_another_node_caches_a_hot_chunk_for_authorized_readers` timed out once while it waited for each replica's 404. Its request stated epoch 1, and a replica answers
+a stale epoch with another status. A publish after a `gc` advances the epoch, so the outcome depended on which tests the same pytest worker had run. With the epoch advanced on purpose
+it failed at the same line. The requests of the cache tests now state the run's epoch.

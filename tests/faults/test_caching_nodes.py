@@ -31,7 +31,7 @@ def request_cached_blocks(run, chunk, first_block, block_count):
         chunk.digest.hex(),
         first_block,
         block_count,
-        1,
+        run.cluster_map.epoch,
         False,
         IS_REDIRECTED,
         chunk_size=chunk.size,

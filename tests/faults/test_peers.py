@@ -64,7 +64,8 @@ class Herd:
         self.label = label
         self.runs = runs
         self.offer = None
-        self.request = RangeRequest(runs[0].dataset_id, CHUNK.digest.hex(), 0, 16, 1, False)
+        epoch = runs[0].cluster_map.epoch  # On the shared cluster, a publish after a `gc` advances it.
+        self.request = RangeRequest(runs[0].dataset_id, CHUNK.digest.hex(), 0, 16, epoch, False)
         self.replicas = [node.address for node in runs[0].cluster_map.get_read_nodes(CHUNK.digest)]
 
     def send_requests(self):

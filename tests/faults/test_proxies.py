@@ -79,7 +79,15 @@ def find_proxy(run):
 
 def request_through_proxy(run, replica_index, first_block, block_count, sharing=0, token=None):
     request = RangeRequest(
-        run.dataset_id, CHUNK.digest.hex(), first_block, block_count, 1, False, sharing, 0, replica_index
+        run.dataset_id,
+        CHUNK.digest.hex(),
+        first_block,
+        block_count,
+        run.cluster_map.epoch,
+        False,
+        sharing,
+        0,
+        replica_index,
     )
     token = token or run.capability
     return send_request(run.config, find_proxy(run).address, "GET", request.format_target(), token=token)
