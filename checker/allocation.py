@@ -20,11 +20,15 @@ def list_children(pid: int) -> list[int]:
 
 def find_script_agent(script_pid: int) -> psutil.Process | None:
     """A script's agent is not its descendant, but has its standard error."""
+    return find_agent_by_stderr(Path(f"/proc/{script_pid}/fd/2"))
+
+
+def find_agent_by_stderr(stderr_path: Path) -> psutil.Process | None:
     agents = []
     for process in psutil.process_iter():
         with contextlib.suppress(OSError, psutil.Error):
             if "pinch.worker.agent.process" in process.cmdline() and os.path.samefile(
-                f"/proc/{process.pid}/fd/2", f"/proc/{script_pid}/fd/2"
+                f"/proc/{process.pid}/fd/2", stderr_path
             ):
                 agents.append((process.ppid(), process))
     pids = {process.pid for _, process in agents}

@@ -39,6 +39,7 @@ class RunPlan:
     phase: str = "load"
     client: str = "reader"
     sharing: str = "all"
+    allows_cache_tier: bool = True
     site: str = ""
     fetch_process_count: int | None = None  # None leaves it to the load.
     output_directory: str | None = None
@@ -76,7 +77,7 @@ def execute_run(
     cache_directory.mkdir()
     environment = {"CHECKER_LOG": str(log_path), "PINCH_CACHE_DIR": str(cache_directory)}
     environment |= {"PINCH_SHARING": plan.sharing, "PINCH_SITE": plan.site, "XDG_STATE_HOME": str(directory)}
-    if plan.sharing == "peers":  # The report does not tell the cache tier's bytes from those of hot chunks.
+    if not plan.allows_cache_tier:
         environment["PINCH_PROXY_COUNT"] = "0"
     if shared_agent:
         environment |= shared_agent.pinch.environment

@@ -28,7 +28,7 @@ class Session:
         self.load, self.client, self.fault, self.interface = load, client, fault, interface
         self.directory = Path(tempfile.mkdtemp(prefix=f"{client}-", dir=load.work_directory))
         self.mount_path = self.directory / "data"
-        self.was_injected = self.has_hung = False
+        self.was_injected = self.has_hung = self.is_agent_missing = False
         self.readers: list[subprocess.Popen] = []
         self._start_time = time.time()
         (self.directory / "cache").mkdir()
@@ -87,6 +87,7 @@ class Session:
             is_buffered=False,
             reader_count=reader_count,
             was_injected=self.was_injected,
+            is_agent_missing=self.is_agent_missing,
             start=self._start_time,
             end=end_time,
             status=self.owner.wait(),

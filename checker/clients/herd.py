@@ -18,6 +18,8 @@ def run_herd(load: Load, generator: random.Random) -> None:
     period_index = int(time.time() // period) + 1
     time.sleep(max(0, period_index * period - time.time()))
     plan = RunPlan(load.herd_version, sharing=SHARING_MODES[period_index % 3], client="herd")
+    # A report does not tell the cache tier's bytes from those of hot chunks, which "peers" excludes.
+    plan = replace(plan, allows_cache_tier=plan.sharing != "peers" or period_index % 2 == 1)
     # Nodes start to cache a chunk only after about 16 runs have read it.
     run_count = load.options.herd_size * (3 if plan.sharing == "caches" else 1)
     faults = [*MEMBER_FAULTS, *[None] * run_count][:run_count]

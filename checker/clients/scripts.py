@@ -7,12 +7,13 @@ import random
 import psutil
 
 from checker import script
-from checker.allocation import find_script_agent
+from checker.allocation import find_agent_by_stderr
 from checker.commands import signal_group
 from checker.load import Load
 from checker.sessions import BLOCKED_SECONDS, BUDGET_BYTES, Session
 
 WORKER_COUNT = 2
+READER_EXIT_SECONDS = 1  # From the exit of an agent until a reader has logged its end or its error.
 # Under a fault with this suffix, only the workers import pinch, so no exit status can report their errors.
 UNREPORTED_SUFFIX = "_unreported"
 FAULTS = (None, "agent", "max_fetch", f"agent{UNREPORTED_SUFFIX}", f"max_fetch{UNREPORTED_SUFFIX}")
@@ -43,8 +44,16 @@ def run_script(load: Load, generator: random.Random) -> None:
     is_running = session.observe_while_owner_runs(
         lambda: session.count_operations("identity") >= reader_count
     )
-    if agent := find_script_agent(session.owner.pid):
+    # The lookup by the output file also finds an agent that has outlived its script.
+    if agent := find_agent_by_stderr(session.directory / "output"):
         session.observer.processes[agent.pid] = agent
+    elif is_running:
+
+        def has_stopped_reading() -> bool:
+            return any(map(session.count_operations, ("end", "error"))) or session.owner.poll() is not None
+
+        session.observe_until(has_stopped_reading, READER_EXIT_SECONDS)
+        session.is_agent_missing = not has_stopped_reading()
     if fault and is_running:
         session.was_injected = fault == "max_fetch" or kill_agent(agent)
         if is_unreported and session.was_injected:

@@ -59,6 +59,7 @@ def check_sharing(events: list[Event]) -> Violations:
     for run in select_events(events, "run"):
         if report := run["report"]:
             peer_bytes, cache_bytes = report["bytes_from_peers"], report["bytes_from_caches"]
-            has_excluded_source = {"caches": peer_bytes, "peers": cache_bytes}.get(run["sharing"])
+            hot_chunk_bytes = 0 if run.get("allows_cache_tier") else cache_bytes
+            has_excluded_source = {"caches": peer_bytes, "peers": hot_chunk_bytes}.get(run["sharing"])
             if has_excluded_source or peer_bytes + cache_bytes > report["bytes_fetched"]:
                 yield run, f"{peer_bytes=} and {cache_bytes=} with PINCH_SHARING={run['sharing']}"

@@ -57,7 +57,7 @@ def list_changes(old: dict[str, list], new: dict[str, list]) -> set[tuple[str, s
 
 def is_affected(node: str, fault: Event) -> bool:
     """`node` is the name of a storage node, or the address of a metadata replica."""
-    if fault["is_outage"] or "node" not in fault or node in (fault["node"], fault["address"]):
+    if fault["is_outage"] or "node" not in fault or node in (fault["node"], fault.get("address")):
         return True
     return fault["target"] == "storage" and fault["fault"] in MULTIPLE_NODE_FAULTS
 
@@ -82,6 +82,9 @@ def check_copies(events: list[Event]) -> Violations:
             counts, unchecked_nodes = replicas.get("counts", {}), replicas.get("unchecked_nodes", {})
             is_equal = entries is None or entries == sources[0]
             faults = [fault for fault in all_faults if overlaps_outage(event, [fault])]
+            if status == 0 and ("counts" if entries is None else "is_equal") not in result:
+                yield event, f"verify exits with status 0 without a report: {event['stdout'][:400]!r}"
+                continue
             if counts.get("lost") and not is_deleted:
                 yield event, f"verify reports a loss: {event['stdout'][:400]} {event['stderr'][-400:]}"
             elif any(counts.values()) and not is_deleted and not faults:

@@ -65,6 +65,8 @@ def check_sessions(events: list[Event]) -> Violations:
         if session["has_hung"] or has_failed_admission(session, outages):
             continue
         description = f"{case}, status {status}"
+        if session.get("is_agent_missing"):
+            yield session, f"{description}: no agent was found to kill or to check for a leak"
         if errors and case not in FATAL_FAULTS:
             yield session, f"{description}: a reader got {errors[0]}"
         elif not is_complete and case not in FATAL_FAULTS | BLOCKING_FAULTS:

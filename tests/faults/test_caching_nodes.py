@@ -10,7 +10,7 @@ from pinch.model.chunk_request import IS_REDIRECTED, RangeRequest
 from pinch.model.digest import BLOCK_BYTES, create_chunk_reference, hash_blocks
 from tests.faults.test_proxies import count_forwarded_bytes
 from tests.support.cluster import Cluster
-from tests.support.faults import count_replicas, wait_for_replica_errors
+from tests.support.faults import count_replicas, hide_damage_from_audit, wait_for_replica_errors
 from tests.support.trees import create_random_bytes
 from tests.support.waiting import wait_until
 from tests.support.wire import Run, read_response, send_request
@@ -104,6 +104,7 @@ def test_cache_refuses_damaged_copies_and_reports_them(cluster, tmp_path, block_
     intact = paths[0].read_bytes()
     for path in paths:
         path.write_bytes(intact[:damaged_offset] + b"junk" + intact[damaged_offset + 4 :])
+        hide_damage_from_audit(path)
     with Run(cluster.config, version.label) as run:
         assert request_cached_blocks(run, chunk, 0, block_count)[0] == 502
         wait_until(lambda: not any(path.exists() for path in paths), "the quarantine of both copies")

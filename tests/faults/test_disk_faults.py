@@ -15,6 +15,7 @@ from tests.support.cluster import PINCH_COMMAND
 from tests.support.faults import (
     count_replicas,
     find_valid_copies,
+    hide_damage_from_audit,
     list_chunks,
     read_in_background,
     wait_for_exactly_two_replicas,
@@ -93,11 +94,12 @@ def list_open_paths(cluster, name):
 
 
 def corrupt_file(path):
-    """Keep the size and the modification time."""
+    """Keep the size and the modification time, and leave the repair to the code under test."""
     status, content = path.stat(), path.read_bytes()
     with path.open("r+b") as file:
         file.write(content[:-1] + bytes([content[-1] ^ 1]))
     os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    hide_damage_from_audit(path)
 
 
 @pytest.mark.parametrize("kind", DISK_FAULT_KINDS)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from urllib.parse import urlencode
 
 import pytest
@@ -59,10 +60,16 @@ def record_requests(cluster, drops=False):
                 await asyncio.sleep(TIMEOUT_SECONDS)
         return await send_original(client, address, method, path, message, **options)
 
-    def replay_requests(selection=slice(None)):
+    def replay_requests(selection=slice(None), accepts_unavailable=True):
+        """Without accepts_unavailable, wait until each replica answers with another status than 503."""
+
+        def get_response(address, request):
+            response = send_request(cluster.config, address, *request)
+            return (accepts_unavailable or response[0] != 503) and response
+
         assert requests[selection]
         return [
-            send_request(cluster.config, address, *request)
+            wait_until(partial(get_response, address, request), f"an answer of {address}")
             for request in requests[selection]
             for address in cluster.config.metadata_addresses
         ]
@@ -83,7 +90,7 @@ def set_tag(cluster, name, version, **options):
 def test_refused_deletion_stays_refused(cluster, name):
     with Run(cluster.config, f"{name}@1"), record_requests(cluster) as replay, pytest.raises(ConflictError):
         call_endpoint(cluster, "DELETE", f"/v1/datasets/{name}/versions/1")
-    assert {status for status, _ in replay()} == {409}
+    assert {status for status, _ in replay(accepts_unavailable=False)} == {409}
     assert len(cluster.list_versions(name)) == 2
 
 
@@ -102,7 +109,8 @@ def test_tag_does_not_move_back(cluster, name):
     with record_requests(cluster) as replay:
         set_tag(cluster, name, "1")
     set_tag(cluster, name, "2")
-    assert {decode_message(body, dict)["number"] for _, body in replay()} == {1}
+    responses = replay(accepts_unavailable=False)
+    assert {decode_message(body, dict)["number"] for _, body in responses} == {1}
     assert get_tags(cluster, name) == {"paper": 2}
 
 

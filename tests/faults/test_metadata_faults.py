@@ -3,7 +3,14 @@
 import pytest
 
 from pinch.common.errors import PinchError
-from tests.support.faults import count_replicas, find_valid_copies, list_chunks, replace_disk, save_disk
+from tests.support.faults import (
+    count_replicas,
+    find_valid_copies,
+    hide_damage_from_audit,
+    list_chunks,
+    replace_disk,
+    save_disk,
+)
 from tests.support.runs import Analysis
 from tests.support.trees import create_random_files
 from tests.support.waiting import wait_until
@@ -89,11 +96,13 @@ def test_damaged_page_is_repaired(create_cluster):
     cluster = create_cluster(2, scrub_interval_seconds=0.5)
     version = cluster.publish_files(FILES)
     pages = list_pages(cluster, version)
-    for path in cluster.find_chunk_files(version.dataset_id)["metadata-0"][:3]:
-        with path.open("r+b") as file:
-            file.seek(100)
-            file.write(b"damage")
-    wait_until(lambda: has_all_pages(cluster, version, pages, "metadata-0"), "the repair")
+    for _ in range(2):  # A replica checks each new version once, so one repair at least is the scrubber's.
+        for path in cluster.find_chunk_files(version.dataset_id)["metadata-0"][:3]:
+            with path.open("r+b") as file:
+                file.seek(100)
+                file.write(b"damage")
+            hide_damage_from_audit(path)
+        wait_until(lambda: has_all_pages(cluster, version, pages, "metadata-0"), "the repair")
 
 
 def test_running_job_needs_no_replica_even_after_storage_restarts(create_cluster):

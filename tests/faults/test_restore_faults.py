@@ -53,6 +53,11 @@ def request_path(cluster, name, path):
         return None
 
 
+def wait_for_catalog(cluster, name):
+    """A single request may get status 503 during an election."""
+    wait_until(lambda: request_path(cluster, name, "/v1/datasets") == 200, f"{name} to list the datasets")
+
+
 def restore_backup(cluster, *arguments):
     output = cluster.run_pinch("metadata", "restore", *arguments).stdout
     cluster.wait_until_healthy()
@@ -92,7 +97,7 @@ def test_surviving_disk_yields_only_to_a_later_backup(create_cluster, tmp_path, 
     versions = [cluster.publish_files({}, "study")]
     earlier_file = write_named_backup("earlier")
     versions.append(cluster.publish_files(FIRST_FILES, "study"))
-    assert request_path(cluster, "metadata-0", "/v1/datasets") == 200  # It has applied the version.
+    wait_for_catalog(cluster, "metadata-0")  # It has applied the version.
     cluster.kill_nodes("metadata-0")
     versions.append(cluster.publish_files(SECOND_FILES, "study"))
     later_file = write_named_backup("later")
@@ -108,7 +113,7 @@ def test_surviving_disk_yields_only_to_a_later_backup(create_cluster, tmp_path, 
 def test_restore_dates_a_surviving_disk_by_its_newest_version(create_cluster):
     cluster = create_cluster(2, embedded_metadata=False)
     version = cluster.publish_files(FIRST_FILES, "study")
-    assert request_path(cluster, "metadata-0", "/v1/datasets") == 200
+    wait_for_catalog(cluster, "metadata-0")
     wait_until(lambda: time.time() > version.published_at + 1)
     bootstrap_replicas(cluster, ["metadata-1", "metadata-2"])
     date = time.strftime("%Y-%m-%d %H:%M:%S UTC", time.gmtime(version.published_at))
@@ -227,7 +232,7 @@ def test_backup_without_a_revision_undoes_no_later_change(create_cluster, tmp_pa
     write_checked_file(tmp_path / "earlier", replace(call_cluster(fetch_backup, cluster.config), revision=0))
     cluster.run_pinch(*arguments)
     listing = cluster.run_pinch("versions", "study", "--json").stdout
-    assert request_path(cluster, "metadata-0", "/v1/datasets") == 200  # It has applied the change.
+    wait_for_catalog(cluster, "metadata-0")  # It has applied the change.
     bootstrap_replicas(cluster, ["metadata-1", "metadata-2"])
 
     result = cluster.run_pinch("metadata", "restore", tmp_path / "earlier", check=False)

@@ -10,6 +10,7 @@ from tests.support.faults import (
     Partition,
     count_replicas,
     create_small_disk_prefix,
+    hide_damage_from_audit,
     list_chunks,
     read_in_background,
     repeat_in_background,
@@ -161,6 +162,7 @@ def test_scrub_repairs_flipped_truncated_and_deleted_files(create_cluster):
     os.truncate(paths[3], paths[3].stat().st_size - 1)
     os.truncate(paths[4], 0)
     paths[5].unlink()
+    hide_damage_from_audit(paths[0])
     with read_in_background(cluster, version, FILES):
         wait_for_exactly_two_replicas(cluster, version, chunks)
         wait_until(

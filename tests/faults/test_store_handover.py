@@ -54,6 +54,7 @@ def elect_after_status(store, peer_store):
         return status
 
     gateway.get_status = get_outdated_status
+    return lambda: gateway.get_status is get_status
 
 
 def elect_before_suspension(store, peer_store):
@@ -72,6 +73,7 @@ def elect_before_suspension(store, peer_store):
         await suspend()
 
     process.suspend = suspend_after_election
+    return lambda: process.suspend is suspend
 
 
 def hide_leader_once(store, peer_store):
@@ -86,6 +88,7 @@ def hide_leader_once(store, peer_store):
         return [replace(report, members=[]) for report in reports]
 
     store._peers.collect_reports = collect_reports_without_leader
+    return lambda: store._peers.collect_reports is collect_reports
 
 
 @pytest.mark.parametrize("inject_election", [elect_after_status, elect_before_suspension, hide_leader_once])
@@ -97,8 +100,9 @@ async def test_election_during_a_clean_stop_does_not_need_the_third_member(start
     (store, _), (peer_store, _) = members["b"], members["c"]
     await wait_until(lambda: store.commit(puts={"key": b"last"}))
 
-    inject_election(store, peer_store)
+    was_injected = inject_election(store, peer_store)
     await store.prepare_stop()
+    assert was_injected()
     assert peer_store._supervisor._stop_notice is not None
     await stop_member(*members["b"])
 
@@ -123,6 +127,7 @@ async def test_repeated_join_keeps_the_copy_from_before_the_restart(start_member
 
     store._peers.send_request = fail_first_promotion
     await wait_until(lambda: store.get("key"))
+    assert store._peers.send_request is send_request, "no promotion has failed"
     assert [path.name for path in (tmp_path / "c").glob("previous-*")] == [
         copy.name.replace("copy", "previous")
     ]

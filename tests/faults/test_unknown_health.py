@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import json
 import os
 import shutil
 import time
@@ -35,8 +34,16 @@ from pinch.tools.cluster.processes import find_process
 from pinch.tools.cluster.provisioning import write_node_directory
 from pinch.tools.datasets import replicas
 from pinch.tools.publisher.derivation import Derivation
+from pinch.tools.publisher.inherited import wait_for_inherited_chunks
 from pinch.tools.publisher.uploader import Uploader
-from tests.support.faults import count_replicas, list_chunks, replace_disk, wait_for_node_state
+from tests.support.faults import (
+    count_replicas,
+    hide_damage_from_audit,
+    list_chunks,
+    replace_disk,
+    update_settings,
+    wait_for_node_state,
+)
 from tests.support.trees import create_random_files
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 from tests.support.wire import call_metadata, create_range_path, send_request
@@ -59,11 +66,8 @@ def truncate_file(path):
 
 
 def rot_file(path):
-    """Corrupt the file and move the node's evidence past the change, as if its status had not changed."""
     corrupt_file(path)
-    record_path = path.parents[3] / "hashed" / path.parents[1].name
-    record_path.parent.mkdir(exist_ok=True)
-    record_path.write_text(json.dumps({"hashed_before": time.time()}))
+    hide_damage_from_audit(path)
 
 
 def fail_disk_probe(data_directory):
@@ -143,14 +147,24 @@ def test_append_removes_a_lost_file_whose_name_is_not_utf8(create_cluster):
     assert append_file(cluster, "study", derivation).file_count == 2
 
 
-def test_append_waits_for_the_repair_after_a_forced_removal(create_cluster):
+def test_append_waits_for_the_repair_after_a_forced_removal(create_cluster, monkeypatch):
+    async def wait_with_short_timeout(metadata, *arguments):
+        """Shorten the wait for the repair, but not the timeout of any request."""
+
+        def send_with_long_timeout(*request, **options):
+            return metadata.send_request(*request, **options | {"retry_seconds": TIMEOUT_SECONDS})
+
+        client = Mock(send_request=send_with_long_timeout, addresses=metadata.addresses)
+        return await wait_for_inherited_chunks(client, *arguments[:-1], 3)
+
+    monkeypatch.setattr("pinch.tools.publisher.publish.wait_for_inherited_chunks", wait_with_short_timeout)
     cluster = create_cluster(3, repair_bytes_per_second=100)
     cluster.publish_files(create_random_files(60, 5000, 0), "study")
     cluster.kill_nodes("storage-2")
     cluster.run_pinch("node", "remove", "storage-2", "--force")
     assert cluster.get_status().under_replicated_group_count
     with pytest.raises(UnavailableError, match="placement groups await repair"):
-        append_file(cluster, "study", timeout_seconds=3)
+        append_file(cluster, "study")
 
 
 def test_forced_removal_keeps_a_silent_last_holder(create_cluster):
@@ -179,10 +193,17 @@ def test_forced_removal_keeps_a_silent_last_holder(create_cluster):
 
 
 def test_last_copy_is_rescued_from_a_failed_disk(create_cluster):
-    cluster = create_cluster(3, disk_timeout_seconds=3)
+    def shorten_disk_timeout(settings):
+        tuning = msgspec.structs.replace(settings.tuning, disk_timeout_seconds=3)
+        return msgspec.structs.replace(settings, tuning=tuning)
+
+    cluster = create_cluster(3, disk_timeout_seconds=TIMEOUT_SECONDS)
     version = cluster.publish_files(FILES, "study")
-    cluster.wait_until_healthy()
     (failed_name, _), (_, (other_path,)) = cluster.find_chunk_files(version.dataset_id, DIGEST).items()
+    cluster.kill_nodes(failed_name)
+    update_settings(cluster, failed_name, shorten_disk_timeout)
+    cluster.start_nodes()
+    cluster.wait_until_healthy()
     fail_disk_probe(cluster.get_data_directory(failed_name))
     wait_for_node_state(cluster, failed_name, "dead")
     cluster.wait_for_status(

@@ -14,7 +14,7 @@ from pinch.tools.datasets.fetcher import open_fetcher
 from pinch.tools.publisher import batches
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.exports import describe_tree, export_version
-from tests.support.faults import count_replicas
+from tests.support.faults import count_replicas, hide_damage_from_audit
 from tests.support.trees import create_random_bytes, create_random_files, write_tree
 from tests.support.waiting import wait_until
 
@@ -130,6 +130,7 @@ def test_export_survives_one_bad_replica_and_names_a_lost_chunk(create_cluster, 
     def corrupt_replica(chunk, name):
         (path,) = cluster.find_chunk_files(version.dataset_id, chunk.digest)[name]
         path.write_bytes(path.read_bytes()[:-4] + b"junk")
+        hide_damage_from_audit(path)
 
     for chunk in chunks[1:]:
         corrupt_replica(chunk, "storage-0")

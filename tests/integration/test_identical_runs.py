@@ -2,12 +2,26 @@
 
 import os
 import subprocess
+import sys
 
 import pytest
 
 from tests.support.trees import create_random_bytes, write_tree
+from tests.support.waiting import TIMEOUT_SECONDS
 
 FILES = {f"sub-{index}": create_random_bytes(1 << 20, index) for index in range(4)}
+LONG_TIMEOUT_COMMAND = f"""
+import runpy
+from pinch.worker.agent import metadata_client
+metadata_client.FINAL_TIMEOUT_SECONDS = {TIMEOUT_SECONDS}
+runpy.run_module("pinch", run_name="__main__")
+"""
+
+
+@pytest.fixture(autouse=True)
+def extend_upload_timeout(monkeypatch):
+    """A run drops its trace if the upload is slow, and the next run is then admitted in any case."""
+    monkeypatch.setattr("tests.support.cluster.PINCH_COMMAND", [sys.executable, "-c", LONG_TIMEOUT_COMMAND])
 
 
 @pytest.mark.parametrize(
@@ -54,7 +68,10 @@ def test_run_with_another_input_is_admitted(cluster, tmp_path, change):
     "source",
     [
         "package",
-        pytest.param("database", marks=pytest.mark.xfail(strict=True, reason="Pinch cannot see that input")),
+        pytest.param(
+            "database",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="Pinch cannot see that input"),
+        ),
     ],
 )
 def test_run_with_an_input_that_no_argument_names_is_admitted(cluster, tmp_path, source):
@@ -70,8 +87,11 @@ def test_run_with_an_input_that_no_argument_names_is_admitted(cluster, tmp_path,
         options = {"cwd": tmp_path / "work", "stdin": subprocess.DEVNULL, "environment": environment}
         return cluster.run_pinch(*command, check=False, **options)
 
-    assert run_analysis("100%").stdout == f"{4 << 20}\n"
+    if (result := run_analysis("100%")).stdout != f"{4 << 20}\n":
+        pytest.fail(f"the first run failed: {result.stderr}")
     (tmp_path / "subject").write_text("1")
     if source == "package":
         (tmp_path / packages / "subject-1.dist-info").rename(tmp_path / packages / "subject-2.dist-info")
-    assert run_analysis("50%").stdout == f"{1 << 20}\n"
+    if (result := run_analysis("50%")).returncode not in (0, 75):
+        pytest.fail(f"the second run was neither admitted nor refused: {result.stderr}")
+    assert result.stdout == f"{1 << 20}\n"

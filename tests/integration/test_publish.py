@@ -281,7 +281,12 @@ def test_write_through_mapping_without_descriptor_is_refused_on_overlayfs(cluste
     "parent",
     [
         "/var/tmp",
-        pytest.param("/dev/shm", marks=pytest.mark.xfail(strict=True, reason="tmpfs has no writeback")),
+        pytest.param(
+            "/dev/shm",
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="tmpfs has no writeback"
+            ),
+        ),
     ],
 )
 def test_write_through_mapping_that_is_undone_is_refused(cluster, parent):

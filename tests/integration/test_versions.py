@@ -9,7 +9,7 @@ from pinch.model.digest import CHUNK_BYTES, create_chunk_reference
 from pinch.tools.cluster import collector
 from pinch.tools.cluster.administration import call_cluster
 from tests.support.cluster import create_dataset_name
-from tests.support.faults import count_replicas, find_valid_copies, list_chunks
+from tests.support.faults import count_replicas, find_valid_copies, hide_damage_from_audit, list_chunks
 from tests.support.trees import create_random_bytes, create_random_files, write_tree
 from tests.support.waiting import wait_until
 from tests.support.wire import Run, call_metadata, send_request
@@ -175,6 +175,7 @@ def test_verify_finds_and_repairs_bad_replicas(create_cluster):
     damaged_node, damaged_file = find_replicas("file-00001")[0]
     missing_node, missing_file = find_replicas("file-00002")[0]
     corrupt_file(damaged_file)
+    hide_damage_from_audit(damaged_file)
     missing_file.unlink()
     status, report = run_json(cluster, "verify", version.label)
     assert status == 1
@@ -220,7 +221,9 @@ def test_run_that_meets_a_corrupt_replica_starts_its_repair(create_cluster):
     data = b"text" * 5000
     version = cluster.publish_files({"file": data})
     chunk = create_chunk_reference(data)
-    corrupt_file(cluster.find_chunk_files(version.dataset_id, chunk.digest)["storage-0"][0])
+    (path,) = cluster.find_chunk_files(version.dataset_id, chunk.digest)["storage-0"]
+    corrupt_file(path)
+    hide_damage_from_audit(path)
 
     def read_and_count_replicas():  # Each run reads one of the two replicas.
         assert cluster.run_pinch("cat", f"{version.label}/file").stdout == data.decode()

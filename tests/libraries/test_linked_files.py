@@ -190,7 +190,9 @@ def test_mne_reads_no_part_from_outside_the_version(cluster, tmp_path, path, spl
     assert (result.returncode, result.stdout) == expected_outcome, result.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="a handle cannot see a library's lookup beside its name")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a handle cannot see a library's lookup beside its name"
+)
 def test_unknown_library_takes_no_file_from_the_working_directory(cluster, tmp_path):
     label = cluster.publish_files({"signal.bin": b"", "gain.txt": b"published"}).label
     (tmp_path / "gain.txt").write_text("unrelated")
@@ -201,4 +203,6 @@ def test_unknown_library_takes_no_file_from_the_working_directory(cluster, tmp_p
         print(open(path if os.path.exists(path) else "gain.txt").read())
     """
     result = run_script(cluster, code, tmp_path, label)
+    if result.returncode not in (0, 2):
+        pytest.fail(f"the script neither succeeded nor was refused: {result}")
     assert result.returncode == 2 or result.stdout == "published\n"

@@ -127,7 +127,9 @@ def test_exit_of_an_orphaned_fork_does_not_end_the_run(cluster, name, tmp_path):
     assert result.stderr.count("fetched") == 1
 
 
-@pytest.mark.xfail(strict=True, reason="only the exit handler of the main process prints the summary")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the exit handler of the main process prints the summary"
+)
 def test_summary_is_printed_if_only_a_worker_imports_pinch(cluster, name, tmp_path):
     code = """
         import os, sys
@@ -135,6 +137,9 @@ def test_summary_is_printed_if_only_a_worker_imports_pinch(cluster, name, tmp_pa
             os.wait()
         else:
             import pinch
-            pinch.open(sys.argv[1]).open("data.bin").read()
+            print(bool(pinch.open(sys.argv[1]).open("data.bin").read()), flush=True)
     """
-    assert "fetched" in run_script(cluster, code, tmp_path, name).stderr
+    result = run_script(cluster, code, tmp_path, name)
+    if (result.returncode, result.stdout) != (0, "True\n"):
+        pytest.fail(f"the worker's read failed: {result}")
+    assert "fetched" in result.stderr

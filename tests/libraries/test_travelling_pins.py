@@ -278,7 +278,11 @@ def test_job_keeps_the_tags_and_other_datasets_of_a_run_that_never_imports_pinch
         assert run_pinch("cat", f"{reference}/number", environment=environment).stdout == "1"
 
 
-@pytest.mark.xfail(strict=True, reason="a worker of an unknown task system cannot be told from a script")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a worker of an unknown task system cannot be told from a script",
+)
 def test_name_that_reaches_another_task_system_as_text_mixes_no_versions(cluster, tmp_path):
     name = publish_first_version(cluster)
     publish_second_version(cluster, name)
@@ -289,7 +293,10 @@ def test_name_that_reaches_another_task_system_as_text_mixes_no_versions(cluster
         pinch.open(f"{sys.argv[1]}@1")
         worker.communicate(sys.argv[1])
     """
-    assert f"{name}@2" not in run_script(cluster, code, tmp_path, name).stdout
+    result = run_script(cluster, code, tmp_path, name)
+    if name not in result.stdout + result.stderr:
+        pytest.fail(f"the worker neither opened nor refused {name}: {result}")
+    assert f"{name}@2" not in result.stdout
 
 
 def publish_arrays(cluster, directory, value, name):

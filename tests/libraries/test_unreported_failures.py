@@ -238,10 +238,21 @@ def test_closing_all_descriptors_hides_no_failure_of_a_worker(cluster, name, tmp
     assert result.returncode in (69, -signal.SIGSYS) and "the run failed" in result.stderr, result.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="no code of Pinch runs in the main process before a native exit")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="no code of Pinch runs in the main process before a native exit",
+)
 def test_native_exit_hides_no_failure_of_a_worker(cluster, name, tmp_path):
-    body = "import ctypes, pinch; call_in_worker('fork', count_bytes, LIMITED); ctypes.CDLL(None)._exit(0)"
-    assert run_script(cluster, create_script(body), tmp_path, name).returncode != 0
+    body = """
+        import ctypes, pinch
+        print(call_in_worker("fork", count_bytes, LIMITED), flush=True)
+        ctypes.CDLL(None)._exit(0)
+    """
+    result = run_script(cluster, create_script(body), tmp_path, name)
+    if result.stdout != "0\n":
+        pytest.fail(f"the worker's read did not fail: {result}")
+    assert result.returncode != 0
 
 
 def test_bypassing_the_exit_handler_without_a_failure_succeeds(cluster, name, tmp_path):

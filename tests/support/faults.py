@@ -1,10 +1,13 @@
 """Fault injection and invariant checks for a Cluster."""
 
 import contextlib
+import json
 import shutil
 import socket
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import msgspec
 from msgspec.structs import replace
@@ -45,6 +48,13 @@ def wait_for_exactly_two_replicas(cluster, version, chunks, excluded_names=()):
     wait_until(lambda: count_replicas(cluster, version, chunks, excluded_names) == {2}, "exactly 2 replicas")
 
 
+def hide_damage_from_audit(path):
+    """Move the node's evidence past the last change of a chunk file, as if its ctime had not changed."""
+    record_path = path.parents[3] / "hashed" / path.parents[1].name
+    record_path.parent.mkdir(exist_ok=True)
+    record_path.write_text(json.dumps({"hashed_before": time.time()}))
+
+
 def wait_for_node_state(cluster, name, *states):
     return cluster.wait_for_status(
         lambda status: any(node.name == name and node.state in states for node in status.storage_nodes)
@@ -67,10 +77,15 @@ def set_machine_ids(cluster, machine_ids):
     """Restart the storage nodes that machine_ids names, as if each ran on that machine."""
     cluster.kill_nodes(*machine_ids)
     for name, machine_id in machine_ids.items():
-        path = cluster.directory / "nodes" / name / SETTINGS_FILE_NAME
-        settings = msgspec.toml.decode(path.read_bytes(), type=NodeSettings)
-        path.write_bytes(msgspec.toml.encode(replace(settings, machine_id=machine_id)))
+        update_settings(cluster, name, partial(replace, machine_id=machine_id))
     cluster.start_nodes()
+
+
+def update_settings(cluster, name, transform):
+    """Replace the NodeSettings of a stopped node with transform(settings)."""
+    path = cluster.directory / "nodes" / name / SETTINGS_FILE_NAME
+    settings = msgspec.toml.decode(path.read_bytes(), type=NodeSettings)
+    path.write_bytes(msgspec.toml.encode(transform(settings)))
 
 
 def create_small_disk_prefix(cluster, name, size):

@@ -16,6 +16,10 @@ def create_fault(target="storage", node="storage-0", start=9):
     return {"kind": "fault", **fields, "start": start, "end": start + 3}
 
 
+def create_fault_without_address(node):
+    return {key: value for key, value in create_fault(node=node).items() if key != "address"}
+
+
 def create_verification(status, unchecked_nodes=(), **counts):
     result = {"counts": counts, "unchecked_nodes": dict.fromkeys(unchecked_nodes, "timed out")}
     fields = {"versions": ["study@1"], "arguments": [], "entries": None, "was_killed": False, "stderr": ""}
@@ -26,6 +30,9 @@ def create_verification(status, unchecked_nodes=(), **counts):
     ("verification", "faults", "is_violation"),
     [
         (create_verification(0), [], False),
+        (create_verification(0) | {"stdout": ""}, [], True),
+        (create_verification(69, ["storage-0"]), [create_fault_without_address("storage-0")], False),
+        (create_verification(69, ["storage-0"]), [create_fault_without_address("storage-1")], True),
         (create_verification(69), [create_fault()], True),
         (create_verification(69, ["storage-0"]), [], True),
         (create_verification(69, ["storage-0"]), [create_fault()], False),
