@@ -19,3 +19,23 @@ strict as it was, or as its promise is where the behaviour had changed on purpos
 The first version of the new `verify` rule was wrong. It knew only storage nodes, and reported 9 violations in two runs, each while a
 metadata replica was down. `verify` also hashes the manifest pages on those replicas, and names them by address. Faults now record
 the address. Both histories were checked again, not run again, and have no violation.
+
+## A second review
+
+**Masked by the audit.** It hashes each file whose ctime has changed, so tests of other repairs passed without them. They now call
+`hide_damage_from_audit`. With corruption reports and the scrubber's read disabled, `test_cache_refuses_damaged_copies_and_reports_them`,
+`test_run_that_meets_a_corrupt_replica_starts_its_repair` and `test_scrub_repairs_flipped_truncated_and_deleted_files` fail.
+`test_damaged_page_is_repaired` still passed, since a replica also verifies each new version, and all versions in each scrub interval. It now
+damages the pages twice, and fails without both periodic checks. The tests of `export`, `verify`, deduplication and handoff hide their damage too,
+but were not run against a broken build.
+
+**Asserted too little.** Every expected failure names its exception, and five of them call `pytest.fail` if their setup breaks. The handover tests
+assert that their injection ran. `test_joining_member_refuses_a_snapshot_that_lacks_records` never reached the refusal in four runs: the
+leader's etcd exits when it reads the missing record. A new test gives the leader a different record with a valid checksum, and waits for the refusal.
+
+**The checker** reports a `verify` that exits with 0 and prints no report, and a script whose agent it cannot find while the workers read. It also
+finds an agent that has outlived its script, and accepts a fault without an address. Every other `peers` herd may use the cache tier again.
+
+**Unsteady under load.** Short timeouts now apply only to the failed node and to the wait for a repair. The trace upload of
+`test_identical_runs.py` has a long timeout, the workers that count cache fills have no backoff, the memory test allocates only while its cgroup has
+8 MiB left, and single requests wait for the end of an election. One test on the shared cluster assumed epoch 1.

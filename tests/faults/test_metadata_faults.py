@@ -96,7 +96,7 @@ def test_damaged_page_is_repaired(create_cluster):
     cluster = create_cluster(2, scrub_interval_seconds=0.5)
     version = cluster.publish_files(FILES)
     pages = list_pages(cluster, version)
-    for _ in range(2):  # A replica checks each new version once, so one repair at least is the scrubber's.
+    for _ in range(2):  # A replica checks each new version once, so a periodic check must find one round.
         for path in cluster.find_chunk_files(version.dataset_id)["metadata-0"][:3]:
             with path.open("r+b") as file:
                 file.seek(100)

@@ -1,12 +1,14 @@
 """No copy of the records replaces another before they have been compared."""
 
 import asyncio
+import re
 import subprocess
 from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
+from pinch.server.metadata.store.records import _create_value_header
 from pinch.server.metadata.store.wal import read_log_tail
 from tests.store_cluster import NAMES, StoreCluster, wait_until
 from tests.store_damage import drop_record, flip_bit, truncate_log
@@ -133,6 +135,7 @@ async def test_survivor_whose_database_is_ahead_of_its_log_gives_its_records_to_
 
 
 async def test_joining_member_refuses_a_snapshot_that_lacks_records(cluster):
+    """The leader's etcd exits during the join's comparison, and the recovery then outvotes its copy."""
     keys = await write_keys(cluster, "key", 600)
     await kill_members(cluster, *NAMES)
     cluster.start(*NAMES)  # The leader's log now starts at its snapshot, so a learner receives the database.
@@ -146,6 +149,30 @@ async def test_joining_member_refuses_a_snapshot_that_lacks_records(cluster):
     records = await wait_until(lambda: cluster.call(name, "get_range", ""))
     assert [record.key for record in records] == keys
     await assert_keys(cluster, keys)
+
+
+async def test_joining_member_refuses_a_snapshot_with_a_different_record(cluster):
+    def encode_record(value):
+        return _create_value_header(keys[300].encode(), value) + value
+
+    keys = await write_keys(cluster, "key", 600)
+    await kill_members(cluster, *NAMES)
+    cluster.start(*NAMES)
+    await assert_keys(cluster, keys)
+    leader = await cluster.find_leader()
+    name = next(name for name in NAMES if name != leader)
+    cluster.kill(name)
+    value = get_value(keys[300]).encode()
+    with get_database(cluster, leader).open("r+b") as file:  # Its checksum is valid, so etcd keeps running.
+        for match in re.finditer(re.escape(encode_record(value)), file.read()):
+            file.seek(match.start())
+            file.write(encode_record(value.upper()))
+    cluster.start(name)
+
+    async def has_refused():
+        return "this replica has received differs" in (cluster.directory / f"{name}.log").read_text()
+
+    await wait_until(has_refused)
 
 
 async def test_member_joins_while_its_first_peer_has_a_corrupt_record(cluster):

@@ -145,9 +145,10 @@ def test_malformed_request_is_refused(run, request_bytes):
 
 
 def test_oversized_body_is_refused_before_it_is_sent(cluster, run):
+    epoch = cluster.wait_until_reconciled().epoch
     with connect_node(run) as connection, connection.makefile("rb") as stream:
         connection.sendall(
-            f"POST /v1/chunks/{run.dataset_id}/write?epoch=1 HTTP/1.1\r\nHost: node\r\n"
+            f"POST /v1/chunks/{run.dataset_id}/write?epoch={epoch} HTTP/1.1\r\nHost: node\r\n"
             f"Authorization: Bearer {cluster.config.token}\r\nContent-Length: {1 << 40}\r\n\r\n".encode()
         )
         status, body = read_response(stream)
