@@ -15,3 +15,6 @@ text of a URL, and a key made from it, is reused as it is for a local path.
 
 **Test.** `test_travelling_pins.py`: `test_dask_keys_of_xarray_differ_between_versions` and
 `test_dask_scheduler_shares_no_key_between_versions`.
+
+**Expected failure.** The reuse of a task that has only a URL's text is open:
+`tests/faults/test_known_issues.py::test_function_with_a_url_as_text_gets_no_result_of_another_version`.

@@ -10,3 +10,6 @@
 `os._exit` and `os.exec*` check it. A refusal at admission can be withdrawn, and sets no marker.
 
 **Test.** `test_unreported_failures.py::test_closing_all_descriptors_hides_no_failure_of_a_worker`.
+
+**Expected failure.** A swallowed refusal still gives status 0 after `os.closerange`:
+`tests/faults/test_known_issues.py::test_closing_all_descriptors_hides_no_refusal`.

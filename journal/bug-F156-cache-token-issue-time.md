@@ -11,3 +11,5 @@ later than the revocation, and just after a revocation it was revoked from the s
 
 **Open.** `pinch cache add` signs its token without the cluster, by the administrator's clock. `revoke --file` does not depend on
 it.
+
+**Expected failure.** `tests/faults/test_known_issues.py::test_revocation_covers_a_cache_token_from_a_fast_clock`.

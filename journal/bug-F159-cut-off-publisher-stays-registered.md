@@ -11,3 +11,6 @@ still let a rerun recognize its version.
 
 **Open.** A publish that commits nothing, and a run, still stay registered if their last request is lost. That errs on the safe
 side, and `--force` overrides it.
+
+**Expected failure.** `tests/faults/test_known_issues.py::test_run_that_is_cut_off_at_its_end_does_not_block_deletion` and
+`test_unchanged_publish_that_is_cut_off_at_its_end_does_not_block_collection`.

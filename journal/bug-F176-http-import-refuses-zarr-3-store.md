@@ -8,3 +8,6 @@ numbered subjects were refused.
 **Fix.** It needs a numeric file and no `zarr.json` above. A directory of numeric files alone is still refused there.
 
 **Test.** `test_import_sources.py`: `test_numeric_names_on_a_server_that_forbids_dot_files`.
+
+**Expected failure.** The remaining refusal:
+`tests/faults/test_known_issues.py::test_numeric_file_names_are_imported_from_a_server_that_forbids_dot_files`.

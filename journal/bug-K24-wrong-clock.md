@@ -12,3 +12,6 @@ silent, the previous result breaks the tie.
 the tie.
 
 **Limits.** A replica that starts with a wrong clock while another is down keeps it, and passes it on, until the third answers.
+
+**Expected failure.**
+`tests/faults/test_known_issues.py::test_replica_that_starts_with_a_wrong_clock_while_another_is_down_admits_runs`.

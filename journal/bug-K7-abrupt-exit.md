@@ -12,3 +12,6 @@ task worker without a socket. The second makes the same system calls as a script
 failure would cover it, and no script could then catch one.
 
 **Test.** `test_unreported_failures.py::test_bypassing_the_exit_handler_hides_no_other_failure`.
+
+**Expected failure.** A worker that takes tasks through pipes:
+`tests/faults/test_known_issues.py::test_task_worker_without_a_socket_returns_no_result_after_a_failure`.
