@@ -554,3 +554,18 @@ Each run also completed the workflow on one dataset of the old build: 8 moves of
 the first met only old nodes, and an append. 585ef15 has no `--base`, so the old build publishes the whole grown tree.
 
 Not covered: real machines, power loss, more than 4 storage nodes, and a fault during an upgrade.
+
+### Records by testers who wrote none of the code
+
+Each used a load script and a checker of its own, on one machine. None showed wrong bytes, a reused version number, or a lost version beyond what a restore may undo.
+
+| Build | Load | Faults | Checked |
+| --- | --- | --- | --- |
+| 820a07a | Seed 101, 1,980 s | 91, one at a time: partitions, kills, pauses, empty and old disks | 575 appends, 268 publishes, 91,992 reads |
+| 820a07a | Seed 202, 700 s | 12 restores, each with a partition | 192 appends, 11,153 reads. It showed F11 and F13 |
+| 820a07a | Seed 404, 960 s | 97 overlapping, with clients cut off | 168 appends, 15,957 reads |
+| dcf8238 | Seed 71, 400 s, 5 storage nodes | 17, one restore among them | 242 commits, 10,307 reads |
+| dcf8238 | Seed 72, 240 s, 34 storage nodes | 46 overlapping | 103 commits, 4,634 reads |
+| dcf8238 | `checker upgrade --seed 73 --seconds 150 --isolate`, from 820a07a | 7 nodes upgraded | 90,881 operations |
+
+These records cover versions, tags, appends, deletion, collection and plain reads. They do not cover budgets, imports, exports, output directories, access or real power cuts.
