@@ -25,13 +25,16 @@ the address. Both histories were checked again, not run again, and have no viola
 **Masked by the audit.** It hashes each file whose ctime has changed, so tests of other repairs passed without them. They now call
 `hide_damage_from_audit`. With corruption reports and the scrubber's read disabled, `test_cache_refuses_damaged_copies_and_reports_them`,
 `test_run_that_meets_a_corrupt_replica_starts_its_repair` and `test_scrub_repairs_flipped_truncated_and_deleted_files` fail.
-`test_damaged_page_is_repaired` still passed, since a replica also verifies each new version, and all versions in each scrub interval. It now
-damages the pages twice, and fails without both periodic checks. The tests of `export`, `verify`, deduplication and handoff hide their damage too,
+`test_damaged_page_is_repaired` still passes: a replica repairs pages by verifying manifests, and runs no scrubber. It also passes without the
+periodic verification, since the one of each new version finds the damage. Each find starts another pass, so a second round of damage did not
+help, and this test does not show the periodic verification.
+The tests of `export`, `verify`, deduplication and handoff hide their damage too,
 but were not run against a broken build.
 
 **Asserted too little.** Every expected failure names its exception, and five of them call `pytest.fail` if their setup breaks. The handover tests
 assert that their injection ran. `test_joining_member_refuses_a_snapshot_that_lacks_records` never reached the refusal in four runs: the
 leader's etcd exits when it reads the missing record. A new test gives the leader a different record with a valid checksum, and waits for the refusal.
+It fails without the check of the joined copy.
 
 **The checker** reports a `verify` that exits with 0 and prints no report, and a script whose agent it cannot find while the workers read. It also
 finds an agent that has outlived its script, and accepts a fault without an address. Every other `peers` herd may use the cache tier again.

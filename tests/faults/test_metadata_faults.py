@@ -96,13 +96,12 @@ def test_damaged_page_is_repaired(create_cluster):
     cluster = create_cluster(2, scrub_interval_seconds=0.5)
     version = cluster.publish_files(FILES)
     pages = list_pages(cluster, version)
-    for _ in range(2):  # A replica checks each new version once, so a periodic check must find one round.
-        for path in cluster.find_chunk_files(version.dataset_id)["metadata-0"][:3]:
-            with path.open("r+b") as file:
-                file.seek(100)
-                file.write(b"damage")
-            hide_damage_from_audit(path)
-        wait_until(lambda: has_all_pages(cluster, version, pages, "metadata-0"), "the repair")
+    for path in cluster.find_chunk_files(version.dataset_id)["metadata-0"][:3]:
+        with path.open("r+b") as file:
+            file.seek(100)
+            file.write(b"damage")
+        hide_damage_from_audit(path)
+    wait_until(lambda: has_all_pages(cluster, version, pages, "metadata-0"), "the repair")
 
 
 def test_running_job_needs_no_replica_even_after_storage_restarts(create_cluster):
