@@ -16,7 +16,12 @@ from pinch.worker.client import failures, own_record
 from pinch.worker.client.deferred_reader import DeferredReader
 from pinch.worker.client.process_tree import find_main_pid, get_tree_address
 from pinch.worker.client.reader import AgentClient, VersionReader
-from pinch.worker.client.task_workers import check_reference
+from pinch.worker.client.task_workers import (
+    check_conflicts,
+    check_reference,
+    check_submitted_version,
+    forward_pins,
+)
 from pinch.worker.ipc.channel import AgentLostError, Channel
 from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE, LIST_PINS_PROTOCOL_VERSION, ListPins, PinList
 from pinch.worker.ipc.pins import (
@@ -62,11 +67,13 @@ def get_reader(
     `pins` are those of a pickle. The result agrees with them, or UsageError is raised.
     """
     check_reference(reference, pins or {})
+    check_conflicts(reference, pins or {})
     with _attachment.lock:
         reader = None if pins else _attachment.readers.get(reference)
         if reader is None:
             options = {"budget_bytes": budget_bytes, "max_fetch": max_fetch, "stall_timeout": stall_timeout}
             reader = resolve_reference(reference, options, pins or {})
+    check_submitted_version(reader.label)
     reader.client.check_run()
     return reader
 
@@ -185,15 +192,20 @@ def find_other_ca_certificate(client: AgentClient) -> str | None:
     return None
 
 
-def restore_reader(label: str, manifest_digest: str) -> VersionReader:
+def restore_reader(label: str, manifest_digest: str, conflicts: Pins | None = None) -> VersionReader:
     """Return the reader of a pickled handle, possibly on another machine."""
     # A pickle can outlast its run, so it pins no other dataset and no tag.
     pins = create_pins(label, label, manifest_digest)
     _attachment.received_pins.update(pins)
-    return DeferredReader(label, manifest_digest, lambda: get_reader(label, pins=pins))
+    pins |= conflicts or {}
+    return DeferredReader(label, manifest_digest, conflicts or {}, lambda: get_reader(label, pins=pins))
 
 
 def reduce_reader(reader: VersionReader) -> tuple[Any, ...]:
+    if isinstance(reader, DeferredReader):
+        pins = create_pins(reader.label, reader.label)
+        if conflicts := reader.conflicts | forward_pins(pins, get_run_pins()):
+            return restore_reader, (reader.label, reader.manifest_digest, conflicts)
     return restore_reader, (reader.label, reader.manifest_digest)
 
 

@@ -29,6 +29,7 @@ from pinch.worker.client.dask_keys import add_version_to_xarray_keys, check_sche
 from pinch.worker.client.dataset import Dataset, convert_to_seconds, parse_options
 from pinch.worker.client.file import LazyFile
 from pinch.worker.client.paths import create_os_error, is_path_error
+from pinch.worker.client.task_workers import forward_pins
 from pinch.worker.client.zarr2_pickles import register_reducers
 from pinch.worker.ipc.pins import Pin, Pins, create_pins
 
@@ -72,11 +73,14 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
                     if not reference.partition("@")[2].isdigit():
                         self._resolve_path(reference)
                 self._mentioned_references.discard(reference)
+        run_pins = get_run_pins()
         # A dask scheduler pickles again what it has never read.
-        pins = get_run_pins() if self._pins is None or self._datasets else {}
+        pins = run_pins if self._pins is None or self._datasets else {}
+        if self._pins:
+            pins = pins | self._pins | forward_pins(self._pins, run_pins)
         # A shared instance would have the pins of whichever task was unpickled last.
         options = self.storage_options | {"skip_instance_cache": True}
-        return make_instance, (type(self), self.storage_args, options), pins | (self._pins or {})
+        return make_instance, (type(self), self.storage_args, options), pins
 
     def __setstate__(self, state: dict[str, Pin | str]) -> None:
         """The pins apply only to this instance, since a pickle can outlast its run.

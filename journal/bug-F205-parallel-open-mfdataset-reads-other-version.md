@@ -1,0 +1,14 @@
+# `open_mfdataset(parallel=True)` read the version of another script's dask cluster
+
+**Found by.** The tester of the second round of fixes.
+
+**Symptom.** A script of version 2 got the values of version 1, with status 0, on the cluster of a script of version 1. 820a07a refused.
+
+**Cause.** The worker opened the URL's text with its owner's pin and returned a lazy Dataset. Since the fix of F78, unpickling opens
+nothing, so the client sent it back without comparing its pins with its own.
+
+**Fix.** That of F206: the computation is refused. What the worker has already read from the URL's text, such as attributes and index
+coordinates, still arrives from version 1. That is the known issue of a URL as text on a shared scheduler.
+
+**Test.** `test_forwarded_pickles.py::test_dask_worker_refuses_objects_of_another_version_than_its_client`, whose last case is an
+object that a worker has returned.

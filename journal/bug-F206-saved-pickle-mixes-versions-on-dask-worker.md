@@ -1,0 +1,18 @@
+# A saved pickle mixed versions on a standing dask worker
+
+**Found by.** The tester of the second round of fixes.
+
+**Symptom.** A script read version 2, and computed a saved array of version 1 on a `dask worker`, with status 0. 820a07a refused.
+
+**Cause.** Unpickling opens nothing, and pickling again forwarded the object's pins unchecked, so the run's agent never saw them.
+
+**Fix.** A run that pickles such an object adds an entry for each dataset of which it has pinned another version. A process with
+sockets, as a worker has, then refuses to read that dataset through the object. Raising while pickling would have refused conflicts in
+datasets that the object never reads (F143), and a script that only saves it again. For the opposite order, a process records the pins that
+it submits to `distributed`, and refuses to open other versions.
+
+**Cost.** Pickling an unpickled object takes a round trip to the agent. A file system does not know which of its datasets a task reads,
+so the refusal after a submission covers all of them. A copy that a run of another version has saved opens only in a notebook or in a script
+without sockets. The opposite order is not detected for other task systems.
+
+**Test.** `test_forwarded_pickles.py`.
