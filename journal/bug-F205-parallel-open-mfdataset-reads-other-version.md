@@ -11,4 +11,4 @@ nothing, so the client sent it back without comparing its pins with its own.
 coordinates, still arrives from version 1. That is the known issue of a URL as text on a shared scheduler.
 
 **Test.** `test_forwarded_pickles.py::test_dask_worker_refuses_objects_of_another_version_than_its_client`, whose last case is an
-object that a worker has returned.
+object that a worker has returned. `test_name_as_text_mixes_no_versions_*` is the expected failure for the rest.

@@ -76,3 +76,41 @@ def test_run_opens_no_other_version_than_a_dask_worker_has_read_for_it(cluster, 
     """
     result = run_script(cluster, START_WORKER + code, tmp_path, *arguments)
     assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a worker does not know a task's client")
+def test_name_as_text_mixes_no_versions_on_the_dask_cluster_of_another_script(cluster, tmp_path, arguments):
+    code = """
+        import os, subprocess, sys, distributed, pinch
+
+        name, environment = sys.argv[1], dict(os.environ)
+        if len(sys.argv) == 3:
+            pinch.open(f"{name}@2")
+            with distributed.Client(sys.argv[2]) as client:
+                print(client.submit(lambda: pinch.open(name).version).result())
+        else:
+            pinch.open(f"{name}@1")
+            options = {"dashboard_address": None, "protocol": "tcp", "host": "127.0.0.1"}
+            with distributed.Client(processes=False, **options) as client:
+                subprocess.run([sys.executable, *sys.argv, client.scheduler.address], env=environment)
+    """
+    name = arguments[0]
+    result = run_script(cluster, code, tmp_path, name)
+    if name not in result.stdout and "UsageError" not in result.stderr:
+        pytest.fail(f"the worker neither opened nor refused {name}: {result}")
+    assert f"{name}@1" not in result.stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sending a pickle looks like saving it")
+def test_run_opens_no_other_version_than_another_task_system_has_read(cluster, tmp_path, arguments):
+    code = """
+        import pickle, subprocess, sys, pinch
+        mapper = pickle.loads(bytes.fromhex(sys.argv[2]))[1]
+        code = "import pickle, sys; print(pickle.load(sys.stdin.buffer)['number'])"
+        subprocess.run([sys.executable, "-c", code], input=pickle.dumps(mapper))
+        print(pinch.open(f"{sys.argv[1]}@stable").version)
+    """
+    result = run_script(cluster, code, tmp_path, *arguments)
+    if not result.stdout.startswith("b'1'\n"):
+        pytest.fail(f"the worker did not read version 1: {result}")
+    assert f"{arguments[0]}@2" not in result.stdout
