@@ -342,6 +342,45 @@ def test_keep_extra_does_not_make_another_datasets_files_the_users(cluster, tmp_
     cluster.run_pinch("export", name, tmp_path)
 
 
+@pytest.mark.parametrize("kind", ["unchanged", "edited", "excluded"])
+def test_kept_file_of_a_version_that_is_deleted_later_needs_a_choice(cluster, tmp_path, kind):
+    name = cluster.publish_files({"array/0": b"1", "array/1": b"1"}).dataset_name
+    cluster.run_pinch("export", name, tmp_path)
+    if kind == "edited":
+        write_tree(tmp_path, {"array/1": b"2"})
+    cluster.publish_files({"array/0": b"1"}, name)
+    cluster.run_pinch("export", name, tmp_path, "--keep-extra", *["--exclude=array/1"] * (kind == "excluded"))
+    cluster.run_pinch("delete", f"{name}@1")
+    assert_refused(cluster, tmp_path, "may be from an earlier export", name, tmp_path, "--overwrite")
+
+
+def test_own_files_need_no_choice_once_the_kept_files_are_removed(cluster, tmp_path):
+    name = cluster.publish_files({"a": b"1", "b": b"1"}).dataset_name
+    cluster.run_pinch("export", name, write_tree(tmp_path, {"notes": b"mine"}))
+    cluster.publish_files({"a": b"1"}, name)
+    for option in ("--keep-extra", "--overwrite"):
+        cluster.run_pinch("export", name, tmp_path, option)
+    cluster.run_pinch("delete", f"{name}@1")
+    cluster.run_pinch("export", name, tmp_path)
+    assert read_files(tmp_path) == {"a": b"1", "notes": b"mine"}
+
+
+@pytest.mark.parametrize("option", ["--delete", "--keep-extra"])
+def test_outer_export_supersedes_the_inner_record(cluster, tmp_path, option):
+    name = cluster.publish_files({"x/a": b"1", "x/old": b"1"}).dataset_name
+    cluster.run_pinch("export", f"{name}/x", tmp_path / "x")
+    cluster.publish_files({"x/a": b"1"}, name)
+    cluster.run_pinch("export", name, tmp_path, option)
+    assert (tmp_path / "x/old").exists() == (option == "--keep-extra")
+    cluster.run_pinch("delete", f"{name}@1")
+    write_tree(tmp_path, {"x/notes": b"mine"})
+    if option == "--keep-extra":
+        assert_refused(cluster, tmp_path, "may be from an earlier export", name, tmp_path)
+    else:
+        cluster.run_pinch("export", name, tmp_path)
+        assert read_files(tmp_path) == {"x/a": b"1", "x/notes": b"mine"}
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows who wrote the extra file")
 def test_copy_without_a_record_is_not_mixed_with_another_dataset(cluster, tmp_path):
     cluster.run_pinch("export", cluster.publish_files({"0": b"7", "1": b"7"}).label, tmp_path / "first")

@@ -133,6 +133,12 @@ def test_zarr_metadata_that_the_listing_hides_is_imported(cluster):
     )
 
 
+def test_hidden_zarr_2_metadata_beside_zarr_json_is_imported(cluster):
+    files = {"zarr.json": b"{}", ".zarray": b"{}", ".zattrs": b"{}", "0": DATA}
+    site = {f"/study/{name}": content for name, content in files.items()}
+    assert import_site(cluster, site | {"/study/": create_listing("zarr.json", "0")}) == files
+
+
 def test_listing_whose_heading_splits_the_path_into_links_is_imported(cluster):
     """Caddy's has this form."""
     page = '<title>study</title><h1><a href="../">/</a><a href="">study</a>/</h1>Name <a href="./a">a</a>'

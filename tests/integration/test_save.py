@@ -259,6 +259,55 @@ def test_parts_with_random_names_are_not_added_to_an_earlier_results(cluster, ve
     assert cluster.read_files(name).keys() == {*FILES, *paths} - {paths[2]}
 
 
+def test_save_of_an_array_region_can_be_repeated(cluster, version, tmp_path):
+    name = create_dataset_name()
+    for index in range(2):
+        run_shell(cluster, version, tmp_path / str(index), create_array_script(index, index + 2))
+        label = cluster.run_pinch("save", tmp_path / str(index), name).stdout
+    assert cluster.run_pinch("save", tmp_path / "1", name).stdout == label
+    cluster.run_pinch("save", tmp_path / "0", name)
+    assert len(cluster.read_files(name)) == 5
+    # Neither a continued nor a new output directory that lacks a chunk is a repeat.
+    run_shell(cluster, version, tmp_path / "1", "rm array/3")
+    run_shell(cluster, version, tmp_path / "2", create_array_script(1))
+    for directory in ("1", "2"):
+        assert_refused(cluster, "would become", tmp_path / directory, name)
+
+
+def test_partition_is_replaced_by_only_one_of_two_runs(cluster, tmp_path):
+    paths = [f"table/day=1/{index:032x}-0.parquet" for index in range(5)]
+    version = cluster.publish_files(dict.fromkeys(paths[:2], b"1\n"))
+    name = version.dataset_name
+    for index, removed_path in ((2, paths[0]), (3, paths[0]), (4, paths[1])):
+        run_shell(cluster, version, tmp_path / str(index), f"rm {removed_path}; echo 1 > {paths[index]}")
+    for index in (2, 2, 4):
+        cluster.run_pinch("save", tmp_path / str(index), name)
+    for options in ([], ["--overwrite"]):
+        assert_refused(cluster, "would become", tmp_path / "3", name, *options)
+    assert cluster.read_files(name).keys() == {paths[2], paths[4]}
+
+
+@pytest.mark.parametrize(
+    ("template", "exit_status"),
+    [
+        ("tables/trials_{}.parquet", 0),
+        ("day=1/trials_{}.parquet", 2),
+        ("trials.parquet/trials_{}.parquet", 2),
+        ("table/part-00000-{}-c000.snappy.parquet", 2),
+        ("table/{}.parquet", 2),
+    ],
+)
+def test_uuid_after_a_custom_prefix_is_a_part_only_in_a_table(
+    cluster, version, tmp_path, template, exit_status
+):
+    name = create_dataset_name()
+    for index in range(2):
+        path = template.format(f"4b7fbad4-f6de-43b4-9b15-c7c7ef44db4{index}")
+        run_shell(cluster, version, tmp_path / str(index), f"mkdir {os.path.dirname(path)}; echo 1 > {path}")
+        result = cluster.run_pinch("save", tmp_path / str(index), name, check=not index)
+    assert result.returncode == exit_status, result.stderr
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rerun cannot be told from another task")
 @pytest.mark.parametrize(
     "scripts",

@@ -32,6 +32,8 @@ class ExportRecord(msgspec.Struct, frozen=True):
     format_version: int = 1
     exported_at_ns: int = 0  # 0 if it is unknown.
     is_overwritten: bool = False  # A later export to a directory above has had this one too.
+    # If files of other versions were kept: the dataset's highest version number, and its version count.
+    kept_versions: tuple[int, int] = (0, 0)
 
 
 class DestinationSynchronizer:
@@ -78,15 +80,24 @@ def load_covering_records(directory: bytes) -> list[ExportRecord]:
     return records
 
 
-def save_record(destination: bytes, record: ExportRecord) -> None:
-    """Some file systems have no extended attributes."""
+def save_record(destination: bytes, record: ExportRecord) -> bool:
+    """Return whether it was saved. Some file systems have no extended attributes."""
     with contextlib.suppress(OSError):
         os.setxattr(destination, RECORD_ATTRIBUTE, msgspec.msgpack.encode(record))
+        return True
+    return False
 
 
-def mark_record_overwritten(directory: bytes) -> None:
+def remove_record(directory: bytes) -> None:
+    with contextlib.suppress(OSError):
+        os.removexattr(directory, RECORD_ATTRIBUTE)
+
+
+def mark_record_overwritten(directory: bytes) -> bool:
+    """Return whether `directory` has a record."""
     if (record := load_record(directory)) and not record.is_overwritten:
         save_record(directory, msgspec.structs.replace(record, is_overwritten=True))
+    return record is not None
 
 
 @contextlib.contextmanager

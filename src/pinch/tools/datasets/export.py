@@ -29,6 +29,7 @@ from pinch.tools.datasets.destination import (
     ExportRecord,
     lock_destination,
     mark_record_overwritten,
+    remove_record,
     save_record,
 )
 from pinch.tools.datasets.directory import (
@@ -107,6 +108,8 @@ class _Export:
         self._is_staged = False
         self._directories: list[tuple[bytes, Entry]] = []
         self._done_bytes = 0
+        self._has_complete_record = False
+        self._recorded_directories: list[bytes] = []  # Below the destination, with an earlier record.
 
     async def compare_existing_files(self, options: ExportOptions) -> None:
         unlisted_paths: list[bytes] = []
@@ -218,8 +221,14 @@ class _Export:
         if self._is_directory:
             version = self._selection.tree.version
             root = None if self._leftovers.has_unknown_origin else self._selection.root
-            record = ExportRecord(version.dataset_id, version.number, root, exported_at_ns=time.time_ns())
-            save_record(self._destination, record)
+            record = ExportRecord(
+                version.dataset_id,
+                version.number,
+                root,
+                exported_at_ns=time.time_ns(),
+                kept_versions=self._leftovers.kept_versions,
+            )
+            self._has_complete_record = save_record(self._destination, record) and root is not None
 
     async def _download_files(self) -> None:
         def record_result(batch: list[Download], downloaded_bytes: int) -> None:
@@ -274,6 +283,9 @@ class _Export:
                 os.unlink(local_path)
         if self._leftovers.partial_paths:  # The marker must not return after a power cut.
             sync_path(os.fsdecode(self._destination))
+        if self._has_complete_record:  # It accounts for every path that the earlier exports have left.
+            for local_path in self._recorded_directories:
+                remove_record(local_path)
         for local_path, entry in reversed(self._directories):
             if local_path != self._destination or self._is_new:
                 with convert_os_errors("set the mode and time of", local_path):
@@ -316,8 +328,9 @@ class _Export:
                 os.mkdir(local_path, 0o700)
             if (local_path != self._destination or self._is_new) and can_set_attributes(local_path):
                 os.chmod(local_path, stat.S_IMODE(piece.entry.mode) | 0o700)
-            if local_path != self._destination and state <= FileState.METADATA:
-                mark_record_overwritten(local_path)
+            is_existing_subdirectory = local_path != self._destination and state <= FileState.METADATA
+            if is_existing_subdirectory and mark_record_overwritten(local_path):
+                self._recorded_directories.append(local_path)
             return
         self.result.file_count += 1
         self.result.size += piece.entry.size

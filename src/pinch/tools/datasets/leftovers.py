@@ -54,6 +54,7 @@ class Leftovers:
     partial_paths: list[bytes] = field(default_factory=list)
     kept_paths: list[bytes] = field(default_factory=list)
     has_unknown_origin: bool = False  # A kept path may be of an export that no manifest describes.
+    kept_versions: tuple[int, int] = (0, 0)  # As in ExportRecord.
 
 
 def create_conflict_error(problem: str, local_paths: Collection[bytes], remedy: str) -> ConflictError:
@@ -108,6 +109,8 @@ async def plan_leftovers(
     if options.keeps_extra:
         kept_paths = planner.unknown_paths + planner.excluded_paths
         planner.result.has_unknown_origin = not await origins.is_history_complete(kept_paths)
+        if planner.other.files.keys() - planner.removed_paths:
+            planner.result.kept_versions = max(version.number for version in versions), len(versions)
         return planner.result
     refuse_paths(
         planner.removable_paths,

@@ -54,6 +54,9 @@ class OriginChecker:
                 is_same_tree = (record.dataset_id, record.root) == (self._tree.version.dataset_id, parent)
                 if not (is_same_tree and record.number in self._versions):
                     return False
+                max_number, version_count = record.kept_versions
+                if version_count and sum(number <= max_number for number in self._versions) < version_count:
+                    return False
             if not records or any(record.number != self._tree.version.number for record in records):
                 numbers.update([record.number for record in records] or self._versions)
                 suspect_paths.update(item for path in child_paths for item in iterate_ancestors(path))

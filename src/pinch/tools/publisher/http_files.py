@@ -83,7 +83,7 @@ class HttpFiles(RemoteFiles):
         children = page.list_children()
         if b"zarr.json" in children:
             self._zarr_3_directories.add(path)
-        elif not children.keys() & {*ZARR_NODE_NAMES, *ZARR_ATTRIBUTE_NAMES}:
+        if not children.keys() & {*ZARR_NODE_NAMES, *ZARR_ATTRIBUTE_NAMES}:
             children |= dict.fromkeys(self._find_zarr_files(path, url, children), False)
         return children
 

@@ -8,28 +8,40 @@ import json
 import os
 import re
 import stat
-from collections.abc import AsyncIterator
+from collections import defaultdict
+from collections.abc import AsyncIterator, Iterable
 
-from pinch.model.manifest import parse_entry_key
+from pinch.model.manifest import create_entry_key, parse_entry_key
 from pinch.tools.datasets.tree import VersionTree, create_entry_ranges
 from pinch.tools.publisher.source import create_source_error
 
 TABLE_MARKER_NAMES = (b"_SUCCESS", b"_metadata", b"_common_metadata")
 ZARR_METADATA_NAMES = (b".zarray", b".zattrs", b".zmetadata", b"zarr.json")
 # pyarrow and pandas write no marker, and name each part by a UUID, so a rerun replaces no file.
-RANDOM_PART_PATTERN = re.compile(rb"[0-9a-f]{8}(-?[0-9a-f]{4}){4}[0-9a-f]{8}[^/]*\.parquet\Z")
+# Outside a directory KEY=VALUE or NAME.parquet, a UUID after a custom prefix identifies a whole table.
+RANDOM_PART_PATTERN = re.compile(
+    rb"((=[^/]*|\.parquet)/[^/]*|(\A|/)(part|data)?[-_.\d]*)"
+    rb"[0-9a-f]{8}(-?[0-9a-f]{4}){4}[0-9a-f]{8}[^/]*\.parquet\Z"
+)
 
 
 class MergeChecker:
-    def __init__(self, root: bytes, prefix: bytes) -> None:
+    def __init__(self, root: bytes, prefix: bytes, run_started_at: float) -> None:
         """`root` is the results' directory, and `prefix` is its path in the version."""
         self._root = root
         self._prefix = prefix
+        self._run_started_at = run_started_at
         self.overwrites = False
         self.extended_directories: set[bytes] = set()  # The run has seen their other files in its version.
         self._array_paths: set[bytes] = set()
         self._table_paths: set[bytes] = set()
         self._partition_paths: set[bytes] = set()
+        self._removed_parts: dict[bytes, set[bytes]] = defaultdict(set)  # By directory.
+
+    def add_removed_paths(self, paths: Iterable[bytes]) -> None:
+        for path in paths:
+            if path.endswith(b".parquet"):
+                self._removed_parts[os.path.dirname(path)].add(path)
 
     def add_file(self, path: bytes) -> None:
         """`path` is a regular file that the run has created."""
@@ -38,7 +50,9 @@ class MergeChecker:
             self._array_paths.add(directory)
         elif name in TABLE_MARKER_NAMES:
             self._table_paths.add(directory)
-        elif RANDOM_PART_PATTERN.search(name) and directory not in self.extended_directories:
+        elif self._is_part(path) and (
+            directory not in self.extended_directories or directory in self._removed_parts
+        ):
             self._partition_paths.add(directory)
 
     async def check_base(self, base: VersionTree) -> None:
@@ -47,23 +61,53 @@ class MergeChecker:
                 if not self._has_path(path):
                     raise self._create_error(base, directory, path)
         for directory in self._partition_paths:
-            async for path in self._iterate_base_files(base, directory):
-                is_part = os.path.dirname(path) == directory and RANDOM_PART_PATTERN.search(path)
-                if is_part and not self._has_path(path):
-                    raise self._create_error(base, directory, path)
+            await self._check_partition(base, directory)
         for directory in self._array_paths:
             await self._check_array(base, directory)
 
+    async def _check_partition(self, base: VersionTree, directory: bytes) -> None:
+        """A run may replace parts that the base still has, and the save of that may be repeated."""
+        files = self._iterate_base_files(base, directory)
+        paths = {path async for path in files if os.path.dirname(path) == directory}
+        parts = set(filter(self._is_part, paths))
+        other_parts = {path for path in parts if not self._has_path(path)}
+        removed_parts = self._removed_parts.get(directory)
+        if removed_parts and (removed_parts <= paths or await self._is_saved(base, parts - other_parts)):
+            return
+        if other_parts:
+            raise self._create_error(base, directory, min(other_parts))
+
     async def _check_array(self, base: VersionTree, directory: bytes) -> None:
         """Tasks that each create the array write disjoint chunks. Other metadata is an ordinary conflict."""
-        is_rerun, other_path = self.overwrites or not self._has_chunks(directory), None
+        other_path, common_chunks = None, set()
         async for path in self._iterate_base_files(base, directory):
             if not self._has_path(path):
                 other_path = path
             elif os.path.basename(path) not in ZARR_METADATA_NAMES:
-                is_rerun = True
-            if is_rerun and other_path:
-                raise self._create_error(base, directory, other_path)
+                common_chunks.add(path)
+        if other_path and (
+            self.overwrites
+            or not self._has_chunks(directory)
+            or (common_chunks and not await self._is_saved(base, common_chunks))
+        ):
+            raise self._create_error(base, directory, other_path)
+
+    async def _is_saved(self, base: VersionTree, paths: set[bytes]) -> bool:
+        """Return whether the base has `paths` from a save of this run, judged by their mtimes.
+
+        Equal content is no evidence, and neither is a file that an earlier run left in the output directory.
+        """
+        local_paths = {create_entry_key(os.path.join(self._prefix, path)): path for path in paths}
+        for key, entry in (await base.find_items(local_paths)).items():
+            status = os.lstat(os.path.join(self._root, local_paths[key]))
+            if not self._run_started_at * 1e9 <= entry.mtime_ns == status.st_mtime_ns <= status.st_ctime_ns:
+                return False
+        return bool(paths)
+
+    def _is_part(self, path: bytes) -> bool:
+        return path.endswith(b".parquet") and bool(
+            RANDOM_PART_PATTERN.search(os.path.join(self._prefix, path))
+        )
 
     def _has_chunks(self, directory: bytes) -> bool:
         listings = os.walk(os.path.join(self._root, directory))

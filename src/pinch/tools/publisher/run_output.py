@@ -49,7 +49,7 @@ class RunOutput(LocalSource):
         self._filter.requires_own_targets = output is not None
         self._hidden_paths: set[bytes] = set()  # What the run has deleted or replaced in its own dataset.
         self._removed_paths: frozenset[bytes] = frozenset()  # Those that the save applies.
-        self._merge_checker = MergeChecker(self.root, prefix)
+        self._merge_checker = MergeChecker(self.root, prefix, run.started_at)
 
     def add_removals(self, derivation: Derivation, dataset_name: str) -> Derivation:
         """Add the paths that runs have deleted or rewritten, if they belong to a version of dataset_name.
@@ -83,6 +83,7 @@ class RunOutput(LocalSource):
         self._removed_paths = frozenset(
             path for path in self._hidden_paths - spared_paths if not self._is_skipped(path)
         )
+        self._merge_checker.add_removed_paths(self._removed_paths)
         derivation = derivation._replace(
             spared_paths=frozenset(spared_paths), directory_modes=tuple(directory_modes)
         )
