@@ -86,6 +86,13 @@ class DefaultPaths:
                 )
         return None
 
+    def release_paths(self) -> None:
+        """Call this at the run's end. A paused pager can delay this process's exit for any time."""
+        for path in self._own_paths:
+            self._locks.release_path(path)
+        for path in self._tokens:
+            self._locks.unlock_dependents(path)
+
     def _mount_visibly(self, path: str, is_read_only: bool, label: str) -> tuple[MountPoint, int]:
         if not self._reserve_or_retain_path(path):
             raise UsageError(f"another run is using {path}")
