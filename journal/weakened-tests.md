@@ -40,5 +40,5 @@ It fails without the check of the joined copy.
 finds an agent that has outlived its script, and accepts a fault without an address. Every other `peers` herd may use the cache tier again.
 
 **Unsteady under load.** Short timeouts now apply only to the failed node and to the wait for a repair. The trace upload of
-`test_identical_runs.py` has a long timeout, the workers that count cache fills have no backoff, the memory test allocates only while its cgroup has
-8 MiB left, and single requests wait for the end of an election. One test on the shared cluster assumed epoch 1.
+`test_identical_runs.py` has a long timeout, the workers that count cache fills have no backoff, and single requests wait for the end of an election. One test on the shared cluster assumed epoch 1.
+Pacing the memory test's allocation by its headroom was undone: a second reader found that a very slow agent then passed.

@@ -9,12 +9,10 @@ import pytest
 from benchmarks.cgroup import create_memory_cgroup
 from tests.support.runs import Analysis
 from tests.support.trees import create_random_bytes
-from tests.support.waiting import TIMEOUT_SECONDS, wait_until
+from tests.support.waiting import wait_until
 
 MIB = 1 << 20
 CONTENT_BYTES = 96 * MIB
-LIMIT_BYTES = 256 * MIB
-MIN_HEADROOM_BYTES = 8 * MIB
 # The local peak is about 185 MiB. With a full memory tier or the prediction process, 256 MiB do not suffice.
 CODE = f"""
     import os, random, sys, time, zlib
@@ -32,21 +30,9 @@ CODE = f"""
         print(checksum, flush=True)
         input()
 
-    def wait_for_headroom():
-        # A loaded machine can stall the agent. If it never frees memory, the timeout fails the analysis.
-        deadline = time.monotonic() + {TIMEOUT_SECONDS}
-        while True:
-            with open(sys.argv[2] + "/memory.stat") as statistics:
-                counters = dict(map(str.split, statistics))
-            if {LIMIT_BYTES} - int(counters[sys.argv[3]]) - int(counters["shmem"]) >= {MIN_HEADROOM_BYTES}:
-                return
-            assert time.monotonic() < deadline, counters
-            time.sleep(0.02)
-
     print_checksum()
     buffers = []
     for _ in range(90):
-        wait_for_headroom()
         buffers.append(b"x" * (2 << 20))
         time.sleep(0.02)
     print_checksum()
@@ -71,9 +57,10 @@ def test_cache_and_prediction_process_yield_to_the_analysis(cluster, tmp_path, i
     for offset in range(0, CONTENT_BYTES, 1 << 18):
         expected_checksum ^= zlib.crc32(content[offset : offset + (1 << 18)])
     options = ["--cache-budget", budget, "--max-fetch", "100%"]
-    with create_memory_cgroup(LIMIT_BYTES) as cgroup:
-        arguments = [interface, cgroup.directory, cgroup.files.anonymous_key]
-        analysis = Analysis(cluster, version.label, CODE, tmp_path, options, arguments, cgroup.build_prefix())
+    with create_memory_cgroup(256 * MIB) as cgroup:
+        analysis = Analysis(
+            cluster, version.label, CODE, tmp_path, options, [interface], cgroup.build_prefix()
+        )
 
         def run_next_phase():
             print(file=analysis.process.stdin, flush=True)

@@ -78,6 +78,12 @@ def test_process_substitution_finishes_its_file(run_shell, tmp_path, steps):
     assert gzip.decompress((tmp_path / "output/copy.gz").read_bytes()) == FILES["first"][:1000]
 
 
+@pytest.mark.parametrize("consumer", ["exec > copy.gz; sleep 0.5; gzip", "sleep 0.5; gzip > copy.gz"])
+def test_process_substitution_that_starts_late_finishes_its_file(run_shell, tmp_path, consumer):
+    run_shell(f"head -c 1000 first > >({consumer})")
+    assert gzip.decompress((tmp_path / "output/copy.gz").read_bytes()) == FILES["first"][:1000]
+
+
 @pytest.mark.parametrize("command", ["seq 1000 > result", "(/bin/true; seq 1000 > result)"])
 def test_background_redirection_finishes_its_file(cluster, label, tmp_path, command):
     for index in range(4):

@@ -16,7 +16,7 @@ import fcntl, os
 os.write(1, b"x" * fcntl.fcntl(1, fcntl.F_GETPIPE_SZ))
 with open("path", "w") as file: file.write(os.environ["PINCH_DATA"])
 END
-pinch run $dataset -- python analysis.py 2>&1 | { [ $is_control = 1 ] || wait_until '[ -e end ]'; cat >/dev/null; } &
+pinch run $dataset -- python analysis.py 2>&1 | { [ $is_control = 1 ] || until [ -e end ]; do sleep 0.05; done; cat >/dev/null; } &
 wait_until '[ -s path ] && ! grep -qF " $(cat path) " /proc/mounts'
 timeout -s KILL 100 pinch run $dataset -- cat {data}/value
 status=$?; echo "second run: status $status, expected 0"
