@@ -10,3 +10,5 @@ content would not do: a rerun that turns one chunk into fill values and leaves t
 So a task that is run again after its save is still refused.
 
 **Test.** `test_save.py`: `test_save_of_an_array_region_can_be_repeated`.
+
+[F216](bug-F216-continued-output-directory-is-refused.md) replaced the times with the dataset's history.

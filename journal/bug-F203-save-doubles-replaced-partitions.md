@@ -10,3 +10,5 @@ conflict.
 `--overwrite`, unless the save is a repeat.
 
 **Test.** `test_save.py`: `test_partition_is_replaced_by_only_one_of_two_runs`.
+
+[F215](bug-F215-two-saves-replace-one-part.md) replaced this rule with one for any format.

@@ -15,6 +15,9 @@ from tests.support.cluster import PINCH_COMMAND, create_dataset_name
 from tests.support.trees import create_random_bytes, write_tree
 
 FILES = {f"sub-{index}/raw.bin": create_random_bytes(5000, index) for index in range(3)}
+RERUN_MARK = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a rerun cannot be told from another task"
+)
 
 
 @pytest.fixture
@@ -308,14 +311,16 @@ def test_uuid_after_a_custom_prefix_is_a_part_only_in_a_table(
     assert result.returncode == exit_status, result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rerun cannot be told from another task")
 @pytest.mark.parametrize(
     "scripts",
     [
         ("mkdir array; echo 1 | tee array/part-0 array/part-1", "mkdir array; echo 1 > array/part-0"),
-        (create_array_script(0), create_array_script(1)),
+        pytest.param((create_array_script(0), create_array_script(1)), marks=RERUN_MARK),
+        pytest.param(
+            ("mkdir array; echo 1 | tee array/a array/b", "mkdir array; echo 1 > array/a"), marks=RERUN_MARK
+        ),
     ],
-    ids=["fewer_files", "disjoint_chunks"],
+    ids=["fewer_files", "disjoint_chunks", "unnumbered_files"],
 )
 def test_rerun_is_not_merged_with_the_earlier_result(cluster, version, tmp_path, scripts):
     name = create_dataset_name()

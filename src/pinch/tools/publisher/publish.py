@@ -46,6 +46,7 @@ from pinch.tools.publisher.local_source import LocalSource
 from pinch.tools.publisher.manifest_writer import ManifestSummary, ManifestWriter
 from pinch.tools.publisher.path_filter import PathFilter
 from pinch.tools.publisher.publish_id import PublishIds
+from pinch.tools.publisher.save_history import BaseHistory
 from pinch.tools.publisher.source import (
     PlaceholderError,
     Source,
@@ -83,7 +84,7 @@ class PublishOptions(NamedTuple):
     report_progress: ProgressCallback = lambda step, done_bytes, total_bytes: None
     report_unused_patterns: Callable[[list[str]], None] = lambda patterns: None
     check_commit: Callable[[], None] = lambda: None  # Called before each attempt to commit. It may raise.
-    check_base: Callable[[VersionTree], Awaitable[None]] | None = None  # Called with each base. It may raise.
+    check_base: Callable[[BaseHistory], Awaitable[None]] | None = None  # Called with each base. It may raise.
     # Called while the publish is still registered: until then, a retry finds its version.
     acknowledge: Callable[[PublishResult], None] = lambda result: None
 
@@ -423,7 +424,9 @@ class _Publish:
         self._report_progress("saving the manifest", 0, 0)
         saved_count = self._manifest.pages.row_count
         if base and self._options.check_base:
-            await self._options.check_base(self._open_tree(base))
+            await self._options.check_base(
+                BaseHistory(self._open_tree(base), versions[: versions.index(base) + 1])
+            )
         if self._editor:
             manifest = await self._editor.derive_manifest(self._open_tree(base) if base else None)
         else:

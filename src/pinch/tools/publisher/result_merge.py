@@ -9,10 +9,11 @@ import os
 import re
 import stat
 from collections import defaultdict
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator
 
 from pinch.model.manifest import create_entry_key, parse_entry_key
 from pinch.tools.datasets.tree import VersionTree, create_entry_ranges
+from pinch.tools.publisher.save_history import BaseHistory
 from pinch.tools.publisher.source import create_source_error
 
 TABLE_MARKER_NAMES = (b"_SUCCESS", b"_metadata", b"_common_metadata")
@@ -23,25 +24,20 @@ RANDOM_PART_PATTERN = re.compile(
     rb"((=[^/]*|\.parquet)/[^/]*|(\A|/)(part|data)?[-_.\d]*)"
     rb"[0-9a-f]{8}(-?[0-9a-f]{4}){4}[0-9a-f]{8}[^/]*\.parquet\Z"
 )
+NUMBER_PATTERN = re.compile(rb"\d+")
 
 
 class MergeChecker:
-    def __init__(self, root: bytes, prefix: bytes, run_started_at: float) -> None:
+    def __init__(self, root: bytes, prefix: bytes) -> None:
         """`root` is the results' directory, and `prefix` is its path in the version."""
         self._root = root
         self._prefix = prefix
-        self._run_started_at = run_started_at
         self.overwrites = False
         self.extended_directories: set[bytes] = set()  # The run has seen their other files in its version.
         self._array_paths: set[bytes] = set()
         self._table_paths: set[bytes] = set()
         self._partition_paths: set[bytes] = set()
-        self._removed_parts: dict[bytes, set[bytes]] = defaultdict(set)  # By directory.
-
-    def add_removed_paths(self, paths: Iterable[bytes]) -> None:
-        for path in paths:
-            if path.endswith(b".parquet"):
-                self._removed_parts[os.path.dirname(path)].add(path)
+        self._last_paths: dict[bytes, bytes] = {}  # Of each series of numbered files, by its template.
 
     def add_file(self, path: bytes) -> None:
         """`path` is a regular file that the run has created."""
@@ -50,59 +46,70 @@ class MergeChecker:
             self._array_paths.add(directory)
         elif name in TABLE_MARKER_NAMES:
             self._table_paths.add(directory)
-        elif self._is_part(path) and (
-            directory not in self.extended_directories or directory in self._removed_parts
-        ):
+        elif self._is_part(path) and directory not in self.extended_directories:
             self._partition_paths.add(directory)
+        if (template := _get_template(path)) != path:
+            self._last_paths[template] = max(self._last_paths.get(template, path), path, key=_get_numbers)
 
-    async def check_base(self, base: VersionTree) -> None:
+    async def check_base(self, history: BaseHistory) -> None:
+        base = history.base
         for directory in self._table_paths:
             async for path in self._iterate_base_files(base, directory):
                 if not self._has_path(path):
                     raise self._create_error(base, directory, path)
         for directory in self._partition_paths:
-            await self._check_partition(base, directory)
+            async for path in self._iterate_base_files(base, directory):
+                if os.path.dirname(path) == directory and self._is_part(path) and not self._has_path(path):
+                    raise self._create_error(base, directory, path)
         for directory in self._array_paths:
-            await self._check_array(base, directory)
+            await self._check_array(history, directory)
+        await self._check_series(history)
 
-    async def _check_partition(self, base: VersionTree, directory: bytes) -> None:
-        """A run may replace parts that the base still has, and the save of that may be repeated."""
-        files = self._iterate_base_files(base, directory)
-        paths = {path async for path in files if os.path.dirname(path) == directory}
-        parts = set(filter(self._is_part, paths))
-        other_parts = {path for path in parts if not self._has_path(path)}
-        removed_parts = self._removed_parts.get(directory)
-        if removed_parts and (removed_parts <= paths or await self._is_saved(base, parts - other_parts)):
-            return
-        if other_parts:
-            raise self._create_error(base, directory, min(other_parts))
-
-    async def _check_array(self, base: VersionTree, directory: bytes) -> None:
+    async def _check_array(self, history: BaseHistory, directory: bytes) -> None:
         """Tasks that each create the array write disjoint chunks. Other metadata is an ordinary conflict."""
-        other_path, common_chunks = None, set()
-        async for path in self._iterate_base_files(base, directory):
+        other_paths, common_chunks = [], []
+        async for path in self._iterate_base_files(history.base, directory):
             if not self._has_path(path):
-                other_path = path
+                other_paths.append(path)
             elif os.path.basename(path) not in ZARR_METADATA_NAMES:
-                common_chunks.add(path)
-        if other_path and (
-            self.overwrites
-            or not self._has_chunks(directory)
-            or (common_chunks and not await self._is_saved(base, common_chunks))
-        ):
-            raise self._create_error(base, directory, other_path)
+                common_chunks.append(path)
+        if other_paths and (self.overwrites or not self._has_chunks(directory)):
+            raise self._create_error(history.base, directory, other_paths[-1])
+        await self._check_joint_write(history, directory, common_chunks, other_paths)
 
-    async def _is_saved(self, base: VersionTree, paths: set[bytes]) -> bool:
-        """Return whether the base has `paths` from a save of this run, judged by their mtimes.
+    async def _check_series(self, history: BaseHistory) -> None:
+        """Refuse an output that has only the first files of a series that one earlier version has written."""
+        templates = {
+            create_entry_key(os.path.join(self._prefix, path)): template
+            for template, path in self._last_paths.items()
+        }
+        directories = defaultdict(set)
+        for key in await history.base.find_items(templates):
+            directories[os.path.dirname(templates[key])].add(templates[key])
+        for directory, common_templates in directories.items():
+            other_paths = defaultdict(list)
+            async for path in self._iterate_base_files(history.base, directory):
+                if (template := _get_template(path)) in common_templates and not self._has_path(path):
+                    other_paths[template].append(path)
+            for template, paths in other_paths.items():
+                last_path = self._last_paths[template]
+                paths.sort(key=_get_numbers)
+                if _get_numbers(paths[0]) > _get_numbers(last_path):
+                    await self._check_joint_write(history, directory, [last_path], paths[:1])
 
-        Equal content is no evidence, and neither is a file that an earlier run left in the output directory.
-        """
-        local_paths = {create_entry_key(os.path.join(self._prefix, path)): path for path in paths}
-        for key, entry in (await base.find_items(local_paths)).items():
-            status = os.lstat(os.path.join(self._root, local_paths[key]))
-            if not self._run_started_at * 1e9 <= entry.mtime_ns == status.st_mtime_ns <= status.st_ctime_ns:
-                return False
-        return bool(paths)
+    async def _check_joint_write(
+        self, history: BaseHistory, directory: bytes, own_paths: list[bytes], other_paths: list[bytes]
+    ) -> None:
+        """The output supersedes the result that had `own_paths`, so none of its `other_paths` may remain."""
+        if own_paths and other_paths:
+            path = await history.find_joint_write(
+                [os.path.join(self._prefix, item) for item in own_paths],
+                [os.path.join(self._prefix, item) for item in other_paths],
+            )
+            if path:
+                raise self._create_error(
+                    history.base, directory, path.removeprefix(self._prefix).lstrip(b"/")
+                )
 
     def _is_part(self, path: bytes) -> bool:
         return path.endswith(b".parquet") and bool(
@@ -137,6 +144,16 @@ class MergeChecker:
             "parts of one result, add this one with `pinch publish --base`"
         )
         return create_source_error(self._root, directory, problem)
+
+
+def _get_template(path: bytes) -> bytes:
+    """Return `path` with a null byte, which no name has, for each number in its last component."""
+    directory, name = os.path.split(path)
+    return os.path.join(directory, NUMBER_PATTERN.sub(b"\0", name))
+
+
+def _get_numbers(path: bytes) -> list[int]:
+    return list(map(int, NUMBER_PATTERN.findall(os.path.basename(path))))
 
 
 async def iterate_files(tree: VersionTree, root: bytes) -> AsyncIterator[bytes]:

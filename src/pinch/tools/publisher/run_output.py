@@ -12,13 +12,14 @@ from urllib.parse import unquote_to_bytes
 
 from pinch.common.errors import NotFoundError, UsageError
 from pinch.model.protocol import MAX_COMMAND_CHARACTERS, Provenance
-from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.publisher.bookkeeping import OutputError, load_output_state
 from pinch.tools.publisher.derivation import Derivation
 from pinch.tools.publisher.exclusions import iterate_ancestors
 from pinch.tools.publisher.local_source import LocalSource
 from pinch.tools.publisher.path_filter import is_git_repository
 from pinch.tools.publisher.result_merge import MergeChecker, iterate_files
+from pinch.tools.publisher.save_conflicts import ReplacementChecker, check_directory_modes
+from pinch.tools.publisher.save_history import BaseHistory
 from pinch.tools.publisher.source import SourceFile, create_source_error
 from pinch.worker.mount.output import FORMAT_VERSION, Change, State
 from pinch.worker.mount.snapshot import STATE_DIRECTORY_NAME
@@ -49,7 +50,10 @@ class RunOutput(LocalSource):
         self._filter.requires_own_targets = output is not None
         self._hidden_paths: set[bytes] = set()  # What the run has deleted or replaced in its own dataset.
         self._removed_paths: frozenset[bytes] = frozenset()  # Those that the save applies.
-        self._merge_checker = MergeChecker(self.root, prefix, run.started_at)
+        self._guarded_modes: list[
+            tuple[bytes, int]
+        ] = []  # Of directories. A later version's may not be lost.
+        self._merge_checker = MergeChecker(self.root, prefix)
 
     def add_removals(self, derivation: Derivation, dataset_name: str) -> Derivation:
         """Add the paths that runs have deleted or rewritten, if they belong to a version of dataset_name.
@@ -83,7 +87,7 @@ class RunOutput(LocalSource):
         self._removed_paths = frozenset(
             path for path in self._hidden_paths - spared_paths if not self._is_skipped(path)
         )
-        self._merge_checker.add_removed_paths(self._removed_paths)
+        self._guarded_modes = [] if derivation.overwrites else directory_modes
         derivation = derivation._replace(
             spared_paths=frozenset(spared_paths), directory_modes=tuple(directory_modes)
         )
@@ -93,7 +97,8 @@ class RunOutput(LocalSource):
             removed_paths=self._removed_paths, origin=number, origin_digest=state.manifest_digest
         )
 
-    async def check_base(self, base: VersionTree) -> None:
+    async def check_base(self, history: BaseHistory) -> None:
+        base = history.base
         for root in self._removed_paths:
             if os.path.isdir(os.path.join(self.root, root)):
                 async for path in iterate_files(base, root):
@@ -103,7 +108,13 @@ class RunOutput(LocalSource):
                             f"./{os.fsdecode(root)} to keep that directory as it is in the dataset"
                         )
                         raise create_source_error(self.root, path, problem)
-        await self._merge_checker.check_base(base)
+        origin = history.find_tree(self._output.state.manifest_digest) if self._output else None
+        if origin and self._removed_paths:
+            await ReplacementChecker(self.root, self._removed_paths, self._is_skipped).check_base(
+                origin, base
+            )
+        await check_directory_modes(self.root, self._guarded_modes, origin, base)
+        await self._merge_checker.check_base(history)
 
     def _check_renamed_source(self, path: bytes, source: bytes) -> None:
         """The excluded `path` has the content of the version's `source`, which must stay in the dataset."""

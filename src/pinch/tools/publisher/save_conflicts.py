@@ -1,0 +1,129 @@
+"""Detects conflicts between a run's changes to its input version and those of later versions.
+
+A conflict in the content of one path is detected by `ManifestEditor`.
+"""
+
+import os
+import stat
+from collections.abc import Callable, Collection, Iterator
+
+from pinch.model.manifest import create_entry_key, join_path
+from pinch.tools.datasets.diff import Change, iterate_changes
+from pinch.tools.datasets.tree import VersionTree
+from pinch.tools.publisher.bookkeeping import OVERLAY_NAME
+from pinch.tools.publisher.exclusions import iterate_ancestors
+from pinch.tools.publisher.source import create_source_error
+
+
+class ReplacementChecker:
+    """Refuses a save if the run and a later version have each replaced one path with other files.
+
+    The files that replace a path are those that are added to its directory, also in new subdirectories.
+    """
+
+    def __init__(
+        self, root: bytes, removed_paths: frozenset[bytes], is_skipped: Callable[[bytes], bool]
+    ) -> None:
+        """`root` is the output directory. The run has deleted or rewritten `removed_paths`."""
+        self._root = root
+        self._removed_paths = removed_paths
+        self._is_skipped = is_skipped
+
+    async def check_base(self, origin: VersionTree, base: VersionTree) -> None:
+        changes = {
+            change.path: change
+            async for change in iterate_changes(origin, base, b"")
+            if change.kind != "metadata"
+        }
+        for directory, (old_path, new_path) in self._find_replacements(changes).items():
+            if await self._has_own_replacement(base, directory, changes):
+                problem = (
+                    f"a version between {origin.version.label} and {base.version.label} has also replaced "
+                    f"{os.fsdecode(old_path)}, and its {os.fsdecode(new_path)} would become a part of this "
+                    f"result: run the analysis again on {base.version.label}. To keep both results, exclude "
+                    f"./{os.fsdecode(self._find_removed_root(old_path) or old_path)}"
+                )
+                raise create_source_error(self._root, directory, problem)
+
+    def _find_replacements(self, changes: dict[bytes, Change]) -> dict[bytes, tuple[bytes, bytes]]:
+        """Return, by directory, a path that both sides have removed, and a file that only the base gained.
+
+        A rewrite counts as a removal, unless both sides have rewritten the path.
+        """
+        old_paths = {
+            _find_common_directory(path, changes): path
+            for path, change in changes.items()
+            if change.old and self._find_removed_root(path) and not (change.new and self._has_path(path))
+        }
+        replacements: dict[bytes, tuple[bytes, bytes]] = {}
+        for path, change in changes.items():
+            if change.new and not change.old and not stat.S_ISDIR(change.new.mode):
+                directory = _find_common_directory(path, changes)
+                if directory in old_paths and not (self._find_removed_root(path) or self._has_path(path)):
+                    replacements.setdefault(directory, (old_paths[directory], path))
+        return replacements
+
+    async def _has_own_replacement(
+        self, base: VersionTree, directory: bytes, changes: dict[bytes, Change]
+    ) -> bool:
+        """Return whether the output has a new file in `directory` that no earlier save of it has added."""
+        if not os.path.isdir(os.path.join(self._root, directory)):
+            return False
+        children = self._list_children(directory)
+        entries = await base.find_items(map(create_entry_key, children))
+        roots = [path for path in children if path in changes or create_entry_key(path) not in entries]
+        paths = list(self._iterate_files(roots))
+        entries = await base.find_items(map(create_entry_key, paths))
+        for path in paths:
+            entry, status = entries.get(create_entry_key(path)), os.lstat(os.path.join(self._root, path))
+            if entry is None or entry.mtime_ns != status.st_mtime_ns:
+                return True
+        return False
+
+    def _iterate_files(self, roots: list[bytes]) -> Iterator[bytes]:
+        while roots:
+            if stat.S_ISDIR(os.lstat(os.path.join(self._root, path := roots.pop())).st_mode):
+                roots += self._list_children(path)
+            else:
+                yield path
+
+    def _list_children(self, directory: bytes) -> list[bytes]:
+        paths = (join_path(directory, name) for name in os.listdir(os.path.join(self._root, directory)))
+        return [path for path in paths if path != OVERLAY_NAME and not self._is_skipped(path)]
+
+    def _find_removed_root(self, path: bytes) -> bytes | None:
+        return next((item for item in iterate_ancestors(path) if item in self._removed_paths), None)
+
+    def _has_path(self, path: bytes) -> bool:
+        return os.path.lexists(os.path.join(self._root, path))
+
+
+def _find_common_directory(path: bytes, changes: dict[bytes, Change]) -> bytes:
+    """Return the nearest ancestor of `path` that is a directory before and after `changes`."""
+    directory = os.path.dirname(path)
+    while directory in changes:
+        directory = os.path.dirname(directory)
+    return directory
+
+
+async def check_directory_modes(
+    root: bytes, modes: Collection[tuple[bytes, int]], origin: VersionTree | None, base: VersionTree
+) -> None:
+    """Raise SourceError if one of `modes` may undo a later version's. `origin` is None if it was deleted."""
+    keys = [create_entry_key(path) for path, _ in modes]
+    origin_entries, base_entries = (
+        await origin.find_items(keys) if origin else {},
+        await base.find_items(keys),
+    )
+    for key, (path, mode) in zip(keys, modes, strict=True):
+        entry, origin_entry = base_entries.get(key), origin_entries.get(key)
+        if entry and entry.mode not in (mode, origin_entry and origin_entry.mode):
+            cause = (
+                "a later version than the run's has changed its mode"
+                if origin
+                else "the run's version is deleted, and a later one may have changed its mode"
+            )
+            problem = (
+                f"{cause} to {stat.S_IMODE(entry.mode):o}: pass --overwrite to set {stat.S_IMODE(mode):o}"
+            )
+            raise create_source_error(root, path, problem)
