@@ -1,11 +1,17 @@
-# F207: a dataset "does not exist" while the catalog awaits its restore
+# F207: a dataset "did not exist" while the catalog awaited its restore
 
-**Found by** the tester of the cluster's fixes. Rank 3, and open. 820a07a has it too.
+**Found by** the tester of the cluster's fixes. 820a07a has it too.
 
-**How it shows.** Between the bootstrap of empty replicas and `metadata restore`, `versions NAME`, `run`, `export` and `delete` exit with 2, as for a mistyped name. Nothing is lost.
+**Symptom.** Between the bootstrap of empty replicas and `metadata restore`, `versions NAME`, `run`, `export` and `delete` exited with 2, as
+for a mistyped name. From a surviving disk or an interrupted restore, the replicas also listed outdated versions, and accepted tags and
+deletions that the restore then undid.
 
-**Cause.** F158's check is in the client, and only for a listing without a name. The replicas answer from the empty catalog.
+**Cause.** F158's check was in the client, and only for an empty listing. The replicas answered from whatever records they had.
 
-**Fix to try.** While the placement has no node, the replicas' "does not exist" should be an unavailability that names the restore. None has been attempted.
+**Fix.** A restore writes the placement last, so a catalog without one answers no request about a dataset: status 503, with the remedy.
+Clients retry, so a command continues if the restore ends in time. A catalog with no record of a dataset is still listed as empty, for
+`doctor` in a new cluster, and `versions` refuses that listing.
 
-**Test.** `faults/test_awaited_restore.py`, expected to fail.
+**Test.** `test_dataset_is_not_reported_absent_before_the_restore` in `tests/faults/test_awaited_restore.py`.
+
+**Cost.** In a new cluster without storage nodes, a command that names a dataset retries for 20 to 30 s before it prints the remedy.

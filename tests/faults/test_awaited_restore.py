@@ -1,20 +1,85 @@
-"""Replicas that were bootstrapped for a restore, and have not got it yet."""
+"""Replicas that were bootstrapped for a restore, and have not got all of it yet."""
 
-import shutil
+import uuid
 
 import pytest
 
-from tests.support.waiting import wait_until
+from pinch.common.transport.client import MetadataClient
+from pinch.model.messages import TagRequest
+from pinch.model.protocol import AdmissionRequest
+from pinch.server.metadata.catalog import PLACEMENT_KEY
+from pinch.tools.cluster import backup as backup_module
+from pinch.tools.cluster.administration import call_cluster
+from tests.faults.test_restore_faults import (
+    FIRST_FILES,
+    SECOND_FILES,
+    bootstrap_replicas,
+    restore_backup,
+    wait_for_catalog,
+    write_backup,
+)
+from tests.support.wire import send_request
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the replicas answer from the empty catalog")
-def test_dataset_is_not_reported_absent_before_the_restore(create_cluster):
+def interrupt_restore(cluster, backup, monkeypatch, is_interrupted):
+    """Restore `backup` up to the first batch of records for which is_interrupted returns True."""
+    send_original = MetadataClient.send_request
+
+    async def send_until_interrupted(client, method, path, message=None, **options):
+        if method == "POST" and is_interrupted(message):
+            raise InterruptedError
+        return await send_original(client, method, path, message, **options)
+
+    with monkeypatch.context() as patch, pytest.raises(InterruptedError):
+        patch.setattr(MetadataClient, "send_request", send_until_interrupted)
+        call_cluster(lambda metadata: backup_module.restore_backup(metadata, backup, ()), cluster.config)
+
+
+def test_dataset_is_not_reported_absent_before_the_restore(create_cluster, monkeypatch):
+    def check_refusals(*requests):
+        for request in [
+            ("GET", "/v1/datasets/study/versions"),
+            ("POST", "/v1/runs", AdmissionRequest("study", "", uuid.uuid4().hex, None)),
+            ("PUT", "/v1/datasets/study/tags/paper", TagRequest("1", False)),
+            ("DELETE", "/v1/datasets/study/tags/paper"),
+            ("DELETE", "/v1/datasets/study/versions/1?force=1"),
+            *requests,
+        ]:
+            status, body = send_request(cluster.config, cluster.config.metadata_addresses[0], *request)
+            assert (status, b"pinch metadata restore" in body) == (503, True), (request, body)
+
     cluster = create_cluster(2)
-    cluster.publish_files({"file": b"data"}, "study")
+    version = cluster.publish_files(FIRST_FILES, "study")
+    backup = call_cluster(backup_module.fetch_backup, cluster.config)
+    bootstrap_replicas(cluster, cluster.metadata_names)
+    check_refusals(("POST", "/v1/datasets/study/collections"))
+    result = cluster.run_pinch("versions", "study", check=False)
+    assert (result.returncode, "pinch metadata restore" in result.stderr) == (69, True), result.stderr
+
+    interrupt_restore(cluster, backup, monkeypatch, lambda batch: PLACEMENT_KEY in batch)
+    check_refusals(("GET", "/v1/datasets"), ("GET", "/v1/tags"))
+    call_cluster(lambda metadata: backup_module.restore_backup(metadata, backup, ()), cluster.config)
+    assert cluster.list_versions("study") == [version]
+
+
+def test_surviving_disk_is_not_restored_after_a_backup_has_overwritten_a_part(
+    create_cluster, tmp_path, monkeypatch
+):
+    cluster = create_cluster(2, embedded_metadata=False)
+    cluster.publish_files(FIRST_FILES, "study")
+    cluster.run_pinch("tag", "study@1", "paper")
+    wait_for_catalog(cluster, "metadata-0")
     cluster.kill_nodes("metadata-0")
-    shutil.rmtree(directory := cluster.get_data_directory("metadata-0"))
-    directory.mkdir()
-    (directory / "bootstrap").touch()
-    cluster.start_node("metadata-0")
-    wait_until(lambda: cluster.run_pinch("token", "list", check=False).returncode == 0, "the empty replica")
-    assert "does not exist" not in cluster.run_pinch("versions", "study", check=False).stderr
+    version = cluster.publish_files(SECOND_FILES, "study")
+    cluster.run_pinch("tag", "study@2", "paper", "--force")
+    cluster.run_pinch("delete", "study@1")
+    backup = call_cluster(backup_module.fetch_backup, cluster.config)
+    backup_file = write_backup(cluster, tmp_path)
+    bootstrap_replicas(cluster, ["metadata-1", "metadata-2"])
+    interrupt_restore(cluster, backup, monkeypatch, lambda batch: "datasets/study" in batch)
+
+    result = cluster.run_pinch("metadata", "restore", check=False)
+    assert (result.returncode, backup.date in result.stderr) == (1, True), result.stdout
+    restore_backup(cluster, backup_file)
+    assert cluster.list_versions("study") == [version]
+    assert cluster.read_files("study@paper") == SECOND_FILES

@@ -12,6 +12,7 @@ from pinch.common.errors import NotFoundError
 from pinch.common.system.files import read_checked_file, write_checked_file
 from pinch.common.transport.client import HttpClient, connect_cluster, decode_message
 from pinch.common.transport.revocations import MAX_REVOCATION_COUNT, RevocationRequest, RevocationResult
+from pinch.common.transport.status import ConflictError
 from pinch.model.messages import TokenRequest
 from pinch.server.metadata.backup import Backup
 from pinch.server.metadata.token_endpoints import encode_revocations
@@ -241,11 +242,26 @@ def test_backup_without_a_revision_undoes_no_later_change(create_cluster, tmp_pa
     assert cluster.run_pinch("versions", "study", "--json").stdout == listing
 
 
+@pytest.mark.xfail(strict=True, raises=ConflictError, reason="neither copy records when its tags changed")
+def test_later_backup_without_a_revision_is_restored_if_only_tags_differ(create_cluster):
+    cluster = create_cluster(2, embedded_metadata=False)
+    cluster.publish_files(FIRST_FILES, "study")
+    wait_for_catalog(cluster, "metadata-0")
+    cluster.kill_nodes("metadata-0")
+    cluster.run_pinch("tag", "study@1", "paper")
+    backup = replace(call_cluster(fetch_backup, cluster.config), revision=0)
+    bootstrap_replicas(cluster, ["metadata-1", "metadata-2"])
+    call_cluster(lambda metadata: backup_module.restore_backup(metadata, backup, ()), cluster.config)
+    assert cluster.read_files("study@paper") == FIRST_FILES
+
+
 def test_restore_keeps_the_registrations_for_a_replica_of_an_earlier_release(create_cluster, monkeypatch):
+    """Such a replica honors registrations only. The second version's job begins after the backup."""
     cluster = create_cluster(2)
-    label = cluster.publish_files(FIRST_FILES, "study").label
-    Run(cluster.config, label)
+    labels = [cluster.publish_files(files, "study").label for files in (FIRST_FILES, SECOND_FILES)]
+    Run(cluster.config, labels[0])
     backup = call_cluster(fetch_backup, cluster.config)
+    Run(cluster.config, labels[1])
     bootstrap_replicas(cluster, cluster.metadata_names)
     send_http_request = HttpClient.send_request
 
@@ -255,9 +271,10 @@ def test_restore_keeps_the_registrations_for_a_replica_of_an_earlier_release(cre
         return await send_http_request(self, address, method, path, *arguments, **options)
 
     monkeypatch.setattr(HttpClient, "send_request", send_without_clock)
-    result = call_cluster(lambda metadata: backup_module.restore_backup(metadata, backup, ()), cluster.config)
-    assert "has 1 registered run(s)" in cluster.run_pinch("delete", label, check=False).stderr
-    assert not result.has_deletion_hold
+    call_cluster(lambda metadata: backup_module.restore_backup(metadata, backup, ()), cluster.config)
+    for label in labels:
+        assert "has 1 registered run(s)" in cluster.run_pinch("delete", label, check=False).stderr
+    cluster.run_pinch("delete", labels[1], "--force")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an ended job looks like a suspended one")

@@ -105,15 +105,9 @@ def restore_catalog(file: Path | None, lost_names: tuple[str, ...]) -> None:
             "Later versions are not listed, and later changes of tags are undone.\n"
             "Versions deleted later are listed, but may lack chunks: check them with `pinch verify`."
         )
-    consequence = (
-        ", so deleting a restored version needs --force"
-        if result.has_deletion_hold
-        else ". A replica has an earlier release or did not answer, and may delete their versions without "
-        "--force: upgrade all three before you delete one"
-    )
     click.echo(
         f"New versions are numbered from {get_first_version_number(result.placement.epoch)}.\n"
-        f"Jobs from before the restore may be unregistered{consequence}.\n"
+        "Jobs from before the restore may be unregistered, so deleting a restored version needs --force.\n"
         "Garbage collection is refused until you run `pinch metadata allow-gc`."
     )
 

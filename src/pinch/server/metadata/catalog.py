@@ -18,7 +18,7 @@ from typing import Any, Concatenate, Literal, NamedTuple, ParamSpec, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from pinch.common.errors import FormatError, NotFoundError
+from pinch.common.errors import FormatError, NotFoundError, UnavailableError
 from pinch.common.transport.client import decode_message
 from pinch.common.transport.status import ConflictError, StaleEpochError
 from pinch.model import messages
@@ -27,6 +27,7 @@ from pinch.model.ownership import Placement
 from pinch.model.protocol import RENEWAL_INTERVAL_SECONDS, Version
 from pinch.server.metadata.deduplication import REQUEST_PREFIX, Outcome, RequestGuard, encode_outcome
 from pinch.server.metadata.restores import (
+    NO_PLACEMENT_MESSAGE,
     check_collection_hold,
     check_deletion_hold,
     get_first_version_number,
@@ -179,6 +180,14 @@ class Catalog:
             if await self._commit(guard, {PLACEMENT_KEY: revision}, puts):
                 return changed or placement
 
+    async def has_placement(self) -> bool:
+        return self._placement[0] != ABSENT or (await self._load_placement())[0] != ABSENT
+
+    async def require_placement(self) -> None:
+        """A restore writes the placement last. Until then, any dataset may be missing or outdated."""
+        if not await self.has_placement():
+            raise UnavailableError(NO_PLACEMENT_MESSAGE)
+
     async def list_datasets(self) -> list[DatasetSnapshot]:
         records = await self._store.get_range("datasets/")
         return [
@@ -187,7 +196,8 @@ class Catalog:
 
     async def load_dataset(self, name: str) -> DatasetSnapshot:
         """An unknown dataset has the revision ABSENT and a new ID."""
-        return await self._create_snapshot(name, await self._store.get(f"datasets/{name}"))
+        await self.require_placement()
+        return await self._read_dataset(name)
 
     @_serialize_by_dataset
     async def register_publish(
@@ -195,10 +205,11 @@ class Catalog:
     ) -> tuple[DatasetRecord, Placement]:
         """Exclude garbage collection, and move to an epoch in which no earlier collection can delete."""
         while True:
-            dataset = await self.load_dataset(name)
+            dataset = await self._read_dataset(name)
             placement_revision, placement = await self._load_placement()
             if not placement.groups:
-                raise ConflictError("publishing needs storage nodes in at least 2 failure domains")
+                remedy = f"; {NO_PLACEMENT_MESSAGE}" if placement_revision == ABSENT else ""
+                raise ConflictError(f"publishing needs storage nodes in at least 2 failure domains{remedy}")
             publishes = dict(dataset.record.publishes)
             evicted = dict(dataset.record.evicted_publishes)
             new_publish = PublishRecord(dataset.record.next_number, subject, time.time())
@@ -411,6 +422,9 @@ class Catalog:
         if record.revision != self._placement[0]:
             self._placement = (record.revision, decode_record(record, Placement))
         return self._placement
+
+    async def _read_dataset(self, name: str) -> DatasetSnapshot:
+        return await self._create_snapshot(name, await self._store.get(f"datasets/{name}"))
 
     async def _create_snapshot(self, name: str, record: Record | None) -> DatasetSnapshot:
         if record is None:

@@ -75,6 +75,9 @@ class DatasetEndpoints:
     async def _list_granted_datasets(self, request: web.Request) -> list[DatasetSnapshot]:
         claims = get_claims(request)
         claims.require_role("read")
+        if not await self._catalog.has_placement() and not await self._catalog.list_datasets():
+            return []  # As in a new cluster, which `pinch doctor` examines.
+        await self._catalog.require_placement()
         return [item for item in await self._catalog.list_datasets() if claims.grants_dataset_name(item.name)]
 
     async def _set_tag(self, request: web.Request) -> web.Response:

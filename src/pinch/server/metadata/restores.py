@@ -19,6 +19,12 @@ COLLECTION_HOLD_KEY = "collection-hold"  # Its value is the backup's date, as te
 # Where a recovery from one replica's disk moves the placement. The catalog is then unusable until a restore.
 UNCONFIRMED_PLACEMENT_KEY = "unconfirmed-placement"
 DELETION_HOLD_KEY = "deletion-hold"
+# The backup's date, from the first transaction of a restore from a file until the last one.
+PARTIAL_RESTORE_KEY = "partial-restore"
+NO_PLACEMENT_MESSAGE = (
+    "the catalog has no storage nodes: finish `pinch metadata restore` or, in a new cluster, "
+    "run `pinch node add`"
+)
 
 
 class DeletionHold(msgspec.Struct, frozen=True):

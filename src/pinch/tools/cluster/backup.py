@@ -14,10 +14,11 @@ from pinch.common.transport.tasks import capture_error, gather_all, run_for_each
 from pinch.common.transport.tokens import Revocations
 from pinch.model.ownership import Member, Placement
 from pinch.server.metadata.backup import Backup
-from pinch.server.metadata.catalog import PLACEMENT_KEY, DatasetRecord, VersionRecord
+from pinch.server.metadata.catalog import PLACEMENT_KEY, DatasetRecord, RunRecord, VersionRecord
 from pinch.server.metadata.restores import (
     COLLECTION_HOLD_KEY,
     DELETION_HOLD_KEY,
+    PARTIAL_RESTORE_KEY,
     UNCONFIRMED_PLACEMENT_KEY,
     DeletionHold,
     decode_generation,
@@ -43,8 +44,6 @@ MAX_BATCH_RECORD_COUNT = 1023  # The most that a replica of an earlier release a
 class RestoreResult(NamedTuple):
     backup: Backup
     placement: Placement
-    has_deletion_hold: bool
-    """False unless every replica is known to enforce the hold."""
     was_complete: bool = False
     """An earlier call has completed this restore, and this one has changed nothing."""
 
@@ -70,14 +69,20 @@ async def restore_backup(
     current = await fetch_backup(metadata)
     if backup is not None and current.cluster_id != backup.cluster_id:
         raise UsageError("the backup is of another cluster")
-    has_deletion_hold = await _supports_deletion_hold(metadata)
     if PLACEMENT_KEY in current.records:
-        return RestoreResult(*_find_completed_restore(current, backup), has_deletion_hold, was_complete=True)
+        return RestoreResult(*_find_completed_restore(current, backup), was_complete=True)
+    partial_date = current.records.get(PARTIAL_RESTORE_KEY, b"").decode()
+    marker = {PARTIAL_RESTORE_KEY: backup.date.encode()} if backup else {}
     if backup is None:
+        if partial_date:
+            raise ConflictError(
+                f"an interrupted restore has written a part of the backup of {partial_date}: pass that "
+                "backup as FILE again, or start again from the copy of the surviving data directory"
+            )
         backup = msgspec.structs.replace(current, created_at=_get_last_publish_time(current))
     if not (saved_placement := _get_placement_record(backup)):
         raise UsageError("no replica's disk has survived: pass a backup as FILE")
-    if UNCONFIRMED_PLACEMENT_KEY in current.records:
+    if UNCONFIRMED_PLACEMENT_KEY in current.records and partial_date != backup.date:
         _check_surviving_disk(current, backup)
     revocations = {
         key.removeprefix(REVOCATION_PREFIX): decode_message(value, int)
@@ -97,27 +102,31 @@ async def restore_backup(
         for key, value in backup.select_records("datasets/").items()
     }
     records: dict[str, bytes | None] = {
-        COLLECTION_HOLD_KEY: None,  # Puts the key in the first batch, where it marks an interrupted restore.
         # An interrupted restore of another backup may have left records.
         **{key: None for key in current.records if not key.startswith(TOKEN_PREFIX)},
         **backup.records,
         # The deletion hold stands for all runs, and those of the backup have mostly ended.
-        **dict.fromkeys(backup.select_records("runs/") if has_deletion_hold else ()),
+        **dict.fromkeys(backup.select_records("runs/")),
+        **({} if await _supports_deletion_hold(metadata) else _create_placeholder_runs(backup)),
         **encode_revocations(latest.revocations),
         DELETION_HOLD_KEY: msgspec.msgpack.encode(
             DeletionHold(time.time(), get_first_version_number(placement.epoch))
         ),
+        COLLECTION_HOLD_KEY: backup.date.encode(),
     }
-    records[COLLECTION_HOLD_KEY] = backup.date.encode()
     # Replicas cache versions and revocations by the revisions of these keys, which therefore follow them.
     indexes = {**datasets, REVOCATION_REVISION_KEY: b""}
-    last_batch = {PLACEMENT_KEY: msgspec.msgpack.encode(placement), UNCONFIRMED_PLACEMENT_KEY: None}
+    last_batch = {
+        PLACEMENT_KEY: msgspec.msgpack.encode(placement),
+        UNCONFIRMED_PLACEMENT_KEY: None,
+        PARTIAL_RESTORE_KEY: None,
+    }
     contents = {key: value for key, value in records.items() if key not in last_batch and key not in indexes}
-    for batch in (*_split_into_transactions(contents), *_split_into_transactions(indexes)):
+    for batch in (*_split_into_transactions(marker | contents), *_split_into_transactions(indexes)):
         await metadata.send_request("POST", "/v1/records", batch)
     await wait_for_lease_expiry()
     await metadata.send_request("POST", "/v1/records", last_batch)
-    return RestoreResult(backup, placement, has_deletion_hold)
+    return RestoreResult(backup, placement)
 
 
 async def collect_checkpoints(
@@ -175,6 +184,17 @@ async def _supports_deletion_hold(metadata: MetadataClient) -> bool:
         for address in metadata.addresses
     )
     return all(isinstance(result, bytes) for result in results)
+
+
+def _create_placeholder_runs(backup: Backup) -> dict[str, bytes]:
+    """Return one registration for each version. It lasts as long as the hold, and every release honors it."""
+    records = (decode_message(value, VersionRecord) for value in backup.select_records("versions/").values())
+    return {
+        f"runs/{version.dataset_id}/{version.number:032x}": msgspec.msgpack.encode(
+            RunRecord(version.number, "any job from before the restore", time.time())
+        )
+        for version in (record.version for record in records)
+    }
 
 
 def _get_placement_record(backup: Backup) -> bytes:
@@ -238,8 +258,6 @@ def _has_later_writes(survivor: Backup, backup: Backup) -> bool | None:
     )
     if survivor_numbers != numbers:
         return any(number > numbers.get(key, 0) for key, number in survivor_numbers.items())
-    if survivor.records.get(COLLECTION_HOLD_KEY) == backup.date.encode():
-        return False  # An interrupted restore of this backup has passed this check.
     # Both have the same publishes, so the one that lacks a version has deleted it.
     survivor_versions, versions = (item.select_records("versions/").keys() for item in (survivor, backup))
     if survivor_versions != versions:
