@@ -50,10 +50,18 @@ def delete_version(label: str) -> None:
 def measure_appends(directory: Path, layout: str, chunk_count: int) -> None:
     name = f"synthetic-{layout}"
     subprocess.run(
-        [sys.executable, "-m", "benchmarks.cluster.synthetic_version", name, layout, str(chunk_count)],
+        [
+            sys.executable,
+            "-m",
+            "benchmarks.cluster.synthetic_version",
+            name,
+            layout,
+            str(chunk_count),
+            "--stored",
+        ],
         check=True,
     )
-    options = [name, "--base", name, "--allow-damage", "--into"]  # A synthetic version's chunks do not exist.
+    options = [name, "--base", name, "--into"]
     for _ in range(REPEAT_COUNT):
         for label in ("1 MB", "1 GB"):
             with create_source(directory, *INPUTS[label]) as source:

@@ -55,7 +55,7 @@ def iterate_files(layout: str, chunk_count: int) -> Iterator[SourceFile]:
 
 
 async def commit_version(
-    metadata: MetadataClient, name: str, layout: str, chunk_count: int, is_changed: bool
+    metadata: MetadataClient, name: str, layout: str, chunk_count: int, is_changed: bool, is_stored: bool
 ) -> None:
     registration_path = f"/v1/datasets/{name}/publishes/{uuid.uuid4().hex}"
     registration = decode_message(await metadata.send_request("PUT", registration_path), PublishRegistration)
@@ -73,10 +73,12 @@ async def commit_version(
         manifest = ManifestWriter(database)
         async for piece in iterate_pieces(files.iterate_in_manifest_order()):
             location = (piece.file.path, piece.chunk_index)
-            digest = digests.get(location) or blake3(b"%b %d" % location).digest()
+            digest = (
+                probe.digest if is_stored else digests.get(location) or blake3(b"%b %d" % location).digest()
+            )
             manifest.add_piece(piece, digest if piece.size else b"")
         root = manifest.finish_manifest()
-        assert sum(map(len, manifest.chunks.values())) >= chunk_count - len(PROBE_FRACTIONS)
+        assert is_stored or sum(map(len, manifest.chunks.values())) >= chunk_count - len(PROBE_FRACTIONS)
         pages = (ChunkReference(digest, len(page)) for digest, page in manifest.pages.iterate_items())
         for batch in split_into_batches(pages, BATCH_BYTES):
             await uploader.upload_chunks(
@@ -95,8 +97,11 @@ async def commit_version(
 @click.argument("layout", type=click.Choice(LAYOUTS))
 @click.argument("chunk_count", type=int)
 @click.option("--changed", is_flag=True, help=f"Change {CHANGED_CHUNK_COUNT} evenly spaced chunks.")
-def main(name: str, layout: str, chunk_count: int, changed: bool) -> None:
-    call_cluster(lambda metadata: commit_version(metadata, name, layout, chunk_count, changed))
+@click.option(
+    "--stored", is_flag=True, help="Make every chunk equal to the probe, so that an append can inherit it."
+)
+def main(name: str, layout: str, chunk_count: int, changed: bool, stored: bool) -> None:
+    call_cluster(lambda metadata: commit_version(metadata, name, layout, chunk_count, changed, stored))
 
 
 if __name__ == "__main__":

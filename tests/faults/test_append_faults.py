@@ -51,3 +51,24 @@ def test_replica_that_missed_the_base_copies_the_whole_manifest(create_cluster):
         {"metadata-0", "metadata-2"},
     )
     assert find_valid_copies(cluster, version.dataset_id, pages, names) == dict.fromkeys(pages, names)
+
+
+def test_version_with_lost_chunks_is_extended_only_without_all_damaged_files(create_cluster, tmp_path):
+    """There are more of them than an audit names by default."""
+    cluster, files = create_cluster(2), create_random_files(151, 3000, 0)
+    base = cluster.publish_files(files)
+    name, (intact_path, replaced_path, *removed_paths) = base.dataset_name, files
+    for path in (replaced_path, *removed_paths):
+        digest = create_chunk_reference(files[path]).digest
+        for (chunk_path,) in cluster.find_chunk_files(base.dataset_id, digest).values():
+            chunk_path.unlink()
+    source = write_tree(tmp_path / "source", {replaced_path: b"new"})
+    options = [f"--remove={path}" for path in removed_paths]
+    for base_label in (name, base.label):
+        arguments = ["publish", source, name, "--base", base_label, "--overwrite", "--allow-damage"]
+        result = cluster.run_pinch(*arguments, *options[:-1], check=False)
+        assert result.returncode == 69 and removed_paths[-1] in result.stderr, result.stderr
+    assert len(cluster.list_versions(name)) == 1
+    cluster.run_pinch("publish", source, name, "--base", name, "--overwrite", *options)
+    assert cluster.read_files(name) == {intact_path: files[intact_path], replaced_path: b"new"}
+    cluster.run_pinch("verify", name)

@@ -8,7 +8,6 @@ from pathlib import Path
 import pytest
 
 from pinch.common.errors import UsageError
-from pinch.model.digest import create_chunk_reference
 from pinch.model.protocol import AdmissionRequest
 from pinch.tools.cluster.processes import find_process
 from tests.faults.test_late_requests import drop_publish_end
@@ -108,23 +107,6 @@ def test_task_worker_without_a_socket_returns_no_result_after_a_failure(cluster,
     result = run_script(cluster, create_script(body), tmp_path, label)
     assert "chunk 0 of data.bin" in result.stderr, result.stderr
     check_symptom((result.returncode, result.stdout) == (0, "0\n"), result.stderr)
-
-
-@mark_known_issue("--allow-damage skips the check of inherited chunks")
-def test_no_option_commits_a_version_with_a_lost_chunk(create_cluster, tmp_path):
-    cluster = create_cluster(2)
-    base = cluster.publish_files({"lost": DATA})
-    digest = create_chunk_reference(DATA).digest
-    for (path,) in cluster.find_chunk_files(base.dataset_id, digest).values():
-        path.unlink()
-    source = write_tree(tmp_path / "source", {"new": b"new"})
-    result = cluster.run_pinch(
-        "publish", source, base.dataset_name, "--base", base.label, "--allow-damage", check=False
-    )
-    if f"{base.dataset_name}@2" in result.stdout:
-        assert "lost" in cluster.run_pinch("ls", f"{base.dataset_name}@2").stdout
-        check_symptom(not cluster.find_chunk_files(base.dataset_id, digest), result.stdout)
-    assert "lost" in result.stderr and len(cluster.list_versions(base.dataset_name)) == 1, result.stderr
 
 
 @mark_known_issue("the responses equal those for a Zarr 2 array whose .zarray is forbidden")

@@ -28,7 +28,10 @@ overwrite_option = click.option(
     "--overwrite", is_flag=True, help="Replace the latest version's files that have other content."
 )
 allow_damage_option = click.option(
-    "--allow-damage", is_flag=True, help="Also inherit files with a chunk that is lost or has one copy."
+    "--allow-damage",
+    is_flag=True,
+    expose_value=False,
+    help="Has no effect: no version inherits a damaged file.",
 )
 
 

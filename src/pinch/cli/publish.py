@@ -84,7 +84,6 @@ def command(
     include_git: bool,
     allow_removal: bool,
     allow_hard_links: bool,
-    allow_damage: bool,
     processes: int | None,
     timeout: float,
     as_json: bool,
@@ -112,5 +111,5 @@ def command(
         source = LocalSource(Path(path), exclude, include_git, allow_hard_links, prefix)
     else:  # An unset shell variable must not mean the working directory.
         raise UsageError("invalid SOURCE: the path is empty")
-    options = PublishOptions(derivation, None, allow_removal, allow_damage, processes, timeout)
+    options = PublishOptions(derivation, None, allow_removal, processes, timeout)
     publish_and_print(source, name, options, as_json)

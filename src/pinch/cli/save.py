@@ -48,7 +48,6 @@ def command(
     into: str | None,
     overwrite: bool,
     exclude: tuple[str, ...],
-    allow_damage: bool,
     processes: int | None,
     timeout: float,
     as_json: bool,
@@ -67,7 +66,6 @@ def command(
         options = PublishOptions(
             source.add_removals(derivation, name),
             create_provenance(run, output),
-            allows_damage=allow_damage,
             process_count=processes,
             timeout_seconds=timeout,
             check_base=source.check_base,

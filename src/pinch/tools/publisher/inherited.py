@@ -23,7 +23,6 @@ async def wait_for_inherited_chunks(
     metadata: MetadataClient,
     base: Version,
     is_inherited: Callable[[bytes], bool],
-    allows_damage: bool,
     timeout_seconds: float,
 ) -> int:
     """Return an epoch in which every group has 2 replicas, and a new audit finds no inherited file damaged.
@@ -47,11 +46,12 @@ async def wait_for_inherited_chunks(
             retry_seconds=timeout_seconds,
         )
         status = decode_message(body, ReplicationStatus)
-        remedy = "publish that file again, --remove it, or pass --allow-damage"
+        remedy = (
+            f"replace or remove every damaged file that `pinch verify {base.label}` lists, with one "
+            "`pinch publish --base` and its --overwrite or --remove"
+        )
         if count := status.under_replicated_group_count:
             problem = f"{count} placement groups await repair"
-        elif allows_damage:
-            return status.epoch
         elif status.is_audit_running:
             max_audit_age_ms = int(1000 * (time.monotonic() - since))
             continue

@@ -78,7 +78,6 @@ class PublishOptions(NamedTuple):
     derivation: Derivation | None = None
     provenance: Provenance | None = None
     allows_removal: bool = False
-    allows_damage: bool = False
     process_count: int | None = None
     timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
     report_progress: ProgressCallback = lambda step, done_bytes, total_bytes: None
@@ -464,7 +463,6 @@ class _Publish:
                         self._metadata,
                         base,
                         self._editor.is_inherited,
-                        self._options.allows_damage,
                         self._timeout_seconds,
                     )
                 except NotFoundError:
