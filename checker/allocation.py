@@ -42,9 +42,9 @@ def list_lock_holders(directory: str, offset: int) -> list[int]:
     return [int(fields[-4]) for fields in records if fields[-2] == start and fields[-5] == "READ"]
 
 
-def has_dependent_runs(directory: str | None) -> bool:
-    """Whether the mount on a default path must stay for a concurrent run of its version."""
-    return directory is not None and bool(list_lock_holders(directory, DEPENDENT_LOCK_OFFSET))
+def list_dependent_runs(directory: str | None) -> list[int]:
+    """Return the launchers of concurrent runs of a version, for which the mount on its default path stays."""
+    return [] if directory is None else list_lock_holders(directory, DEPENDENT_LOCK_OFFSET)
 
 
 class RunObserver:

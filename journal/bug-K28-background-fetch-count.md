@@ -8,10 +8,14 @@
 the history, since standard error may be closed. Asking the old agent for its set would also cover handles, but not a killed agent ([K32](bug-K32-identical-runs.md)).
 For a `--with` dataset, the count is the server's own, and it asks the agent for the limit ([F184](bug-F184-background-reader-loses-limit.md)).
 
-Concurrent default budgets fit the machine through the [memory monitor](memory-pressure.md). Refetches still count once, which docs/guarantees.md now says plainly: they are
-forced by the budget, and the summary states them. The script `k28_refetches_have_no_bound` therefore still exits with 1, and
-`integration/test_worker_limits.py::test_max_fetch_bounds_refetches` is an expected failure.
+Concurrent default budgets fit the machine through the [memory monitor](memory-pressure.md). Each default disk tier stops growing while half of its size is still free.
 
-**Test.** `integration/test_continued_fetch_count.py`; `integration/test_memory_pressure.py::test_default_budgets_of_concurrent_runs_share_the_memory`.
+**Refetches** still count once: the budget forces them, and failing the run would lose a valid result. They were silent until the summary line, which a killed
+run never prints. The agent now prints a notice once the traffic exceeds twice the limit, or the version, by 30 MiB, and at each doubling. The script
+`k28_refetches_have_no_bound` demands a bound on traffic, so it still exits with 1; its run prints the notice.
+
+**Test.** `integration/test_continued_fetch_count.py`; `integration/test_memory_pressure.py::test_default_budgets_of_concurrent_runs_share_the_memory`;
+`integration/test_scratch_faults.py::test_default_budgets_of_concurrent_runs_share_the_disk`, which passed without a change;
+`integration/test_worker_limits.py::test_refetches_beyond_twice_the_limit_are_announced_during_the_run`, which replaces the expected failure.
 
 **Cost.** An update of a bitmap for each read through the mount, and about 100 bytes for each file or 64 MiB that it reads.

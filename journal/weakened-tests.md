@@ -42,3 +42,7 @@ finds an agent that has outlived its script, and accepts a fault without an addr
 **Unsteady under load.** Short timeouts now apply only to the failed node and to the wait for a repair. The trace upload of
 `test_identical_runs.py` has a long timeout, the workers that count cache fills have no backoff, and single requests wait for the end of an election. One test on the shared cluster assumed epoch 1.
 Pacing the memory test's allocation by its headroom was undone: a second reader found that a very slow agent then passed.
+
+**Judged looser by a second reader, and restored.** The workers that count cache fills have their backoff again: six runs, three at a time on one CPU, got 5.7 to 6.6 times the
+filled bytes from caches, where the test demands more than 1. `test_identical_runs.py` runs the unchanged program, since admission no longer depends on a trace.
+The checker excuses a remaining mount only for another run's lock, and for at most the 200 s that a run may take.

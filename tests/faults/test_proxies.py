@@ -32,10 +32,6 @@ tier.MAX_CONNECTION_COUNT = tier.PARTITION_COUNT = 2
 tier.NEAR_ROUND_TRIP_SECONDS = 0
 runpy.run_module("pinch", run_name="__main__")
 """
-NO_BACKOFF_CODE = """
-from pinch.common.transport.sources import Source
-Source.record_failure = Source.extend_avoidance = lambda *_: None
-"""
 FILES = create_random_files(80, 150_000, 0)
 READER = f"""
     import hashlib, sys, pinch
@@ -173,8 +169,6 @@ def test_distant_worker_uses_proxies_unless_they_are_disabled(cluster, start_rea
 
 def test_small_reads_of_near_workers_reach_a_replica_once_for_each_cache(cluster, tmp_path, monkeypatch):
     command = DISTANT_WORKER_COMMAND.replace("NEAR_ROUND_TRIP_SECONDS = 0", "NEAR_ROUND_TRIP_SECONDS = 1000")
-    # After one slow response on a loaded machine, a worker would bypass that cache for most of its reads.
-    command = NO_BACKOFF_CODE + command
     monkeypatch.setattr(runs, "PINCH_COMMAND", [sys.executable, "-c", command])
     files = create_random_files(40, 100_000, 1)
     label = cluster.publish_files(files).label

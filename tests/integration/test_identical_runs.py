@@ -1,46 +1,37 @@
-"""An earlier large run gets only an identical run refused."""
+"""What an earlier run with the same command has read never decides whether a run is admitted."""
 
-import os
 import subprocess
-import sys
 
 import pytest
 
 from tests.support.trees import create_random_bytes, write_tree
-from tests.support.waiting import TIMEOUT_SECONDS
 
 FILES = {f"sub-{index}": create_random_bytes(1 << 20, index) for index in range(4)}
-LONG_TIMEOUT_COMMAND = f"""
-import runpy
-from pinch.worker.agent import metadata_client
-metadata_client.FINAL_TIMEOUT_SECONDS = {TIMEOUT_SECONDS}
-runpy.run_module("pinch", run_name="__main__")
-"""
-
-
-@pytest.fixture(autouse=True)
-def extend_upload_timeout(monkeypatch):
-    """A run drops its trace if the upload is slow, and the next run is then admitted in any case."""
-    monkeypatch.setattr("tests.support.cluster.PINCH_COMMAND", [sys.executable, "-c", LONG_TIMEOUT_COMMAND])
 
 
 @pytest.mark.parametrize(
-    "change", [None, "token", "variable", "directory", "standard input", "nested file", "named file"]
+    "change",
+    [None, "token", "variable", "directory", "standard input", "nested file", "named file", "unnamed file"],
 )
 def test_run_with_another_input_is_admitted(cluster, tmp_path, change):
     version = cluster.publish_files(FILES)
-    files = {"work/settings/subject": b"*", "named": b"*", "other/settings/subject": b"1"}
+    files = {"work/settings/subject": b"*", "named": b"*", "unnamed": b"*", "other/settings/subject": b"1"}
     directory = write_tree(tmp_path, files) / "work"
     # The narrowest selection wins.
     script = """
-        read subject; subject=$(printf '%s\\n' "$subject" "$SUBJECT" "$(cat settings/subject)" "$(cat "$0")" |
-            grep 1 || echo '*')
+        read subject; subject=$(printf '%s\\n' "$subject" "$SUBJECT" "$(cat settings/subject)" \\
+            "$(cat "$0")" "$(cat ../unnamed)" | grep 1 || echo '*')
         grep -q student "$PINCH_CONFIG" && subject=1
         cat "$PINCH_DATA"/sub-$subject | wc -c
     """
 
     def run_analysis(max_fetch, **options):
-        command = ["run", version.label, "--max-fetch", max_fetch, "sh", "-c", script, tmp_path / "named"]
+        limits = [
+            "--max-fetch",
+            max_fetch,
+            *([] if change or max_fetch == "100%" else ["--stall-timeout", "1"]),
+        ]
+        command = ["run", version.label, *limits, "sh", "-c", script, tmp_path / "named"]
         defaults = {"cwd": directory} | ({} if "stdin" in options else {"stdin": subprocess.DEVNULL})
         return cluster.run_pinch(*command, check=False, **defaults | options)
 
@@ -59,39 +50,12 @@ def test_run_with_another_input_is_admitted(cluster, tmp_path, change):
         options["cwd"] = tmp_path / "other"
     elif change in ("nested file", "named file"):
         (directory / "settings/subject" if change == "nested file" else tmp_path / "named").write_text("1")
+    elif change == "unnamed file":
+        (tmp_path / "unnamed").write_text("1")
     with open(tmp_path / "other/settings/subject") as file:
         result = run_analysis("50%", **options, **({"stdin": file} if change == "standard input" else {}))
-    assert (result.returncode, result.stdout) == ((0, f"{1 << 20}\n") if change else (75, "")), result.stderr
-
-
-@pytest.mark.parametrize(
-    "source",
-    [
-        "package",
-        pytest.param(
-            "database",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="Pinch cannot see that input"),
-        ),
-    ],
-)
-def test_run_with_an_input_that_no_argument_names_is_admitted(cluster, tmp_path, source):
-    version = cluster.publish_files(FILES)
-    packages = "environment/lib/python3.11/site-packages"
-    files = {"work": None, "environment/bin": None, f"{packages}/subject-1.dist-info": None, "subject": b"*"}
-    write_tree(tmp_path, files)
-    environment = cluster.environment | {"PATH": f"{tmp_path}/environment/bin:{os.environ['PATH']}"}
-    script = 'subject=$(cat ../subject); cat "$PINCH_DATA"/sub-$subject | wc -c'
-
-    def run_analysis(max_fetch):
-        command = ["run", version.label, "--max-fetch", max_fetch, "sh", "-c", script]
-        options = {"cwd": tmp_path / "work", "stdin": subprocess.DEVNULL, "environment": environment}
-        return cluster.run_pinch(*command, check=False, **options)
-
-    if (result := run_analysis("100%")).stdout != f"{4 << 20}\n":
-        pytest.fail(f"the first run failed: {result.stderr}")
-    (tmp_path / "subject").write_text("1")
-    if source == "package":
-        (tmp_path / packages / "subject-1.dist-info").rename(tmp_path / packages / "subject-2.dist-info")
-    if (result := run_analysis("50%")).returncode not in (0, 75):
-        pytest.fail(f"the second run was neither admitted nor refused: {result.stderr}")
-    assert result.stdout == f"{1 << 20}\n"
+    if change:
+        assert (result.returncode, result.stdout) == (0, f"{1 << 20}\n"), result.stderr
+    else:
+        assert result.returncode == 69 and "reached the --max-fetch limit" in result.stderr
+        assert int(result.stdout or 0) <= 2 << 20

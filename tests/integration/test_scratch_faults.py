@@ -4,6 +4,7 @@ import hashlib
 import json
 import os
 import resource
+import shutil
 import subprocess
 import sys
 
@@ -88,6 +89,27 @@ def test_failing_scratch_disk_causes_no_fetch_storm(
     report = analysis.finish(0, "\n").report
     assert report["cache_budget_bytes"] > len(CONTENT)
     assert report["bytes_fetched"] < 2 * fetched_bytes_without_disk + len(CONTENT)
+
+
+def test_default_budgets_of_concurrent_runs_share_the_disk(cluster, tmp_path, scratch_directory):
+    """Each run starts with half of the disk as its budget, and together they read more than it holds."""
+    free_bytes = shutil.disk_usage(scratch_directory).free
+    label = cluster.publish_files({"data.bin": CONTENT}).label
+    code = f"    print(flush=True)\n    input()\n{CHECKSUM}\n    print(flush=True)\n    input()"
+    variables = {"SLURM_MEM_PER_NODE": "64", "PINCH_CACHE_DIR": str(scratch_directory)}
+    analyses = []
+    for index in range(6):
+        (directory := tmp_path / str(index)).mkdir()
+        analyses.append(Analysis(cluster, label, code, directory, ["--no-prefetch"], variables=variables))
+        assert analyses[-1].process.stdout.readline() == "\n"
+    for analysis in analyses:
+        print(file=analysis.process.stdin, flush=True)
+    for analysis in analyses:
+        assert analysis.process.stdout.readline() == hashlib.md5(CONTENT).hexdigest() + "\n"
+    assert shutil.disk_usage(scratch_directory).free > free_bytes // 5
+    assert (
+        sum(analysis.finish(0, "\n").report["cache_budget_bytes"] for analysis in analyses) > 2 * free_bytes
+    )
 
 
 @pytest.mark.parametrize("fetch_process_count", ["0", "2"])

@@ -19,7 +19,6 @@ from pinch.policy.scheduler.scheduler import Scheduler
 from pinch.worker.agent.admission import AdmissionClient
 from pinch.worker.agent.disk import DiskTier
 from pinch.worker.agent.driver import Driver
-from pinch.worker.agent.earlier_runs import check_earlier_runs
 from pinch.worker.agent.guarded_arena import GuardedArena
 from pinch.worker.agent.limit_stalls import LimitStalls
 from pinch.worker.agent.lookahead_access import LookaheadAccess
@@ -32,6 +31,7 @@ from pinch.worker.agent.scratch import ScratchFile, get_cache_directory, resolve
 from pinch.worker.agent.server import Reader, ReaderServer
 from pinch.worker.agent.session import Services, Session
 from pinch.worker.agent.suspension import SuspensionMeter
+from pinch.worker.agent.traffic_notice import TrafficNotice
 from pinch.worker.fetch.disk_copier import DISK_TIMEOUT_SECONDS
 from pinch.worker.fetch.fetcher import Fetcher
 from pinch.worker.fetch.pool import ProcessPool
@@ -119,6 +119,7 @@ class Agent:
         self._stalls = LimitStalls(self._services, f"pinch limit {address} 100%")
         self._reads = ReadTracker(self._services, self._sessions, self._driver, self._stalls)
         self._page_requests = PageRequests(self._services.record, self._sessions, self._stalls)
+        self._traffic_notice = TrafficNotice(self._services, self._sessions)
         self._services.fetcher.on_stall = self._reads.decline_readaheads
         self._server = ReaderServer(
             listener, budget, self._arena.descriptor, self._handle_request, self._remove_reader
@@ -186,6 +187,7 @@ class Agent:
             self._services.fetcher.extend_stall_timeouts(suspended_seconds)
         self._reads.check_misses()
         self._page_requests.retry_blocked_requests()
+        self._traffic_notice.check_traffic()
         # Slow down gradually, so that a reader with pauses is still followed closely.
         self._poll_seconds = (
             self._reads.poll_seconds if is_active else min(self._poll_seconds * 1.02, MAX_POLL_SECONDS)
@@ -315,10 +317,6 @@ class Agent:
             return pinned
         try:
             session = Session(services, admission, run_id, len(self._sessions) << ORDINAL_BITS)
-            query, inputs = services.settings.trace_query, services.settings.inputs
-            check_earlier_runs(
-                admission.traces, query, inputs, session.version.number, session.max_fetch_bytes
-            )
         except PinchError:
             await end_run()
             raise
