@@ -9,12 +9,14 @@
 refused a second one. The fix of F78 removed that by accident.
 
 **Fix.** xarray's keys include the manifest digest, through a wrapper of its private `_get_mtime`: dask has no hook for the token
-of a string. For any other library, a scheduler refuses a graph with a file system of another version for as long as it has tasks
-of the first. That also refuses two runs that differ only in a dataset which their tasks do not read. A task that has only the
-text of a URL, and a key made from it, is reused as it is for a local path.
+of a string. For any other library, and for a URL as text, the scheduler compares the pins in a graph's annotation (K11) with those
+of each task whose key it would reuse, and refuses if a version differs. It sends the error only to the second client. That also refuses
+a shared key whose task reads no dataset. This replaced a check that searched the call stack while a file system was unpickled, and
+refused graphs without a shared key too. Adding the pins to every token was rejected: the scheduler computes tokens as well.
 
 **Test.** `test_travelling_pins.py`: `test_dask_keys_of_xarray_differ_between_versions` and
-`test_dask_scheduler_shares_no_key_between_versions`.
+`test_dask_scheduler_shares_no_key_between_versions`; `test_dask_clients.py::test_scheduler_reuses_no_result_of_another_version`.
 
-**Expected failure.** The reuse of a task that has only a URL's text is open:
-`tests/faults/test_known_issues.py::test_function_with_a_url_as_text_gets_no_result_of_another_version`.
+**Open.** A client that has not opened the dataset has no pin to compare, and one that never imports `pinch` runs no code that could send
+the launcher's. Only `DASK_*` variables could make it, and they would change the environment of every analysis and replace its own dask
+settings. Expected failure: `test_dask_clients.py::test_client_that_never_imports_pinch_gets_no_result_of_another_version`.

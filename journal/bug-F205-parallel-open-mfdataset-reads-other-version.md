@@ -7,8 +7,11 @@
 **Cause.** The worker opened the URL's text with its owner's pin and returned a lazy Dataset. Since the fix of F78, unpickling opens
 nothing, so the client sent it back without comparing its pins with its own.
 
-**Fix.** That of F206: the computation is refused. What the worker has already read from the URL's text, such as attributes and index
-coordinates, still arrives from version 1. That is the known issue of a URL as text on a shared scheduler.
+**Fix.** That of F206: the computation is refused. What the worker had already read from the URL's text, such as attributes and index
+coordinates, still arrived from version 1. Since the second fix of K11, the worker opens the client's version, or refuses if its own run has
+pinned another.
 
 **Test.** `test_forwarded_pickles.py::test_dask_worker_refuses_objects_of_another_version_than_its_client`, whose last case is an
-object that a worker has returned. `test_name_as_text_mixes_no_versions_*` is the expected failure for the rest.
+object that a worker has returned, and `test_dask_clients.py::test_cluster_of_another_script_reads_the_version_of_the_client_or_refuses`.
+
+**Open.** A client that never imports `pinch` sends no pins (F142).

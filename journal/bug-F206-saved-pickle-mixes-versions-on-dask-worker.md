@@ -8,11 +8,10 @@
 
 **Fix.** A run that pickles such an object adds an entry for each dataset of which it has pinned another version. A process with
 sockets, as a worker has, then refuses to read that dataset through the object. Raising while pickling would have refused conflicts in
-datasets that the object never reads (F143), and a script that only saves it again. For the opposite order, a process records the pins that
-it submits to `distributed`, and refuses to open other versions.
+datasets that the object never reads (F143), and a script that only saves it again. The opposite order was first detected
+only for `distributed`. The fix of F212 covers every task system.
 
-**Cost.** Pickling an unpickled object takes a round trip to the agent. A file system does not know which of its datasets a task reads,
-so the refusal after a submission covers all of them. A copy that a run of another version has saved opens only in a notebook or in a script
-without sockets. The opposite order is not detected for other task systems.
+**Cost.** Pickling an unpickled object takes a round trip to the agent. A copy that a run of another version has saved opens only in a
+notebook or in a script without sockets.
 
 **Test.** `test_forwarded_pickles.py`.

@@ -6,11 +6,16 @@
 
 **Cause.** Text carries no pin, and the worker has an agent of its own.
 
-**Fix.** A worker that has the run's environment uses its pins. Any other `dask worker` refuses a name or a tag without a pin, and
-names the remedy. Passing pins through the scheduler was weighed: a script that reads only the mount runs no code of Pinch that could
-send them, so a worker could never trust their absence.
-The client's stream also has no message that carries such data ahead of its tasks, and a client name set by the launcher would
-give stale pins to a script that has left the run. Workers of other task systems cannot be told from scripts, so the limit remains
-there. Two tests that gave `dask worker` a bare name now give it the label.
+**Fix.** A worker that has the run's environment uses its pins. At first, any other `dask worker` refused a name or a tag. Now a client
+that has imported `pinch` adds its run's address and pins to each graph as an annotation, and the worker opens that version. It refuses
+only a name that the client's run has not resolved. A thread without a task, such as Zarr's, needs all running tasks to agree. dask has no
+public hook for this, so `Client._send_to_scheduler` is wrapped. The annotation is text, so a scheduler or worker needs no Pinch.
 
-**Test.** `test_travelling_pins.py::test_independent_dask_worker_refuses_a_name_that_arrives_as_text`.
+**Cost.** Each submission asks the agent for its pins: 2,000 trivial `submit` calls with their results took 2.1 ms each instead of 1.5, on a
+busy machine. Asking in the submitting thread took 5 to 6 ms, since each system call then waited for the GIL. On a dask worker, each path of a URL is checked against the current task.
+
+**Test.** `test_dask_clients.py`, and `test_travelling_pins.py::test_independent_dask_worker_reads_the_version_of_its_client_or_refuses`.
+
+**Open.** A worker of another task system that gets a name as text makes the same calls as a script that has read that name from its
+input, and nothing of its client reaches it. Expected failure:
+`test_travelling_pins.py::test_name_that_reaches_another_task_system_as_text_mixes_no_versions`.

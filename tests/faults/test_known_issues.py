@@ -42,43 +42,6 @@ def create_clock_prefix(directory, offset_days):
     return ["sh", "-c", 'PYTHONPATH="$0${PYTHONPATH:+:$PYTHONPATH}" exec "$@"', str(directory)]
 
 
-@mark_known_issue("dask derives the key from the URL's text, which has no version")
-def test_function_with_a_url_as_text_gets_no_result_of_another_version(cluster, tmp_path):
-    name = cluster.publish_files({"number": b"1"}).dataset_name
-    cluster.publish_files({"number": b"2"}, name)
-    code = """
-        import os, subprocess, sys, distributed, fsspec, pinch
-
-        def read_url(url):
-            with fsspec.open(url) as file:
-                return int(file.read())
-
-        def submit_read(client, version):
-            url = f"pinch://{sys.argv[1]}/number"
-            pinch.open(f"{sys.argv[1]}@{version}")
-            assert read_url(url) == version
-            future = client.submit(read_url, url)
-            print(future.key, future.result(), flush=True)
-            return future
-
-        if len(sys.argv) == 3:
-            with distributed.Client(sys.argv[2], timeout=120) as client:
-                submit_read(client, 2)
-        else:
-            environment = dict(os.environ)
-            options = {"dashboard_address": None, "protocol": "tcp", "host": "127.0.0.1"}
-            with distributed.Client(processes=False, timeout=120, **options) as client:
-                future = submit_read(client, 1)  # The scheduler keeps the result while this exists.
-                command = [sys.executable, *sys.argv, client.scheduler.address]
-                sys.exit(subprocess.run(command, env=environment).returncode)
-    """
-    result = run_script(cluster, code, tmp_path, name)
-    lines = result.stdout.splitlines()
-    assert lines and lines[0].endswith(" 1"), result.stderr
-    check_symptom(result.returncode == 0 and lines == lines[:1] * 2, lines)
-    assert lines[-1].endswith(" 2") or f"{name}@1" in result.stderr, result.stderr
-
-
 @mark_known_issue("a refusal is recorded only in a memory file, which ends with its descriptor")
 def test_closing_all_descriptors_hides_no_refusal(cluster, tmp_path):
     label = cluster.publish_files({"data.bin": bytes(FILE_BYTES)}).label

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.libraries.test_travelling_pins import publish_first_version, publish_second_version
-from tests.support.runs import run_script
+from tests.support.runs import Analysis, run_script
 
 SAVE_OBJECTS = """
     import pickle, sys, fsspec, pinch
@@ -15,7 +15,7 @@ SAVE_OBJECTS = """
 START_WORKER = """
     import atexit, pickle, subprocess, sys, distributed, pinch, pytest
 
-    client = distributed.Client(n_workers=0, dashboard_address=None, host="127.0.0.1")
+    client = distributed.Client(n_workers=0, dashboard_address="127.0.0.1:0", host="127.0.0.1", timeout=120)
     command = ["dask", "worker", client.scheduler.address, "--no-nanny", "--no-dashboard", "--host=127.0.0.1"]
     worker = subprocess.Popen([sys.executable, "-m", *command])
     atexit.register(worker.wait)
@@ -71,37 +71,13 @@ def test_run_opens_no_other_version_than_a_dask_worker_has_read_for_it(cluster, 
     assert client.submit(read_mapper, mapper).result() == b"1"
     client.close()
     for reference in (f"{name}@stable", f"{name}@2"):
-        with pytest.raises(pinch.UsageError, match=f"can read {name}@1"):
+        with pytest.raises(pinch.UsageError, match=f"has pinned {name}@1"):
             pinch.open(reference)
     """
     result = run_script(cluster, START_WORKER + code, tmp_path, *arguments)
     assert result.returncode == 0, result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a worker does not know a task's client")
-def test_name_as_text_mixes_no_versions_on_the_dask_cluster_of_another_script(cluster, tmp_path, arguments):
-    code = """
-        import os, subprocess, sys, distributed, pinch
-
-        name, environment = sys.argv[1], dict(os.environ)
-        if len(sys.argv) == 3:
-            pinch.open(f"{name}@2")
-            with distributed.Client(sys.argv[2]) as client:
-                print(client.submit(lambda: pinch.open(name).version).result())
-        else:
-            pinch.open(f"{name}@1")
-            options = {"dashboard_address": None, "protocol": "tcp", "host": "127.0.0.1"}
-            with distributed.Client(processes=False, **options) as client:
-                subprocess.run([sys.executable, *sys.argv, client.scheduler.address], env=environment)
-    """
-    name = arguments[0]
-    result = run_script(cluster, code, tmp_path, name)
-    if name not in result.stdout and "UsageError" not in result.stderr:
-        pytest.fail(f"the worker neither opened nor refused {name}: {result}")
-    assert f"{name}@1" not in result.stdout
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sending a pickle looks like saving it")
 def test_run_opens_no_other_version_than_another_task_system_has_read(cluster, tmp_path, arguments):
     code = """
         import pickle, subprocess, sys, pinch
@@ -111,6 +87,98 @@ def test_run_opens_no_other_version_than_another_task_system_has_read(cluster, t
         print(pinch.open(f"{sys.argv[1]}@stable").version)
     """
     result = run_script(cluster, code, tmp_path, *arguments)
-    if not result.stdout.startswith("b'1'\n"):
-        pytest.fail(f"the worker did not read version 1: {result}")
-    assert f"{arguments[0]}@2" not in result.stdout
+    assert result.stdout == "b'1'\n" and f"has pinned {arguments[0]}@1" in result.stderr, result.stderr
+
+
+@pytest.mark.parametrize("item", ["file", "mapper"])
+@pytest.mark.parametrize("expression", ["{}", "client.scatter([{}], direct=True, hash=False)[0]"])
+def test_all_processes_keep_the_version_that_a_dask_worker_has_read(
+    cluster, tmp_path, arguments, item, expression
+):
+    code = f"""
+    client.wait_for_workers(1)
+    read = lambda item: item.read() if hasattr(item, "read") else item["number"]
+    assert client.submit(read, {expression.format(item)}).result() == b"1"
+    client.close()
+    import multiprocessing
+    del sys.modules["__main__"].__file__  # The pool's worker does not run this script.
+    with multiprocessing.get_context("spawn").Pool(1) as pool:
+        code = f"__import__('pinch').open({{name!r}}).version"
+        assert pool.apply(eval, [code]) == f"{{name}}@1"
+    with pytest.raises(pinch.UsageError, match=f"has pinned {{name}}@1"):
+        pinch.open(f"{{name}}@2")
+    """
+    result = run_script(cluster, START_WORKER + code, tmp_path, *arguments)
+    assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.parametrize("method", ["fork", "spawn", "forkserver"])
+def test_unread_handle_pins_the_bare_name_for_a_pool(cluster, tmp_path, arguments, method):
+    code = """
+        import multiprocessing, pickle, sys
+
+        def get_version(name):
+            import pinch
+            return pinch.open(name).version
+
+        if __name__ == "__main__":
+            with multiprocessing.get_context(sys.argv[3]).Pool(1) as pool:
+                file = pickle.loads(bytes.fromhex(sys.argv[2]))[0]
+                print(pool.apply(get_version, [sys.argv[1]]), file.read())
+    """
+    result = run_script(cluster, code, tmp_path, *arguments, method)
+    assert (result.returncode, result.stdout) == (0, f"{arguments[0]}@1 b'1'\n"), result.stderr
+
+
+def test_unread_handle_pins_the_bare_name_for_a_subprocess_of_the_run(cluster, tmp_path, arguments):
+    code = """
+        import os, pickle, subprocess, sys
+        items = pickle.loads(bytes.fromhex(sys.argv[2]))
+        command = [sys.executable, "-c", f"import pinch; print(pinch.open({sys.argv[1]!r}).version)"]
+        subprocess.run(["env", "-u", "PINCH_AGENT", "-u", "PINCH_VERSION", *command])
+        subprocess.run(command)
+    """
+    other_name = publish_first_version(cluster)
+    result = Analysis(cluster, other_name, code, tmp_path, ["--no-mount"], arguments).finish()
+    assert result.stdout.split() == [f"{arguments[0]}@2", f"{arguments[0]}@1"], result.stderr
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "fsspec.get_mapper(url)",
+        "fsspec.filesystem('pinch').get_mapper(url)",
+        "fsspec.open(f'{url}/number')",
+        "zarr.storage.FsspecStore.from_url(url, read_only=True)",
+    ],
+)
+def test_forwarded_fsspec_object_pins_only_its_own_dataset(cluster, tmp_path, expression):
+    names = [publish_first_version(cluster) for _ in range(2)]
+    code = f"""
+        import pickle, sys, fsspec, zarr
+        fsspec.filesystem("pinch").cat_file(f"{{sys.argv[2]}}/number")
+        url = f"pinch://{{sys.argv[1]}}"
+        print(pickle.dumps({expression}).hex())
+    """
+    pickled = run_script(cluster, code, tmp_path, *names).stdout
+    for name in names:
+        publish_second_version(cluster, name)
+    code = """
+        import pickle, sys, pinch
+        pickle.dumps(pickle.loads(bytes.fromhex(sys.argv[1])))
+        print(*(pinch.open(name).version for name in sys.argv[2:]))
+    """
+    result = run_script(cluster, code, tmp_path, pickled, *names)
+    assert result.stdout == f"{names[0]}@1 {names[1]}@2\n", result.stderr
+
+
+def test_dask_worker_refuses_a_dataset_that_the_forwarding_run_has_not_pinned(cluster, tmp_path, arguments):
+    code = """
+    with pytest.raises(pinch.UsageError, match=f"reads {name}@1, but .* has not opened it"):
+        client.submit(lambda item: item.fs.cat_file(f"{name}/number"), other_mapper).result()
+    pinch.open(f"{name}@1")
+    assert client.submit(lambda item: item.fs.cat_file(f"{name}/number"), other_mapper).result() == b"1"
+    client.close()
+    """
+    result = run_script(cluster, START_WORKER + code, tmp_path, *arguments)
+    assert result.returncode == 0, result.stderr

@@ -185,7 +185,7 @@ def test_pool_ends_after_a_failure_although_its_tasks_have_handles(cluster, tmp_
 
 
 @pytest.mark.parametrize("option", ["--nanny", "--no-nanny"])
-def test_independent_dask_worker_refuses_a_name_that_arrives_as_text(cluster, tmp_path, option):
+def test_independent_dask_worker_reads_the_version_of_its_client_or_refuses(cluster, tmp_path, option):
     name = publish_first_version(cluster)
     publish_second_version(cluster, name)
     code = """
@@ -197,12 +197,15 @@ def test_independent_dask_worker_refuses_a_name_that_arrives_as_text(cluster, tm
             command = ["dask", "worker", client.scheduler.address, option, "--no-dashboard"]
             worker = subprocess.Popen([sys.executable, "-m", *command, "--host=127.0.0.1"])
             try:
-                pinch.open(f"{name}@1")
                 url = f"pinch://{name}/number"
+                with pytest.raises(pinch.UsageError, match=f"write {name}@NUMBER"):
+                    client.submit(read_url, url, pure=False).result()
+                pinch.open(f"{name}@1")
                 for _ in range(2):
-                    with pytest.raises(pinch.UsageError, match=f"write {name}@NUMBER"):
-                        client.submit(read_url, url, pure=False).result()
+                    assert client.submit(read_url, url, pure=False).result() == b"1"
                     assert client.submit(lambda file: file.open().read(), fsspec.open(url)).result() == b"1"
+                    with pytest.raises(pinch.UsageError, match=f"write {name}@NUMBER"):
+                        client.submit(read_url, f"pinch://{name}@stable/number", pure=False).result()
                 assert client.submit(read_url, f"pinch://{name}@1/number").result() == b"1"
             finally:
                 worker.terminate()

@@ -5,6 +5,7 @@ import copyreg
 import os
 import sys
 import threading
+from collections.abc import Callable, Iterable
 from typing import Any
 
 from pinch.common.errors import AdmissionError, FormatError, PinchError, UnavailableError, UsageError
@@ -13,14 +14,16 @@ from pinch.common.system.os_errors import is_from_signal_handler
 from pinch.common.system.procfs import iterate_ancestor_pids
 from pinch.model.names import parse_reference
 from pinch.worker.client import failures, own_record
+from pinch.worker.client.dask_pins import is_dask_service
 from pinch.worker.client.deferred_reader import DeferredReader
-from pinch.worker.client.process_tree import find_main_pid, get_tree_address
+from pinch.worker.client.process_tree import find_main_pid
 from pinch.worker.client.reader import AgentClient, VersionReader
+from pinch.worker.client.received_pins import add_received_pin, find_received_pin
 from pinch.worker.client.task_workers import (
+    add_client_pin,
     check_conflicts,
-    check_reference,
-    check_submitted_version,
-    forward_pins,
+    create_conflict_pins,
+    get_run_address,
 )
 from pinch.worker.ipc.channel import AgentLostError, Channel
 from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE, LIST_PINS_PROTOCOL_VERSION, ListPins, PinList
@@ -43,7 +46,6 @@ class Attachment:
     def __init__(self) -> None:
         self.client: AgentClient | None = None
         self.readers: dict[str, VersionReader] = {}
-        self.received_pins: Pins = {}  # Of the datasets of unpickled handles.
         self.forget_parent()
 
     def forget_parent(self) -> None:
@@ -66,14 +68,13 @@ def get_reader(
 
     `pins` are those of a pickle. The result agrees with them, or UsageError is raised.
     """
-    check_reference(reference, pins or {})
     check_conflicts(reference, pins or {})
+    pins = add_client_pin(reference, pins or {})
     with _attachment.lock:
         reader = None if pins else _attachment.readers.get(reference)
         if reader is None:
             options = {"budget_bytes": budget_bytes, "max_fetch": max_fetch, "stall_timeout": stall_timeout}
-            reader = resolve_reference(reference, options, pins or {})
-    check_submitted_version(reader.label)
+            reader = resolve_reference(reference, options, pins)
     reader.client.check_run()
     return reader
 
@@ -90,8 +91,8 @@ def resolve_reference(reference: str, options: AgentOptions, pins: Pins) -> Vers
         open_pin(pins[name], options)
     if reference not in _attachment.readers:
         pin = read_inherited_pins().get(key)
-        received_pin = None if version.isdigit() else _attachment.received_pins.get(key)
-        if not pin and received_pin and get_run_pins().get(name, received_pin) == received_pin:
+        received_pin = None if pin or version else find_received_pin(name)
+        if received_pin and get_run_pins().get(name, received_pin) == received_pin:
             pin = received_pin
         add_reader(reference, open_pin(pin, options) if pin else open_reader_with_retries(reference, options))
     return _attachment.readers[reference]
@@ -117,13 +118,22 @@ def add_reader(reference: str, reader: VersionReader) -> None:
 
 def get_run_pins() -> Pins:
     """Return what any process of the run has pinned."""
-    pins, channel = read_inherited_pins(), None
-    if _attachment.client is not None:
-        channel = _attachment.client.get_thread_state().channel
-    else:
-        with contextlib.suppress(AgentLostError):
-            channel = Channel(os.environ.get(AGENT_ADDRESS_VARIABLE) or get_tree_address(find_main_pid()))
-            channel.close_descriptors()
+    if _attachment.client is None:
+        return request_run_pins(get_run_address())
+    return collect_pins(_attachment.client.get_thread_state().channel)
+
+
+def request_run_pins(address: str) -> Pins:
+    """Like `get_run_pins`, but an agent that is out of reach or has exited fails no run."""
+    with contextlib.suppress(UnavailableError):
+        channel = Channel(address)
+        channel.close_descriptors()
+        return collect_pins(channel)
+    return collect_pins(None)
+
+
+def collect_pins(channel: Channel | None) -> Pins:
+    pins = read_inherited_pins()
     entries = [(key, item.label, item.manifest_digest) for key, item in _attachment.readers.copy().items()]
     if channel is not None and channel.greeting.protocol_version >= LIST_PINS_PROTOCOL_VERSION:
         entries += channel.call(ListPins(), PinList).entries
@@ -196,15 +206,34 @@ def restore_reader(label: str, manifest_digest: str, conflicts: Pins | None = No
     """Return the reader of a pickled handle, possibly on another machine."""
     # A pickle can outlast its run, so it pins no other dataset and no tag.
     pins = create_pins(label, label, manifest_digest)
-    _attachment.received_pins.update(pins)
+    add_received_pin(Pin(label, manifest_digest))
     pins |= conflicts or {}
     return DeferredReader(label, manifest_digest, conflicts or {}, lambda: get_reader(label, pins=pins))
 
 
+def forward_pins(pins: Pins, dataset_names: Iterable[str], open_version: Callable[[str], object]) -> Pins:
+    """Return the conflict entries to add to the `pins` of an unpickled object that is pickled again.
+
+    A worker with another agent may read the new pickle, so the run first opens the versions of the object's
+    `dataset_names`. Its agent then refuses other versions to all its processes.
+    """
+    if is_dask_service():  # The client's run has done so.
+        return {}
+    run_pins = get_run_pins()
+    if new_names := sorted(pins.keys() & set(dataset_names) - run_pins.keys()):
+        for name in new_names:
+            with contextlib.suppress(PinchError):  # A read reports it, and a failure of the run is recorded.
+                open_version(pins[name].label)
+        run_pins = {name: pins[name] for name in new_names} | get_run_pins()
+    return create_conflict_pins(pins, run_pins)
+
+
 def reduce_reader(reader: VersionReader) -> tuple[Any, ...]:
     if isinstance(reader, DeferredReader):
-        pins = create_pins(reader.label, reader.label)
-        if conflicts := reader.conflicts | forward_pins(pins, get_run_pins()):
+        pins = create_pins(reader.label, reader.label, reader.manifest_digest) | reader.conflicts
+        name = reader.label.partition("@")[0]
+        conflicts = reader.conflicts | forward_pins(pins, [name], lambda label: get_reader(label, pins=pins))
+        if conflicts:
             return restore_reader, (reader.label, reader.manifest_digest, conflicts)
     return restore_reader, (reader.label, reader.manifest_digest)
 

@@ -17,7 +17,7 @@ from fsspec.utils import tokenize
 from pinch.common.errors import AuthorizationError, UsageError
 from pinch.model.access import Extent
 from pinch.model.manifest import File
-from pinch.worker.client.attachment import get_reader, get_run_pins
+from pinch.worker.client.attachment import forward_pins, get_reader, get_run_pins
 from pinch.worker.client.callers import (
     ListedPath,
     follows_local_symlinks,
@@ -25,11 +25,12 @@ from pinch.worker.client.callers import (
     is_duckdb_glob,
     protect_handler_errors,
 )
-from pinch.worker.client.dask_keys import add_version_to_xarray_keys, check_scheduler_versions
+from pinch.worker.client.dask_keys import add_version_to_xarray_keys
+from pinch.worker.client.dask_pins import has_dask_worker
 from pinch.worker.client.dataset import Dataset, convert_to_seconds, parse_options
 from pinch.worker.client.file import LazyFile
 from pinch.worker.client.paths import create_os_error, is_path_error
-from pinch.worker.client.task_workers import forward_pins
+from pinch.worker.client.reader import VersionReader
 from pinch.worker.client.zarr2_pickles import register_reducers
 from pinch.worker.ipc.pins import Pin, Pins, create_pins
 
@@ -54,6 +55,7 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
         cache_budget: int | str | None = None,
         max_fetch: int | str | None = None,
         stall_timeout: float | None = None,
+        dataset_names: Iterable[str] = (),
         **kwargs: Any,
     ) -> None:
         super().__init__(**kwargs)
@@ -62,24 +64,48 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
             "max_fetch": max_fetch,
             "stall_timeout": stall_timeout,
         }
+        self._dataset_names = set(dataset_names)  # Those that it was created for.
         self._datasets: dict[str, Dataset] = {}
         self._pins: Pins | None = None  # Set if it was unpickled.
 
+    @property
+    def storage_options(self) -> dict[str, Any]:
+        return self._storage_options
+
+    @storage_options.setter
+    def storage_options(self, options: dict[str, Any]) -> None:
+        """Libraries pass these along with other URLs, and fsspec refuses an option that a URL sets too."""
+        self._storage_options = {key: value for key, value in options.items() if key != "dataset_names"}
+
+    @staticmethod
+    def _get_kwargs_from_urls(path: str) -> dict[str, Any]:
+        """Each dataset gets an instance, so that the pickle of a file or a store tells which one it reads."""
+        reference = PinchFileSystem._strip_protocol(path).lstrip("/").partition("/")[0]
+        return {"dataset_names": (reference.partition("@")[0],)} if reference else {}
+
+    def get_mapper(self, root: str = "", *args: Any, **kwargs: Any) -> Any:
+        if self._pins is None and not self._dataset_names and (options := self._get_kwargs_from_urls(root)):
+            return type(self)(**self.storage_options, **options).get_mapper(root, *args, **kwargs)
+        return super().get_mapper(root, *args, **kwargs)
+
     def __reduce__(self) -> tuple[Any, ...]:
         """A worker on another machine must not resolve a name or a tag to a later version."""
+        names = self._dataset_names | {reference.partition("@")[0] for reference in self._datasets.copy()}
         if self._pins is None:
             for reference in sorted(self._mentioned_references):
                 with contextlib.suppress(UsageError, AuthorizationError):  # A read reports these.
-                    if not reference.partition("@")[2].isdigit():
-                        self._resolve_path(reference)
+                    if reference and not reference.partition("@")[2].isdigit():
+                        if self._dataset_names:
+                            self._get_reader(reference)
+                        else:
+                            names.add(self._resolve_path(reference)[1].partition("@")[0])
                 self._mentioned_references.discard(reference)
-        run_pins = get_run_pins()
         # A dask scheduler pickles again what it has never read.
-        pins = run_pins if self._pins is None or self._datasets else {}
+        pins = get_run_pins() if self._pins is None or self._datasets else {}
         if self._pins:
-            pins = pins | self._pins | forward_pins(self._pins, run_pins)
+            pins = pins | self._pins | forward_pins(self._pins, names, self._get_reader)
         # A shared instance would have the pins of whichever task was unpickled last.
-        options = self.storage_options | {"skip_instance_cache": True}
+        options = self.storage_options | {"skip_instance_cache": True, "dataset_names": sorted(names)}
         return make_instance, (type(self), self.storage_args, options), pins
 
     def __setstate__(self, state: dict[str, Pin | str]) -> None:
@@ -89,8 +115,11 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
         """
         pins: Pins = {}
         for key, value in state.items():
-            pins |= create_pins(key, key, value) if isinstance(value, str) else {key: value}
-        check_scheduler_versions(self, pins)
+            if isinstance(value, str):
+                pins |= create_pins(key, key, value)
+                self._dataset_names.add(key.partition("@")[0])
+            else:
+                pins[key] = value
         self._pins, self._datasets = pins, {}
 
     @classmethod
@@ -263,10 +292,13 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if reference not in self._datasets:
             if not reference:
                 raise UsageError(f"{path!r} names no dataset: expected pinch://NAME[@VERSION]/PATH")
-            self._datasets[reference] = Dataset(
-                get_reader(reference, *parse_options(**self._options), self._pins)
-            )
+            self._datasets[reference] = Dataset(self._get_reader(reference))
+        elif has_dask_worker():  # The task may be that of another client.
+            self._get_reader(reference)
         return self._datasets[reference], reference, relative_path
+
+    def _get_reader(self, reference: str) -> VersionReader:
+        return get_reader(reference, *parse_options(**self._options), self._pins)
 
     def _find_file(self, path: str, follow_symlinks: bool = True) -> File | None:
         dataset, _, relative_path = self._resolve_path(path)

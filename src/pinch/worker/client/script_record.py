@@ -14,7 +14,12 @@ import msgspec
 
 from pinch.common.system.linux import create_memory_file
 from pinch.common.system.os_errors import suppress_system_errors
-from pinch.common.system.procfs import has_same_image, read_descriptor_links, read_process_link
+from pinch.common.system.procfs import (
+    has_same_image,
+    read_descriptor_links,
+    read_process_file,
+    read_process_link,
+)
 from pinch.worker.client import own_record
 
 
@@ -33,7 +38,13 @@ class FailureWithdrawn(msgspec.Struct, tag=True):
     key: str
 
 
-RecordEntry = AgentStarted | Failed | FailureWithdrawn
+class PinReceived(msgspec.Struct, tag=True):
+    address: str  # Of the run that has unpickled the handle.
+    label: str
+    manifest_digest: str
+
+
+RecordEntry = AgentStarted | Failed | FailureWithdrawn | PinReceived
 
 
 class ScriptRecord(NamedTuple):
@@ -71,8 +82,10 @@ class ScriptRecord(NamedTuple):
         return entries
 
     def read_entries(self) -> list[RecordEntry]:
-        """Read this process's own record."""
-        data = os.pread(self.descriptor, os.fstat(self.descriptor).st_size, 0)
+        if self.pid == os.getpid():  # This needs no free descriptor.
+            data = os.pread(self.descriptor, os.fstat(self.descriptor).st_size, 0)
+        else:
+            data = read_process_file(self.pid, f"fd/{self.descriptor}")
         entries = []
         for line in data.splitlines():
             # If standard error was closed at the start, the record has its descriptor number.

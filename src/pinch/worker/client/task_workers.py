@@ -1,28 +1,25 @@
-"""A dask worker that no script has started cannot tell which version a name in a task stands for."""
+"""Decides which version a task system's worker may read for a client that is another run."""
 
 import contextlib
 import functools
 import os
 import re
 import sys
-import traceback
 
 from pinch.common.errors import UnavailableError, UsageError
 from pinch.model.names import parse_reference
 from pinch.worker.client import own_record
-from pinch.worker.client.callers import get_module_name
-from pinch.worker.client.process_tree import find_main_pid, may_serve_clients, read_command
+from pinch.worker.client.dask_pins import ClientPins, get_current_task_pins, list_running_task_pins
+from pinch.worker.client.process_tree import find_main_pid, get_tree_address, may_serve_clients, read_command
 from pinch.worker.ipc.channel import Channel
 from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE
-from pinch.worker.ipc.pins import Pins, create_pin_key, read_inherited_pins
+from pinch.worker.ipc.pins import Pin, Pins, create_pin_key, read_inherited_pins
 
 DASK_WORKER_PATTERN = re.compile(r"(^|[ /])(dask[ -](cuda[ -])?|distributed\.cli\.dask_)(worker|spec)( |$)")
 
-# NAME/conflict in a pickle's pins is the other version of NAME that a run which forwarded it had pinned.
+# NAME/conflict in a pickle's pins says that a run which pickled it again had not pinned that version of NAME.
+# The entry has that run's own label for NAME, or "", and its address in place of a manifest digest.
 CONFLICT_KEY_SUFFIX = "/conflict"
-
-# By NAME, of the unpickled objects that this process has submitted to a dask scheduler.
-_submitted_pins: Pins = {}
 
 # Starting an agent changes both.
 _initial_address, _initial_pins = os.environ.get(AGENT_ADDRESS_VARIABLE, ""), read_inherited_pins()
@@ -38,50 +35,76 @@ def is_independent_worker() -> bool:
     return True
 
 
-def forward_pins(pins: Pins, run_pins: Pins) -> Pins:
-    """Return the conflict entries to add to the `pins` of an unpickled object that a run pickles again."""
-    name_pins = {key: pin for key, pin in pins.items() if "@" not in key and "/" not in key}
-    if "distributed.client" in sys.modules and any(
-        get_module_name(frame) == "distributed.client" for frame, _ in traceback.walk_stack(sys._getframe())
-    ):
-        for name in name_pins.keys() - run_pins.keys():
-            _submitted_pins.setdefault(name, name_pins[name])
-    run_pins = run_pins | _submitted_pins
+def get_run_address() -> str:
+    """Return the address that the run's agent has, or will have."""
+    return os.environ.get(AGENT_ADDRESS_VARIABLE) or get_tree_address(find_main_pid())
+
+
+def is_own_run(address: str) -> bool:
+    return address in (_initial_address, get_run_address()) or address == get_tree_address(find_main_pid())
+
+
+def create_conflict_pins(pins: Pins, run_pins: Pins) -> Pins:
+    """Return a conflict entry for each dataset in `pins` whose version the run has not pinned."""
+    run_labels = {name: run_pins.get(name, Pin("")).label for name in pins if not {"@", "/"} & set(name)}
     return {
-        name + CONFLICT_KEY_SUFFIX: run_pins[name]
-        for name, pin in name_pins.items()
-        if run_pins.get(name, pin).label != pin.label
+        name + CONFLICT_KEY_SUFFIX: Pin(run_label, get_run_address())
+        for name, run_label in run_labels.items()
+        if run_label != pins[name].label
     }
 
 
-def check_submitted_version(label: str) -> None:
-    """The run's agent does not see what a worker with another agent has read."""
-    pin = _submitted_pins.get(label.partition("@")[0])
-    if pin and pin.label != label:
-        raise UsageError(
-            f"this run has sent dask an unpickled object that can read {pin.label}, so it cannot open "
-            f"{label}: if the object reads only other datasets, open {label} before submitting it"
-        )
-
-
 def check_conflicts(reference: str, pins: Pins) -> None:
-    """Refuse a read for a run of another version. A pickle that was only saved again opens in a script."""
+    """Refuse a read that the sending run's agent cannot see. A saved pickle opens in a script."""
     name = reference.partition("@")[0]
-    run_pin = pins.get(name + CONFLICT_KEY_SUFFIX)
-    if run_pin and not own_record.is_kernel and any(map(may_serve_clients, {os.getpid(), find_main_pid()})):
+    if (conflict := pins.get(name + CONFLICT_KEY_SUFFIX)) is None or own_record.is_kernel:
+        return
+    run_label, run_address = conflict
+    if not is_own_run(run_address) and any(map(may_serve_clients, {os.getpid(), find_main_pid()})):
+        state = f"has pinned {run_label}" if run_label else "has not opened it"
         raise UsageError(
-            f"this object reads {pins[name].label}, but the run that pickled it has pinned {run_pin.label}: "
+            f"this object reads {pins[name].label}, but the run that pickled it {state}: "
             "open the data again in that run"
         )
 
 
-def check_reference(reference: str, pins: Pins) -> None:
-    """The worker's own pins are no answer: they may be those of an earlier client."""
-    if "distributed.worker" in sys.modules and is_independent_worker():
-        name, version = parse_reference(reference)
-        if not version.isdigit() and create_pin_key(name, version) not in pins | _initial_pins:
+def add_client_pin(reference: str, pins: Pins) -> Pins:
+    """Return `pins` with the version that `reference` has in the run that submitted the current dask task.
+
+    The worker's own pins are no answer: they may be those of an earlier client.
+    """
+    if "distributed.worker" not in sys.modules:
+        return pins
+    name, version = parse_reference(reference)
+    key = create_pin_key(name, version)
+    if key in pins or version.isdigit():
+        label = pins[key].label if key in pins else f"{name}@{int(version)}"
+        client = get_current_task_pins()
+        if client and (client_pin := client.pins.get(name)) and client_pin.label != label:
             raise UsageError(
-                f"this dask worker does not know which version of {reference} its client reads: write "
-                f"{name}@NUMBER, as in `pinch.open({reference!r}).version`, or send the task a handle, "
-                "a store or an fsspec file instead of text"
+                f"this task reads {label}, but the run that submitted it has pinned {client_pin.label}: "
+                "open the data again in that run"
             )
+        return pins
+    client_pins = {find_client_pin(reference, key, client) for client in list_running_task_pins() or [None]}
+    if len({pin and pin.label for pin in client_pins}) > 1:
+        raise create_unknown_version_error(reference)
+    return pins | {key: pin} if (pin := client_pins.pop()) else pins
+
+
+def find_client_pin(reference: str, key: str, client: ClientPins | None) -> Pin | None:
+    """Return None if the worker's run resolves `reference`. `client` is None unless it has imported pinch."""
+    if client and key in client.pins:
+        return client.pins[key]
+    if (client and not is_own_run(client.address)) or (is_independent_worker() and key not in _initial_pins):
+        raise create_unknown_version_error(reference)
+    return None
+
+
+def create_unknown_version_error(reference: str) -> UsageError:
+    name = reference.partition("@")[0]
+    return UsageError(
+        f"this dask worker does not know which version of {reference} its client reads: write {name}@NUMBER, "
+        f"call `pinch.open({reference!r})` in the client before it submits the task, or send the task a "
+        "handle, a store or an fsspec file instead of text"
+    )

@@ -33,10 +33,15 @@ def format_pins(agent_address: str, pins: Pins) -> str:
     return "/".join([agent_address, *(":".join((key, *pin)) for key, pin in pins.items())])
 
 
+def parse_pins(text: str) -> tuple[str, Pins]:
+    """The inverse of `format_pins`."""
+    address, *entries = text.split("/")
+    return address, {key: Pin(*fields) for key, *fields in (entry.split(":") for entry in entries)}
+
+
 def read_inherited_pins() -> Pins:
     """Return the pins of the run that $PINCH_AGENT names, or without it $PINCH_VERSION."""
-    address, *entries = os.environ.get(PINS_VARIABLE, "").split("/")
-    pins = {key: Pin(*fields) for key, *fields in (entry.split(":") for entry in entries)}
+    address, pins = parse_pins(os.environ.get(PINS_VARIABLE, ""))
     label = os.environ.get(VERSION_VARIABLE, "")
     if os.environ.get(AGENT_ADDRESS_VARIABLE, address if label in pins else None) != address:
         pins = {}

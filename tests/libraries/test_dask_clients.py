@@ -1,0 +1,239 @@
+"""Runs of different versions share a dask cluster. Each gets its own version, or an error."""
+
+import subprocess
+import sys
+import textwrap
+
+import pytest
+
+from tests.libraries.test_travelling_pins import publish_arrays, publish_first_version, publish_second_version
+from tests.support.cluster import create_dataset_name
+from tests.support.runs import Analysis, run_script, write_script
+from tests.support.waiting import TIMEOUT_SECONDS, wait_until
+
+PREAMBLE = """
+    import os, subprocess, sys, {modules}, fsspec, pytest
+
+    name, scheduler_path = sys.argv[1:3]
+    url = f"pinch://{{name}}/number"
+    client = distributed.Client(scheduler_file=scheduler_path, timeout=120)
+
+    def read_url(url):
+        with fsspec.open(url) as file:
+            return int(file.read())
+"""
+HOST_CLUSTER = """
+    import sys, distributed, pinch
+
+    if __name__ == "__main__":
+        pinch.open(sys.argv[1])
+        options = {"dashboard_address": "127.0.0.1:0", "protocol": "tcp", "host": "127.0.0.1"}
+        options["scheduler_kwargs"] = {"scheduler_file": sys.argv[2]}
+        with distributed.LocalCluster(n_workers=1, processes=sys.argv[3] == "True", **options):
+            print("ready", flush=True)
+            sys.stdin.read()
+"""
+
+
+def create_client(code, modules="distributed, pinch"):
+    return textwrap.dedent(PREAMBLE.format(modules=modules)) + textwrap.dedent(code) + "client.close()\n"
+
+
+@pytest.fixture
+def name(cluster):
+    publish_second_version(cluster, name := publish_first_version(cluster))
+    return name
+
+
+@pytest.fixture
+def scheduler_path(cluster, tmp_path):
+    """The scheduler and its worker belong to no run."""
+    path = tmp_path / "scheduler.json"
+    options = [
+        "--scheduler-file",
+        path,
+        "--host=127.0.0.1",
+        "--no-dashboard",
+        "--dashboard-address=127.0.0.1:0",
+    ]
+    processes = [
+        subprocess.Popen(
+            [sys.executable, "-m", "dask", *words, *options], env=cluster.environment, cwd=tmp_path
+        )
+        for words in (["scheduler", "--port=0"], ["worker", "--no-nanny", "--nthreads=2"])
+    ]
+    try:
+        wait_until(path.exists)
+        yield path
+    finally:
+        for process in processes:
+            process.kill()
+            process.wait()
+
+
+@pytest.mark.parametrize("modules", ["distributed, pinch", "pinch, distributed"])
+def test_standing_worker_reads_the_version_of_each_client_or_refuses(
+    cluster, tmp_path, name, scheduler_path, modules
+):
+    code = """
+        def submit_read(url):
+            with distributed.worker_client() as task_client:
+                return task_client.submit(read_url, url, pure=False).result()
+
+        print(*(client.submit(function, url, pure=False).result() for function in (read_url, submit_read)))
+    """
+    arguments = [name, scheduler_path]
+    code = create_client(code, modules)
+    result = Analysis(cluster, f"{name}@1", code, tmp_path, ["--no-mount"], arguments).finish()
+    assert (result.exit_status, result.stdout) == (0, "1 1\n"), result.stderr
+    result = Analysis(cluster, f"{name}@2", code, tmp_path, ["--no-mount"], arguments).finish(1)
+    assert result.stdout == "" and f"has pinned {name}@1" in result.stderr, result.stderr
+    result = run_script(cluster, code, tmp_path, *arguments)
+    assert result.stdout == "" and f"write {name}@NUMBER" in result.stderr, result.stderr
+
+
+def test_standing_worker_reads_no_other_version_by_number(cluster, tmp_path, name, scheduler_path):
+    code = """
+        pinch.open(f"{name}@2")
+        with pytest.raises(pinch.UsageError, match=f"reads {name}@1, but .* has pinned {name}@2"):
+            client.submit(read_url, f"pinch://{name}@1/number").result()
+        assert client.submit(read_url, url).result() == 2
+    """
+    result = run_script(cluster, create_client(code), tmp_path, name, scheduler_path)
+    assert result.returncode == 0, result.stderr
+
+
+def test_io_threads_of_zarr_read_the_version_of_the_client(cluster, tmp_path, scheduler_path):
+    name = create_dataset_name()
+    for value in (1, 2):
+        publish_arrays(cluster, tmp_path / "source", value, name)
+    code = """
+        import xarray
+        pinch.open(f"{name}@1")
+        urls = [f"pinch://{name}/power.zarr"] * 2
+        data = xarray.open_mfdataset(urls, engine="zarr", parallel=True, combine="nested", concat_dim="time")
+        print(float(data.power.mean()))
+    """
+    result = run_script(cluster, create_client(code), tmp_path, name, scheduler_path)
+    assert (result.returncode, result.stdout) == (0, "1.0\n"), result.stderr
+
+
+@pytest.mark.parametrize(
+    "expression",
+    ["client.submit(read_url, url)", "client.compute(dask.delayed(read_url, pure=True)(url))"],
+)
+def test_scheduler_reuses_no_result_of_another_version(cluster, tmp_path, name, scheduler_path, expression):
+    code = f"""
+        import dask
+        environment = dict(os.environ)
+        pinch.open(f"{{name}}@{{sys.argv[3]}}")
+        future = {expression}  # The scheduler keeps the result while this exists.
+        print(future.result(), flush=True)
+        for version in sys.argv[4:]:
+            subprocess.run([sys.executable, *sys.argv[:3], version], env=environment)
+            assert client.submit(lambda value: value + 1, future, pure=False).result() == 2
+            assert future.result() == 1
+    """
+    result = run_script(cluster, create_client(code), tmp_path, name, scheduler_path, "1", "1", "2")
+    assert (result.returncode, result.stdout) == (0, "1\n1\n"), result.stderr
+    assert f"has tasks of {name}@1" in result.stderr
+
+
+@pytest.mark.parametrize("has_processes", [True, False])
+def test_cluster_of_another_script_reads_the_version_of_the_client_or_refuses(
+    cluster, tmp_path, name, has_processes
+):
+    path = tmp_path / "scheduler.json"
+    command = [sys.executable, write_script(tmp_path, HOST_CLUSTER), f"{name}@1", path, str(has_processes)]
+    pipes = dict.fromkeys(("stdin", "stdout"), subprocess.PIPE)
+    code = """
+        for reference in sys.argv[3:]:
+            pinch.open(reference)
+        print(client.submit(read_url, url, pure=False).result())
+    """
+    with subprocess.Popen(command, env=cluster.environment, cwd=tmp_path, text=True, **pipes) as host:
+        assert host.stdout.readline() == "ready\n"
+        first, second, unpinned = (
+            run_script(cluster, create_client(code), tmp_path, name, path, *references)
+            for references in ([f"{name}@1"], [f"{name}@2"], [])
+        )
+        host.communicate(timeout=TIMEOUT_SECONDS)
+    assert first.stdout == "1\n", first.stderr
+    assert second.stdout == "" and f"has pinned {name}@1" in second.stderr, second.stderr
+    assert unpinned.stdout == "" and f"write {name}@NUMBER" in unpinned.stderr, unpinned.stderr
+
+
+@pytest.mark.parametrize("has_processes", [True, False])
+def test_own_cluster_resolves_a_name_that_the_script_has_not_opened(cluster, tmp_path, name, has_processes):
+    code = """
+        import sys, pinch, distributed
+
+        if __name__ == "__main__":
+            options = {"dashboard_address": "127.0.0.1:0", "host": "127.0.0.1", "protocol": "tcp"}
+            options["timeout"] = 120
+            with distributed.Client(n_workers=1, processes=sys.argv[2] == "True", **options) as client:
+                print(client.submit(lambda name: pinch.open(name).version, sys.argv[1]).result())
+    """
+    result = run_script(cluster, code, tmp_path, name, str(has_processes))
+    assert (result.returncode, result.stdout) == (0, f"{name}@2\n"), result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no code of Pinch runs in the client")
+def test_client_that_never_imports_pinch_gets_no_result_of_another_version(
+    cluster, tmp_path, name, scheduler_path
+):
+    first_code = """
+        future = client.submit(read_url, url, key="same-key")
+        print(future.result(), flush=True)
+        input()
+    """
+    arguments = [name, scheduler_path]
+    script_path = write_script(tmp_path, create_client(first_code))
+    environment = cluster.environment | {"PINCH_VERSION": f"{name}@1"}
+    pipes = dict.fromkeys(("stdin", "stdout"), subprocess.PIPE)
+    with subprocess.Popen(
+        [sys.executable, script_path, *arguments], env=environment, text=True, **pipes
+    ) as first:
+        if first.stdout.readline() != "1\n":
+            pytest.fail("the first client did not read version 1")
+        code = create_client('print(client.submit(read_url, url, key="same-key").result())\n', "distributed")
+        result = Analysis(cluster, f"{name}@2", code, tmp_path, ["--no-mount"], arguments).finish()
+        first.communicate("\n", TIMEOUT_SECONDS)
+    assert result.stdout != "1\n"
+
+
+def test_function_with_a_url_as_text_gets_no_result_of_another_version(cluster, tmp_path):
+    name = cluster.publish_files({"number": b"1"}).dataset_name
+    cluster.publish_files({"number": b"2"}, name)
+    code = """
+        import os, subprocess, sys, distributed, fsspec, pinch
+
+        def read_url(url):
+            with fsspec.open(url) as file:
+                return int(file.read())
+
+        def submit_read(client, version):
+            url = f"pinch://{sys.argv[1]}/number"
+            pinch.open(f"{sys.argv[1]}@{version}")
+            assert read_url(url) == version
+            future = client.submit(read_url, url)
+            print(future.key, future.result(), flush=True)
+            return future
+
+        if len(sys.argv) == 3:
+            with distributed.Client(sys.argv[2], timeout=120) as client:
+                submit_read(client, 2)
+        else:
+            environment = dict(os.environ)
+            options = {"dashboard_address": None, "protocol": "tcp", "host": "127.0.0.1"}
+            with distributed.Client(processes=False, timeout=120, **options) as client:
+                future = submit_read(client, 1)  # The scheduler keeps the result while this exists.
+                command = [sys.executable, *sys.argv, client.scheduler.address]
+                sys.exit(subprocess.run(command, env=environment).returncode)
+    """
+    result = run_script(cluster, code, tmp_path, name)
+    lines = result.stdout.splitlines()
+    assert lines and lines[0].endswith(" 1"), result.stderr
+    assert result.returncode == 1 and len(lines) == 1 and f"has tasks of {name}@1" in result.stderr, (
+        result.stderr
+    )
