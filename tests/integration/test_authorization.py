@@ -43,6 +43,8 @@ ENDPOINTS = {
         ("POST", "/v1/chunks/{dataset_id}/write", {"upload", "node"}),
         ("GET", "/v1/heartbeat?epoch=1", {"node"}),
         ("GET", "/v1/checkpoint?epoch=1", set()),
+        ("POST", "/v1/revocations", set()),
+        ("GET", "/v1/revocations", {"node"}),
         ("GET", "/v1/audit/fingerprints", {"node"}),
         ("GET", "/v1/audit/digests/{dataset_id}?start=0&stop=1", {"node"}),
         ("POST", "/v1/audit/repairs", {"node"}),

@@ -150,8 +150,8 @@ def list_tokens(user: str | None, show_all: bool, as_json: bool) -> None:
 def revoke_tokens(token_ids: tuple[str, ...], users: tuple[str, ...], paths: tuple[Path, ...]) -> None:
     """Revoke tokens for good, and print their IDs.
 
-    New runs and publishes are refused once this returns. Running ones lose access within 20 seconds,
-    on every node that reaches a quorum.
+    New runs and publishes are refused once this returns. Running ones lose access within 20 seconds.
+    A storage node that does not confirm is named: it learns of the revocation from any other node.
     """
     if not (token_ids or users or paths):
         raise UsageError("expected an ID, --user or --file")
@@ -164,6 +164,12 @@ def revoke_tokens(token_ids: tuple[str, ...], users: tuple[str, ...], paths: tup
         click.echo(
             f"pinch: {name!r} is a storage node of the cluster, and keeps its own token: "
             "to revoke that, remove the node and run this again",
+            err=True,
+        )
+    if names := result.unconfirmed_names:
+        click.echo(
+            f"pinch: {len(names)} storage node(s) have not confirmed: {', '.join(names[:10])}. "
+            "Each applies it once it reaches another node. Stop one that workers alone can reach.",
             err=True,
         )
     for user in sorted(set(result.unlisted_subjects) - set(result.storage_node_subjects)):

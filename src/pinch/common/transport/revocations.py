@@ -1,14 +1,24 @@
 """Messages about tokens, and a storage node's subscription to revocations."""
 
+import asyncio
+import math
+import random
+import time
+from collections.abc import Callable
 from typing import Annotated
 
 import msgspec
 
-from pinch.common.transport.client import MetadataClient, decode_message
+from pinch.common.errors import PinchError
+from pinch.common.transport.client import FAILOVER_DELAY_SECONDS, MetadataClient, decode_message
+from pinch.common.transport.tasks import capture_error, gather_all
 from pinch.common.transport.tokens import Claims, Revocations, TokenVerifier
 
 MAX_REVOCATION_COUNT = 256  # Of each kind, in one request.
 HEDGE_DELAY_SECONDS = 5  # Every node polls, so early hedges would flood a slow replica with handshakes.
+OVERDUE_INTERVAL_RATIO = 1.2
+PEER_COUNT = 3
+PEER_TIMEOUT_SECONDS = 3
 
 
 class TokenStatus(msgspec.Struct, frozen=True):
@@ -28,6 +38,7 @@ class RevocationResult(msgspec.Struct, frozen=True):
     token_ids: list[str]  # Of the listed and presented tokens that the request selects.
     unlisted_subjects: list[str]
     storage_node_subjects: list[str] = []  # They name storage nodes, whose own tokens stay valid.
+    unconfirmed_names: list[str] = []  # The storage nodes that did not confirm the revocation.
 
 
 class RevocationUpdate(msgspec.Struct, frozen=True):
@@ -37,21 +48,70 @@ class RevocationUpdate(msgspec.Struct, frozen=True):
 
 
 class RevocationFollower:
-    def __init__(self, metadata: MetadataClient, verifier: TokenVerifier) -> None:
+    """Asks the metadata replicas and, while none answers, storage nodes. Copies merge by union."""
+
+    def __init__(
+        self,
+        metadata: MetadataClient,
+        verifier: TokenVerifier,
+        list_peer_addresses: Callable[[], list[str]] = list,
+        lease_seconds: float = math.inf,
+    ) -> None:
+        """Each response makes `verifier` accept reads until lease_seconds after its request."""
         self._metadata = metadata
         self._verifier = verifier
+        self._list_peer_addresses = list_peer_addresses
+        self._lease_seconds = lease_seconds
         self._digest = ""
+        self._refreshed_at = -math.inf  # The monotonic time of the last request that was answered.
 
-    async def fetch_revocations(self) -> None:
+    async def fetch_revocations(self, hedge_delay_seconds: float = HEDGE_DELAY_SECONDS) -> None:
+        requested_at = time.monotonic()
         body = await self._metadata.send_request(
             "GET",
             "/v1/revocations",
             query={"base": self._digest},
-            retry_seconds=3 * HEDGE_DELAY_SECONDS,
-            hedge_delay_seconds=HEDGE_DELAY_SECONDS,
+            retry_seconds=3 * hedge_delay_seconds,
+            hedge_delay_seconds=hedge_delay_seconds,
         )
         update = decode_message(body, RevocationUpdate)
-        self._verifier.add_revocations(update.revocations)
+        self._apply_update(update, requested_at)
         self._digest = update.digest
         if update.cluster_time is not None:
             self._verifier.clock.set_time(update.cluster_time)
+
+    async def fetch_missed_revocations(self) -> None:
+        """Call this before listening. It returns within a few seconds, even if no node answers."""
+        peer_task = asyncio.create_task(self._fetch_from_peers())
+        try:
+            await self.fetch_revocations(FAILOVER_DELAY_SECONDS)
+        except PinchError:
+            await peer_task
+        finally:
+            peer_task.cancel()
+
+    async def follow_peers(self, interval_seconds: float) -> None:
+        """Ask storage nodes whenever a poll of the replicas, due every interval_seconds, is overdue."""
+        while True:
+            age_seconds = time.monotonic() - self._refreshed_at
+            if (delay_seconds := OVERDUE_INTERVAL_RATIO * interval_seconds - age_seconds) <= 0:
+                await self._fetch_from_peers()
+                delay_seconds = interval_seconds / 2
+            await asyncio.sleep(delay_seconds)
+
+    async def _fetch_from_peers(self) -> None:
+        async def fetch_update(address: str) -> None:
+            requested_at = time.monotonic()
+            body = await self._metadata.http.send_request(
+                address, "GET", "/v1/revocations", timeout_seconds=PEER_TIMEOUT_SECONDS
+            )
+            self._apply_update(decode_message(body, RevocationUpdate), requested_at)
+
+        addresses = self._list_peer_addresses()
+        sample = random.sample(addresses, min(len(addresses), PEER_COUNT))
+        await gather_all(capture_error(fetch_update(address)) for address in sample)
+
+    def _apply_update(self, update: RevocationUpdate, requested_at: float) -> None:
+        self._verifier.add_revocations(update.revocations)
+        self._refreshed_at = max(self._refreshed_at, requested_at)
+        self._verifier.lease_deadline = self._refreshed_at + self._lease_seconds

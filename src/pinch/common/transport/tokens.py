@@ -4,6 +4,7 @@ Only metadata replicas hold the signing key. Every node verifies offline with th
 the revocations.
 """
 
+import math
 import secrets
 import time
 from functools import lru_cache
@@ -14,7 +15,7 @@ from blake3 import blake3
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from jwt.algorithms import OKPAlgorithm
 
-from pinch.common.errors import AuthorizationError
+from pinch.common.errors import AuthorizationError, UnavailableError
 from pinch.common.transport.clock import ClusterClock
 from pinch.common.transport.status import ForbiddenError
 from pinch.model.messages import Role
@@ -139,6 +140,11 @@ class TokenVerifier:
         self._get_claims = lru_cache(VERIFICATION_CACHE_SIZE)(self._decode_header)
         self.clock = ClusterClock()
         self.revocations: Revocations = {}  # Replaced, never modified.
+        self.lease_deadline = math.inf  # The monotonic time after which `revocations` may be too old.
+
+    def check_lease(self) -> None:
+        if time.monotonic() > self.lease_deadline:
+            raise UnavailableError("the node reaches no other node, and cannot tell which tokens are revoked")
 
     def add_revocations(self, revocations: Revocations) -> None:
         if changes := {key: at for key, at in revocations.items() if at > self.revocations.get(key, -1)}:

@@ -10,7 +10,7 @@ from pinch.common.transport.addresses import parse_address
 from pinch.common.transport.certificates import get_self_signed_fingerprint
 from pinch.common.transport.client import connect_cluster
 from pinch.common.transport.revocations import RevocationFollower
-from pinch.common.transport.tasks import capture_error, repeat_forever
+from pinch.common.transport.tasks import capture_error, gather_all, repeat_forever
 from pinch.common.transport.tls import requires_tls
 from pinch.common.transport.tokens import TokenVerifier
 from pinch.model.messages import CacheStatus
@@ -31,6 +31,8 @@ BLOCK_FILE_NAME = "blocks-1.bin"  # With the format version.
 ANNOUNCEMENT_INTERVAL_SECONDS = 1
 ANNOUNCEMENT_TIMEOUT_SECONDS = 3
 PLACEMENT_INTERVAL_SECONDS = 2
+# With the revocation interval, the 20 s in which a revocation applies. Refused readers use storage nodes.
+LEASE_MARGIN_SECONDS = 10
 
 logger = logging.getLogger(__name__)
 
@@ -57,7 +59,13 @@ async def serve_cache(settings: NodeSettings, disk: DiskMonitor) -> None:
     fingerprint = get_self_signed_fingerprint(settings.certificate_file.read_bytes()) if uses_tls else b""
     async with connect_cluster(settings.create_client_config()) as metadata:
         fence = EpochFence(PlacementFollower(metadata).fetch_placement)
-        revocations = RevocationFollower(metadata, verifier)
+        interval_seconds = settings.tuning.revocation_interval_seconds
+        revocations = RevocationFollower(
+            metadata,
+            verifier,
+            lambda: [member.address for member in fence.placement.members],
+            interval_seconds + LEASE_MARGIN_SECONDS,
+        )
         # The disk may be old, so no block is served before the current revocations are known.
         for fetch_state in (revocations.fetch_revocations, fence.refresh_placement):
             while isinstance(result := await capture_error(fetch_state()), UnavailableError):
@@ -86,7 +94,12 @@ async def serve_cache(settings: NodeSettings, disk: DiskMonitor) -> None:
         ):
             logger.info("serving %s on %s for the site %s", disk.data_directory, settings.address, site)
             revocation_task = asyncio.create_task(
-                repeat_forever(revocations.fetch_revocations, settings.tuning.revocation_interval_seconds)
+                gather_all(
+                    [
+                        repeat_forever(revocations.fetch_revocations, interval_seconds),
+                        revocations.follow_peers(interval_seconds),
+                    ]
+                )
             )
             try:
                 await disk.run_until_failure(

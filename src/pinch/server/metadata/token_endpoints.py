@@ -1,19 +1,22 @@
 """Creates, lists and revokes tokens. journal/revocation.md has the design.
 
 A replica accepts a token only under a lease on its copy of the revocations, and a revocation is
-acknowledged only after every lease that precedes it has ended.
+acknowledged only after every lease that precedes it has ended. It is also sent to every storage node.
 """
 
 import asyncio
+import contextlib
 import logging
 import re
 import time
+from collections.abc import Collection
 
 import msgspec
 from aiohttp import web
 from blake3 import blake3
 
-from pinch.common.errors import AuthorizationError, NotFoundError, UsageError
+from pinch.common.errors import AuthorizationError, NotFoundError, UnavailableError, UsageError
+from pinch.common.transport.client import HttpClient, decode_message
 from pinch.common.transport.revocations import (
     RevocationRequest,
     RevocationResult,
@@ -21,7 +24,7 @@ from pinch.common.transport.revocations import (
     TokenStatus,
 )
 from pinch.common.transport.server import create_response, get_claims, read_message, require_role
-from pinch.common.transport.tasks import CoalescedCall, repeat_forever
+from pinch.common.transport.tasks import CoalescedCall, capture_error, repeat_forever, run_for_each
 from pinch.common.transport.tokens import (
     TOKEN_ID_BYTES,
     Claims,
@@ -33,6 +36,7 @@ from pinch.common.transport.tokens import (
     get_user_key,
 )
 from pinch.model.messages import TokenRequest
+from pinch.model.ownership import Member
 from pinch.server.metadata.catalog import Catalog, decode_record
 from pinch.server.metadata.deduplication import get_request_guard
 from pinch.server.metadata.store.interface import ABSENT, KeyValueStore, Transaction
@@ -40,6 +44,9 @@ from pinch.server.node.settings import NodeSettings
 
 LEASE_SECONDS = 2
 CLOCK_RATE_MARGIN = 1.05
+PUSH_CONCURRENCY = 64
+PUSH_TIMEOUT_SECONDS = 3  # For one storage node.
+MAX_PUSH_SECONDS = 10
 TOKEN_PREFIX = "tokens/"
 REVOCATION_PREFIX = "revocations/"
 REVOCATION_REVISION_KEY = "revocation-revision"  # Rewritten with every revocation.
@@ -66,7 +73,9 @@ class TokenEndpoints:
         catalog: Catalog,
         signer: TokenSigner,
         verifier: TokenVerifier,
+        http: HttpClient,
     ) -> None:
+        self._http = http
         self._replica_names = {replica.name for replica in settings.replicas}
         # A rotation of the keys invalidates all tokens, so it starts a new list.
         self._token_prefix = TOKEN_PREFIX + (f"{settings.public_key}/" if settings.first_public_key else "")
@@ -172,11 +181,13 @@ class TokenEndpoints:
         message = await read_message(request, RevocationRequest)
         requester = get_claims(request)
 
-        async def replay_result(result: bytes) -> web.Response:
-            await wait_for_lease_expiry()
-            return create_response(msgspec.Raw(result))
+        revocations: Revocations = {}
 
-        guard = get_request_guard(replay_result)
+        async def complete_revocation(result: RevocationResult) -> web.Response:
+            names, _ = await asyncio.gather(self._push_revocations(revocations), wait_for_lease_expiry())
+            return create_response(msgspec.structs.replace(result, unconfirmed_names=names))
+
+        guard = get_request_guard(lambda body: complete_revocation(decode_message(body, RevocationResult)))
         listed = await self._load_tokens()
         if unknown_ids := set(message.token_ids) - listed.keys():
             raise NotFoundError(f"no token has the ID {min(unknown_ids)[:32]!r}: see `pinch token list`")
@@ -185,7 +196,6 @@ class TokenEndpoints:
         except AuthorizationError:
             raise UsageError("the token to revoke was not issued by this cluster") from None
         members = (await self._catalog.read_placement()).member_indexes
-        revocations = {}
         now = int(self._verifier.clock.get_time())
         for subject in message.subjects:
             # Another replica's clock may be ahead.
@@ -217,5 +227,25 @@ class TokenEndpoints:
         puts = {**encode_revocations(revocations), REVOCATION_REVISION_KEY: b""}
         await guard.commit(Transaction(puts=puts), result)
         logger.info("revoked tokens", extra={"revoked": list(revocations), "requester": requester.subject})
-        await wait_for_lease_expiry()
-        return create_response(result)
+        return await complete_revocation(result)
+
+    async def _push_revocations(self, keys: Collection[str]) -> list[str]:
+        """Send the committed revocations among `keys`, and return the storage nodes that did not answer."""
+        await self._renew_lease()
+        committed = self._verifier.revocations
+        revocations = {key: committed[key] for key in keys if key in committed}
+        members = (await self._catalog.read_placement()).members
+        unconfirmed_names = {member.name for member in members}
+
+        async def push_revocations(member: Member) -> None:
+            request = self._http.send_request(
+                member.address, "POST", "/v1/revocations", revocations, timeout_seconds=PUSH_TIMEOUT_SECONDS
+            )
+            # A node of an earlier release lacks the endpoint, and polls.
+            if not isinstance(await capture_error(request), UnavailableError):
+                unconfirmed_names.remove(member.name)
+
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(MAX_PUSH_SECONDS):
+                await run_for_each(push_revocations, members, PUSH_CONCURRENCY)
+        return sorted(unconfirmed_names)

@@ -35,6 +35,7 @@ class CheckpointFile:
         self._path = data_directory / "checkpoint.bin"
         self._fence = fence
         self._verifier = verifier
+        self._lock = asyncio.Lock()
         self._saved = Checkpoint(Placement(), {})
         try:
             self._saved = read_checked_file(self._path, Checkpoint)
@@ -51,13 +52,14 @@ class CheckpointFile:
         return Checkpoint(placement, self._verifier.revocations)
 
     async def run(self) -> None:
-        await repeat_forever(self._save_changes, SAVE_INTERVAL_SECONDS)
+        await repeat_forever(self.save_changes, SAVE_INTERVAL_SECONDS)
 
-    async def _save_changes(self) -> None:
-        checkpoint = self.get_checkpoint()
-        if (
-            checkpoint.placement is not self._saved.placement
-            or checkpoint.revocations is not self._saved.revocations
-        ):
-            await asyncio.to_thread(write_checked_file, self._path, checkpoint)
-            self._saved = checkpoint
+    async def save_changes(self) -> None:
+        async with self._lock:
+            checkpoint = self.get_checkpoint()
+            if (
+                checkpoint.placement is not self._saved.placement
+                or checkpoint.revocations is not self._saved.revocations
+            ):
+                await asyncio.to_thread(write_checked_file, self._path, checkpoint)
+                self._saved = checkpoint

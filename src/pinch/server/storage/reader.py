@@ -145,6 +145,7 @@ class ChunkReader:
 
     def authorize_request(self, authorization: str, request: RangeRequest) -> None:
         self._verifier.verify_header(authorization).require_dataset_id("read", request.dataset_id)
+        self._verifier.check_lease()
 
     def admit_request(self, authorization: str, request: RangeRequest) -> None:
         self.authorize_request(authorization, request)

@@ -16,7 +16,7 @@ from pinch.common.transport.client import MetadataClient, connect_cluster
 from pinch.common.transport.metrics import MetricSource
 from pinch.common.transport.revocations import RevocationFollower
 from pinch.common.transport.server import create_response, get_claims, get_integer_parameter
-from pinch.common.transport.tasks import repeat_forever
+from pinch.common.transport.tasks import gather_all, repeat_forever
 from pinch.common.transport.tokens import TokenVerifier
 from pinch.model.ownership import Placement
 from pinch.server.node.disk import DiskMonitor
@@ -36,6 +36,7 @@ from pinch.server.storage.reader import ChunkReader
 from pinch.server.storage.reconciler import Reconciler
 from pinch.server.storage.remote_cache import RemoteCache
 from pinch.server.storage.rescue import RescueEndpoints
+from pinch.server.storage.revocation_endpoints import RevocationEndpoints
 from pinch.server.storage.scrubber import run_scrub_pass
 
 CACHE_BYTES = 64 << 20  # Of memory, for other nodes' blocks.
@@ -80,7 +81,13 @@ async def serve_storage(settings: NodeSettings, disk: DiskMonitor) -> None:
         )
         endpoints = ChunkEndpoints(store, reader, fence, reconciler.describe_group)
         checkpoints = CheckpointFile(data_directory, fence, verifier)
-        revocations = RevocationFollower(metadata, verifier)
+
+        def list_peer_addresses() -> list[str]:
+            members = checkpoints.get_checkpoint().placement.members
+            return [member.address for member in members if member.name != settings.name]
+
+        revocations = RevocationFollower(metadata, verifier, list_peer_addresses)
+        await revocations.fetch_missed_revocations()
 
         async def get_heartbeat(request: web.Request) -> web.Response:
             get_claims(request).require_role("node")
@@ -106,9 +113,11 @@ async def serve_storage(settings: NodeSettings, disk: DiskMonitor) -> None:
             await asyncio.sleep(draw_backoff_seconds())
             await repeat_forever(function, interval_seconds)
 
-        follow_revocations = partial(
-            poll_replicas, revocations.fetch_revocations, settings.tuning.revocation_interval_seconds
-        )
+        async def follow_revocations() -> None:
+            interval_seconds = settings.tuning.revocation_interval_seconds
+            polls = poll_replicas(revocations.fetch_revocations, interval_seconds)
+            await gather_all([polls, revocations.follow_peers(interval_seconds)])
+
         metric_sources: list[MetricSource] = [
             partial(collect_node_metrics, disk, fence, reader, verifier),
             lambda: collect_storage_metrics(reconciler.create_heartbeat()),
@@ -118,6 +127,7 @@ async def serve_storage(settings: NodeSettings, disk: DiskMonitor) -> None:
             *endpoints.get_upload_routes(),
             *AuditEndpoints(store).get_routes(),
             *RescueEndpoints(store, fence, metadata.http).get_routes(),
+            *RevocationEndpoints(verifier, checkpoints).get_routes(),
             web.get("/v1/heartbeat", get_heartbeat),
             web.get("/v1/map", get_cluster_map),
             web.get("/v1/checkpoint", get_checkpoint),

@@ -1,0 +1,97 @@
+"""A revocation reaches nodes that are down, or that reach no metadata replica, when it is made."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.faults.test_cache_nodes import FILES, CacheNode
+from tests.support.cluster import NEVER_SECONDS
+from tests.support.waiting import wait_until
+from tests.support.wire import Run
+
+
+def start_runs(cluster):
+    """Return a run of the user ada, and one of the administrator."""
+    label = cluster.publish_files(FILES).label
+    token = cluster.run_pinch("token", "create", "--role=read", "--all-datasets", "--user=ada").stdout.strip()
+    return Run(replace(cluster.config, token=token), label), Run(cluster.config, label)
+
+
+def get_read_status(cluster, run, name):
+    """Return None while the node does not listen."""
+    try:
+        return run.request_chunk(cluster.get_node(name).address, run.admission.version.root.chunk)[0]
+    except ConnectionError:
+        return None
+
+
+def test_revocation_reaches_storage_nodes_that_do_not_poll(create_cluster):
+    """No node polls, as when the replicas fail just after the command."""
+    cluster = create_cluster(2, revocation_interval_seconds=NEVER_SECONDS)
+    revoked_run, other_run = start_runs(cluster)
+    cluster.run_pinch("token", "revoke", "--user=ada")
+    cluster.kill_nodes(*cluster.metadata_names)
+    for name in cluster.storage_names:
+        wait_until(lambda name=name: get_read_status(cluster, revoked_run, name) == 401, "the revocation")
+        assert get_read_status(cluster, other_run, name) == 200
+        path = cluster.get_data_directory(name) / "checkpoint.bin"
+        wait_until(lambda path=path: b"user:ada" in path.read_bytes(), "the checkpoint")
+
+
+@pytest.mark.parametrize("has_replica", [True, False], ids=["from a replica", "from a storage node"])
+def test_restarted_storage_node_learns_revocations_before_it_listens(create_cluster, has_replica):
+    cluster = create_cluster(2, revocation_interval_seconds=NEVER_SECONDS)
+    revoked_run, other_run = start_runs(cluster)
+    path = cluster.get_data_directory("storage-0") / "checkpoint.bin"
+    wait_until(lambda: path.exists() and b"storage-1" in path.read_bytes(), "the saved placement")
+    cluster.kill_nodes("storage-0")
+    result = cluster.run_pinch("token", "revoke", "--user=ada")
+    cluster.kill_nodes("storage-1" if has_replica else "metadata-0")
+    cluster.start_node("storage-0")
+    assert wait_until(lambda: get_read_status(cluster, revoked_run, "storage-0"), "a response") == 401
+    assert get_read_status(cluster, other_run, "storage-0") == 200
+    assert "storage-0" in result.stderr and "not confirmed" in result.stderr
+
+
+def test_storage_node_without_a_replica_learns_revocations_from_another(create_cluster):
+    cluster = create_cluster(2, revocation_interval_seconds=0.2)
+    revoked_run, other_run = start_runs(cluster)
+    path = cluster.get_data_directory("storage-0") / "checkpoint.bin"
+    wait_until(lambda: path.exists() and b"storage-1" in path.read_bytes(), "the saved placement")
+    cluster.kill_nodes("storage-0")
+    cluster.run_pinch("token", "revoke", "--user=ada")
+    path = cluster.get_data_directory("storage-1") / "checkpoint.bin"
+    wait_until(lambda: b"user:ada" in path.read_bytes(), "the saved revocation")
+    cluster.kill_nodes("storage-1", "metadata-0")
+    cluster.start_node("storage-0")
+    assert wait_until(lambda: get_read_status(cluster, other_run, "storage-0"), "a response") == 200
+    cluster.start_node("storage-1")
+    wait_until(lambda: get_read_status(cluster, revoked_run, "storage-0") == 401, "the revocation")
+    assert get_read_status(cluster, other_run, "storage-0") == 200
+
+
+def test_cache_node_serves_only_while_it_can_learn_of_revocations(create_cluster, tmp_path):
+    cluster = create_cluster(2, revocation_interval_seconds=0.2)
+    _, run = start_runs(cluster)
+    node = CacheNode(cluster, tmp_path)
+    try:
+        node.start("--host", "127.0.0.1", "--size", "16MiB", "--site", node.site)
+        assert node.request_content(run)[0] == 200
+        cluster.kill_nodes(*cluster.metadata_names, *cluster.storage_names)
+        wait_until(lambda: node.request_content(run)[0] == 503, "the end of the lease")
+        cluster.start_node("storage-0")
+        wait_until(lambda: node.request_content(run)[0] == 200, "a lease without metadata replicas")
+    finally:
+        node.kill()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a partition looks like a total outage"
+)
+def test_storage_node_that_reaches_no_other_node_refuses_a_revoked_token(create_cluster):
+    cluster = create_cluster(2)
+    revoked_run, _ = start_runs(cluster)
+    cluster.kill_nodes("storage-0")
+    cluster.run_pinch("token", "revoke", "--user=ada")
+    cluster.kill_nodes("storage-1", "metadata-0")
+    cluster.start_node("storage-0")
+    assert wait_until(lambda: get_read_status(cluster, revoked_run, "storage-0"), "a response") != 200
