@@ -84,9 +84,7 @@ def test_cache_node_serves_only_while_it_can_learn_of_revocations(create_cluster
         node.kill()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a partition looks like a total outage"
-)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a partition looks like a total outage")
 def test_storage_node_that_reaches_no_other_node_refuses_a_revoked_token(create_cluster):
     cluster = create_cluster(2)
     revoked_run, _ = start_runs(cluster)

@@ -77,6 +77,7 @@ ENDPOINTS = {
         ("DELETE", "/v1/collection-hold", set()),
         ("GET", "/v1/replica/state", set()),
         ("GET", "/v1/replica/nodes", set()),
+        ("GET", "/v1/replica/cluster-time", set()),
         ("POST", "/v1/replica/traces", set()),
         ("POST", "/v1/replica/segments", set()),
         ("POST", "/v1/replica/manifests/{dataset_id}", set()),

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from pinch.cli.node import NAME_ARGUMENT, validate_name
 from pinch.common.config import load_client_config, read_configuration_file
-from pinch.common.errors import UsageError
+from pinch.common.errors import AuthorizationError, UnavailableError, UsageError
 from pinch.common.system.files import report_file_errors
 from pinch.common.transport.addresses import format_address, parse_address, parse_new_address
 from pinch.common.transport.client import decode_message
@@ -25,7 +25,7 @@ from pinch.server.node.settings import (
     load_node_settings,
 )
 from pinch.tools.cluster import provisioning
-from pinch.tools.cluster.administration import call_cluster
+from pinch.tools.cluster.administration import call_cluster, fetch_revocations
 from pinch.tools.cluster.ports import reserve_port
 
 SIZE_HELP = "The disk space for blocks, such as 10GiB."
@@ -117,9 +117,13 @@ def add_node(directory: Path, name: str, address: str, size: int, site: str) -> 
     credentials = provisioning.load_credentials(directory)
     if provisioning.get_node_directory(directory, name).exists():
         raise UsageError(f"the cluster in {directory} already has a node named {name}")
+    address = format_address(*parse_new_address(address))
+    try:
+        issued_at = call_cluster(fetch_revocations, credentials.create_admin_config()).get_issue_time(name)
+    except (UnavailableError, AuthorizationError):  # The cluster is stopped, or has yet to get rotated keys.
+        issued_at = 0  # Every revocation of `name` covers the token, whatever this machine's clock says.
     with report_file_errors():
-        address = format_address(*parse_new_address(address))
         path = provisioning.write_node_directory(
-            directory, credentials, name, "cache", address, site=site, cache_bytes=size
+            directory, credentials, name, "cache", address, site=site, cache_bytes=size, issued_at=issued_at
         )
     click.echo(path)

@@ -11,11 +11,12 @@ from pinch.common.errors import NotFoundError, UsageError
 from pinch.common.system.files import report_file_errors
 from pinch.common.transport.addresses import format_address, parse_address, parse_new_address
 from pinch.common.transport.client import MetadataClient
+from pinch.common.transport.revocations import RevocationUpdate
 from pinch.model.names import NAME_PATTERN
 from pinch.model.ownership import MAX_NODE_COUNT, Member, Placement
 from pinch.server.node.settings import SETTINGS_FILE_NAME, load_node_settings
 from pinch.server.storage.client import fetch_placement
-from pinch.tools.cluster.administration import call_cluster
+from pinch.tools.cluster.administration import call_cluster, fetch_revocations
 from pinch.tools.cluster.installation import install_nodes
 from pinch.tools.cluster.provisioning import add_node_directories, get_node_directory, load_credentials
 
@@ -79,20 +80,20 @@ def add_nodes(
         if (path / SETTINGS_FILE_NAME).exists() and (role := load_node_settings(path).role) != "storage":
             raise UsageError(f"{member.name} is the name of a {role} node")
 
-    async def register_members(metadata: MetadataClient) -> Placement:
-        previous_placement = await fetch_placement(metadata)
+    async def register_members(metadata: MetadataClient) -> tuple[Placement, RevocationUpdate]:
+        previous_state = await fetch_placement(metadata), await fetch_revocations(metadata)
         await metadata.send_request("POST", "/v1/nodes", members)
-        return previous_placement
+        return previous_state
 
-    known_names = call_cluster(register_members, credentials.create_admin_config()).member_indexes
+    placement, revocations = call_cluster(register_members, credentials.create_admin_config())
     new_members = [
         member
         for member in members
-        if member.name not in known_names
+        if member.name not in placement.member_indexes
         or not (get_node_directory(directory, member.name) / SETTINGS_FILE_NAME).exists()
     ]
     with report_file_errors():
-        add_node_directories(directory, credentials, new_members)
+        add_node_directories(directory, credentials, new_members, revocations.get_issue_time)
     for member in members:
         click.echo(get_node_directory(directory, member.name))
 

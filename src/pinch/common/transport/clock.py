@@ -10,6 +10,7 @@ class ClusterClock:
 
     def __init__(self) -> None:
         self._monotonic_offset: float | None = None
+        self.is_confirmed = False  # Whether the time descends from a median of at least three machines.
 
     def get_time(self) -> float:
         """Return a Unix time."""
@@ -21,4 +22,5 @@ class ClusterClock:
     def set_median(self, peer_times: Sequence[float]) -> None:
         """Set the median of this machine's time and peer_times. The previous result breaks a tie."""
         times = [time.time(), *peer_times]
+        self.is_confirmed |= len(times) >= 3
         self.set_time(statistics.median(times if len(times) % 2 else [*times, self.get_time()]))

@@ -12,7 +12,7 @@ import msgspec
 from pinch.common.errors import PinchError
 from pinch.common.transport.client import FAILOVER_DELAY_SECONDS, MetadataClient, decode_message
 from pinch.common.transport.tasks import capture_error, gather_all
-from pinch.common.transport.tokens import Claims, Revocations, TokenVerifier
+from pinch.common.transport.tokens import Claims, Revocations, TokenVerifier, get_node_key
 
 MAX_REVOCATION_COUNT = 256  # Of each kind, in one request.
 HEDGE_DELAY_SECONDS = 5  # Every node polls, so early hedges would flood a slow replica with handshakes.
@@ -45,6 +45,11 @@ class RevocationUpdate(msgspec.Struct, frozen=True):
     digest: str
     revocations: Revocations  # Empty if the request had this digest.
     cluster_time: float | None = None  # Unix time.
+
+    def get_issue_time(self, node_name: str) -> int:
+        """Return a time of issue that the next revocation of node_name covers, and no earlier one does."""
+        revoked_at = self.revocations.get(get_node_key(node_name), 0)
+        return max(int(self.cluster_time or time.time()), revoked_at + 1)
 
 
 class RevocationFollower:

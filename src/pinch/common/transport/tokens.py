@@ -98,11 +98,10 @@ def create_token_id() -> str:
     return secrets.token_hex(TOKEN_ID_BYTES)
 
 
-def create_claims(role: Role, subject: str, is_cache: bool = False) -> Claims:
-    """Return the claims of a new token that does not expire."""
-    return Claims(
-        role, subject=subject, token_id=create_token_id(), issued_at=int(time.time()), is_cache=is_cache
-    )
+def create_claims(role: Role, subject: str, is_cache: bool = False, issued_at: int | None = None) -> Claims:
+    """Return the claims of a new token that does not expire. issued_at defaults to this machine's time."""
+    issued_at = int(time.time()) if issued_at is None else issued_at
+    return Claims(role, subject=subject, token_id=create_token_id(), issued_at=issued_at, is_cache=is_cache)
 
 
 class TokenSigner:

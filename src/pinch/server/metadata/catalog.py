@@ -159,8 +159,9 @@ def _serialize_by_dataset(
 
 
 class Catalog:
-    def __init__(self, store: KeyValueStore) -> None:
+    def __init__(self, store: KeyValueStore, get_cluster_time: Callable[[], float] = time.time) -> None:
         self._store = store
+        self._get_cluster_time = get_cluster_time
         self._snapshots: dict[str, DatasetSnapshot] = {}
         self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
         self._placement = (ABSENT, Placement())
@@ -372,7 +373,7 @@ class Catalog:
                 )
             expected_revisions = {dataset.key: dataset.revision}
             if not force:
-                await check_deletion_hold(self._store, name, number)
+                await check_deletion_hold(self._store, name, number, self._get_cluster_time())
                 expected_revisions[admission_key] = admission.revision if admission else ABSENT
             if await self._commit(
                 guard, expected_revisions, {dataset.key: dataset.record}, [dataset.get_version_key(number)]

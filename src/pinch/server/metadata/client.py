@@ -34,6 +34,21 @@ async def synchronize_clock(clock: ClusterClock, http: HttpClient, peer_addresse
         return decode_message(body, int) / 1000 - time.monotonic()
 
     offsets = await gather_all(capture_error(fetch_offset(address)) for address in peer_addresses)
+    answering = [
+        address for address, item in zip(peer_addresses, offsets, strict=True) if isinstance(item, float)
+    ]
+    if len(answering) == 1 and not clock.is_confirmed:
+        await capture_error(_adopt_cluster_time(clock, http, answering[0]))
     peer_times = [time.monotonic() + offset for offset in offsets if isinstance(offset, float)]
     if peer_times:
         clock.set_median(peer_times)
+
+
+async def _adopt_cluster_time(clock: ClusterClock, http: HttpClient, address: str) -> None:
+    """Let the peer's last median of three break the tie between its machine's clock and this one's."""
+    body = await http.send_request(
+        address, "GET", "/v1/replica/cluster-time", timeout_seconds=REPLICA_PROBE_TIMEOUT_SECONDS
+    )
+    if cluster_time := decode_message(body, float):
+        clock.set_time(cluster_time)
+        clock.is_confirmed = True

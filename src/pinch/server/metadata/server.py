@@ -117,6 +117,7 @@ async def serve_metadata(settings: NodeSettings, bootstrap: bool, disk: DiskMoni
     bootstrap = (bootstrap and not disk.failure_count) or bootstrap_file.exists()
     async with connect_cluster(settings.create_client_config()) as metadata:
         http = metadata.http
+        await synchronize_clock(verifier.clock, http, peer_addresses)  # Before any token is judged.
         store = create_store(
             settings,
             data_directory / STORE_DIRECTORY_NAME,
@@ -124,7 +125,7 @@ async def serve_metadata(settings: NodeSettings, bootstrap: bool, disk: DiskMoni
             lambda: manifests.copy_peer_pages(),
             bootstrap,
         )
-        catalog = Catalog(store)
+        catalog = Catalog(store, verifier.clock.get_time)
         fence = EpochFence(catalog.read_placement)
         pages = ChunkStore(data_directory, disk)
         manifests: ManifestStore = ManifestStore(pages, fence, http, peer_addresses, settings.tuning)

@@ -95,6 +95,7 @@ class TokenEndpoints:
                 web.post("/v1/tokens", self._create_token),
                 web.get("/v1/tokens", self._list_tokens),
                 web.post("/v1/revocations", self._revoke_tokens),
+                web.get("/v1/replica/cluster-time", self._get_cluster_time),
             ),
             *require_role("node", web.get("/v1/revocations", self._get_revocations), permits_cache=True),
         ]
@@ -133,6 +134,11 @@ class TokenEndpoints:
         is_known = request.query.get("base") == self._digest
         revocations = {} if is_known else self._verifier.revocations
         return create_response(RevocationUpdate(self._digest, revocations, self._verifier.clock.get_time()))
+
+    async def _get_cluster_time(self, request: web.Request) -> web.Response:
+        """The response is 0 until three clocks have been compared."""
+        clock = self._verifier.clock
+        return create_response(clock.get_time() if clock.is_confirmed else 0.0)
 
     async def _create_token(self, request: web.Request) -> web.Response:
         """A retry that has the same `id` gets the same token."""
@@ -201,7 +207,8 @@ class TokenEndpoints:
             # Another replica's clock may be ahead.
             issue_times = (claims.issued_at for claims in listed.values() if claims.subject == subject)
             key = get_user_key(subject)
-            revocations[key] = max(now, self._verifier.revocations.get(key, 0), *issue_times)
+            # An unlisted token may have been issued one second after the previous revocation.
+            revocations[key] = max(now, self._verifier.revocations.get(key, 0) + 1, *issue_times)
             if subject not in members:  # A storage node keeps its own token, which is not listed.
                 revocations[get_node_key(subject)] = revocations[key]
         # By ID too, for a user with a storage node's name and for nodes that do not know get_node_key.

@@ -12,6 +12,7 @@ from pinch.common.errors import UnavailableError, UsageError
 from pinch.common.system.interruption import cancel_on_sigterm, defer_interrupts
 from pinch.common.system.notices import print_notice
 from pinch.common.transport.client import MetadataClient, connect_cluster, decode_message
+from pinch.common.transport.revocations import RevocationUpdate
 from pinch.common.transport.tasks import gather_all
 from pinch.common.transport.tokens import create_token_id
 from pinch.model.messages import ClusterStatus, TokenRequest
@@ -87,6 +88,10 @@ async def probe_cluster(
 async def create_token(metadata: MetadataClient, request: TokenRequest) -> str:
     body = await metadata.send_request("POST", "/v1/tokens", request, query={"id": create_token_id()})
     return decode_message(body, str)
+
+
+async def fetch_revocations(metadata: MetadataClient) -> RevocationUpdate:
+    return decode_message(await metadata.send_request("GET", "/v1/revocations"), RevocationUpdate)
 
 
 async def fetch_datasets(metadata: MetadataClient) -> dict[str, list[Version]]:

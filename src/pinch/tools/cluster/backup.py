@@ -34,6 +34,7 @@ from pinch.server.metadata.token_endpoints import (
     wait_for_lease_expiry,
 )
 from pinch.server.storage.checkpoint import Checkpoint
+from pinch.tools.cluster.administration import fetch_revocations
 
 CHECKPOINT_CONCURRENCY = 64
 CHECKPOINT_TIMEOUT_SECONDS = 10
@@ -101,16 +102,17 @@ async def restore_backup(
         key: _fence_publishes(value, placement.epoch)
         for key, value in backup.select_records("datasets/").items()
     }
+    now = (await fetch_revocations(metadata)).cluster_time or time.time()
     records: dict[str, bytes | None] = {
         # An interrupted restore of another backup may have left records.
         **{key: None for key in current.records if not key.startswith(TOKEN_PREFIX)},
         **backup.records,
         # The deletion hold stands for all runs, and those of the backup have mostly ended.
         **dict.fromkeys(backup.select_records("runs/")),
-        **({} if await _supports_deletion_hold(metadata) else _create_placeholder_runs(backup)),
+        **({} if await _supports_deletion_hold(metadata) else _create_placeholder_runs(backup, now)),
         **encode_revocations(latest.revocations),
         DELETION_HOLD_KEY: msgspec.msgpack.encode(
-            DeletionHold(time.time(), get_first_version_number(placement.epoch))
+            DeletionHold(now, get_first_version_number(placement.epoch))
         ),
         COLLECTION_HOLD_KEY: backup.date.encode(),
     }
@@ -186,12 +188,12 @@ async def _supports_deletion_hold(metadata: MetadataClient) -> bool:
     return all(isinstance(result, bytes) for result in results)
 
 
-def _create_placeholder_runs(backup: Backup) -> dict[str, bytes]:
+def _create_placeholder_runs(backup: Backup, now: float) -> dict[str, bytes]:
     """Return one registration for each version. It lasts as long as the hold, and every release honors it."""
     records = (decode_message(value, VersionRecord) for value in backup.select_records("versions/").values())
     return {
         f"runs/{version.dataset_id}/{version.number:032x}": msgspec.msgpack.encode(
-            RunRecord(version.number, "any job from before the restore", time.time())
+            RunRecord(version.number, "any job from before the restore", now)
         )
         for version in (record.version for record in records)
     }

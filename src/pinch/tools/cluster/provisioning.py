@@ -14,7 +14,7 @@ import msgspec
 from msgspec.structs import replace
 
 from pinch.common.config import ClientConfig, load_client_config, read_configuration_file
-from pinch.common.errors import UsageError
+from pinch.common.errors import AuthorizationError, UsageError
 from pinch.common.system.files import write_private_file
 from pinch.common.transport.addresses import format_address, parse_address, parse_new_address
 from pinch.common.transport.certificates import (
@@ -22,7 +22,13 @@ from pinch.common.transport.certificates import (
     create_certificate_authority,
     issue_node_certificate,
 )
-from pinch.common.transport.tokens import Claims, TokenSigner, create_claims, create_signing_key
+from pinch.common.transport.tokens import (
+    Claims,
+    TokenSigner,
+    TokenVerifier,
+    create_claims,
+    create_signing_key,
+)
 from pinch.model.ownership import Member
 from pinch.server.node.settings import (
     SETTINGS_FILE_NAME,
@@ -134,6 +140,7 @@ def rotate_keys(directory: Path) -> list[Path]:
             node.machine_id,
             node.site,
             node.cache_bytes,
+            _read_issue_time(node),
         ),
         nodes,
     )
@@ -153,9 +160,17 @@ def get_node_directory(directory: Path, name: str) -> Path:
     return directory / "nodes" / name
 
 
-def add_node_directories(directory: Path, credentials: ClusterCredentials, members: list[Member]) -> None:
+def add_node_directories(
+    directory: Path,
+    credentials: ClusterCredentials,
+    members: list[Member],
+    get_issue_time: Callable[[str], int],
+) -> None:
     _map_in_threads(
-        lambda item: write_node_directory(directory, credentials, item.name, "storage", item.address), members
+        lambda item: write_node_directory(
+            directory, credentials, item.name, "storage", item.address, issued_at=get_issue_time(item.name)
+        ),
+        members,
     )
 
 
@@ -170,6 +185,7 @@ def write_node_directory(
     machine_id: str | None = None,
     site: str | None = None,
     cache_bytes: int | None = None,
+    issued_at: int | None = None,
 ) -> Path:
     certificate = issue_node_certificate(credentials.authority, parse_address(address)[0], role)
     signer = TokenSigner(credentials.signing_key)
@@ -185,7 +201,7 @@ def write_node_directory(
         first_public_key=credentials.first_public_key,
         signing_key=credentials.signing_key if role == "metadata" else None,
         token=signer.sign_claims(
-            create_claims("admin" if role == "metadata" else "node", name, role == "cache")
+            create_claims("admin" if role == "metadata" else "node", name, role == "cache", issued_at)
         ),
         replicas=credentials.replicas,
         tuning=tuning or credentials.tuning,
@@ -204,6 +220,14 @@ def save_enrollment(node_directory: Path, enrollment: Enrollment) -> None:
     write_private_file(settings.certificate_file, enrollment.credentials.certificate_pem.encode())
     write_private_file(settings.key_file, enrollment.credentials.key_pem.encode())
     save_settings(settings)
+
+
+def _read_issue_time(node: NodeSettings) -> int | None:
+    """A rotation keeps it, since this machine's clock may be ahead of a later revocation of the node."""
+    try:
+        return TokenVerifier(node.public_key).decode_token(node.token).issued_at
+    except AuthorizationError:  # The rotation replaces a damaged token too.
+        return None
 
 
 def _load_nodes(directory: Path) -> list[NodeSettings]:
