@@ -1,15 +1,17 @@
-# `revoke --user` could miss a cache node's token
+# `revoke --user` could miss a node's token
 
 **Found.** In a review of the revocations.
 
-**Cause.** An enrollment took its time of issue from the replica's own clock, and was not listed. With a fast clock the token was
-later than the revocation, and just after a revocation it was revoked from the start.
+**Cause.** A token's time of issue came from one machine's clock: a replica's for an enrollment, and the administrator's for `cache add`,
+`node add` and `rotate-keys`. With a fast clock the token was later than the revocation. With a slow one, or just after a revocation, it was
+revoked from the start.
 
-**Fix.** It is issued and listed like any other token, so `revoke --user` revokes it by its ID.
+**Fix.** An enrollment's token is issued and listed like any other, so `revoke --user` revokes it by its ID. `cache add` and `node add` take the
+cluster's time, or one second after the name's last revocation, and each revocation is later than the previous one. If the cluster is stopped,
+`cache add` uses the time 0, which every revocation of the name covers. A rotation keeps each node's time of issue.
 
-**Test.** `tests/faults/test_unknown_health.py::test_cache_token_is_issued_after_and_covered_by_revocations_of_its_name`.
+**Tests.** `tests/faults/test_unknown_health.py::test_cache_token_is_issued_after_and_covered_by_revocations_of_its_name`, and in
+`tests/faults/test_wrong_clocks.py` the tests of node tokens.
 
-**Open.** `pinch cache add` signs its token without the cluster, by the administrator's clock. `revoke --file` does not depend on
-it.
-
-**Expected failure.** `tests/faults/test_known_issues.py::test_revocation_covers_a_cache_token_from_a_fast_clock`.
+**Cost.** A rotation does not revive a cache node whose name was revoked, and a revoked name can be added again only while the cluster runs. The
+administrator's token in `client.toml` still has its machine's time, since it must be issued without the cluster: `revoke --file` covers it.

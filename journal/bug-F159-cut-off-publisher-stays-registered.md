@@ -9,8 +9,19 @@ still let a rerun recognize its version.
 
 **Test.** `tests/faults/test_late_requests.py::test_publisher_that_is_cut_off_after_its_commit_does_not_block_collection`.
 
-**Open.** A publish that commits nothing, and a run, still stay registered if their last request is lost. That errs on the safe
-side, and `--force` overrides it.
+**A publish that commits nothing** now moves its registration in the same way, with a request that must succeed before the command does. So status 0
+means that `gc` is not blocked, and after any other status the rerun ends the registration. It costs one write. Its test is
+`test_unchanged_publish_that_is_cut_off_at_its_end_does_not_block_collection` in the same file.
 
-**Expected failure.** `tests/faults/test_known_issues.py::test_run_that_is_cut_off_at_its_end_does_not_block_deletion` and
-`test_unchanged_publish_that_is_cut_off_at_its_end_does_not_block_collection`.
+**Open: a run that reaches no replica from its end onwards.** The replicas then receive the same messages as from a run that was suspended at that
+moment, whose version `delete` must refuse, so no rule of theirs can release it. Only the worker knows, and it cannot say so:
+
+| Option | Why it is no fix |
+|---|---|
+| The run waits for a replica before it exits | A running job needs no replica, and a finished one would hang for the length of an outage. |
+| The run fails, as a publish does | It would discard a right result for the same reason. |
+| A background process or a later run repeats the request | A rented worker and its processes end with the job. |
+
+It errs on the safe side, and `--force` overrides it.
+
+**Expected failure.** `tests/faults/test_known_issues.py::test_run_that_is_cut_off_at_its_end_does_not_block_deletion`.

@@ -11,7 +11,10 @@ silent, the previous result breaks the tie.
 **Test.** `tests/faults/test_wrong_clocks.py` shifts `time.time` in one node's process. `tests/unit/test_cluster_limits.py` covers
 the tie.
 
-**Limits.** A replica that starts with a wrong clock while another is down keeps it, and passes it on, until the third answers.
+**A start beside one peer.** A replica that started with a wrong clock while another was down broke the tie with that clock. It now takes the peer's last
+median of three as its previous result, and compares clocks once before it listens, which takes 2 s if a peer is silent. The hold on deletions
+after a restore was dated by the administrator's clock and judged by one replica's, and now uses the cluster's time too. Both have tests in
+`test_wrong_clocks.py`.
 
-**Expected failure.**
-`tests/faults/test_known_issues.py::test_replica_that_starts_with_a_wrong_clock_while_another_is_down_admits_runs`.
+**Limits.** Two clocks cannot outvote each other, so the replicas must have run together once since all three were down. They always have: a
+recovery needs all three.

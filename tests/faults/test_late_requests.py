@@ -171,6 +171,16 @@ def drop_publish_end(monkeypatch):
     monkeypatch.setattr(MetadataClient, "send_request", send_unless_end)
 
 
+def test_unchanged_publish_that_is_cut_off_at_its_end_does_not_block_collection(
+    cluster, monkeypatch, tmp_path
+):
+    source = write_tree(tmp_path / "source", {"file": b"a" * 5000})
+    name = cluster.publish_directory(source).dataset_name
+    drop_publish_end(monkeypatch)
+    assert cluster.publish_directory(source, name).number == 1
+    cluster.run_pinch("gc", name)
+
+
 def raise_interrupt(*_):
     raise InterruptedError
 

@@ -60,6 +60,7 @@ ENDPOINTS = {
         ("GET", "/v1/datasets/study/versions", USERS),
         ("POST", "/v1/datasets/study/versions", {"publish"}),
         ("PUT", "/v1/datasets/study/publishes/{run_id}", {"publish"}),
+        ("POST", "/v1/datasets/study/publishes/{run_id}/completion", {"publish"}),
         ("DELETE", "/v1/datasets/study/publishes/{run_id}", {"publish"}),
         ("DELETE", "/v1/datasets/study/versions/99", set()),
         ("POST", "/v1/datasets/study/collections", set()),

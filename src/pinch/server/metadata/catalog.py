@@ -228,6 +228,16 @@ class Catalog:
                 return record, placement
 
     @_serialize_by_dataset
+    async def complete_publish(self, name: str, publish_id: str, guard: RequestGuard | None = None) -> None:
+        """Stop excluding garbage collection, as a commit does, for a publish that needs no new version."""
+        while True:
+            dataset = await self.load_dataset(name)
+            record = _evict_publishes(dataset.record, [publish_id])
+            puts = {} if dataset.revision == ABSENT else {dataset.key: record}
+            if await self._commit(guard, {dataset.key: dataset.revision}, puts):
+                return
+
+    @_serialize_by_dataset
     async def end_publish(self, name: str, publish_id: str, guard: RequestGuard | None = None) -> None:
         while True:
             dataset = await self.load_dataset(name)

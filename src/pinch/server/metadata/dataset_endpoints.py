@@ -54,6 +54,7 @@ class DatasetEndpoints:
             web.put(f"/v1/datasets/{NAME}/tags/{{tag}}", self._set_tag),
             web.delete(f"/v1/datasets/{NAME}/tags/{{tag}}", self._delete_tag),
             web.put(publish_path, self._register_publish),
+            web.post(f"{publish_path}/completion", self._complete_publish),
             web.delete(publish_path, self._end_publish),
             web.post(f"/v1/datasets/{NAME}/collections", self._begin_collection),
             web.post(f"/v1/replica/manifests/{DATASET_ID}", self._store_manifest),
@@ -124,6 +125,11 @@ class DatasetEndpoints:
             name, publish_id, claims.subject, get_request_guard(replay_result)
         )
         return create_registration(PublishGrant.from_record(dataset, publish_id), placement, dataset)
+
+    async def _complete_publish(self, request: web.Request) -> web.Response:
+        name = _authorize_dataset(request, "publish")
+        await self._catalog.complete_publish(name, request.match_info["publish_id"], get_request_guard())
+        return create_response()
 
     async def _end_publish(self, request: web.Request) -> web.Response:
         name = _authorize_dataset(request, "publish")

@@ -1,5 +1,6 @@
 """Writes a Prometheus configuration for a cluster."""
 
+import os
 from importlib.resources import files
 from pathlib import Path
 
@@ -28,13 +29,18 @@ async def write_prometheus_files(metadata: MetadataClient, ca_certificate: str, 
     directory.mkdir(parents=True, exist_ok=True)
     templates = files(__package__) / "templates"
     contents = {name: (templates / name).read_text() for name in ("prometheus.yml", "alerts.yml")}
-    for name, content in {**contents, "ca.pem": ca_certificate}.items():
-        if not (directory / name).exists():
-            (directory / name).write_text(content)
-    if not (directory / "token").exists():
+    contents["ca.pem"] = ca_certificate
+    missing_names = [name for name in (*contents, "token", "targets.json") if not (directory / name).exists()]
+    for name in contents.keys() & missing_names:
+        (directory / name).write_text(contents[name])
+    if "token" in missing_names:
         token = await create_token(metadata, TokenRequest("metrics", None, "prometheus", None))
         write_private_file(directory / "token", token.encode())
     (directory / "targets.json").write_bytes(msgspec.json.format(msgspec.json.encode(targets)))
+    if os.geteuid() == 0:  # Prometheus runs as the directory's owner, and only the owner can read the token.
+        owner = directory.stat()
+        for name in missing_names:
+            os.chown(directory / name, owner.st_uid, owner.st_gid, follow_symlinks=False)
     return len(targets)
 
 

@@ -225,6 +225,8 @@ class _Publish:
             await self._call_with_versions(self._check_versions)
             await self._transfer.upload_source(self._open_tree(self._origin) if self._origin else None)
             result = await self._commit_version()
+            if not result.is_new:
+                await self._complete_publish()
         except BaseException:
             if not self._may_be_committed:
                 await self._end_publish()
@@ -252,6 +254,13 @@ class _Publish:
             "PUT", self._registration_path, retry_seconds=self._timeout_seconds, waits_for_start=True
         )
         self._registration = decode_message(body, PublishRegistration)
+
+    async def _complete_publish(self) -> None:
+        """Nobody reruns a publish that has succeeded, so its registration must stop excluding `gc` first."""
+        with contextlib.suppress(NotFoundError):  # A replica of an earlier release has only _end_publish.
+            await self._metadata.send_request(
+                "POST", f"{self._registration_path}/completion", retry_seconds=self._timeout_seconds
+            )
 
     async def _end_publish(self) -> None:
         await self._end_registration(self._registration_path)

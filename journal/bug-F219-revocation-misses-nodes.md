@@ -1,0 +1,26 @@
+# F219: a revoked job kept reading from nodes that reached no quorum
+
+**Found** in the documents, which had narrowed the 20 s of `token revoke` to nodes that reach a quorum, and as a tester's lead about restarts.
+
+**Symptom.** A storage or cache node served a revoked token for as long as it reached no replica: if the replicas failed within 10 s of the
+command, if it was cut off from them, or if it had been down and restarted during their outage. With replicas, a restarted node served it
+until its first poll.
+
+**Cause.** Polling the replicas was the only way to learn of a revocation.
+
+**Fix.**
+
+- The replica sends a revocation to every storage node, which saves it before it answers. The command names those that do not answer.
+- A node whose poll is 2 s overdue asks three storage nodes, and again every 5 s. Copies merge by union.
+- A storage node asks the replicas and three storage nodes before it listens.
+- A cache node refuses reads 20 s after its last answer from a replica or a storage node. Its readers then use storage nodes.
+
+**What cannot be fixed.** A storage node that only workers reach, or such a group of them, has missed the revocation. It receives the same
+messages as the survivor of an outage of the replicas and the other storage nodes. In a cluster of two storage nodes, that is one lost node
+during a metadata outage, and running jobs must continue through both. Serving is required in one history and forbidden in the other, and the
+brief's promises come first. Making `revoke` fail until every node confirms would not stop those reads, and would fail whenever a machine is off.
+
+**Test.** `tests/faults/test_revocation_faults.py`. Its last test is the expected failure for the isolated node.
+
+**Cost.** `revoke` takes 3 s instead of 2 with a silent node, and at most 10 s. A storage node listens up to 4 s later while the replicas have no
+quorum. Nodes accept revocations from any storage node, as a restore does.
