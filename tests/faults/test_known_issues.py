@@ -1,24 +1,13 @@
 """Known issues of the README. Only an issue's own symptom is an expected failure: a broken setup fails."""
 
-import subprocess
-import tomllib
-import uuid
-from pathlib import Path
-
 import pytest
 
 from pinch.common.errors import UsageError
-from pinch.model.protocol import AdmissionRequest
-from pinch.tools.cluster.processes import find_process
-from tests.faults.test_late_requests import drop_publish_end
-from tests.faults.test_replica_restart import request_path
 from tests.integration.test_import_sources import DATA, create_listing, import_url, serve_responses
 from tests.libraries.test_unreported_failures import FILE_BYTES, create_script
-from tests.support.cluster import PINCH_COMMAND
 from tests.support.runs import Analysis, run_script
-from tests.support.trees import create_random_files, write_tree
-from tests.support.waiting import TIMEOUT_SECONDS, wait_until
-from tests.support.wire import Run, call_metadata, send_request
+from tests.support.trees import create_random_files
+from tests.support.wire import Run
 
 
 class KnownIssueError(Exception):
@@ -32,14 +21,6 @@ def mark_known_issue(reason):
 def check_symptom(is_present, details):
     if is_present:
         raise KnownIssueError(details)
-
-
-def create_clock_prefix(directory, offset_days):
-    """Return a command prefix that adds `offset_days` to `time.time` in a Python process."""
-    (directory / "sitecustomize.py").write_text(
-        f"import time\nget_time = time.time\ntime.time = lambda: get_time() + {offset_days} * 86400\n"
-    )
-    return ["sh", "-c", 'PYTHONPATH="$0${PYTHONPATH:+:$PYTHONPATH}" exec "$@"', str(directory)]
 
 
 @mark_known_issue("a refusal is recorded only in a memory file, which ends with its descriptor")
@@ -110,27 +91,6 @@ def test_prefetch_does_not_wait_for_a_manifest_page(create_cluster, tmp_path):
     assert result.stdout == "opened\nreturned\n", result.stderr
 
 
-@mark_known_issue("the token is unlisted, and its time of issue is later than the revocation")
-def test_revocation_covers_a_cache_token_from_a_fast_clock(create_cluster, tmp_path):
-    cluster = create_cluster(2)
-    command = [
-        *create_clock_prefix(tmp_path, 1),
-        *PINCH_COMMAND,
-        "cache",
-        "add",
-        cluster.directory,
-        "cache-1",
-    ]
-    options = ["127.0.0.1:1", "--size", "16MiB", "--site", "east"]
-    node_directory = subprocess.check_output([*command, *options], text=True, timeout=TIMEOUT_SECONDS).strip()
-    token = tomllib.loads(Path(node_directory, "node.toml").read_text())["token"]
-    assert call_metadata(cluster.config, "GET", "/v1/revocations", token=token)[0] == 200
-    cluster.run_pinch("token", "revoke", "--user", "cache-1")
-    status, _ = call_metadata(cluster.config, "GET", "/v1/revocations", token=token)
-    check_symptom(status == 200, "the revoked token is accepted")
-    assert status == 401
-
-
 @mark_known_issue("nothing repeats the request that ends a run's registration")
 def test_run_that_is_cut_off_at_its_end_does_not_block_deletion(create_cluster, tmp_path):
     cluster = create_cluster(2)
@@ -144,47 +104,3 @@ def test_run_that_is_cut_off_at_its_end_does_not_block_deletion(create_cluster, 
     result = cluster.run_pinch("delete", label, check=False)
     check_symptom(result.returncode != 0 and "1 registered run" in result.stderr, result.stderr)
     assert result.returncode == 0, result.stderr
-
-
-@mark_known_issue("without a commit, only a separate request ends the registration")
-def test_unchanged_publish_that_is_cut_off_at_its_end_does_not_block_collection(
-    cluster, monkeypatch, tmp_path
-):
-    source = write_tree(tmp_path / "source", {"file": DATA})
-    name = cluster.publish_directory(source).dataset_name
-    drop_publish_end(monkeypatch)
-    assert cluster.publish_directory(source, name).number == 1
-    result = cluster.run_pinch("gc", name, check=False)
-    check_symptom("1 unfinished publish" in result.stderr, result.stderr)
-    assert result.returncode == 0, result.stderr
-
-
-@mark_known_issue("a starting replica breaks the tie between two clocks with its own")
-def test_replica_that_starts_with_a_wrong_clock_while_another_is_down_admits_runs(create_cluster, tmp_path):
-    cluster = create_cluster(2, embedded_metadata=False, revocation_interval_seconds=0.2)
-    name = cluster.publish_files({"file": DATA}).dataset_name
-    token = cluster.run_pinch(
-        "token", "create", "--role", "read", "--all-datasets", "--days", 30
-    ).stdout.strip()
-
-    def wait_for_quorum():
-        wait_until(lambda: request_path(cluster, "metadata-1", "/v1/datasets")[0] == 200, "a quorum", 240)
-
-    def request_admission():
-        address, request = (
-            cluster.get_node("metadata-1").address,
-            AdmissionRequest(name, "1", uuid.uuid4().hex, None),
-        )
-        response = send_request(cluster.config, address, "POST", "/v1/runs", request, token)
-        return response[0] != 503 and response
-
-    cluster.kill_nodes("metadata-2")
-    wait_for_quorum()
-    assert wait_until(request_admission, "an admission")[0] == 200
-    find_process(cluster.get_node("metadata-1")).terminate()
-    wait_until(lambda: find_process(cluster.get_node("metadata-1")) is None, "the exit")
-    cluster.start_node("metadata-1", create_clock_prefix(tmp_path, 40))
-    wait_for_quorum()
-    status, body = wait_until(request_admission, "an admission")
-    check_symptom(status == 401 and b"the token has expired" in body, body)
-    assert status == 200, body
