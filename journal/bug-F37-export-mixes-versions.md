@@ -17,3 +17,7 @@ origin is unknown.
 **Cost and limits.** Without a record, the deletion of the latest version leaves no gap in the numbers. The export then
 hashes the replaced files beside an unknown one once more, and refuses if no version has their content. Doing so in the top
 directory too refused the ordinary case of an edited file beside a user's own.
+
+**Second attempt.** In the top directory, a replaced file that no version has now counts if the unknown path differs from it only in
+numbers, as chunks do. The test is `test_copy_without_a_record_is_not_mixed_with_another_dataset`. Its expected failure is a copy that
+equals the version apart from an extra file: byte for byte, that is also a user's copy with a file of their own, which an export must accept.

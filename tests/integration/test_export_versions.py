@@ -381,13 +381,40 @@ def test_outer_export_supersedes_the_inner_record(cluster, tmp_path, option):
         assert read_files(tmp_path) == {"x/a": b"1", "x/notes": b"mine"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows who wrote the extra file")
-def test_copy_without_a_record_is_not_mixed_with_another_dataset(cluster, tmp_path):
+@pytest.mark.parametrize("is_deleted_version", [False, True])
+def test_export_of_a_single_file_is_not_taken_for_the_users(cluster, tmp_path, is_deleted_version):
+    version = cluster.publish_files({"array/0": b"1"})
+    cluster.run_pinch("export", version.label, tmp_path)
+    name = version.dataset_name if is_deleted_version else create_dataset_name()
+    other = cluster.publish_directory(
+        write_tree(tmp_path.with_name(name), {"array/0": b"1", "array/1": b"7"}), name
+    )
+    cluster.run_pinch("export", f"{other.label}/array/1", tmp_path / "array")
+    if is_deleted_version:
+        cluster.run_pinch("delete", other.label)
+    assert_refused(cluster, tmp_path, "may be from an earlier export", version.label, tmp_path)
+    cluster.run_pinch("export", version.label, tmp_path, "--delete")
+    assert read_files(tmp_path) == {"array/0": b"1"}
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        b"1",
+        pytest.param(
+            b"7",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="nothing shows who wrote the extra file"
+            ),
+        ),
+    ],
+)
+def test_copy_without_a_record_is_not_mixed_with_another_dataset(cluster, tmp_path, content):
     cluster.run_pinch("export", cluster.publish_files({"0": b"7", "1": b"7"}).label, tmp_path / "first")
     copy = write_tree(tmp_path / "copy", read_files(tmp_path / "first"))
-    label = cluster.publish_files({"0": b"1"}).label
+    label = cluster.publish_files({"0": content}).label
     result = cluster.run_pinch("export", label, copy, "--overwrite", check=False)
-    assert result.returncode == 1 or read_files(copy) == {"0": b"1"}
+    assert result.returncode == 1 or read_files(copy) == {"0": content}
 
 
 @pytest.mark.parametrize("mode", [0o775, 0o755, 0o1775])

@@ -74,6 +74,7 @@ class Download(msgspec.Struct, frozen=True, array_like=True, gc=False):
     partial_path: bytes
     is_resumed: bool
     is_staged: bool  # It keeps its partial name until all downloads are complete.
+    record: ExportRecord | None = None  # For a file that is exported alone.
 
     @property
     def size(self) -> int:
@@ -350,7 +351,10 @@ class _Export:
                 os.chmod(partial_path, 0o600)
             else:
                 os.unlink(partial_path)
-        return Download(piece, local_path, partial_path, is_resumed, self._is_staged)
+        version, record = self._selection.tree.version, None
+        if not (self._is_directory or piece.entry.is_symlink):
+            record = ExportRecord(version.dataset_id, version.number, piece.path)
+        return Download(piece, local_path, partial_path, is_resumed, self._is_staged, record)
 
 
 def _create_change_error(local_path: bytes) -> PinchError:
@@ -421,6 +425,8 @@ def _rewrite_piece(download: Download) -> None:
 
 def _finish_file(download: Download) -> None:
     with convert_os_errors("write", download.local_path):
+        if download.record:
+            save_record(download.partial_path, download.record)
         _restore_attributes(download.partial_path, download.piece.entry)
         # Also detects two names that a case-insensitive file system treats as one.
         if os.path.lexists(download.local_path):

@@ -13,6 +13,7 @@ from pinch.tools.datasets.tree import VersionPiece, VersionTree
 from pinch.tools.iteration import chain_items, map_in_order
 from pinch.tools.process_pool import ProcessPool
 from pinch.tools.publisher.exclusions import iterate_ancestors
+from pinch.tools.publisher.numbered_files import get_series_template
 
 
 class OriginChecker:
@@ -40,6 +41,8 @@ class OriginChecker:
         """Return whether an existing manifest would have had `paths` if an export had written them."""
         if not (paths and (self._has_version_paths or load_record(self._selection.directory.path))):
             return True
+        if any(map(self._is_foreign_file, paths)):
+            return False
         children = defaultdict(list)
         for path in paths:
             children[os.path.dirname(path)].append(path)
@@ -60,7 +63,9 @@ class OriginChecker:
             if not records or any(record.number != self._tree.version.number for record in records):
                 numbers.update([record.number for record in records] or self._versions)
                 suspect_paths.update(item for path in child_paths for item in iterate_ancestors(path))
-        if unrecorded_directories and not await self._is_copy_of_listed_version(unrecorded_directories):
+        if unrecorded_directories and not await self._is_copy_of_listed_version(
+            unrecorded_directories, paths
+        ):
             return False
         return not await self._has_symlink(numbers | {self._tree.version.number}, suspect_paths)
 
@@ -80,15 +85,34 @@ class OriginChecker:
             await compare_pieces(self._pool, pieces, self._directory, False, record_state, lambda _: None)
         return paths
 
-    async def _is_copy_of_listed_version(self, directories: set[bytes]) -> bool:
+    def _is_foreign_file(self, path: bytes) -> bool:
+        """Return whether an export of one file wrote `path`, and no existing version has it there."""
+        local_path = self._directory.get_local_path(path)
+        record = load_record(local_path)
+        if record is None or os.path.islink(local_path) or os.path.isdir(local_path):
+            return False
+        is_same_path = (record.dataset_id, record.root) == (self._tree.version.dataset_id, path)
+        return not (is_same_path and record.number in self._versions)
+
+    async def _is_copy_of_listed_version(
+        self, directories: set[bytes], unknown_paths: Collection[bytes]
+    ) -> bool:
         """Without a record, the evidence is a gap in the numbers, or a replaced file that no version has.
 
-        The top directory is not searched for such a file, since users keep and edit their own files there.
+        Users keep and edit their own files in the top directory, so there it must be in one series of
+        numbered files with one of `unknown_paths`.
         """
         if len(self._versions) < max(self._versions):
             return False
+        templates = {
+            get_series_template(path) for path in unknown_paths if os.path.dirname(path) in directories
+        }
         directories = directories - {self._selection.directory.base}
-        paths = {path for path in self._replaced_paths if not directories.isdisjoint(iterate_ancestors(path))}
+        paths = {
+            path
+            for path in self._replaced_paths
+            if not directories.isdisjoint(iterate_ancestors(path)) or get_series_template(path) in templates
+        }
         if not paths:
             return True
         versions = list(self._versions.values())

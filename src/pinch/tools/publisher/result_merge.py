@@ -13,6 +13,7 @@ from collections.abc import AsyncIterator
 
 from pinch.model.manifest import create_entry_key, parse_entry_key
 from pinch.tools.datasets.tree import VersionTree, create_entry_ranges
+from pinch.tools.publisher.numbered_files import get_series_numbers, get_series_template
 from pinch.tools.publisher.save_history import BaseHistory
 from pinch.tools.publisher.source import create_source_error
 
@@ -24,7 +25,6 @@ RANDOM_PART_PATTERN = re.compile(
     rb"((=[^/]*|\.parquet)/[^/]*|(\A|/)(part|data)?[-_.\d]*)"
     rb"[0-9a-f]{8}(-?[0-9a-f]{4}){4}[0-9a-f]{8}[^/]*\.parquet\Z"
 )
-NUMBER_PATTERN = re.compile(rb"\d+")
 
 
 class MergeChecker:
@@ -48,8 +48,10 @@ class MergeChecker:
             self._table_paths.add(directory)
         elif self._is_part(path) and directory not in self.extended_directories:
             self._partition_paths.add(directory)
-        if (template := _get_template(path)) != path:
-            self._last_paths[template] = max(self._last_paths.get(template, path), path, key=_get_numbers)
+        if (template := get_series_template(path)) != path:
+            self._last_paths[template] = max(
+                self._last_paths.get(template, path), path, key=get_series_numbers
+            )
 
     async def check_base(self, history: BaseHistory) -> None:
         base = history.base
@@ -89,12 +91,12 @@ class MergeChecker:
         for directory, common_templates in directories.items():
             other_paths = defaultdict(list)
             async for path in self._iterate_base_files(history.base, directory):
-                if (template := _get_template(path)) in common_templates and not self._has_path(path):
+                if (template := get_series_template(path)) in common_templates and not self._has_path(path):
                     other_paths[template].append(path)
             for template, paths in other_paths.items():
                 last_path = self._last_paths[template]
-                paths.sort(key=_get_numbers)
-                if _get_numbers(paths[0]) > _get_numbers(last_path):
+                paths.sort(key=get_series_numbers)
+                if get_series_numbers(paths[0]) > get_series_numbers(last_path):
                     await self._check_joint_write(history, directory, [last_path], paths[:1])
 
     async def _check_joint_write(
@@ -144,16 +146,6 @@ class MergeChecker:
             "parts of one result, add this one with `pinch publish --base`"
         )
         return create_source_error(self._root, directory, problem)
-
-
-def _get_template(path: bytes) -> bytes:
-    """Return `path` with a null byte, which no name has, for each number in its last component."""
-    directory, name = os.path.split(path)
-    return os.path.join(directory, NUMBER_PATTERN.sub(b"\0", name))
-
-
-def _get_numbers(path: bytes) -> list[int]:
-    return list(map(int, NUMBER_PATTERN.findall(os.path.basename(path))))
 
 
 async def iterate_files(tree: VersionTree, root: bytes) -> AsyncIterator[bytes]:
