@@ -11,3 +11,8 @@ since some servers hash the size and the time.
 
 **Cost and limits.** An interrupted import from a web server downloads everything again. It still uploads only what the
 dataset lacks.
+
+**Resuming.** It is restored where a response has a digest of the content: `Repr-Digest`, `Digest` or `X-Checksum-Sha256`
+(`test_interrupted_import_resumes_if_the_server_sends_a_digest`). Elsewhere it cannot be safe. After a rewrite that keeps the size and the time,
+such as `cp -p` or `rsync --inplace -t`, nginx and Apache answer HEAD, `If-Match` and `If-Range` as before. Only the bytes of the changed range
+differ, and any range may be that one, so a client that skips a range is wrong for one of the two files.

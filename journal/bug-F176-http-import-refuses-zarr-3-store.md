@@ -11,3 +11,7 @@ numbered subjects were refused.
 
 **Expected failure.** The remaining refusal:
 `tests/faults/test_known_issues.py::test_numeric_file_names_are_imported_from_a_server_that_forbids_dot_files`.
+
+**Second attempt.** Names with a leading zero, or with different numbers of dots, are no chunks and are now imported. Requiring a chunk `0`
+would admit `101` and `102`, but also a sparse array without its `.zarray`, which trades a refusal for an incomplete import. The
+server's responses for those two directories are equal, so the refusal stays.

@@ -13,3 +13,10 @@ expected failure.
 **Cost and limits.** [Publishing](publishing.md#writers-that-use-mmap) has the cost of the call. It stays open on tmpfs,
 which has no writeback and never changes a time for a mapping: a reader cannot tell such a writer from an idle mapping, which
 must stay publishable.
+
+**Second attempt, on tmpfs.** The tester's script published a torn file there at its 18th try. Refusing every file that has a writer
+closes the gap, but failed `test_file_with_idle_mapping_is_published`, which is any notebook with an `np.memmap` in a `/tmp` on tmpfs.
+Soft-dirty bits would need a write to the other process's `clear_refs`, and a kernel option that the test machine lacks. Instead, each read
+of such a file is repeated 8 times, and the script then found nothing in 60 s. The test is `test_publish_tmpfs.py`:
+`test_active_writer_is_detected_although_both_passes_read_the_same`. A write that is undone between any two reads leaves the same bytes and
+status as none, so that remains.

@@ -1,6 +1,8 @@
 """Imports from web servers and archives that are easy to misread."""
 
+import base64
 import contextlib
+import hashlib
 import os
 import signal
 import socket
@@ -24,6 +26,7 @@ from tests.support.trees import create_random_bytes, create_random_files, write_
 from tests.support.waiting import TIMEOUT_SECONDS
 
 DATA = create_random_bytes(5000, 0)
+NO_RESPONSE = object()  # The server closes the connection, as nginx does for `return 444`.
 
 
 @contextlib.contextmanager
@@ -32,7 +35,8 @@ def serve_responses(get_response):
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self):
-            response = get_response(self)
+            if (response := get_response(self)) is NO_RESPONSE:
+                return
             if isinstance(response, str):
                 response = 200, {"Content-Type": "text/html"}, response.encode()
             elif not isinstance(response, tuple):
@@ -147,7 +151,13 @@ def test_listing_whose_heading_splits_the_path_into_links_is_imported(cluster):
 
 @pytest.mark.parametrize(
     ("paths", "is_refused"),
-    [(["zarr.json", "c/0/0"], False), (["101/a", "102/a"], False), (["0/0", "1/0"], True)],
+    [
+        (["zarr.json", "c/0/0"], False),
+        (["101/a", "102/a"], False),
+        (["0/0", "1/0"], True),
+        (["001", "002"], False),
+        (["1", "1.2"], False),
+    ],
 )
 def test_numeric_names_on_a_server_that_forbids_dot_files(cluster, paths, is_refused):
     def get_response(request):
@@ -182,12 +192,59 @@ def test_file_that_the_listing_hides_is_imported(cluster, name):
         assert import_site(cluster, site) == {"b": DATA, name: DATA}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the page equals a generated listing")
 def test_index_file_of_links_does_not_hide_a_file(cluster):
     page = '<a href="a">a</a>'
     site = {"/study/": page, "/study/index.html": page, "/study/a": DATA, "/study/b": DATA}
     with contextlib.suppress(UsageError):
         assert "b" in import_site(cluster, site)
+
+
+@pytest.mark.parametrize("headers", [{}, {"Accept-Ranges": "bytes"}], ids=["generated", "stored"])
+def test_index_file_behind_a_redirect_is_refused(cluster, headers):
+    """Go's file server redirects index.html to its directory, whether or not the file exists."""
+    headers = {"Content-Type": "text/html", "Last-Modified": "Wed, 01 Jan 2020 00:00:00 GMT"} | headers
+    site = {"/study/": (200, headers, b'<pre><a href="a">a</a></pre>'), "/study/a": DATA}
+    is_stored = "Accept-Ranges" in headers
+    with pytest.raises(UsageError, match="no generated listing") if is_stored else contextlib.nullcontext():
+        assert import_site(cluster, site | {"/study/index.html": (301, {"Location": "./"}, b"")}) == {
+            "a": DATA
+        }
+
+
+@pytest.mark.parametrize("failure", [NO_RESPONSE, (502, {}, b"")], ids=["dropped", "dropped_behind_proxy"])
+def test_server_that_drops_requests_for_dot_files(cluster, failure):
+    site = {"/study/": create_listing("a"), "/study/a": DATA}
+    site |= {"/array/": create_listing("0.0"), "/array/0.0": DATA}
+    with serve_responses(lambda request: failure if "/." in request.path else site.get(request.path)) as port:
+        assert import_url(cluster, f"http://127.0.0.1:{port}/study/") == {"a": DATA}
+        with pytest.raises(UsageError, match="Zarr store"):
+            import_url(cluster, f"http://127.0.0.1:{port}/array/")
+
+
+def test_server_that_drops_requests_for_absent_files_serves_zarr_metadata(cluster):
+    site = {"/study/": create_listing("0"), "/study/0": DATA, "/study/.zarray": b"{}"}
+    with serve_responses(lambda request: site.get(request.path, NO_RESPONSE)) as port:
+        assert import_url(cluster, f"http://127.0.0.1:{port}/study/") == {"0": DATA, ".zarray": b"{}"}
+
+
+@pytest.mark.parametrize("is_outage", [False, True])
+def test_transient_failure_does_not_hide_zarr_metadata(cluster, is_outage):
+    site = {"/study/": create_listing("a"), "/study/a": DATA, "/study/.zgroup": b"{}"}
+    failed_paths = []
+
+    def get_response(request):
+        if (request.path.endswith(".zgroup") or (is_outage and failed_paths)) and len(failed_paths) < 8:
+            failed_paths.append(request.path)
+            return NO_RESPONSE
+        return site.get(request.path)
+
+    with serve_responses(get_response) as port:
+        assert import_url(cluster, f"http://127.0.0.1:{port}/study/") == {"a": DATA, ".zgroup": b"{}"}
+
+
+def test_time_before_the_range_of_a_manifest_is_imported_as_unknown(cluster):
+    response = 200, {"Last-Modified": "Mon, 01 Jan 1601 00:00:00 GMT"}, DATA
+    assert import_site(cluster, {"/a": response}, "/a") == {"a": DATA}
 
 
 def test_dvc_file_is_refused_only_without_its_data(cluster):
@@ -374,3 +431,24 @@ def test_interrupted_import_does_not_trust_a_web_servers_etag(cluster):
         contents.append(DATA[::-1])
         publish_source(cluster.config, source, name, PublishOptions())
     assert cluster.read_files(name) == {"a": DATA[::-1]}
+
+
+@pytest.mark.parametrize("is_changed", [False, True])
+def test_interrupted_import_resumes_if_the_server_sends_a_digest(cluster, is_changed):
+    contents, name = [DATA], create_dataset_name()
+
+    def refuse_commit():
+        raise UsageError("interrupted")
+
+    def get_response(request):
+        digest = base64.b64encode(hashlib.sha256(contents[-1]).digest()).decode()
+        return 200, {"ETag": '"size-mtime"', "Repr-Digest": f"sha-256=:{digest}:"}, contents[-1]
+
+    with serve_responses(get_response) as port:
+        source = RemoteSource(f"http://127.0.0.1:{port}/a", (), False, b"", 60)
+        with pytest.raises(UsageError, match="interrupted"):
+            publish_source(cluster.config, source, name, PublishOptions(check_commit=refuse_commit))
+        contents += [DATA[::-1]] * is_changed
+        result = publish_source(cluster.config, source, name, PublishOptions())
+    assert result.read_bytes == len(DATA) * is_changed
+    assert cluster.read_files(name) == {"a": contents[-1]}

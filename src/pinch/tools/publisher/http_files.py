@@ -24,7 +24,13 @@ MAX_LISTING_BYTES = 256 << 20
 # nginx and Apache serve these, but do not list them.
 ZARR_NODE_NAMES = (b".zarray", b".zgroup")
 ZARR_ATTRIBUTE_NAMES = (b".zattrs", b".zmetadata")
-ZARR_CHUNK_PATTERN = re.compile(rb"\d+(\.\d+)*")
+ZARR_CHUNK_PATTERN = re.compile(rb"(0|[1-9]\d*)(\.(0|[1-9]\d*))*")
+INDEX_FILE_NAMES = ("index.html", "index.htm")
+DIGEST_HEADERS = ("Repr-Digest", "Digest", "X-Checksum-Sha256")  # Each is of the whole file's content.
+# A server can refuse a name by closing the connection, which a proxy reports with one of these statuses.
+DROPPED_STATUSES = (500, 502, 520)
+DROP_CONFIRMATION_COUNT = 3
+ABSENT_NAME = "pinch-absent-file"
 
 
 class HttpFiles(RemoteFiles):
@@ -75,8 +81,13 @@ class HttpFiles(RemoteFiles):
         if len(body) == MAX_LISTING_BYTES:
             raise ValueError(f"its listing has more than {MAX_LISTING_BYTES} bytes")
         page = ListingPage(str(response.url), body)
-        if response.content_type not in HTML_TYPES or not (
-            page.has_only_links or (page.has_listing_title and not self._is_index_file(url, response, body))
+        may_be_stored = (
+            not page.has_listing_title or "Last-Modified" in response.headers or "ETag" in response.headers
+        )
+        if (
+            response.content_type not in HTML_TYPES
+            or not (page.has_only_links or page.has_listing_title)
+            or (may_be_stored and self._is_index_file(url, response, body))
         ):
             problem = "its page is no generated listing, and may omit files: download them and publish those"
             raise create_source_error(self.root, path, problem)
@@ -89,19 +100,21 @@ class HttpFiles(RemoteFiles):
 
     def _is_index_file(self, url: str, response: aiohttp.ClientResponse, body: bytes) -> bool:
         """A mirror's index.html is a listing of an earlier time, and hides the present one."""
-        if not ("Last-Modified" in response.headers or "ETag" in response.headers):
-            return False
-        if self._request_status(f"{url}index.html") != HTTPStatus.OK:
-            return False
-        return self._request_body("GET", f"{url}index.html", len(body) + 1)[1] == body
+        for name in INDEX_FILE_NAMES:
+            if self._probe_name(url, name, True) == HTTPStatus.OK:
+                index, index_body = self._request_body("GET", url + name, len(body) + 1)
+                # Go's server redirects index.html even if it is absent, but offers ranges only for a file.
+                if index_body == body and (
+                    index.url.name == name or response.headers.get("Accept-Ranges") == "bytes"
+                ):
+                    return True
+        return False
 
     def _find_zarr_files(self, path: bytes, url: str, children: dict[bytes, bool]) -> list[bytes]:
         """Return the names of Zarr's metadata files that the listing hides."""
-        statuses = {name: self._request_status(url + name.decode(), False) for name in ZARR_NODE_NAMES}
+        statuses = {name: self._probe_name(url, name.decode(), False) for name in ZARR_NODE_NAMES}
         if HTTPStatus.OK in statuses.values():
-            statuses |= {
-                name: self._request_status(url + name.decode(), False) for name in ZARR_ATTRIBUTE_NAMES
-            }
+            statuses |= {name: self._probe_name(url, name.decode(), False) for name in ZARR_ATTRIBUTE_NAMES}
         elif self._zarr_3_directories.isdisjoint({b"", *iterate_ancestors(path)}) and (
             (children and url.endswith(".zarr/"))
             or (HTTPStatus.FORBIDDEN in statuses.values() and _has_only_chunks(children))
@@ -112,6 +125,29 @@ class HttpFiles(RemoteFiles):
             )
             raise create_source_error(self.root, path, problem)
         return [name for name, status in statuses.items() if status == HTTPStatus.OK]
+
+    def _probe_name(self, url: str, name: str, allows_html: bool) -> int:
+        """Return the status of an unlisted name in the directory `url`, or 403 if the server drops it.
+
+        A drop is deliberate only if it repeats, an absent name of the same form is dropped too, and the
+        directory is served in between. Otherwise its error is raised, and the listing is retried.
+        """
+        absent_url = url + "." * name.startswith(".") + ABSENT_NAME
+        for _ in range(DROP_CONFIRMATION_COUNT):
+            try:
+                return self._request_status(url + name, allows_html)
+            except aiohttp.ClientError as error:
+                if not (_is_dropped(error) and self._is_request_dropped(absent_url)):
+                    raise
+            self._request_body("GET", url, 0)
+        return HTTPStatus.FORBIDDEN
+
+    def _is_request_dropped(self, url: str) -> bool:
+        try:
+            self._request_status(url)
+        except aiohttp.ClientError as error:
+            return _is_dropped(error)
+        return False
 
     def _request_status(self, url: str, allows_html: bool = True) -> int:
         """Some servers answer a request for any absent file with a page."""
@@ -138,12 +174,16 @@ class HttpFiles(RemoteFiles):
             response, _ = self._request_body("GET", url, 0)
         etag = response.headers.get("ETag", "")
         is_object_store = any(name in response.headers for name in OBJECT_STORE_HEADERS)
+        if digest := next(filter(None, map(response.headers.get, DIGEST_HEADERS)), None):
+            etag = f"{digest} {etag}"
+        elif etag and not (is_object_store or etag.startswith("W/")):
+            etag = TIME_TAG_PREFIX + etag
         is_encoded = response.headers.get("Content-Encoding", "identity") not in ("identity", "")
         return {
             "name": url,
             "type": "directory" if self._is_directory(url, response) else "file",
             "size": None if is_encoded else response.content_length,
-            "ETag": etag if is_object_store or not etag or etag.startswith("W/") else TIME_TAG_PREFIX + etag,
+            "ETag": etag,
             "Last-Modified": response.headers.get("Last-Modified"),
         }
 
@@ -242,7 +282,17 @@ async def _read_body(response: aiohttp.ClientResponse, max_bytes: int) -> bytes:
 
 def _has_only_chunks(children: dict[bytes, bool]) -> bool:
     """Numeric directories are no evidence: an array with nested chunks also has some with numeric files."""
-    return not all(children.values()) and all(map(ZARR_CHUNK_PATTERN.fullmatch, children))
+    return (
+        not all(children.values())
+        and all(map(ZARR_CHUNK_PATTERN.fullmatch, children))
+        and len({name.count(b".") for name in children}) == 1
+    )
+
+
+def _is_dropped(error: aiohttp.ClientError) -> bool:
+    if isinstance(error, aiohttp.ClientResponseError):
+        return error.status in DROPPED_STATUSES
+    return isinstance(error, aiohttp.ServerDisconnectedError | aiohttp.ClientOSError)
 
 
 def _check_length(response: aiohttp.ClientResponse, file: SourceFile) -> None:

@@ -1,5 +1,6 @@
 """Lists and reads the objects below an fsspec URL, with retries."""
 
+import calendar
 import contextlib
 import email.utils
 import logging
@@ -18,12 +19,15 @@ import fsspec
 from fsspec.implementations.cached import CachingFileSystem
 from fsspec.implementations.ftp import FTPFileSystem
 from fsspec.implementations.tar import TarFileSystem
+from fsspec.implementations.zip import ZipFileSystem
 
 from pinch.common.errors import PinchError, UnavailableError
 from pinch.common.transport.retries import draw_backoff_seconds
 from pinch.model.digest import CHUNK_BYTES
 from pinch.model.manifest import join_path
+from pinch.tools.publisher.archives import ARCHIVE_ERRORS, check_tar_end, decode_zip_names
 from pinch.tools.publisher.source import (
+    TIME_RANGE_NS,
     Piece,
     SourceError,
     SourceFile,
@@ -36,7 +40,7 @@ from pinch.tools.publisher.threads import map_in_threads
 MIN_BACKOFF_SECONDS = 0.1
 VALIDATOR_FIELDS = ("ETag", "etag")
 TIME_TAG_PREFIX = "time/"  # Marks a web server's ETag, which may stand for no more than a size and an mtime.
-TIME_FIELDS = ("LastModified", "Last-Modified", "last_modified", "mtime")
+TIME_FIELDS = ("LastModified", "Last-Modified", "last_modified", "mtime", "date_time")
 
 R = TypeVar("R")
 Details = dict[str, Any]
@@ -76,6 +80,8 @@ class RemoteFiles:
         )
         if isinstance(file_system, CachingFileSystem):
             raise ValueError("a cache may return an object's earlier content: name the source itself")
+        if isinstance(file_system, ZipFileSystem):
+            decode_zip_names(file_system.zip)
         if "s3" in file_system.protocol:  # Its own 25 attempts would precede the first retry of `_call`.
             file_system.retries = 1
             file_system.config_kwargs = {
@@ -92,6 +98,11 @@ class RemoteFiles:
             return set()
         members = (item for item in file_system.tar if not (item.isreg() or item.isdir() or item.islnk()))
         return {os.path.normpath(member.name).lstrip("/") for member in members}
+
+    def check_archive(self) -> None:
+        """Raise SourceError if the URL is in a tar file that is damaged."""
+        if isinstance(file_system := self._call(b"", lambda: self._location[0]), TarFileSystem):
+            self._call(b"", partial(check_tar_end, file_system.tar))
 
     def find_file_name(self) -> bytes:
         """Return the name of the object at the URL, which is empty for a directory."""
@@ -188,6 +199,11 @@ class RemoteFiles:
         remote_path, offset = self._get_remote_path(piece.file.path), piece.chunk_index * CHUNK_BYTES
         if isinstance(self._location[0], FTPFileSystem):
             return _read_ftp_range(self._location[0], remote_path, offset, piece.size)
+        if isinstance(self._location[0], ZipFileSystem) and offset + piece.size == piece.file.size:
+            with self._location[0].open(remote_path) as file:  # Since Python 3.12, a seek disables the CRC.
+                for _ in range(piece.chunk_index):
+                    file.read(CHUNK_BYTES)
+                return bytes(file.read())
         return bytes(self._location[0].cat_file(remote_path, start=offset, end=offset + piece.size))
 
     def _get_remote_path(self, path: bytes) -> str:
@@ -215,6 +231,8 @@ class RemoteFiles:
         if details["type"] != "file" or details["size"] is None:
             raise create_source_error(self.root, path, "it is no regular file, or the server gives no size")
         mtime_ns = _parse_time(next(filter(None, map(details.get, TIME_FIELDS)), 0)) * 10**9
+        if mtime_ns not in TIME_RANGE_NS:  # Windows reports an unset time as 1601-01-01.
+            mtime_ns = 0
         validator = str(next(filter(None, map(details.get, VALIDATOR_FIELDS)), "")).strip('"')
         return SourceFile(
             path, stat.S_IFREG | 0o644, details["size"], mtime_ns, mtime_ns, 0, 0, b"", validator
@@ -241,7 +259,8 @@ class RemoteFiles:
                     else error
                 )
                 problem = redact_urls(f"{type(cause).__name__}: {cause}")
-                if _is_permanent(cause):
+                is_truncated_tar = isinstance(cause, EOFError) and self.url.startswith("tar://")
+                if _is_permanent(cause) or is_truncated_tar:
                     raise create_source_error(self.root, path, problem) from None
             stalled_at = max(started_at, time.monotonic() - self._stall_seconds)
             deadline = deadline or stalled_at + self._timeout_seconds
@@ -284,8 +303,10 @@ def _get_tracking(piece: Piece) -> Tracking:
     return Tracking.PUBLISH if piece.is_inline or is_time_tag else Tracking.PERSISTENT
 
 
-def _parse_time(value: datetime | float | str) -> int:
+def _parse_time(value: datetime | float | str | tuple[int, ...]) -> int:
     """Return whole Unix seconds: S3's listings have fractions, which its headers lack."""
+    if isinstance(value, tuple):  # Of a zip file, which has no time zone.
+        return calendar.timegm(value) if 1 <= value[1] <= 12 else 0
     if isinstance(value, str):
         fields = email.utils.parsedate_tz(value)
         return email.utils.mktime_tz(fields) if fields else 0
@@ -302,5 +323,6 @@ def _is_permanent(error: BaseException) -> bool:
         ImportError,
         ValueError,
         TypeError,
+        *ARCHIVE_ERRORS,
     )
     return isinstance(error, permanent_types) or "Credentials" in type(error).__name__

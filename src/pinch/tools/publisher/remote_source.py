@@ -31,6 +31,7 @@ class RemoteSource(Source):
     ) -> None:
         is_http = url.startswith(("http://", "https://"))
         self._files = (HttpFiles if is_http else RemoteFiles)(url, timeout_seconds)
+        self._files.check_archive()
         self._files.file_name = self._files.find_file_name()
         self.root = self._files.root
         self.identity = repr(url)

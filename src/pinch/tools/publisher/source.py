@@ -24,6 +24,8 @@ from pinch.tools.publisher.placeholders import MAX_PLACEHOLDER_BYTES, describe_p
 from pinch.tools.publisher.symlinks import ExcludedTargetError
 
 MAX_LISTED_PLACEHOLDER_COUNT = 20
+TIME_RANGE_NS = range(-(1 << 63), 1 << 64)  # MessagePack's integers: from 1677 to 2554.
+TMPFS_REREAD_COUNT = 8
 TIMESTAMP_TICK_SECONDS = 0.02
 COARSE_TIMESTAMP_TICK_SECONDS = 2.02  # FAT has even seconds, and ext4 with 128-byte inodes whole ones.
 # ext4, XFS, Btrfs, ZFS and F2FS store a ctime that only this kernel sets. FAT, FUSE and network file systems
@@ -137,7 +139,7 @@ def scan_tree(
             status = os.stat(full_path, follow_symlinks=not path)
             if stat.S_ISLNK(status.st_mode):
                 if target := get_link_target(path):
-                    yield _describe_file(path, status, target)
+                    yield _check_times(root, _describe_file(path, status, target))
                     continue
                 status = os.stat(full_path)
             names = (
@@ -176,7 +178,14 @@ def scan_tree(
             stack.extend((prefix + name, ancestors) for name in names if not is_excluded(prefix + name))
         elif not stat.S_ISREG(status.st_mode):
             raise create_source_error(root, path, "it is a special file (a socket, device or named pipe)")
-        yield _describe_file(path, status)
+        yield _check_times(root, _describe_file(path, status))
+
+
+def _check_times(root: bytes, file: SourceFile) -> SourceFile:
+    if file.mtime_ns not in TIME_RANGE_NS or file.ctime_ns not in TIME_RANGE_NS:
+        problem = "its time is outside the years 1678 to 2553: set it with `touch -h`, or pass --exclude"
+        raise create_source_error(root, file.path, problem)
+    return file
 
 
 def refuse_credentials(root: bytes, file: SourceFile, data: bytes) -> None:
@@ -240,12 +249,13 @@ def read_chunk(root: bytes, file: SourceFile, chunk_index: int) -> tuple[bytes, 
             data = os.pread(descriptor, size, offset)
             while len(data) < size and (rest := os.pread(descriptor, size - len(data), offset + len(data))):
                 data += rest
+            is_stable = tracking != Tracking.NONE or _is_stable(descriptor, offset, data)
             status = os.fstat(descriptor)
         finally:
             os.close(descriptor)
     except OSError as error:
         raise create_source_error(root, file.path, str(error.strerror)) from None
-    if len(data) != size or _describe_file(file.path, status) != file:
+    if len(data) != size or not is_stable or _describe_file(file.path, status) != file:
         raise create_source_error(root, file.path, "it changed during the publish")
     return data, tracking
 
@@ -268,9 +278,24 @@ def _are_writes_tracked(descriptor: int) -> bool:
 
     The first write through a new mapping does, except on tmpfs. journal/publishing.md has the measurements.
     """
+    return not _is_on_tmpfs(descriptor) and _has_no_writer(descriptor)
+
+
+def _is_stable(descriptor: int, offset: int, data: bytes) -> bool:
+    """On tmpfs only the content shows a write through a mapping, and two reads can match by chance."""
+    if not _is_on_tmpfs(descriptor) or _has_no_writer(descriptor):
+        return True
+    return all(os.pread(descriptor, len(data), offset) == data for _ in range(TMPFS_REREAD_COUNT))
+
+
+def _is_on_tmpfs(descriptor: int) -> bool:
     with contextlib.suppress(OSError):
         fcntl.fcntl(descriptor, F_GET_SEALS)  # Only tmpfs and hugetlbfs support it.
-        return False
+        return True
+    return False
+
+
+def _has_no_writer(descriptor: int) -> bool:
     try:
         # A lease break sends SIGIO, which is fatal by default. SIGURG is ignored.
         fcntl.fcntl(descriptor, fcntl.F_SETSIG, signal.SIGURG)

@@ -1,0 +1,86 @@
+"""Imports from archives that are damaged, or whose names need decoding."""
+
+import calendar
+import io
+import tarfile
+import zipfile
+
+import pytest
+
+from pinch.common.errors import UsageError
+from pinch.model.digest import CHUNK_BYTES
+from pinch.tools.publisher.remote_source import RemoteSource
+from tests.integration.test_import_sources import DATA, import_url
+from tests.support.trees import create_random_bytes, create_random_files, write_tree
+
+FILES = create_random_files(4, 100_000, 0)
+
+
+def flip_bit(data, offset):
+    return data[:offset] + bytes([data[offset] ^ 1]) + data[offset + 1 :]
+
+
+def create_tar(tmp_path, compression):
+    with tarfile.open(fileobj=(buffer := io.BytesIO()), mode=f"w:{compression}") as archive:
+        archive.add(write_tree(tmp_path / "study", FILES), "study")
+    return buffer.getvalue()
+
+
+@pytest.mark.parametrize(
+    "damage_archive",
+    [
+        lambda data, offset: flip_bit(data, offset + 5),
+        lambda data, offset: data[:offset] + bytes(4096) + data[offset + 4096 :],
+        lambda data, offset: data[:offset],
+        lambda data, offset: data[: offset + 100],
+        lambda data, offset: data[: offset - 5000] + bytes(20 << 20),
+    ],
+    ids=["flipped_bit", "zeroed_sector", "cut_at_header", "cut_in_header", "preallocated"],
+)
+def test_tar_that_ends_early_is_refused(cluster, tmp_path, damage_archive):
+    data, path = create_tar(tmp_path, ""), tmp_path / "a.tar"
+    with tarfile.open(fileobj=io.BytesIO(data)) as archive:
+        path.write_bytes(damage_archive(data, archive.getmembers()[3].offset))
+    with pytest.raises(UsageError, match="damaged or incomplete"):
+        import_url(cluster, f"tar://study::{path}")
+
+
+@pytest.mark.parametrize(("compression", "suffix"), [("gz", "gz"), ("xz", "xz")])
+def test_compressed_tar_is_imported_only_if_it_is_intact(cluster, tmp_path, compression, suffix):
+    data, path = create_tar(tmp_path, compression), tmp_path / f"a.tar.{suffix}"
+    path.write_bytes(data)
+    assert import_url(cluster, f"tar://study::{path}") == FILES
+    for damaged_data in (flip_bit(data, 150_000), data[:150_000], data[:-4]):
+        path.write_bytes(damaged_data)
+        with pytest.raises(UsageError):
+            import_url(cluster, f"tar://study::{path}")
+
+
+def test_zip_member_of_several_chunks_is_checked(cluster, tmp_path):
+    with zipfile.ZipFile(path := tmp_path / "a.zip", "w") as archive:
+        archive.writestr("a", data := create_random_bytes(CHUNK_BYTES + 100_000, 0))
+    assert import_url(cluster, f"zip://::{path}") == {"a": data}
+    path.write_bytes(flip_bit(path.read_bytes(), 5000))
+    with pytest.raises(UsageError, match="CRC"):
+        import_url(cluster, f"zip://::{path}")
+
+
+@pytest.mark.parametrize(
+    ("system", "stored_name", "expected_name"),
+    [
+        (3, "Müller/a".encode(), "Müller/a"),
+        (0, "Müller/a".encode(), "Müller/a"),
+        (0, "Müller/a".encode("cp437"), "Müller/a"),
+        (0, b"sub-01\\a", "sub-01/a"),
+        (3, b"sub-01\\a", "sub-01\\a"),
+    ],
+)
+def test_zip_member_keeps_its_name_and_time(cluster, tmp_path, system, stored_name, expected_name):
+    member = zipfile.ZipInfo("X" * len(stored_name), (2020, 1, 2, 3, 4, 6))
+    member.create_system = system
+    with zipfile.ZipFile(path := tmp_path / "a.zip", "w") as archive:
+        archive.writestr(member, DATA)
+    path.write_bytes(path.read_bytes().replace(member.filename.encode(), stored_name))
+    assert import_url(cluster, f"zip://::{path}") == {expected_name: DATA}
+    *_, file = RemoteSource(f"zip://::{path}", (), False, b"", 60).scan_files()
+    assert file.mtime_ns == calendar.timegm(member.date_time) * 10**9
