@@ -467,6 +467,21 @@ def test_last_copy_of_a_lost_chunk_is_removed_only_with_delete(cluster, tmp_path
     cluster.run_pinch("delete", version.label)
 
 
+def test_last_copy_of_a_lost_chunk_is_replaced_only_with_delete(cluster, tmp_path):
+    data = create_random_bytes(5000, 0)
+    version = cluster.publish_files({"a/lost": data, "a/other": data[::-1]})
+    cluster.run_pinch("export", version.label, tmp_path)
+    name = cluster.publish_files(
+        files := {"a/lost": b"1", "a/other": b"1"}, version.dataset_name
+    ).dataset_name
+    for [path] in cluster.find_chunk_files(version.dataset_id, create_chunk_reference(data).digest).values():
+        path.unlink()
+    assert_refused(cluster, tmp_path, "a/lost", name, tmp_path, "--overwrite")
+    cluster.run_pinch("export", name, tmp_path, "--overwrite", "--delete")
+    assert read_files(tmp_path) == files
+    cluster.run_pinch("delete", version.label)
+
+
 def test_verify_of_one_file_reports_the_rest_of_the_directory(cluster, name, tmp_path):
     cluster.run_pinch("export", f"{name}/a/changed", tmp_path)
     cluster.run_pinch("verify", f"{name}/a/changed", tmp_path)

@@ -1,5 +1,8 @@
 """`pinch save` beside other saves of the same paths."""
 
+import os
+import shutil
+
 import pytest
 
 from tests.integration.test_save import assert_refused, create_array_script, run_shell
@@ -123,3 +126,30 @@ def test_later_mode_of_a_directory_is_replaced_only_with_overwrite(cluster, tmp_
     assert_refused(cluster, "has changed its mode", tmp_path / "b", name)
     cluster.run_pinch("save", tmp_path / "b", name, "--overwrite")
     assert "drwxr-x---" in cluster.run_pinch("ls", "-l", name).stdout
+
+
+@pytest.mark.parametrize(
+    ("script", "path"),
+    [("cp -p ../template a", "results/a"), ("rm b; exit 3", "results"), ("echo 1 > c; exit 3", None)],
+)
+def test_later_runs_change_to_results_outside_the_mount_is_refused(cluster, tmp_path, script, path):
+    version, name = cluster.publish_files({"raw": b"0\n"}), create_dataset_name()
+    results, report = write_tree(tmp_path, {"template": b"0\n"}) / "results", tmp_path / "first.json"
+    os.utime(tmp_path / "template", (0, 0))
+    run_shell(
+        cluster,
+        version,
+        tmp_path / "first",
+        f"mkdir {results}; cd {results}; echo 1 | tee a b; cp -p ../template copy",
+    )
+    # Neither a copy nor a new mode is a change by a run.
+    shutil.copytree(results, tmp_path / "copy")
+    (results / "copy").chmod(0o600)
+    run_shell(cluster, version, tmp_path / "second", f"cd {results}; {script}")
+    if path:
+        assert_refused(
+            cluster, f"{path}: it was changed during the later run", report, name, "--from", results
+        )
+    else:
+        cluster.run_pinch("save", report, name, "--from", results, "--exclude", "c")
+    cluster.run_pinch("save", report, name, "--from", tmp_path / "copy")

@@ -122,6 +122,22 @@ def test_credentials_are_not_published(cluster, tmp_path, path):
     assert cluster.run_pinch("publish", tmp_path, name, "--exclude=settings").stdout == f"{name}@1\n"
 
 
+@pytest.mark.parametrize("form", ["utf-16-le", "utf-16-be", "indented", "sorted"])
+def test_credentials_that_an_editor_has_saved_are_not_published(cluster, tmp_path, form):
+    if form.startswith("utf"):
+        data = ("\ufeff" + cluster.config.token).encode(form)
+    else:
+        credentials = json.loads((cluster.directory / "credentials.json").read_text())
+        data = json.dumps(
+            credentials, indent=2 if form == "indented" else 40, sort_keys=form == "sorted"
+        ).encode()
+    name = "credentials.json" if form == "sorted" else "settings"
+    result = cluster.run_pinch(
+        "publish", write_tree(tmp_path, {name: data}), create_dataset_name(), check=False
+    )
+    assert result.returncode == 2 and "Pinch" in result.stderr, result.stderr
+
+
 def test_ls_quotes_control_characters_only_on_a_terminal(cluster):
     label = cluster.publish_files({"a\x1b[2J": b""}).label
     assert cluster.run_pinch("ls", label).stdout == "a\x1b[2J\n"

@@ -98,6 +98,12 @@ async def plan_leftovers(
         f"are directories with other content where {label} has files",
         "move them, or pass --delete",
     )
+    if replaced_paths and not options.deletes_extra:
+        versions = versions or await fetch_versions(pool.metadata, tree.version.dataset_name)
+        replaced = await find_other_paths(pool, tree, versions, directory, set(replaced_paths))
+        for path, other_label in replaced.copies.items():
+            if replaced.files[path].size > MAX_INLINE_BYTES:
+                planner.removed_copies.setdefault(other_label, []).append(path)
     for version in () if options.deletes_extra else versions:
         if paths := planner.removed_copies.get(version.label):
             refuse_paths(

@@ -1,5 +1,6 @@
 """Recognizes the files that Pinch keeps for itself, and the unfinished work that they reveal."""
 
+import codecs
 import contextlib
 import os
 import re
@@ -14,9 +15,10 @@ EXPORT_MARKER_NAME = b".pinch-export.partial"  # In the destination of an export
 PARTIAL_NAME_PATTERN = re.compile(rb"\.pinch-([0-9a-f]{24}|export)\.partial\Z")
 OVERLAY_NAME = os.fsencode(STATE_DIRECTORY_NAME)
 MAX_SIGNATURE_BYTES = 4096
+CLUSTER_KEYS_PATTERN = rb'"authority"\s*:\s*\{\s*"(certificate|key)_pem"\s*:'  # In credentials.json.
 # The name of a file, a pattern of its content, and the kind of directory that has it.
 CLUSTER_SIGNATURES = {
-    b"credentials.json": (re.compile(rb'"authority":\{"certificate_pem":'), "a Pinch cluster's directory"),
+    b"credentials.json": (re.compile(CLUSTER_KEYS_PATTERN), "a Pinch cluster's directory"),
     b"node.toml": (
         re.compile(rb"(?ms)\A(?=.*^role = )(?=.*eyJhbGciOiJFZERTQSJ9)"),
         "a Pinch node's directory",
@@ -36,13 +38,20 @@ def describe_partial_file(name: bytes) -> str:
     return f"it is an export that has not finished, as {os.fsdecode(name)} shows: run `pinch export` again"
 
 
+def search_text(pattern: re.Pattern[bytes], data: bytes) -> bool:
+    """Return whether the ASCII `pattern` is in `data`, which may be UTF-16 with a byte order mark."""
+    if data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
+        data = data.decode("utf-16", "replace").encode()
+    return pattern.search(data) is not None
+
+
 def find_cluster_problem(directory: bytes, name: bytes) -> str | None:
     """Return why `directory`, which has the entry `name`, must not be published."""
     pattern, kind = CLUSTER_SIGNATURES[name]
     path = os.path.join(directory, name)
     if os.path.isfile(path):
         with contextlib.suppress(OSError), open(path, "rb") as file:
-            if pattern.search(file.read(MAX_SIGNATURE_BYTES)):
+            if search_text(pattern, file.read(MAX_SIGNATURE_BYTES)):
                 return f"it is {kind}, with keys or other datasets' chunks: move it, or pass --exclude"
     return None
 

@@ -5,7 +5,7 @@ import fcntl
 import os
 import shlex
 import stat
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import unquote_to_bytes
@@ -136,6 +136,7 @@ class RunOutput(LocalSource):
 
     def scan_files(self) -> Iterator[SourceFile]:
         ended_at = self._run.started_at + self._run.wall_seconds
+        later_runs = [] if self._output else [run for run in iterate_runs() if run.started_at > ended_at]
         for file in super().scan_files():
             # `cp -p`, `mv` and `chmod` change only the ctime, and the run may have set any mtime.
             if (
@@ -147,9 +148,36 @@ class RunOutput(LocalSource):
                     "exclude it, or use `pinch publish --base`"
                 )
                 raise create_source_error(self.root, file.path, problem)
+            if run := self._find_later_writer(file, later_runs):
+                problem = (
+                    f"it was changed during the later run {run.run_id}, so it may not be a result of run "
+                    f"{self._run.run_id}: run the analysis again, or use `pinch publish --base`"
+                )
+                raise create_source_error(self.root, file.path, problem)
             if stat.S_ISREG(file.mode) and not self._is_hidden(file.path):
                 self._merge_checker.add_file(file.path)
             yield file
+
+    def _find_later_writer(self, file: SourceFile, later_runs: list[RecordedRun]) -> RecordedRun | None:
+        """Outside an output directory, only times show a copy with an old mtime, or a deletion.
+
+        Copying the results changes every ctime, so that counts only with an mtime from before the run.
+        Users delete files too, so a directory's mtime counts only during a run that has not succeeded.
+        """
+        if file.is_directory:
+            run = _find_run_at(file.mtime_ns, (item for item in later_runs if item.status != "succeeded"))
+            if run:  # A new entry explains the mtime, and is checked itself unless it is excluded.
+                with os.scandir(os.path.join(self.root, file.path)) as entries:
+                    if any(entry.stat(follow_symlinks=False).st_ctime > run.started_at for entry in entries):
+                        return None
+            return run
+        if file.mtime_ns / 1e9 < self._run.started_at - MAX_CLOCK_SKEW_SECONDS:
+            return _find_run_at(file.ctime_ns, later_runs)
+        return None
+
+
+def _find_run_at(time_ns: int, runs: Iterable[RecordedRun]) -> RecordedRun | None:
+    return next((run for run in runs if 0 < time_ns / 1e9 - run.started_at <= run.wall_seconds), None)
 
 
 def _describe_change(change: Change) -> str:

@@ -19,6 +19,7 @@ from pinch.common.errors import UsageError
 from pinch.common.system.linux import F_GET_SEALS, get_file_system_type
 from pinch.model.digest import CHUNK_BYTES
 from pinch.model.manifest import MAX_FILE_BYTES, MAX_INLINE_BYTES, MAX_PATH_BYTES
+from pinch.tools.publisher.bookkeeping import CLUSTER_KEYS_PATTERN, search_text
 from pinch.tools.publisher.path_filter import PathFilter
 from pinch.tools.publisher.placeholders import MAX_PLACEHOLDER_BYTES, describe_placeholder, is_git_submodule
 from pinch.tools.publisher.symlinks import ExcludedTargetError
@@ -33,7 +34,7 @@ COARSE_TIMESTAMP_TICK_SECONDS = 2.02  # FAT has even seconds, and ext4 with 128-
 PERSISTENT_CTIME_TYPES = {0xEF53, 0x58465342, 0x9123683E, 0x2FC12FC1, 0xF2F52010}
 OVERLAYFS_TYPE = 0x794C7630  # A lease there does not see the mappings of the underlying file.
 # The start of every token, which is {"alg":"EdDSA"} and {"r":" in Base64, and a part of credentials.json.
-CREDENTIALS_PATTERN = re.compile(rb'eyJhbGciOiJFZERTQSJ9\.eyJyIjoi|"authority":\{"certificate_pem":')
+CREDENTIALS_PATTERN = re.compile(rb"eyJhbGciOiJFZERTQSJ9\.eyJyIjoi|" + CLUSTER_KEYS_PATTERN)
 
 
 class SourceError(UsageError):
@@ -190,7 +191,7 @@ def _check_times(root: bytes, file: SourceFile) -> SourceFile:
 
 def refuse_credentials(root: bytes, file: SourceFile, data: bytes) -> None:
     """Every reader of the dataset would get them."""
-    if CREDENTIALS_PATTERN.search(data):
+    if search_text(CREDENTIALS_PATTERN, data):
         raise create_source_error(
             root, file.path, "it holds a Pinch token or key: move it, or pass --exclude"
         )

@@ -1,0 +1,11 @@
+# Credentials that an editor had saved again were published
+
+**Found.** By the operator tester. A UTF-16 `client.toml` and an indented `credentials.json` were published, and a reader then acted as an administrator.
+
+**Cause.** The patterns matched only the bytes that Pinch writes, although it reads those other forms too.
+
+**Fix.** UTF-16 with a byte order mark is decoded first, and JSON may have any whitespace.
+
+**Test.** `tests/integration/test_versions.py`: `test_credentials_that_an_editor_has_saved_are_not_published`.
+
+**Cost and limits.** The limit of 2 KiB is of the stored bytes, so a UTF-16 `client.toml` of over 1,023 characters is not searched.
