@@ -15,7 +15,7 @@
 | C5 | The budget is for a worker or a run; the tiers are fixed, or grow | The budget caps tiers that grow and shrink. Concurrent runs [shrink to fit the machine](memory-pressure.md) | One figure for a machine needs a shared agent |
 | C6 | A failed run's writes move aside, or stay | They move after 69, 74 or a kill. After the analysis's own failure they stay, as on a local copy, and `save` refuses them | |
 | C7 | A notebook's handle returns the right bytes or waits, or raises | It waits for unavailable data. After a dead agent or a linked file it raises past `except Exception` | [The wait has no end](bug-K31-read-waits-forever.md) |
-| C8 | A caught failure gives 69, 159 or no status | 69, or 159 for a reader that leaves by `os._exit(0)` or `exec`. [Workers' failures now count there too](bug-K7-abrupt-exit.md) | An exit from native code |
+| C8 | A caught failure gives 69, 159 or no status | 69, [also for a worker's failure, and after `os._exit` or `exec`](bug-K7-abrupt-exit.md) | 159 after an exit from native code |
 | C9 | What 69, 75 and 77 mean | A run that has started and cannot read gets 69, whatever the cause. One that cannot start gets 75 or 77 | |
 | C10 | Revocation takes 20 s, but tickets outlast it | 20 s on every node that reaches a quorum, since [a ticket lasts 10 s](bug-K27-cache-token-and-tickets.md) | |
 | C11 | A lost chunk fails `--check`, or is reported 244 s late | [`--check`](bug-F19-stale-audit-passes-check.md) and appends wait for a new audit. The 244 s were the background audit's | |

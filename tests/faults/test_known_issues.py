@@ -23,16 +23,6 @@ def check_symptom(is_present, details):
         raise KnownIssueError(details)
 
 
-@mark_known_issue("a refusal is recorded only in a memory file, which ends with its descriptor")
-def test_closing_all_descriptors_hides_no_refusal(cluster, tmp_path):
-    label = cluster.publish_files({"data.bin": bytes(FILE_BYTES)}).label
-    body = "print(count_bytes({'cache_budget': '1kB'})); os.closerange(3, 999)"
-    result = run_script(cluster, create_script(body), tmp_path, label)
-    assert result.stdout == "0\n" and "budget" in result.stderr, result.stderr
-    check_symptom(result.returncode == 0, result.stderr)
-    assert result.returncode == 75, result.stderr
-
-
 @mark_known_issue("a task worker without a socket cannot be told from a script")
 def test_task_worker_without_a_socket_returns_no_result_after_a_failure(cluster, tmp_path):
     label = cluster.publish_files({"data.bin": bytes(FILE_BYTES)}).label

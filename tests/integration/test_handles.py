@@ -52,7 +52,7 @@ def run_code(request, cluster, source, name, tmp_path):
         opening = '    pinch.open(name + "@1", cache_budget="6MiB", max_fetch="100%")\n'
         result = run_script(cluster, PREAMBLE + opening + code, tmp_path, name, source)
         assert result.returncode == 0, result.stderr
-        assert result.stderr.count("fetched") == 1
+        assert result.stderr.count(": fetched ") == 1
         return result.stdout
 
     return run_analysis

@@ -10,7 +10,7 @@ import pytest
 import xarray
 
 from tests.libraries.launching import run_command
-from tests.support.cluster import create_dataset_name, run_pinch
+from tests.support.cluster import PINCH_COMMAND, create_dataset_name, run_pinch
 from tests.support.runs import Analysis, run_script, write_script
 from tests.support.waiting import TIMEOUT_SECONDS
 
@@ -369,3 +369,46 @@ def test_pool_ends_after_a_failure_although_xarray_reads_while_it_unpickles(clus
     assert result.stdout == "[3.0, 3.0, 3.0]\n", result.stderr
     result = run_script(cluster, code, tmp_path, name, method, "1MB")
     assert result.returncode == 69 and "in compute_mean" in result.stderr, result.stderr
+
+
+SUBMIT_JOB = """
+    import json, os, sys, pinch
+    pinch.open(sys.argv[1])
+    print(json.dumps(dict(os.environ)), flush=True)
+    input()
+"""
+
+
+@pytest.mark.parametrize("has_launcher", [True, False])
+@pytest.mark.parametrize(("submitter_job_id", "job_id"), [("", ""), ("7", "8"), ("7", "7")])
+def test_job_on_the_same_machine_outlives_its_submitter(
+    cluster, tmp_path, has_launcher, submitter_job_id, job_id
+):
+    """A step of the submitter's own batch job, as under srun, shares its agent instead."""
+    name = publish_first_version(cluster)
+    launcher = [*PINCH_COMMAND, "run", name, "--no-mount", "--"] * has_launcher
+    command = [*launcher, sys.executable, write_script(tmp_path, SUBMIT_JOB), name]
+    options = dict.fromkeys(("stdin", "stdout"), subprocess.PIPE) | {"text": True}
+    environment = cluster.environment | {"SLURM_JOB_ID": submitter_job_id}
+    with subprocess.Popen(command, env=environment, **options) as submitter:
+        variables = json.loads(submitter.stdout.readline()) | {"SLURM_JOB_ID": job_id}
+        publish_second_version(cluster, name)
+        code = f"""import os, sys, pinch
+dataset = pinch.open({name!r})
+print(os.environ["PINCH_AGENT"], flush=True)
+if input():
+    print(dataset.open("number").read())"""
+        # The queue is the job's parent, and has none of the submitter's variables.
+        queue_code = (
+            "import json, subprocess, sys; exit(subprocess.call(sys.argv[2:], env=json.loads(sys.argv[1])))"
+        )
+        command = [sys.executable, "-c", queue_code, json.dumps(variables), sys.executable, "-c", code]
+        with subprocess.Popen(command, **options) as job:
+            shares_agent = job.stdout.readline().strip() == variables["PINCH_AGENT"]
+            assert shares_agent == (job_id == "7")
+            if shares_agent:
+                job.communicate("\n", TIMEOUT_SECONDS)
+            submitter.communicate("\n", TIMEOUT_SECONDS)
+            if not shares_agent:
+                assert job.communicate("read\n", TIMEOUT_SECONDS)[0] == "b'1'\n"
+    assert (submitter.returncode, job.returncode) == (0, 0)

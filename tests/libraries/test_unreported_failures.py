@@ -213,7 +213,7 @@ def test_subprocess_is_no_fork_without_address_randomization(cluster, name, tmp_
 def test_bypassing_the_exit_handler_gives_no_success(cluster, name, tmp_path, statement):
     body = f"concurrent.futures.ThreadPoolExecutor().submit(count_bytes, LIMITED).result(); {statement}"
     result = run_script(cluster, create_script(body), tmp_path, name)
-    assert result.returncode == -signal.SIGSYS, result.stderr
+    assert result.returncode == 69, result.stderr
     assert "chunk 0 of data.bin" in result.stderr
 
 
@@ -227,7 +227,7 @@ def test_bypassing_the_exit_handler_gives_no_success(cluster, name, tmp_path, st
 )
 def test_bypassing_the_exit_handler_hides_no_other_failure(cluster, name, tmp_path, call, statement):
     result = run_script(cluster, create_script(f"import pinch; {call}; {statement}"), tmp_path, name)
-    assert result.returncode == -signal.SIGSYS, result.stderr
+    assert result.returncode == (75 if "cache_budget" in call else 69), result.stderr
     assert "the run failed" in result.stderr
 
 
@@ -235,24 +235,34 @@ def test_bypassing_the_exit_handler_hides_no_other_failure(cluster, name, tmp_pa
 def test_closing_all_descriptors_hides_no_failure_of_a_worker(cluster, name, tmp_path, statement):
     body = f"import pinch; call_in_worker('fork', count_bytes, LIMITED); os.closerange(3, 999); {statement}"
     result = run_script(cluster, create_script(body), tmp_path, name)
-    assert result.returncode in (69, -signal.SIGSYS) and "the run failed" in result.stderr, result.stderr
+    assert result.returncode == 69 and "the run failed" in result.stderr, result.stderr
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="no code of Pinch runs in the main process before a native exit",
-)
-def test_native_exit_hides_no_failure_of_a_worker(cluster, name, tmp_path):
-    body = """
+@pytest.mark.parametrize("statement", ["os._exit(0)", "pass"])
+@pytest.mark.parametrize("call", ["count_bytes(SMALL)", "call_in_worker('fork', count_bytes, SMALL)"])
+def test_closing_all_descriptors_hides_no_refusal(cluster, name, tmp_path, call, statement):
+    body = f"import pinch; SMALL = {{'cache_budget': '1kB'}}; {call}; os.closerange(3, 999); {statement}"
+    result = run_script(cluster, create_script(body), tmp_path, name)
+    assert result.returncode == 75, result.stderr
+
+
+def test_closing_all_descriptors_restores_no_withdrawn_refusal(cluster, name, tmp_path):
+    body = "print(count_bytes({'cache_budget': '1kB'}), count_bytes({}), flush=True)"
+    result = run_script(cluster, create_script(f"{body}; os.closerange(3, 999); os._exit(0)"), tmp_path, name)
+    assert (result.returncode, result.stdout) == (0, f"0 {FILE_BYTES}\n"), result.stderr
+
+
+@pytest.mark.parametrize("statement", ["ctypes.CDLL(None)._exit(0)", "ctypes.CDLL(None).exit(0)", "_exit(0)"])
+@pytest.mark.parametrize("call", ["call_in_worker('fork', count_bytes, LIMITED)", "count_bytes(LIMITED)"])
+def test_native_exit_hides_no_failure(cluster, name, tmp_path, call, statement):
+    body = f"""
+        from os import _exit
         import ctypes, pinch
-        print(call_in_worker("fork", count_bytes, LIMITED), flush=True)
-        ctypes.CDLL(None)._exit(0)
+        print({call}, flush=True)
+        {statement}
     """
     result = run_script(cluster, create_script(body), tmp_path, name)
-    if result.stdout != "0\n":
-        pytest.fail(f"the worker's read did not fail: {result}")
-    assert result.returncode != 0
+    assert (result.returncode, result.stdout) == (-signal.SIGSYS, "0\n"), result.stderr
 
 
 def test_bypassing_the_exit_handler_without_a_failure_succeeds(cluster, name, tmp_path):

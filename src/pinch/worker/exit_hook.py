@@ -5,9 +5,12 @@ Every process of Pinch imports this module, so it imports little.
 
 import _thread
 import atexit
+import contextlib
 import os
+import signal
 import sys
 
+from pinch.common.system.exit_guard import forbid_successful_exit
 from pinch.worker.client import own_record, script_status
 
 
@@ -40,7 +43,7 @@ class ExitHook:
 
 
 def has_record_entries() -> bool:
-    if own_record.has_failure_marker():
+    if own_record.get_marked_status():
         return True
     try:
         return os.fstat(own_record.descriptor).st_size > 0
@@ -63,8 +66,17 @@ def guard_abrupt_exit(name: str) -> None:
     setattr(os, name, call_function)
 
 
+def handle_failure_signal(*_: object) -> None:
+    """Native code can exit without any of the above. Only this process can install its seccomp filter."""
+    if own_record.get_marked_status() and not hasattr(sys, "ps1"):
+        forbid_successful_exit()
+
+
 script_status.start_tracking()
 atexit.register(ExitHook())
 if own_record.name == own_record.SCRIPT_RECORD_NAME:
     for function_name in ("_exit", "execv", "execve"):  # The other exec functions call these.
         guard_abrupt_exit(function_name)
+    if signal.getsignal(own_record.FAILURE_SIGNAL) == signal.SIG_DFL:
+        with contextlib.suppress(ValueError):  # Only the main thread can set a handler.
+            signal.signal(own_record.FAILURE_SIGNAL, handle_failure_signal)

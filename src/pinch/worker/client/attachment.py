@@ -19,6 +19,7 @@ from pinch.worker.client.deferred_reader import DeferredReader
 from pinch.worker.client.process_tree import find_main_pid
 from pinch.worker.client.reader import AgentClient, VersionReader
 from pinch.worker.client.received_pins import add_received_pin, find_received_pin
+from pinch.worker.client.submitted_jobs import is_submitted_job
 from pinch.worker.client.task_workers import (
     add_client_pin,
     check_conflicts,
@@ -242,8 +243,17 @@ copyreg.pickle(VersionReader, reduce_reader)
 copyreg.pickle(DeferredReader, reduce_reader)
 
 
+def leave_submitting_run() -> None:
+    """Nothing waits for this process, so it reports its own failures. It keeps the inherited pins."""
+    if failures.is_under_launcher():
+        del os.environ[AGENT_ADDRESS_VARIABLE]
+    os.environ.pop(failures.MAIN_PID_VARIABLE, None)
+
+
 def connect_to_agent(reference: str, options: AgentOptions) -> AgentClient:
-    if address := os.environ.get(AGENT_ADDRESS_VARIABLE):
+    if (address := os.environ.get(AGENT_ADDRESS_VARIABLE)) and is_submitted_job(address):
+        leave_submitting_run()
+    elif address:
         try:
             return failures.HandleClient(address)
         except AgentLostError:
@@ -252,9 +262,7 @@ def connect_to_agent(reference: str, options: AgentOptions) -> AgentClient:
 
                 if any(map(is_infrastructure, iterate_ancestor_pids(os.getpid()))):
                     raise
-                # No launcher waits for this process, such as a submitted job, so it reports its own failures.
-                del os.environ[AGENT_ADDRESS_VARIABLE]
-                os.environ.pop(failures.MAIN_PID_VARIABLE, None)
+                leave_submitting_run()
     # Under `pinch run`, this import would add a third to the time of the first `pinch.open`.
     from pinch.worker.client.script_run import attach_to_script_run
 

@@ -22,7 +22,6 @@ from pinch.worker.client.process_tree import SCRIPT_ADDRESS_PREFIX, find_main_pi
 from pinch.worker.client.reader import AgentClient, ThreadState
 from pinch.worker.client.script_record import (
     Failed,
-    FailureWithdrawn,
     ScriptRecord,
     find_marked_failure,
     find_open_failures,
@@ -114,14 +113,16 @@ def store_failure(error: PinchError, subject: str) -> bool:
     entry = Failed(key, error.exit_status, failure.text)
     records = [record for record in find_reporting_records(main_pid) if record.append_entry(entry)]
     reporting_pids = [record.pid for record in records]
-    if not subject:
-        for record in records:
-            record.mark_failure()
+    for record in records:
+        record.mark_failure(error.exit_status)
     if not (is_under_launcher() and report_to_launcher(error, failure)):
         if not reporting_pids:
             return False
         if not subject:
             protect_exit_status(error, main_pid, reporting_pids)
+            for record in records:
+                if record.pid != os.getpid():
+                    record.signal_failure()
         print_notice(f"error in process {os.getpid()}: {error}")
     _recorded_keys.add(key)
     return True
@@ -135,21 +136,20 @@ def protect_exit_status(error: PinchError, main_pid: int, reporting_pids: list[i
     has_other_reporter = own_record.is_multiprocessing_worker() or reporting_pids != [main_pid]
     if not has_other_reporter and may_serve_clients(main_pid):
         exit_process(error, "it may be a task system's worker, whose client sees no exit status")
-    # os._exit and exec bypass the exit handler.
+    # Native code can bypass the exit handler.
     if is_main and main_pid in reporting_pids and not forbid_successful_exit():
         exit_process(error, "the kernel cannot keep it from exiting with status 0 later")
 
 
 def protect_abrupt_exit() -> None:
-    """Call this before `os._exit` or `exec`, which bypass the handler that reports a worker's failure."""
+    """Call this before `os._exit` or `exec`, which bypass the exit handler. A failed run ends here."""
     if find_main_pid() != os.getpid() or hasattr(sys, "ps1"):
         return
     record = find_record(os.getpid())
     open_failures = find_open_failures(record.read_entries()) if record else {}
     if failure := next(iter(open_failures.values()), None) or find_marked_failure():
         print_notice(f"the run failed: {failure.message}")
-        if not forbid_successful_exit():
-            flush_and_exit(failure.exit_status)
+        posix._exit(failure.exit_status)
 
 
 def exit_process(error: PinchError, reason: str) -> NoReturn:
@@ -168,7 +168,7 @@ def flush_and_exit(exit_status: int) -> NoReturn:
 def withdraw_failure(subject: str) -> None:
     _recorded_keys.discard(key := create_failure_key(subject))
     for record in find_reporting_records(find_main_pid()):
-        record.append_entry(FailureWithdrawn(key))
+        record.withdraw_failure(key)
 
 
 def create_failure_key(subject: str) -> str:

@@ -6,6 +6,7 @@ Every process of Pinch imports this module, so it imports little.
 
 import os
 import resource
+import signal
 import sys
 
 from pinch.common.system.linux import create_memory_file
@@ -14,6 +15,8 @@ SCRIPT_RECORD_NAME = "pinch-record"
 # A service executes code for another program, whose exit status it cannot set.
 SERVICE_RECORD_NAME = "pinch-record-of-service"
 WORKER_RECORD_NAME = "pinch-record-of-worker"
+# Tells a script that another of its processes has recorded a failure.
+FAILURE_SIGNAL = signal.SIGRTMAX - 5
 DASK_WORKER_MODULES = {"distributed.cli.dask_worker", "distributed.cli.dask_spec"}
 
 
@@ -37,18 +40,20 @@ def choose_record_name() -> str:
     return WORKER_RECORD_NAME if may_be_fork_server else SCRIPT_RECORD_NAME
 
 
-def create_failure_limits(pid: int) -> tuple[int, int]:
+def create_failure_limits(pid: int, exit_status: int) -> tuple[int, int]:
     """Return the RLIMIT_RSS that marks the script `pid` as failed, even once it has closed its record.
 
     Linux has not enforced that limit since 2.4.30. A child inherits it, but has another marker.
     """
     hard_limit = resource.prlimit(pid, resource.RLIMIT_RSS)[1]
-    return max((hard_limit if hard_limit >= 0 else 2**62) - pid, 0), hard_limit
+    return -(pid << 8 | exit_status) % (max(hard_limit, 1) if hard_limit >= 0 else 2**62), hard_limit
 
 
-def has_failure_marker() -> bool:
-    limits = resource.getrlimit(resource.RLIMIT_RSS)
-    return limits[0] > 0 and limits == create_failure_limits(os.getpid())
+def get_marked_status() -> int:
+    """Return the exit status in this process's failure marker, or 0 if it has none."""
+    soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_RSS)
+    exit_status = create_failure_limits(os.getpid(), 0)[0] - soft_limit
+    return exit_status if 0 < soft_limit != hard_limit and 0 < exit_status < 256 else 0
 
 
 is_kernel = "ipykernel" in sys.modules and hasattr(sys, "ps1")

@@ -69,10 +69,25 @@ class ScriptRecord(NamedTuple):
             return True
         return False
 
-    def mark_failure(self) -> None:
-        """Store a failure that cannot be withdrawn where closing the descriptor does not remove it."""
+    def mark_failure(self, exit_status: int) -> None:
+        """Store a failure where closing the descriptor does not remove it. Status 0 removes the marker."""
         with suppress_system_errors:
-            resource.prlimit(self.pid, resource.RLIMIT_RSS, own_record.create_failure_limits(self.pid))
+            limits = own_record.create_failure_limits(self.pid, exit_status)
+            resource.prlimit(self.pid, resource.RLIMIT_RSS, limits)
+
+    def withdraw_failure(self, key: str) -> None:
+        """A process marks a failure after it has appended it, so this order loses no concurrent one."""
+        self.append_entry(FailureWithdrawn(key))
+        self.mark_failure(0)
+        for failure in find_open_failures(self.read_entries()).values():
+            self.mark_failure(failure.exit_status)
+
+    def signal_failure(self) -> None:
+        """The script handles the signal before it can use this process's result (exit_hook.py)."""
+        handled_signals = read_process_file(self.pid, "status").partition(b"\nSigCgt:")[2].split()[:1]
+        if any(int(mask, 16) >> (own_record.FAILURE_SIGNAL - 1) & 1 for mask in handled_signals):
+            with suppress_system_errors:
+                os.kill(self.pid, own_record.FAILURE_SIGNAL)
 
     def take_entries(self) -> list[RecordEntry]:
         """Empty and close this process's own record. A daemon that has inherited it then starts afresh."""
@@ -107,8 +122,8 @@ def find_open_failures(entries: list[RecordEntry]) -> dict[str, Failed]:
 
 def find_marked_failure() -> Failed | None:
     """Return a failure of this script even if the script has closed its record."""
-    message = "a read has failed, and the script has since closed the descriptor of its failure record"
-    return Failed("", os.EX_UNAVAILABLE, message) if own_record.has_failure_marker() else None
+    message = "an open or a read has failed, and the script has since closed its failure record"
+    return Failed("", exit_status, message) if (exit_status := own_record.get_marked_status()) else None
 
 
 def find_record(pid: int) -> ScriptRecord | None:

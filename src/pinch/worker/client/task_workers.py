@@ -1,17 +1,16 @@
 """Decides which version a task system's worker may read for a client that is another run."""
 
-import contextlib
 import functools
 import os
 import re
 import sys
 
-from pinch.common.errors import UnavailableError, UsageError
+from pinch.common.errors import UsageError
 from pinch.model.names import parse_reference
 from pinch.worker.client import own_record
 from pinch.worker.client.dask_pins import ClientPins, get_current_task_pins, list_running_task_pins
 from pinch.worker.client.process_tree import find_main_pid, get_tree_address, may_serve_clients, read_command
-from pinch.worker.ipc.channel import Channel
+from pinch.worker.client.submitted_jobs import can_join_agent
 from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE
 from pinch.worker.ipc.pins import Pin, Pins, create_pin_key, read_inherited_pins
 
@@ -27,21 +26,18 @@ _initial_address, _initial_pins = os.environ.get(AGENT_ADDRESS_VARIABLE, ""), re
 
 @functools.cache
 def is_independent_worker() -> bool:
-    if not DASK_WORKER_PATTERN.search(" ".join(read_command(find_main_pid()))):
-        return False
-    with contextlib.suppress(UnavailableError):
-        Channel(_initial_address).close_descriptors()
-        return False
-    return True
+    is_worker = DASK_WORKER_PATTERN.search(" ".join(read_command(find_main_pid())))
+    return bool(is_worker) and not can_join_agent(_initial_address)
 
 
 def get_run_address() -> str:
-    """Return the address that the run's agent has, or will have."""
-    return os.environ.get(AGENT_ADDRESS_VARIABLE) or get_tree_address(find_main_pid())
+    """Return the address that the agent of this process has, or will have."""
+    address = os.environ.get(AGENT_ADDRESS_VARIABLE)
+    return address if address and can_join_agent(address) else get_tree_address(find_main_pid())
 
 
 def is_own_run(address: str) -> bool:
-    return address in (_initial_address, get_run_address()) or address == get_tree_address(find_main_pid())
+    return address == get_run_address()
 
 
 def create_conflict_pins(pins: Pins, run_pins: Pins) -> Pins:
