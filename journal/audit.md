@@ -44,4 +44,7 @@ The largest replica peaked at 411 MiB.
 
 Files are [inspected](bug-K2-damaged-file-counts-as-copy.md) since these measurements. Damage that leaves a file's status as it is
 counts as a copy until a read, `verify` or the scrub quarantines it. A node of release 0.1.0
-cannot list, and is assumed to have its groups' chunks.
+is [listed by its inventory](bug-F230-audit-assumes-copies.md).
+
+False losses during a migration were looked for and not seen: with 4,000 chunks, repair at 1 MiB/s, a growth from 3 to 6 nodes and three drains,
+none of 41 statuses, 37 of them during a migration, reported a lost or single chunk.

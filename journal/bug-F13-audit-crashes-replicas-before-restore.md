@@ -10,3 +10,4 @@ periodic task ended the process.
 exception](bug-F6-deep-manifest.md).
 
 **Test.** `tests/unit/test_audit_logic.py::test_audit_of_a_catalog_without_a_placement_has_no_result`.
+It fails when the audit's check of the placement is removed.

@@ -10,3 +10,4 @@ healthy cluster should log no error, and the tests fail on any traceback.
 **Fix.** A node's event loop logs this one case at the debug level.
 
 **Test.** `tests/unit/test_loop_exceptions.py` passes the logged context to the handler.
+Its second test reports that context to a node's own event loop, and fails when the loop lacks the handler. No test provokes uvloop itself.

@@ -25,6 +25,11 @@ at the lower revision. A field in `member.json` would fail the checksum of every
 
 **Remains.** A peer of an earlier release cannot summarize its copy, and is not compared. If a record is missing that is newer than the
 third copy but is not among the last writes, or the third copy is over 1,000 revisions old, an operator has to choose.
+The copies cannot decide that case. A database that lacks a record and one that has a spurious record, as after a lost deletion or a flipped key, are
+both one damaged disk, each record's checksum is valid in both, and the third copy has no entry for those revisions. etcd's log could arbitrate only
+since its last snapshot. Choosing the copy with more records would be a guess, and a wrong one loses or revives a version, so the replicas wait.
+The case needs a lagging replica, an outage of all three and a damaged database at once.
+`test_members_settle_a_conflict_that_the_third_copy_is_too_old_for` is the expected failure.
 
 **Test.** `tests/faults/test_store_comparison.py` and `test_store_scrub.py`.
 
@@ -38,4 +43,5 @@ With 50,000 records of 300 bytes, and both builds running at once on 32 cores at
 
 **Other checks.** In 60 recoveries with random damage to one member's database or log, all three members ended with every acknowledged write, and none
 waited; 12 set a copy aside. Clusters of 585ef15 and of 820a07a kept every version through five power cuts and four clean restarts with old and new
-replicas mixed. Eight of the comparison tests also ran, and pass, with etcd 3.4.16. etcd 3.5 was not tried.
+replicas mixed. Eight of the comparison tests also ran, and pass, with etcd 3.4.16. etcd 3.5 was not tried, nor a restart of all replicas
+halfway from 3.4 to 3.5: the latest build of conda-forge is 3.4.16.

@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from pinch.server.metadata.store.comparison import CopyConflictError
 from pinch.server.metadata.store.records import _create_value_header
 from pinch.server.metadata.store.wal import read_log_tail
 from tests.store_cluster import NAMES, StoreCluster, wait_until
@@ -122,6 +123,27 @@ async def test_members_wait_and_name_a_conflict_that_the_copies_cannot_settle(cl
     await assert_keys(cluster, keys)
 
 
+@pytest.mark.xfail(strict=True, raises=CopyConflictError, reason="one copy contradicts one other")
+async def test_members_settle_a_conflict_that_the_third_copy_is_too_old_for(cluster):
+    await kill_members(cluster, "c")
+    keys = await write_keys(cluster, "key", 600)
+    await kill_members(cluster, "a", "b")
+    damaged_name = sort_by_log(cluster, "ab")[0]
+    drop_key(cluster, damaged_name, keys[300])
+    cluster.start(*NAMES)
+
+    async def is_serving():
+        state = await cluster.call(damaged_name, "get_state")
+        conflicts.extend([state.detail] if "no third one shows" in state.detail else [])
+        return conflicts or state.phase == "serving"
+
+    conflicts = []
+    await wait_until(is_serving)
+    if conflicts:
+        raise CopyConflictError(conflicts[0])
+    await assert_keys(cluster, keys)
+
+
 async def test_survivor_whose_database_is_ahead_of_its_log_gives_its_records_to_the_others(cluster):
     keys = await write_keys(cluster, "key", 20)
     await kill_members(cluster, *NAMES)
@@ -163,10 +185,13 @@ async def test_joining_member_refuses_a_snapshot_with_a_different_record(cluster
     name = next(name for name in NAMES if name != leader)
     cluster.kill(name)
     value = get_value(keys[300]).encode()
+    await wait_until(lambda: cluster.call(leader, "sync_database"))
+    cluster.pause(leader)  # Otherwise etcd may reuse a free page between the search and the write.
     with get_database(cluster, leader).open("r+b") as file:  # Its checksum is valid, so etcd keeps running.
         for match in re.finditer(re.escape(encode_record(value)), file.read()):
             file.seek(match.start())
             file.write(encode_record(value.upper()))
+    cluster.resume(leader)
     cluster.start(name)
 
     async def has_refused():

@@ -65,6 +65,7 @@ ENDPOINTS = {
         ("DELETE", "/v1/datasets/study/versions/99", set()),
         ("POST", "/v1/datasets/study/collections", set()),
         ("GET", "/v1/placement", ANY_TOKEN),
+        ("GET", "/v1/replicas", ANY_TOKEN),
         ("GET", "/v1/status", set()),
         ("POST", "/v1/nodes", set()),
         ("PUT", "/v1/nodes/unknown/draining", set()),

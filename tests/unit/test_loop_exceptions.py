@@ -4,7 +4,9 @@ import asyncio
 import logging
 
 import pytest
+import uvloop
 
+from pinch.server.node import runner
 from pinch.server.node.runner import log_loop_exception
 
 
@@ -16,3 +18,15 @@ async def test_only_a_write_to_a_closed_tls_connection_is_no_error(caplog, reaso
     context = {"message": "Fatal error on SSL protocol", "exception": RuntimeError(reason)}
     log_loop_exception(asyncio.get_running_loop(), context)
     assert sum(record.levelno >= logging.ERROR for record in caplog.records) == error_count
+
+
+def test_event_loop_of_a_node_logs_no_error_for_a_closed_tls_connection(caplog):
+    async def report_error():
+        context = {
+            "message": "Fatal error on SSL protocol",
+            "exception": RuntimeError("the handler is closed"),
+        }
+        asyncio.get_running_loop().call_exception_handler(context)
+
+    uvloop.run(runner._serve_until_signal(report_error()))
+    assert [record.message for record in caplog.records if record.levelno >= logging.ERROR] == []

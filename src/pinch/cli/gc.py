@@ -26,6 +26,7 @@ def command(names: tuple[str, ...], force: bool) -> None:
 
     async def collect_datasets(metadata: MetadataClient) -> int:
         exit_status = 0
+        await metadata.refresh_addresses()
         for name in [parse_dataset_name(name) for name in names] or await fetch_datasets(metadata):
             try:
                 result = await collect_garbage(metadata, name, force)

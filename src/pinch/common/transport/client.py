@@ -139,6 +139,16 @@ class MetadataClient:
         self.get_min_backoff_seconds = get_min_backoff_seconds
         self._has_contact = False
 
+    async def refresh_addresses(self) -> None:
+        """For a caller that needs every replica: one may have moved since the configuration was written.
+
+        A configuration that shares no address with the cluster reaches it by other names, and is kept.
+        """
+        with suppress(NotFoundError):  # From an earlier release.
+            addresses = decode_message(await self.send_request("GET", "/v1/replicas"), list[str])
+            if kept := [address for address in self.addresses if address in addresses]:
+                self.addresses = list(dict.fromkeys([*kept, *addresses]))
+
     async def send_request(
         self,
         method: str,

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Collection, Coroutine, Mapping
+from collections.abc import AsyncIterator, Callable, Collection, Coroutine, Mapping
 from dataclasses import dataclass, field
 from typing import TypeVar
 
@@ -13,10 +13,10 @@ from pinch.common.errors import NotFoundError, PinchError, UnavailableError
 from pinch.common.transport.client import HttpClient, decode_message
 from pinch.common.transport.tasks import capture_error, run_for_each
 from pinch.model.digest import DIGEST_PREFIX_BYTES, ChunkReference
-from pinch.model.messages import MAX_REFERENCE_COUNT, Chunk, Inspection
+from pinch.model.messages import MAX_REFERENCE_COUNT, Chunk, Inspection, InventoryRequest
 from pinch.model.ownership import REPLICA_COUNT, Member, Placement
 from pinch.server.metadata.dataset_audit import CopyCounts, DatasetIndex
-from pinch.server.metadata.references import PageLoader, Prefixes, decode_prefixes
+from pinch.server.metadata.references import PageLoader, Prefixes, decode_prefixes, get_prefixes
 from pinch.server.storage.client import ChunkClient, group_by_owner, split_into_batches
 
 FILES_PER_LISTING = 1 << 16
@@ -34,7 +34,8 @@ class Fingerprints:
 
     placement: Placement
     by_dataset: dict[str, dict[int, bytes]] = field(default_factory=dict)  # Dataset ID -> node -> value.
-    unlisted_indexes: set[int] = field(default_factory=set)  # Release 0.1.0, during a rolling upgrade.
+    # Release 0.1.0, during a rolling upgrade. It has no fingerprints, so every audit reads its inventory.
+    unlisted_indexes: set[int] = field(default_factory=set)
     is_complete: bool = True  # Every live holder has answered.
 
 
@@ -84,30 +85,35 @@ class AuditClient:
     ) -> tuple[CopyCounts, bool]:
         """Count only the files on a group's holders, where readers look. Return also whether all answered."""
         placement, unlisted_indexes = fingerprints.placement, fingerprints.unlisted_indexes
-        member_indexes = list(fingerprints.by_dataset.get(dataset_id, ()))
+        member_indexes = [*fingerprints.by_dataset.get(dataset_id, ()), *unlisted_indexes]
         group_count = len(placement.groups)
         held_groups: dict[int, list[int]] = {}
         for group_index, group in enumerate(placement.groups):
             for holder in group.holders:
                 held_groups.setdefault(holder, []).append(group_index)
         counts = np.zeros(len(index.prefixes), np.uint8)
-        if unlisted_indexes:
-            assumed_counts = [len(unlisted_indexes & group.owners.keys()) for group in placement.groups]
-            counts = np.array(assumed_counts, np.uint8)[get_group_indexes(index.prefixes, group_count)]
         mean_file_count = REPLICA_COUNT * len(counts) // max(len(member_indexes), 1)
         step = max(256 * FILES_PER_LISTING // max(mean_file_count, FILES_PER_LISTING), 1)
         is_complete = True
+
+        async def iterate_listings(member_index: int) -> AsyncIterator[Prefixes]:
+            member, starts = placement.members[member_index], range(0, 256, step)
+            for slice_index, start in enumerate(starts):
+                if member_index in unlisted_indexes:
+                    selection = InventoryRequest(slice_index, len(starts), dataset_id)
+                    request = ChunkClient(self._http, member.address).list_chunks(selection)
+                    chunks = (await self._wait_for_node(member, request)).chunks.get(dataset_id, [])
+                    yield get_prefixes(chunk.digest for chunk in chunks)
+                else:
+                    target = f"digests/{dataset_id}?start={start}&stop={start + step}"
+                    yield decode_prefixes(await self._call_node(member, target, bytes))
 
         async def count_files(member_index: int) -> None:
             nonlocal is_complete
             is_held = np.zeros(group_count, bool)
             is_held[held_groups[member_index]] = True
             try:
-                for start in range(0, 256, step):
-                    target = f"digests/{dataset_id}?start={start}&stop={start + step}"
-                    listed = decode_prefixes(
-                        await self._call_node(placement.members[member_index], target, bytes)
-                    )
+                async for listed in iterate_listings(member_index):
                     index.add_copies(counts, listed[is_held[get_group_indexes(listed, group_count)]])
             except PinchError:
                 is_complete = False

@@ -244,7 +244,7 @@ class Auditor:
             fingerprints.by_dataset.get(dataset_id),
             fingerprints.unlisted_indexes,
         )
-        if inputs == state.inputs:
+        if inputs == state.inputs and not fingerprints.unlisted_indexes:
             return 0
         state.revision, state.inputs = dataset.revision, None
         await state.index.update_versions(versions)

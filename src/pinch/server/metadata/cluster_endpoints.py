@@ -85,12 +85,16 @@ class ClusterEndpoints:
         ]
         return [
             web.get("/v1/placement", self._get_placement),
+            web.get("/v1/replicas", self._list_replicas),
             web.get(f"/v1/datasets/{NAME}/versions/{{number}}/replication", self._get_replication),
             *require_role("admin", *admin_routes),
         ]
 
     async def _get_placement(self, request: web.Request) -> web.Response:
         return create_response(await self._fence.refresh_placement())
+
+    async def _list_replicas(self, request: web.Request) -> web.Response:
+        return create_response([replica.address for replica in self._settings.replicas])
 
     async def _get_status(self, request: web.Request) -> web.Response:
         since = _get_earliest_audit_start(request)

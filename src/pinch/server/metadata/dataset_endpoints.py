@@ -15,16 +15,17 @@ from pinch.common.transport.server import (
     get_integer_parameter,
     read_message,
 )
-from pinch.common.transport.tasks import capture_error
+from pinch.common.transport.tasks import capture_error, wait_for_event
 from pinch.common.transport.tokens import TokenSigner
 from pinch.model.messages import CommitRequest, PublishRegistration, Role, TagRequest
 from pinch.model.names import validate_tag
 from pinch.model.ownership import Placement
 from pinch.server.metadata.catalog import Catalog, DatasetRecord, DatasetSnapshot, PublishGrant
-from pinch.server.metadata.deduplication import get_request_guard
+from pinch.server.metadata.deduplication import RequestGuard, get_request_guard
 from pinch.server.metadata.manifests import ManifestStore
 
 MANIFEST_COPY_TIMEOUT_SECONDS = 3600
+MANIFEST_RETRY_SECONDS = 2
 
 
 class DatasetEndpoints:
@@ -139,15 +140,23 @@ class DatasetEndpoints:
     async def _commit_version(self, request: web.Request) -> web.Response:
         name = _authorize_dataset(request, "publish")
         commit = await read_message(request, CommitRequest)
-        replicate_manifest = partial(self._replicate_manifest, commit)
         guard = get_request_guard()
+        replicate_manifest = partial(self._replicate_manifest, commit, guard)
         return create_response(await self._catalog.commit_version(name, commit, replicate_manifest, guard))
 
-    async def _replicate_manifest(self, commit: CommitRequest, dataset_id: str) -> None:
-        """Return once a majority of the replicas each hold the whole manifest. The rest keep copying."""
-        tasks = [
-            asyncio.create_task(
-                capture_error(
+    async def _replicate_manifest(self, commit: CommitRequest, guard: RequestGuard, dataset_id: str) -> None:
+        """Return once a majority of the replicas each hold the whole manifest. The rest keep copying.
+
+        The caller holds the dataset's lock. A replica that has failed is therefore asked again while another
+        is silent, and the wait ends once the client has left.
+        """
+        majority = len(self._addresses) // 2 + 1
+        results: dict[str, bytes | PinchError] = {}  # The latest of each replica.
+        has_result = asyncio.Event()
+
+        async def copy_to_replica(address: str) -> None:
+            while True:
+                results[address] = result = await capture_error(
                     self._http.send_request(
                         address,
                         "POST",
@@ -156,23 +165,25 @@ class DatasetEndpoints:
                         timeout_seconds=MANIFEST_COPY_TIMEOUT_SECONDS,
                     )
                 )
-            )
-            for address in self._addresses
-        ]
-        majority = len(tasks) // 2 + 1
-        errors: list[PinchError] = []
+                has_result.set()
+                if isinstance(result, bytes):
+                    return
+                await asyncio.sleep(MANIFEST_RETRY_SECONDS)
+
+        tasks = [asyncio.create_task(copy_to_replica(address)) for address in self._addresses]
         try:
-            for finished_count, task in enumerate(asyncio.as_completed(tasks), 1):
-                if isinstance(result := await task, PinchError):
-                    errors.append(result)
-                if finished_count - len(errors) >= majority:
+            while True:
+                await wait_for_event(has_result, MANIFEST_RETRY_SECONDS)
+                has_result.clear()
+                errors = [result for result in results.values() if isinstance(result, PinchError)]
+                if len(results) - len(errors) >= majority:
                     return
                 if len(errors) > len(tasks) - majority:
-                    break
+                    raise next((item for item in errors if not isinstance(item, UnavailableError)), errors[0])
+                guard.check_client()
         finally:
-            for pending_task in tasks:
-                pending_task.cancel()
-        raise next((error for error in errors if not isinstance(error, UnavailableError)), errors[0])
+            for task in tasks:
+                task.cancel()
 
     async def _store_manifest(self, request: web.Request) -> web.Response:
         get_claims(request).require_role("admin")

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import errno
 import math
 import time
 from collections import deque
@@ -217,7 +218,10 @@ class ManifestStore:
     async def load_pages(
         self, dataset_id: str, references: Sequence[ChunkReference], is_direct: bool = False
     ) -> dict[ChunkReference, bytes]:
-        """Return the verified pages, having stored those that were missing or damaged."""
+        """Return the verified pages, having stored those that were missing or damaged.
+
+        Unless is_direct, with which the caller requires them on the disk, a full disk is no error.
+        """
 
         def read_pages() -> dict[ChunkReference, bytes]:
             chunks = (self._store.read_chunk(dataset_id, item.digest, is_direct) for item in references)
@@ -229,7 +233,11 @@ class ManifestStore:
                 with contextlib.suppress(PinchError):
                     chunks = await ChunkClient(self._http, address).fetch_chunks(dataset_id, requested)
                     chunks = [chunk for chunk in chunks if chunk.reference not in pages]
-                    await asyncio.to_thread(self._store.write_chunks, dataset_id, chunks)
+                    try:
+                        await asyncio.to_thread(self._store.write_chunks, dataset_id, chunks)
+                    except OSError as error:
+                        if is_direct or error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                            raise
                     pages.update((chunk.reference, bytes(chunk.data)) for chunk in chunks)
                 if not pages.keys() >= set(requested):
                     has_failure.set()

@@ -9,7 +9,7 @@ import time
 
 from msgspec.structs import replace
 
-from pinch.common.errors import PinchError
+from pinch.common.errors import PinchError, UnavailableError
 from pinch.common.transport.client import HttpClient, decode_message
 from pinch.common.transport.tasks import capture_error, gather_all, repeat_forever
 from pinch.model.balancing import update_placement
@@ -97,7 +97,7 @@ class Monitor:
             find_silent_machine(placement.members, silent_names),
         )
         if dead_names:
-            dead_names -= await self._fetch_names_seen_by_peers()
+            dead_names = await self._confirm_silence(dead_names)
         dead_names |= self.disk_failures.keys()  # The node's own verdict needs no timeout.
         members = [
             replace(
@@ -133,7 +133,8 @@ class Monitor:
                     logger.log(level, "%s is %s", member.name, state, extra={"storage_node": member.name})
         await asyncio.sleep(started_at + len(members) / MAX_PROBES_PER_SECOND - time.monotonic())
 
-    async def _fetch_names_seen_by_peers(self) -> set[str]:
+    async def _confirm_silence(self, names: set[str]) -> set[str]:
+        """Return those of `names` that no peer reaches either."""
         results = await gather_all(
             capture_error(
                 self._http.send_request(
@@ -142,6 +143,9 @@ class Monitor:
             )
             for address in self._peer_addresses
         )
-        return {
+        # With a quorum, a peer is running. If none answers, this replica's own connections are at fault.
+        if results and all(isinstance(result, UnavailableError) for result in results):
+            return set()
+        return names - {
             name for body in results if isinstance(body, bytes) for name in decode_message(body, list[str])
         }

@@ -69,6 +69,7 @@ async def verify_replicas(
         )
         placement = await fetch_placement(metadata)
         await verification.verify_storage_nodes(metadata, placement, tree.loaded_pages)
+        await metadata.refresh_addresses()
         await verification.verify_metadata_replicas(metadata.addresses, tree.loaded_pages)
         return ReplicaReport(
             verification.replica_count,

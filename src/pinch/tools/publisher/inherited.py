@@ -81,7 +81,8 @@ async def wait_for_inherited_chunks(
             raise UnavailableError(
                 f"the chunks of {base.label} are not on 2 nodes after {timeout_seconds:g} s: {problem}"
             )
-        if count or not status.is_audit_current:  # Only this replica may be cut off from a storage node.
+        # Only this replica may be cut off from a storage node, or unable to read the manifest.
+        if count or status.error or not status.is_audit_current:
             metadata.addresses.append(metadata.addresses.pop(0))
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
         since, max_audit_age_ms = time.monotonic(), 0
