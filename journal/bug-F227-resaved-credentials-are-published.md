@@ -8,4 +8,4 @@
 
 **Test.** `tests/integration/test_versions.py`: `test_credentials_that_an_editor_has_saved_are_not_published`.
 
-**Cost and limits.** The limit of 2 KiB is of the stored bytes, so a UTF-16 `client.toml` of over 1,023 characters is not searched.
+**Cost and limits.** UTF-16 doubles a file's size, so those of up to 4 KiB are searched.

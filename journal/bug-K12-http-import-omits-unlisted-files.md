@@ -18,6 +18,7 @@ other dot files stay undetectable: a server with such a file and one without ans
 are the same with and without a hidden file, except at that file's own URL, and the names cannot be enumerated. The expected
 failure is `test_file_that_the_listing_hides_is_imported`.
 
-An `index.html` or `index.htm` of links alone is now refused like any other, since the server returns the same body for that name. Go's server
-redirects that name, so there `Accept-Ranges` marks the stored file. The tests are `test_index_file_of_links_does_not_hide_a_file` and
-`test_index_file_behind_a_redirect_is_refused`. An index file of links under another name is one more name that cannot be enumerated.
+Refusing an `index.html` of links alone was tried and undone. It can be detected, since that name returns the same body. But it is the only
+listing that a static host has, the releases import it, and the tester's script for F32 serves its links that way, so the refusal broke
+that script. A complete page and one that omits a file get the same responses, except at that file's name. The expected failure is
+`test_index_file_of_links_does_not_hide_a_file`.

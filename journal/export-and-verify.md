@@ -56,3 +56,9 @@ A worker reports on a separate connection, because a POST would move its pipelin
 - SIGTERM was forwarded as SIGINT, which a shell's background job ignores, so such a publish could not be stopped.
 - `pinch export NAME "$UNSET"` wrote into the working directory, and `pinch publish "$UNSET" NAME` published it.
 - A publish in a 256 MiB cgroup was killed: with one process, it still ran three batches at a time.
+
+## Case-insensitive destinations
+
+Tried on exFAT through FUSE, since the test kernel has neither vfat nor casefolding. Versions with `a` and `A`, or `d/` and `D/`, failed with
+status 1 and kept the marker of an unfinished export, with every option. An update that only changes the case of names failed once with "it appeared
+during the export", and the next attempt gave an equal copy. No attempt exited with 0 on a wrong tree.

@@ -482,6 +482,39 @@ def test_last_copy_of_a_lost_chunk_is_replaced_only_with_delete(cluster, tmp_pat
     cluster.run_pinch("delete", version.label)
 
 
+@pytest.mark.parametrize(
+    ("first_path", "second_path", "directory"),
+    [("", "/new", "/new"), ("", "/a/0", "/a"), ("/a", "/new", "/new"), ("", "/b/0", "/b")],
+)
+def test_part_is_not_exported_into_the_copy_of_a_deleted_version(
+    cluster, tmp_path, first_path, second_path, directory
+):
+    version = cluster.publish_files(dict.fromkeys(["a/0", "a/1", "b/0", "b/1"], b"1"))
+    name = version.dataset_name
+    cluster.run_pinch("export", version.label + first_path, f"{tmp_path}{first_path}")
+    files = {"a/0": b"1", "a/1": b"1"} if directory == "/b" else {"a/0": b"2", "a/1": b"2"}
+    cluster.publish_files(files | {"b/0": b"2", "new/0": b"2"}, name)
+    cluster.run_pinch("delete", version.label)
+    arguments = [name + second_path, f"{tmp_path}{directory}", "--overwrite"]
+    assert_refused(cluster, tmp_path, "outside this export", *arguments)
+    cluster.run_pinch("export", name, tmp_path, "--overwrite", "--delete")
+    write_tree(tmp_path, {"notes": b"mine", "a/1": b"edited"})
+    cluster.run_pinch("export", *arguments)
+
+
+@pytest.mark.parametrize("content", [b"1", b"2"])
+def test_part_is_not_exported_beside_another_versions_copy_of_a_symlink(cluster, tmp_path, content):
+    source, name = (
+        write_tree(tmp_path / "source", {"a/0": b"1", "b/0": b"1", "target": b"1"}),
+        create_dataset_name(),
+    )
+    (source / "b/link").symlink_to("../target")
+    cluster.run_pinch("export", f"{cluster.publish_directory(source, name).label}/b", tmp_path / "copy/b")
+    cluster.publish_directory(write_tree(source, {"a/0": b"2", "target": content}), name)
+    result = cluster.run_pinch("export", f"{name}/a", tmp_path / "copy/a", check=False)
+    assert (result.returncode, "b/link" in result.stderr) == ((0, False) if content == b"1" else (1, True))
+
+
 def test_verify_of_one_file_reports_the_rest_of_the_directory(cluster, name, tmp_path):
     cluster.run_pinch("export", f"{name}/a/changed", tmp_path)
     cluster.run_pinch("verify", f"{name}/a/changed", tmp_path)

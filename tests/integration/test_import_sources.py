@@ -192,6 +192,7 @@ def test_file_that_the_listing_hides_is_imported(cluster, name):
         assert import_site(cluster, site) == {"b": DATA, name: DATA}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the page equals a generated listing")
 def test_index_file_of_links_does_not_hide_a_file(cluster):
     page = '<a href="a">a</a>'
     site = {"/study/": page, "/study/index.html": page, "/study/a": DATA, "/study/b": DATA}
@@ -199,16 +200,10 @@ def test_index_file_of_links_does_not_hide_a_file(cluster):
         assert "b" in import_site(cluster, site)
 
 
-@pytest.mark.parametrize("headers", [{}, {"Accept-Ranges": "bytes"}], ids=["generated", "stored"])
-def test_index_file_behind_a_redirect_is_refused(cluster, headers):
-    """Go's file server redirects index.html to its directory, whether or not the file exists."""
-    headers = {"Content-Type": "text/html", "Last-Modified": "Wed, 01 Jan 2020 00:00:00 GMT"} | headers
-    site = {"/study/": (200, headers, b'<pre><a href="a">a</a></pre>'), "/study/a": DATA}
-    is_stored = "Accept-Ranges" in headers
-    with pytest.raises(UsageError, match="no generated listing") if is_stored else contextlib.nullcontext():
-        assert import_site(cluster, site | {"/study/index.html": (301, {"Location": "./"}, b"")}) == {
-            "a": DATA
-        }
+def test_index_file_of_links_is_a_listing(cluster):
+    """A static host has no other."""
+    page = 200, {"Content-Type": "text/html", "ETag": '"1"'}, b'<a href="a">a</a>'
+    assert import_site(cluster, {"/study/": page, "/study/index.html": page, "/study/a": DATA}) == {"a": DATA}
 
 
 @pytest.mark.parametrize("failure", [NO_RESPONSE, (502, {}, b"")], ids=["dropped", "dropped_behind_proxy"])

@@ -125,7 +125,7 @@ def test_credentials_are_not_published(cluster, tmp_path, path):
 @pytest.mark.parametrize("form", ["utf-16-le", "utf-16-be", "indented", "sorted"])
 def test_credentials_that_an_editor_has_saved_are_not_published(cluster, tmp_path, form):
     if form.startswith("utf"):
-        data = ("\ufeff" + cluster.config.token).encode(form)
+        data = ("\ufeff" + " " * 1500 + cluster.config.token).encode(form)
     else:
         credentials = json.loads((cluster.directory / "credentials.json").read_text())
         data = json.dumps(

@@ -25,12 +25,11 @@ from pinch.tools.datasets.history import (
     find_other_paths,
     get_signature,
 )
-from pinch.tools.datasets.origins import OriginChecker
+from pinch.tools.datasets.origins import OriginChecker, is_protected
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.process_pool import ProcessPool
-from pinch.tools.publisher.bookkeeping import OVERLAY_NAME, is_partial_file
+from pinch.tools.publisher.bookkeeping import is_partial_file
 from pinch.tools.publisher.exclusions import iterate_ancestors
-from pinch.tools.publisher.path_filter import is_git_repository
 
 MAX_LISTED_PATH_COUNT = 5
 
@@ -157,10 +156,6 @@ def _list_outer_paths(selection: Selection) -> tuple[LocalDirectory, list[bytes]
     return directory, paths
 
 
-def _is_protected(path: bytes) -> bool:
-    return is_git_repository(path) or os.path.basename(path) == OVERLAY_NAME
-
-
 class _Planner:
     def __init__(self, selection: Selection, options: ExportOptions, other: OtherPaths) -> None:
         self.result = Leftovers()
@@ -176,13 +171,13 @@ class _Planner:
 
     def plan_path(self, path: bytes) -> bool:
         """Return whether the path will be removed."""
-        if _is_protected(path):
+        if is_protected(path):
             return False
         if self._selection.exclusions.is_excluded(path):
             self.excluded_paths.append(path)
             return False
         # The version has that .git, so --overwrite applies in it.
-        is_spared = any(map(_is_protected, iterate_ancestors(path)))
+        is_spared = any(map(is_protected, iterate_ancestors(path)))
         deletes_extra = self._options.deletes_extra and not is_spared
         local_path = self._selection.directory.get_local_path(path)
         with convert_os_errors("read", local_path):

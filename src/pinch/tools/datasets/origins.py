@@ -1,19 +1,29 @@
 """Decides whether an export that no existing manifest describes may have written a local path."""
 
+import contextlib
 import os
 import stat
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import AsyncIterator, Collection
 
+from pinch.common.errors import NotFoundError, UsageError
+from pinch.model.manifest import parse_entry_key
 from pinch.model.protocol import Version
-from pinch.tools.datasets.destination import load_covering_records, load_record
+from pinch.tools.datasets.destination import ExportRecord, load_covering_records, load_record
 from pinch.tools.datasets.directory import FileState, LocalDirectory, Selection, compare_pieces
 from pinch.tools.datasets.history import VERSION_CONCURRENCY, find_entries, find_other_paths
-from pinch.tools.datasets.tree import VersionPiece, VersionTree
+from pinch.tools.datasets.symlinks import Origin, iterate_contained_pieces
+from pinch.tools.datasets.tree import VersionPiece, VersionTree, create_entry_ranges
 from pinch.tools.iteration import chain_items, map_in_order
 from pinch.tools.process_pool import ProcessPool
+from pinch.tools.publisher.bookkeeping import OVERLAY_NAME, is_partial_file
 from pinch.tools.publisher.exclusions import iterate_ancestors
 from pinch.tools.publisher.numbered_files import get_series_template
+from pinch.tools.publisher.path_filter import is_git_repository
+
+
+def is_protected(path: bytes) -> bool:
+    return is_git_repository(path) or os.path.basename(path) == OVERLAY_NAME
 
 
 class OriginChecker:
@@ -54,11 +64,7 @@ class OriginChecker:
             if not records:
                 unrecorded_directories.add(parent)
             for record in records:
-                is_same_tree = (record.dataset_id, record.root) == (self._tree.version.dataset_id, parent)
-                if not (is_same_tree and record.number in self._versions):
-                    return False
-                max_number, version_count = record.kept_versions
-                if version_count and sum(number <= max_number for number in self._versions) < version_count:
+                if not self._is_record_complete(record, parent):
                     return False
             if not records or any(record.number != self._tree.version.number for record in records):
                 numbers.update([record.number for record in records] or self._versions)
@@ -70,7 +76,10 @@ class OriginChecker:
         return not await self._has_symlink(numbers | {self._tree.version.number}, suspect_paths)
 
     async def find_foreign_files(self, roots: Collection[bytes]) -> list[bytes]:
-        """Return the files at and below `roots` whose content is not the version's, and of unknown origin."""
+        """Return the files at and below `roots` whose content is not the version's, and of unknown origin.
+
+        A root that the version lacks is returned if it is in the copy of a deleted version.
+        """
         paths: list[bytes] = []
 
         def record_state(piece: VersionPiece, state: FileState) -> None:
@@ -78,12 +87,61 @@ class OriginChecker:
                 paths.append(piece.path)
 
         entries = await find_entries(self._tree, roots)
-        if not await self.is_history_complete(entries):
-            pieces = (
-                piece for root in entries async for piece in self._tree.iterate_pieces(root, lambda _: False)
+        is_complete = await self.is_history_complete(entries)
+        origins = []
+        for root in roots:
+            directory = root if os.path.isdir(self._directory.get_local_path(root)) else os.path.dirname(root)
+            for record in load_covering_records(self._directory.get_local_path(directory)):
+                if root not in entries:
+                    if self._is_of_deleted_version(record, directory) and not self._is_spared(root):
+                        paths.append(root)
+                elif not self._is_record_complete(record, directory):
+                    is_complete = False
+                elif record.number != self._tree.version.number and directory == root:
+                    origins += await self._list_copied_symlinks(record.number, root)
+
+        async def iterate_pieces() -> AsyncIterator[VersionPiece]:
+            for root in () if is_complete else entries:
+                async for piece in self._tree.iterate_pieces(root, lambda _: False):
+                    yield piece
+            for origin in origins:
+                async for piece in iterate_contained_pieces(self._tree, origin, lambda _: False):
+                    yield piece
+
+        if origins or not is_complete:
+            await compare_pieces(
+                self._pool, iterate_pieces(), self._directory, False, record_state, lambda _: None
             )
-            await compare_pieces(self._pool, pieces, self._directory, False, record_state, lambda _: None)
-        return paths
+        return sorted(set(paths))
+
+    def _is_spared(self, path: bytes) -> bool:
+        return is_protected(path) or is_partial_file(path) or self._selection.exclusions.is_excluded(path)
+
+    def _is_of_deleted_version(self, record: ExportRecord, directory: bytes) -> bool:
+        is_same_tree = (record.dataset_id, record.root) == (self._tree.version.dataset_id, directory)
+        return is_same_tree and record.number not in self._versions
+
+    def _is_record_complete(self, record: ExportRecord, directory: bytes) -> bool:
+        """Return whether existing manifests have all that the recorded export left in `directory`."""
+        max_number, version_count = record.kept_versions
+        return (
+            (record.dataset_id, record.root) == (self._tree.version.dataset_id, directory)
+            and record.number in self._versions
+            and sum(number <= max_number for number in self._versions) >= version_count
+        )
+
+    async def _list_copied_symlinks(self, number: int, root: bytes) -> list[Origin]:
+        """Return the present targets of the symlinks that an export of version `number` made into copies."""
+        origins = []
+        async for key, entry in VersionTree(self._tree.fetcher, self._versions[number]).iterate_items(
+            create_entry_ranges(root)
+        ):
+            if entry.is_symlink and not os.path.islink(
+                self._directory.get_local_path(path := parse_entry_key(key))
+            ):
+                with contextlib.suppress(NotFoundError, UsageError):  # It is gone, dangling or cyclic.
+                    origins.append(Origin((await self._tree.resolve_file(path)).path, path))
+        return origins
 
     def _is_foreign_file(self, path: bytes) -> bool:
         """Return whether an export of one file wrote `path`, and no existing version has it there."""

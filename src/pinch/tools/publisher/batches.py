@@ -109,8 +109,8 @@ async def _upload_batch(
         # Whether a .dvc file is a placeholder depends on other files, so each publish reads it.
         elif tracking == Tracking.PERSISTENT and not piece.file.path.endswith(b".dvc"):
             new_digests[index] = reference.digest
+        refuse_credentials(root, piece.file, data)
         if piece.is_inline:
-            refuse_credentials(root, piece.file, data)
             contents[index] = data
         else:
             chunks[reference] = Chunk(reference, memoryview(data))

@@ -15,6 +15,7 @@ EXPORT_MARKER_NAME = b".pinch-export.partial"  # In the destination of an export
 PARTIAL_NAME_PATTERN = re.compile(rb"\.pinch-([0-9a-f]{24}|export)\.partial\Z")
 OVERLAY_NAME = os.fsencode(STATE_DIRECTORY_NAME)
 MAX_SIGNATURE_BYTES = 4096
+UTF16_MARKS = (codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)
 CLUSTER_KEYS_PATTERN = rb'"authority"\s*:\s*\{\s*"(certificate|key)_pem"\s*:'  # In credentials.json.
 # The name of a file, a pattern of its content, and the kind of directory that has it.
 CLUSTER_SIGNATURES = {
@@ -40,7 +41,7 @@ def describe_partial_file(name: bytes) -> str:
 
 def search_text(pattern: re.Pattern[bytes], data: bytes) -> bool:
     """Return whether the ASCII `pattern` is in `data`, which may be UTF-16 with a byte order mark."""
-    if data.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):
+    if data.startswith(UTF16_MARKS):
         data = data.decode("utf-16", "replace").encode()
     return pattern.search(data) is not None
 

@@ -25,7 +25,6 @@ MAX_LISTING_BYTES = 256 << 20
 ZARR_NODE_NAMES = (b".zarray", b".zgroup")
 ZARR_ATTRIBUTE_NAMES = (b".zattrs", b".zmetadata")
 ZARR_CHUNK_PATTERN = re.compile(rb"(0|[1-9]\d*)(\.(0|[1-9]\d*))*")
-INDEX_FILE_NAMES = ("index.html", "index.htm")
 DIGEST_HEADERS = ("Repr-Digest", "Digest", "X-Checksum-Sha256")  # Each is of the whole file's content.
 # A server can refuse a name by closing the connection, which a proxy reports with one of these statuses.
 DROPPED_STATUSES = (500, 502, 520)
@@ -81,13 +80,8 @@ class HttpFiles(RemoteFiles):
         if len(body) == MAX_LISTING_BYTES:
             raise ValueError(f"its listing has more than {MAX_LISTING_BYTES} bytes")
         page = ListingPage(str(response.url), body)
-        may_be_stored = (
-            not page.has_listing_title or "Last-Modified" in response.headers or "ETag" in response.headers
-        )
-        if (
-            response.content_type not in HTML_TYPES
-            or not (page.has_only_links or page.has_listing_title)
-            or (may_be_stored and self._is_index_file(url, response, body))
+        if response.content_type not in HTML_TYPES or not (
+            page.has_only_links or (page.has_listing_title and not self._is_index_file(url, response, body))
         ):
             problem = "its page is no generated listing, and may omit files: download them and publish those"
             raise create_source_error(self.root, path, problem)
@@ -100,15 +94,11 @@ class HttpFiles(RemoteFiles):
 
     def _is_index_file(self, url: str, response: aiohttp.ClientResponse, body: bytes) -> bool:
         """A mirror's index.html is a listing of an earlier time, and hides the present one."""
-        for name in INDEX_FILE_NAMES:
-            if self._probe_name(url, name, True) == HTTPStatus.OK:
-                index, index_body = self._request_body("GET", url + name, len(body) + 1)
-                # Go's server redirects index.html even if it is absent, but offers ranges only for a file.
-                if index_body == body and (
-                    index.url.name == name or response.headers.get("Accept-Ranges") == "bytes"
-                ):
-                    return True
-        return False
+        if not ("Last-Modified" in response.headers or "ETag" in response.headers):
+            return False
+        if self._probe_name(url, "index.html", True) != HTTPStatus.OK:
+            return False
+        return self._request_body("GET", f"{url}index.html", len(body) + 1)[1] == body
 
     def _find_zarr_files(self, path: bytes, url: str, children: dict[bytes, bool]) -> list[bytes]:
         """Return the names of Zarr's metadata files that the listing hides."""
