@@ -24,7 +24,7 @@ class TrafficNotice:
             self._announced_bytes = fetched_bytes
             print_notice(
                 f"{format_size(fetched_bytes)} have been transferred for {format_size(distinct_bytes)} of "
-                "distinct data, because evicted blocks are fetched again, which --max-fetch does not count. "
+                "distinct data, because evicted blocks are needed again, which --max-fetch does not count. "
                 f"To avoid that, raise --cache-budget ({format_size(self._services.budget.total_bytes)}) or "
                 "the worker's memory"
             )
