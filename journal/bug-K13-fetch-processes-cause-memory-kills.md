@@ -10,3 +10,5 @@ The first version of that monitor exempted a fixed number, and blamed finding 26
 **Test.** `integration/test_memory_pressure.py::test_fixed_count_of_fetch_processes_is_lowered_to_what_fits`.
 
 **Cost.** On a small worker the variable is an upper bound.
+
+**Checked** with the sixth promise check's command and seed at 890260b: 1,790 runs, 79 of them with a disk tier in the memory cgroup, 711,565 operations, no OOM kill and no violation.

@@ -42,3 +42,19 @@ sample showed 119 MiB of headroom and the next, 14 ms later, 3 MiB. Only the ker
 access to the cgroup. Batches of 256 slots, which have short adjacent ranges, lost 3 of 12 runs with 175 MiB; the table has batches
 of 2,048. That difference is within the noise. A sample takes about 0.25 ms of CPU time with its wake-up, every 16 ms with 130 MiB
 of headroom and every 2 ms at the limit.
+
+## A suspected regression of random reads
+
+Two single comparisons had random reads in 256 MiB stall 7 to 9 times longer than at 820a07a. 26 comparisons with 890260b over the `wan` link (1 to 8 threads, reads of 4 KiB to 1 MiB, `pread`, `mmap`
+and handles, budgets from 16 MiB to the default, up to 165 MiB held by the analysis) did not repeat that. The worst first run stalled 3.3 times longer, with a quarter of the traffic.
+
+One build can differ tenfold from itself: 3,000 reads within 36 MiB of a larger file, with a 48 MiB budget, stalled 17.9 s and then 1.8 s. It depends on whether chance starts a stream that leaves the region.
+The simulator, with eight seeds, shows the same without any memory pressure:
+
+| | No prefetch | 820a07a | 890260b |
+| --- | --- | --- | --- |
+| Stall, s | 11.6 to 11.8 | 0.3 to 11.9 | 1.1 to 16.5 |
+| Fetched, MiB | 35 to 36 | 36 to 1,705 | 50 to 148 |
+
+So 820a07a bought its stalls with a fetch storm. The present thrashing ends: ten times as many reads fetch 50 to 157 MiB. In six other simulated cases the stalls were equal, or up to twice as long where
+chunks are retained only after 64 reads. Nothing was changed.

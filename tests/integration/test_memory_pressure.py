@@ -69,7 +69,7 @@ def test_cache_and_prediction_process_yield_to_the_analysis(cluster, tmp_path, i
         assert analysis.process.stdout.readline() == f"{expected_checksum}\n"
         agent = analysis.get_children()[0]
         wait_until(lambda: has_prediction_process(agent))
-        assert cgroup.get_unreclaimable_bytes() > 90 * MIB
+        wait_until(lambda: cgroup.get_unreclaimable_bytes() > 80 * MIB, "the prediction process's imports")
         run_next_phase()
         wait_until(lambda: not has_prediction_process(agent), "the end of the prediction process")
         run_next_phase()
@@ -116,3 +116,39 @@ def test_default_budgets_of_concurrent_runs_share_the_memory(cluster, tmp_path):
         for analysis in analyses:
             analysis.finish(0, "\n")
         assert cgroup.get_oom_kill_count() == 0
+
+
+@pytest.mark.parametrize(("budget", "allocated_mib"), [("128MiB", 144), (None, 158), ("16MiB", 186)])
+def test_allocation_fits_a_small_worker_without_the_agent_reacting(cluster, tmp_path, budget, allocated_mib):
+    """No allocation is too fast if it fits while the agent is stopped. Each size fitted the first release."""
+    version = cluster.publish_files({"data.bin": create_random_bytes(CONTENT_BYTES, 1)})
+    code = f"""
+        import mmap, os, random
+        descriptor = os.open(os.environ["PINCH_DATA"] + "/data.bin", os.O_RDONLY)
+        for index in random.Random(1).sample(range({CONTENT_BYTES} >> 18), {CONTENT_BYTES} >> 18):
+            os.pread(descriptor, 1 << 18, index << 18)
+        print(flush=True)
+        input()
+        with mmap.mmap(-1, {allocated_mib} << 20, mmap.MAP_PRIVATE | mmap.MAP_POPULATE):
+            pass
+        print(flush=True)
+    """
+    options = ["--max-fetch", "100%", *(["--cache-budget", budget] if budget else [])]
+    with create_memory_cgroup(256 * MIB) as cgroup:
+        analysis = Analysis(cluster, version.label, code, tmp_path, options, (), cgroup.build_prefix())
+        assert analysis.process.stdout.readline() == "\n"
+        agent = analysis.get_children()[0]
+        if budget != "16MiB":
+            wait_until(lambda: has_prediction_process(agent))
+        wait_until(
+            lambda: all(child.status() == psutil.STATUS_SLEEPING for child in agent.children()),
+            "the end of the prediction process's imports",
+        )
+        agent.suspend()
+        try:
+            print(file=analysis.process.stdin, flush=True)
+            analysis.process.stdout.readline()
+        finally:
+            agent.resume()
+        assert cgroup.get_oom_kill_count() == 0
+        analysis.finish()

@@ -19,11 +19,9 @@ class HeadroomGauge:
     def __init__(self) -> None:
         self._descriptors: dict[tuple[str, str], int] = {}
         self._physical_bytes = get_physical_memory()
-        self._limits = [
-            (str(directory), name)
-            for directory, name, limit in list_memory_limits()
-            if limit < self._physical_bytes
-        ]
+        limits = [item for item in list_memory_limits() if item[2] < self._physical_bytes]
+        self._limits = [(str(directory), name) for directory, name, _ in limits]
+        self.limit_bytes = min((limit for _, _, limit in limits), default=self._physical_bytes)
 
     def read_headroom(self) -> int:
         """Return the bytes that the machine or the tightest cgroup has left, page cache included."""

@@ -2,10 +2,16 @@
 
 The input is samples of the *usable* memory: the headroom plus what the memory tier has allocated. The tier
 gets the recent minimum, less a reserve that covers the allocations of the analysis until the agent reacts.
+
+On a small worker, an analysis can allocate all that is left between two samples. There the tier also gives up
+the memory of the prediction processes, so that Pinch's total has a bound that needs no reaction.
 """
 
 import math
 from collections import deque
+
+from pinch.model.digest import BLOCK_BYTES
+from pinch.policy.scheduler.budget import DISK_SLOT_MARGIN_BYTES, Budget
 
 MIN_RESERVE_BYTES = 16 << 20
 RESERVE_SHARE = 1 / 4  # Of the full tier, since a larger tier takes longer to free.
@@ -17,10 +23,23 @@ TREND_SECONDS = 0.02
 USABLE_RECOVERY_SECONDS, FORECAST_RECOVERY_SECONDS = 10, 0.5
 # Below this size, the prediction and fetch processes end before the memory tier shrinks further.
 ESSENTIAL_TIER_BYTES = 12 << 20
+SMALL_WORKER_BYTES = 1 << 30
+PROCESS_MARGIN_BYTES = 4 << 20  # What a small worker's tier leaves for the agent and the mount server.
+
+
+def get_max_total_bytes(budget: Budget, limit_bytes: int) -> float:
+    """Return what the memory tier and the prediction processes may take together under `limit_bytes`."""
+    if limit_bytes >= SMALL_WORKER_BYTES:
+        return math.inf
+    margin_bytes = budget.disk_slot_count * DISK_SLOT_MARGIN_BYTES  # The tier has already left this.
+    total_bytes = budget.memory_slot_count * BLOCK_BYTES + margin_bytes - PROCESS_MARGIN_BYTES
+    return max(total_bytes, ESSENTIAL_TIER_BYTES)
 
 
 class MemoryPressure:
-    def __init__(self, tier_bytes: int) -> None:
+    def __init__(self, tier_bytes: int, max_total_bytes: float = math.inf) -> None:
+        self.prediction_bytes = 0  # Reserved by the running prediction processes.
+        self._max_total_bytes = max_total_bytes
         self._essential_bytes = min(ESSENTIAL_TIER_BYTES, tier_bytes)
         self._reserve_bytes = max(MIN_RESERVE_BYTES, RESERVE_SHARE * tier_bytes)
         self._samples: deque[tuple[float, int]] = deque()  # Time and usable bytes.
@@ -30,12 +49,18 @@ class MemoryPressure:
     def allowed_tier_bytes(self) -> int:
         """Usable memory below twice the reserve is shared equally with it."""
         usable = min(self._min_usable, self._min_forecast)
-        return int(max(usable - self._reserve_bytes, usable / 2, 0))
+        allowed = min(
+            max(usable - self._reserve_bytes, usable / 2), self._max_total_bytes - self.prediction_bytes
+        )
+        return int(max(allowed, 0))
 
     @property
     def spare_bytes(self) -> int:
         """What further optional processes may take. If it is negative, the running ones must end."""
         return int(min(self._min_usable, self._min_forecast) - self._reserve_bytes - self._essential_bytes)
+
+    def can_reserve_prediction(self, byte_count: int) -> bool:
+        return self._max_total_bytes - self.prediction_bytes - byte_count >= ESSENTIAL_TIER_BYTES
 
     def add_sample(self, time: float, usable_bytes: int) -> None:
         samples = self._samples

@@ -83,7 +83,7 @@ class Agent:
             self._scratch_file = ScratchFile(get_cache_directory(), size, is_reserved)
         disk_file = self._scratch_file if lease is None else lease.lane.store.file
         scheduler = Scheduler(budget)
-        self._memory = MemoryMonitor(scheduler, self._arena, self._schedule_step)
+        self._memory = MemoryMonitor(budget, scheduler, self._arena, self._schedule_step)
         self._fetch_processes = ProcessPool(
             settings.config.ca_certificate,
             self._arena,

@@ -208,7 +208,9 @@ class InferenceHost:
         """Return whether a process can start, after ending those of idle datasets if that is necessary."""
         while True:
             needed_bytes = PROCESS_BYTES * (1 + sum(host._is_starting for host in _running_hosts))
-            if len(_running_hosts) < MAX_PROCESS_COUNT and self._memory.pressure.spare_bytes >= needed_bytes:
+            pressure = self._memory.pressure
+            has_room = pressure.spare_bytes >= needed_bytes and pressure.can_reserve_prediction(PROCESS_BYTES)
+            if len(_running_hosts) < MAX_PROCESS_COUNT and has_room:
                 return True
             other = min(_running_hosts, key=lambda host: host._last_read_time, default=None)
             if other is None or self._last_read_time - other._last_read_time < IDLE_SECONDS:
@@ -227,6 +229,7 @@ class InferenceHost:
         self._process_count += 1
         self._is_starting = True
         _running_hosts.add(self)
+        self._memory.pressure.prediction_bytes += PROCESS_BYTES
         sender = self._services.start_prediction_task(self._send_reads(own_reads_end))
         try:
             # Under memory pressure the kernel kills this process before the analysis.
@@ -244,6 +247,7 @@ class InferenceHost:
                 await asyncio.to_thread(os.waitpid, process_id, 0)
             finally:
                 _running_hosts.remove(self)
+                self._memory.pressure.prediction_bytes -= PROCESS_BYTES
 
     def _clear_announcement(self) -> None:
         self._has_reads.clear()

@@ -9,7 +9,8 @@ from collections.abc import Callable
 
 from pinch.common.system.memory_headroom import HeadroomGauge
 from pinch.model.digest import BLOCK_BYTES
-from pinch.policy.scheduler.memory_pressure import MemoryPressure
+from pinch.policy.scheduler.budget import Budget
+from pinch.policy.scheduler.memory_pressure import MemoryPressure, get_max_total_bytes
 from pinch.policy.scheduler.scheduler import Scheduler
 from pinch.worker.ipc.arena import ArenaWriter
 
@@ -19,13 +20,17 @@ EXHAUSTED_SAMPLE_SECONDS = 0.05  # With nothing left to free, a sample can only 
 
 
 class MemoryMonitor:
-    def __init__(self, scheduler: Scheduler, arena: ArenaWriter, on_resize: Callable[[], None]) -> None:
-        self.pressure = MemoryPressure(arena.slot_count * BLOCK_BYTES)
+    def __init__(
+        self, budget: Budget, scheduler: Scheduler, arena: ArenaWriter, on_resize: Callable[[], None]
+    ) -> None:
+        self._gauge = HeadroomGauge()
+        self.pressure = MemoryPressure(
+            arena.slot_count * BLOCK_BYTES, get_max_total_bytes(budget, self._gauge.limit_bytes)
+        )
         self.shortage_callbacks: list[Callable[[], None]] = []  # Each ends optional processes.
         self._scheduler = scheduler
         self._arena = arena
         self._on_resize = on_resize
-        self._gauge = HeadroomGauge()
         self._loop = asyncio.get_running_loop()
         self._sample_memory()
 
