@@ -34,8 +34,8 @@ def test_refetches_beyond_twice_the_limit_are_announced_during_the_run(
     assert is_announced == (outcome.report["bytes_fetched"] > (2 * 50 + 30) * MIB) == (budget_mib == 16)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a scan continues into the neighboring shards")
-def test_distinct_runs_of_a_study_fetch_only_their_shards(cluster, version, tmp_path):
+def test_distinct_runs_of_a_study_fetch_only_their_shards(cluster, tmp_path):
+    version = cluster.publish_files({"data.bin": create_random_bytes(96 * MIB, 1)})  # It has no traces.
     # The wait lets the prefetch finish, so that the result does not depend on the machine's load.
     code = READ_RANGE + "    import time; time.sleep(1)"
     options, fetched_bytes = ["--cache-budget", "128MiB", "--max-fetch", "100%"], 0

@@ -59,3 +59,13 @@ def test_repeated_sparse_passes_stream_through_the_file_only_once(round_trip_sec
     ]
     budget = divide_budget(16 * MIB, 64 * MIB)
     assert measure_traffic_ratio({b"data.bin": 200 * MIB}, [reads], budget, round_trip_seconds) < 4
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a loop over files continues into the next shard"
+)
+def test_shard_of_whole_files_fetches_little_more_than_it_needs():
+    paths = [b"chunks/%04d.bin" % index for index in range(200)]
+    reads = [Read(path, 0, MIB, 0.0005) for path in paths[50:62]]
+    budget = divide_budget(128 * MIB, 64 * MIB)
+    assert measure_traffic_ratio(dict.fromkeys(paths, MIB), [reads], budget, 0.002) < 1.1

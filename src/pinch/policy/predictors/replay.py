@@ -35,6 +35,7 @@ MAX_OCCURRENCE_COUNT = 8
 REORDER_COUNT = 16  # An event loop reorders the reads of many tasks within one thread.
 BLOCKS_PER_AGREEING_READ = 16
 INITIAL_BLOCKS = range(64, 1025)
+OTHER_COMMAND_BLOCKS = 2
 MAX_WASTE_RATIO = 0.75
 
 Reads = deque[tuple[bytes, int]]  # path, offset of the block
@@ -74,12 +75,16 @@ class ReplayPredictor:
         self._read_starts: deque[tuple[int, int]] = deque([(0, 0)], HISTORY_LENGTH)  # In this run's trace.
         self._readers: OrderedDict[int, Reader] = OrderedDict()
         self._stream_cursors: dict[tuple[str, int], Cursor] = {}  # By run ID and recorded stream.
+        self._same_command_run_ids = {history.traces.run_id}
 
     def predict_start(self, summary: TraceSummary, is_same_command: bool) -> Prediction:
         """Prefetch the start of a trace before the analysis has read anything."""
         # If the trace is wrong, the first window is wasted: keep it a small part of the run.
-        blocks = summary.distinct_bytes >> BLOCK_SHIFT >> 3 if is_same_command else 0
-        blocks = min(max(blocks, INITIAL_BLOCKS[0]), INITIAL_BLOCKS[-1])
+        blocks = min(max(summary.distinct_bytes >> BLOCK_SHIFT >> 3, INITIAL_BLOCKS[0]), INITIAL_BLOCKS[-1])
+        if is_same_command:
+            self._same_command_run_ids.add(summary.run_id)
+        else:  # The other run may have read another shard from its start.
+            blocks = OTHER_COMMAND_BLOCKS
         return self._predict_accesses(Position(summary.run_id, 0, 0), None, blocks, is_same_command, 0)
 
     def propose_plans(self, read: Observation) -> Proposals:
@@ -208,6 +213,7 @@ class ReplayPredictor:
             stream=None if stream is None else reader_stream,
             knows_reuse=position.run_id != history.traces.run_id,  # This run's trace grows.
             may_omit_hits=True,
+            is_open_ended=position.run_id not in self._same_command_run_ids,
             min_reorder_count=REORDER_COUNT if stream is None else 3,
             initial_accuracy=1
             if is_certain

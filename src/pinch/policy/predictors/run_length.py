@@ -53,12 +53,24 @@ class RunLengthPredictor:
         else:
             blocks = max(count_blocks(run.length), MIN_READAHEAD_BLOCKS)
             max_blocks = MAX_INITIAL_BLOCKS // max(len(runs) - len(earlier), 2)
-            yield from predict_rest("run-length.scan", run, remaining, min(blocks, max_blocks))
+            yield from predict_rest(
+                "run-length.scan", run, remaining, min(blocks, max_blocks), is_open_ended=True
+            )
 
 
-def predict_rest(source: str, run: Run, length: int, max_blocks: int = MAX_INITIAL_BLOCKS) -> Proposals:
+def predict_rest(
+    source: str, run: Run, length: int, max_blocks: int = MAX_INITIAL_BLOCKS, is_open_ended: bool = False
+) -> Proposals:
     """Predict `length` bytes after `run`, without the block in which it ends."""
     start, blocks = count_blocks(run.end) * BLOCK_BYTES, min(count_blocks(length) + 1, max_blocks)
     if start < run.end + length:
         extents = iter([(run.file, start, run.end + length - start)])
-        yield Prediction(source, Priority.RUN_LENGTH, extents, blocks, key=run, min_window_blocks=blocks)
+        yield Prediction(
+            source,
+            Priority.RUN_LENGTH,
+            extents,
+            blocks,
+            key=run,
+            min_window_blocks=blocks,
+            is_open_ended=is_open_ended,
+        )

@@ -33,6 +33,7 @@ class Prediction:
     may_omit_hits: bool = False
     is_persistent: bool = False  # Keep it however long the reader does something else.
     is_confident: bool = False  # It gets `initial_blocks` even if the last plans of its source were wrong.
+    is_open_ended: bool = False  # Nothing indicates where the reader stops, so its last window is wasted.
     min_reorder_count: int = 3  # An entry expires after this many accesses have matched later entries.
     initial_accuracy: float = 1
     min_window_blocks: int = 0  # Prefetch this far, credit permitting, however slow the reader is.

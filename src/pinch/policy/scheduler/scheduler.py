@@ -33,6 +33,8 @@ REORDER_COUNT_PER_STREAM = 6
 BATCH_READ_COUNT = 64  # What one worker of a pool may read while the others wait.
 LEAD_LATENCY_MULTIPLE = 3
 IDLE_LINK_SHARE = 0.5
+OPEN_ENDED_WINDOW_SHARE = 1 / 12  # Of the blocks that the run has read.
+MIN_OPEN_ENDED_BLOCKS = 8
 REUSE_RESERVE_MULTIPLE = 3  # Where blocks are read again, so are many that were read only once so far.
 RETAINED_NEXT_USE = 1 << 62  # After every use that a plan predicts.
 
@@ -441,7 +443,10 @@ class Scheduler:
             spare_count = len(cache.free_slots) + cache.evictable.unpredicted_count - 2 * self._demand_reserve
             share = self._budget.memory_slot_count / sum(other.is_trusted for other in self.plans)
             room = max(room, min(spare_count, share - plan.pinned_count))
-        room = min(room, plan.credit - plan.pinned_count)
+        credit = plan.credit
+        if plan.prediction.is_open_ended:
+            credit = min(credit, max(OPEN_ENDED_WINDOW_SHARE * self._block_clock, MIN_OPEN_ENDED_BLOCKS))
+        room = min(room, credit - plan.pinned_count)
         # Waiting for a batch lets adjacent blocks share a request.
         min_room = max(1, min(BATCH_BLOCKS, lead_count // 4))
         if room < min_room:
