@@ -44,7 +44,12 @@ def list_lock_holders(directory: str, offset: int) -> list[int]:
 
 def list_dependent_runs(directory: str | None) -> list[int]:
     """Return the launchers of concurrent runs of a version, for which the mount on its default path stays."""
-    return [] if directory is None else list_lock_holders(directory, DEPENDENT_LOCK_OFFSET)
+    if directory is None:
+        return []
+    with contextlib.suppress(OSError):  # The mount may have replaced one whose server was killed.
+        if os.readlink(version_path := directory.rpartition(".")[0]) == directory:
+            directory = version_path
+    return list_lock_holders(directory, DEPENDENT_LOCK_OFFSET)
 
 
 class RunObserver:

@@ -6,12 +6,34 @@ after the run that had the version's path had ended. It was a regression from th
 **Cause.** Nothing kept the version's path for the second run.
 
 **Fix.** A run that finds the path occupied takes a shared lock as its dependent. The server stays while that lock is held,
-and takes it exclusively before it unmounts. A run that arrives after that waits, and gets the path. So an open or a listing
-there always gives the documented status 69. In a namespace, the stored path is a symlink to the run's own mount.
+and takes it exclusively before it unmounts. A run that arrives after that waits, and gets the path. In a namespace, the stored path
+is a symlink to the run's own mount.
 
 **Test.** `tests/integration/test_default_paths.py::test_stored_path_outlasts_the_run_that_had_it`.
 
-**Cost.** One server, with its registration, stays while runs of the version overlap without a gap, and they all get
-temporary paths. The checker starts its cleanup timeout when the last dependent has ended. **Remaining.** If that server is
-killed, the path is dead or absent for its dependents. **Rejected.** A bind mount in a namespace for every dependent:
-removing the directory outside detaches it, and outside workers do not see it.
+## Following the stored path
+
+That fix gave status 69 for any open there, where 820a07a had given the right answer. A stored temporary path was absent in later runs.
+
+**Fix.** The server serves another run of the version whatever both mounts have unchanged, which it checks with `lstat` in that run's mount: at
+an open, a close, a listing, a `readlink`, a lookup of an absent name, and a `stat` of a changed file. A difference or a write gives 69. Data comes
+from the reading run's own agent, so the budget, `--max-fetch`, the trace and failures are its own. A temporary path becomes a symlink to the
+version's when its run ends. If the path's server is killed, a dependent's server takes the path
+([F209](bug-F209-dead-server-blocks-other-runs.md)), and the runs that had used the dead one fail.
+
+| Rejected | Why |
+| --- | --- |
+| The version's path for every run, each in a namespace, as in 820a07a | Outside workers would read and write the first run's mount, for any run |
+| A namespace only to bind the run's mount over the stored path | A daemon in it misses later mounts, unless `/tmp` propagates them. Without root, `sudo` would depend on other runs |
+| A symlink that depends on the caller | Tools store the resolved path, and it needs a daemon |
+
+**Test.** `tests/integration/test_concurrent_runs.py`. In 211 runs of two or four overlapping jobs that wrote a result and followed stored paths,
+each exited with 0 and found every file.
+
+**Cost.** The kernel no longer caches an absent name on a default path, nor a changed file's attributes. On a busy machine, a repeated lookup of an absent
+name takes 30 to 45 microseconds instead of 2, and a `stat` of a new file 23 to 28 instead of 17 to 20. Each concurrent run leaves a symlink in
+`/tmp/pinch-mounts-UID`. One server stays while runs of the version overlap.
+
+**Remaining.** Between the kill of the path's server and its replacement, the kernel answers by itself, so a first access then is unnoticed
+(`tests/faults/test_mount_limits.py` stretches that time). Failing every dependent would let one cancelled task fail its whole job array. A `stat`
+alone, of a file that only the reading run has changed, gives the version's attributes from the kernel's cache.

@@ -5,9 +5,7 @@ exited with 0.
 
 **Cause.** The result of the wait ignored the consumers.
 
-**Fix.** A consumer whose process tree has used 50 ms of CPU in the second half of the wait counts as a writer, so the status
-is 74. An idle one does not, since `echo x | server &` looks the same.
+**Fix.** The consumer's late write succeeds. If its process tree has used 50 ms of CPU in the second half of the wait, the output directory stays
+locked until it exits. The first fix failed the run instead, which caused [F211](bug-F211-busy-pipe-consumer-rejects-results.md).
 
-**Test.** `tests/integration/test_output_integrity.py::test_pipe_consumer_that_is_still_computing_fails_the_run`.
-
-**Cost.** A busy consumer that would write outside `{data}` fails the run too.
+**Test.** `tests/integration/test_late_writes.py::test_pipe_consumer_that_is_still_computing_keeps_the_output_directory`.

@@ -1,9 +1,17 @@
-# F209: after a mount server is killed, no other run of the version starts
+# F209: after a mount server was killed, no other run of the version started
 
-**Found by** the tester of the mount's fixes. Rank 3, open, and a regression of F188's fix, which prevents a wrong answer.
+**Found by** the tester of the mount's fixes. Rank 3, and a regression of F188's fix.
 
-**Cause.** The first run's launcher keeps the path's lock while its analysis computes. A new run waits 300 s for a server, and then exits with 69.
+**Cause.** The first run's launcher keeps the path's lock while its analysis computes. A new run waited 300 s for a server, and then exited with 69.
 
-**Fix to try.** The launcher could remove the dead mount and release the path. A temporary path for the new run, with nothing mounted on the stable one, would bring back F188's fill values. None has been attempted.
+**Fix.** A run that finds a dead mount on the version's path takes a temporary path, like any concurrent run. The server of each such run
+waits for the lock of the path's server. The one that gets it replaces the dead mount with a symlink to its own, and stays for the other
+dependents. A new run starts its analysis only after that. In a namespace, the stored path leads to the run's own mount anyway, so the run
+goes on after 3 s without a server.
 
-**Test.** `faults/test_scripts.py`, `dead_mount_server_blocks_other_runs`, expected to fail.
+**Rejected.** The launcher removes its dead mount: its analysis would find an absent path, and `makedirs` would fill the mount point.
+
+**Test.** `faults/test_scripts.py` (`dead_mount_server_blocks_other_runs`), and in `integration/test_concurrent_runs.py`
+`test_new_run_finds_a_stored_path_beside_a_run_without_a_server` and `test_new_run_starts_beside_a_namespace_without_a_server`.
+
+**Cost.** One sleeping thread in the server of a concurrent run.

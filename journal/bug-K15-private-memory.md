@@ -12,6 +12,7 @@ The mount server also kept manifest pages of its own, up to 1/64 of the memory t
 **Fix.** The memory tier leaves 512 more bytes for each disk slot, which is 20 MiB in that run. The mount server keeps only its 16 decoded pages, and asks the agent for others.
 The long run was not repeated afterwards.
 
-**Test.** `unit/test_scheduler.py::test_budget_has_room_for_the_private_memory_of_a_long_run` holds the measured figure. No test shows the mount's pages.
+**Test.** `unit/test_scheduler.py::test_budget_has_room_for_the_private_memory_of_a_long_run` holds the measured figure. `integration/test_mount_server.py::test_mount_keeps_only_its_decoded_manifest_pages`
+fails if the mount keeps other pages.
 
 **Cost.** With the default disk tier, the memory tier has a sixth fewer blocks. A page that the mount decodes again costs a round trip to the agent, which was not measured.

@@ -1,18 +1,26 @@
-# Zarr returns fill values after a lazy unmount (open)
+# Zarr returned fill values after a lazy unmount
 
 A documented limit, which the mount tester reproduced: after `fusermount3 -uz` of a `pinch mount`, an open array summed to 0.
 
-**Cause.** The path then leads to the empty mount point, and those lookups reach no server. No errno would help, since zarr 2 takes
-all of them for an absent chunk ([mount-lifetime.md](mount-lifetime.md)). So a second mount must already lie beneath the first.
+**Cause.** The path then led to the empty mount point, and those lookups reached no server. No errno would help, since zarr 2 takes
+all of them for an absent chunk ([mount-lifetime.md](mount-lifetime.md)).
 
-| Attempt, by hand | Result |
+**Fix.** While a mount without a launcher has readers, the directory beneath it holds a symlink for each top-level name, to
+`/proc/SERVER/fd/N/./NAME`. N is the descriptor that keeps the mount busy, so a detached mount stays reachable, without a gap and without root.
+`pinch mount` then exits, and the server stays for the readers. A new mount there is refused meanwhile. It removes the links of a killed server.
+
+| Earlier attempt, by hand | Result |
 | --- | --- |
 | As root, bind the mount onto itself | A reader keeps its files after one lazy unmount |
 | Remove the upper mount when the last reader exits | A shell that has entered the directory meanwhile loses its working directory: `pwd` fails |
 | Keep both mounts to the end | `umount data && rmdir data` gets `EBUSY`, since the lower mount remains |
 | Without root, stack two FUSE mounts (with bindfs) | The setuid `fusermount` cannot enter a mount without `allow_other`: "failed to access mountpoint" |
 
-Stacking thus protects only root, against a deliberate command, and breaks ordinary use. `umount -f` aborts the connection of both
-mounts. Stopping the readers once the mount table changes was not tried: they can read before the server is scheduled.
+**Test.** `tests/integration/test_mount_server.py::test_reader_finds_its_files_after_a_lazy_unmount`, and the two tests after it.
 
-**Test.** `tests/faults/test_mount_limits.py::test_reader_finds_its_files_after_a_lazy_unmount`, expected to fail.
+**Cost.** One `symlink` and one `unlink` for each top-level name whenever the mount gets its first reader. A mount with over 10,000 gets no links.
+After the unmount, top-level entries are symlinks, which `os.walk` does not enter from the root.
+
+**Remaining.** `umount -f` as root, and the death of all processes that hold `/dev/fuse` (the server, the guard and `pinch mount`), abort the connection.
+The kernel then fails each request by itself, the dead mount hides the links, and in the second case no process of Pinch is left to stop a reader. A further
+guard could be killed with them. `tests/faults/test_mount_limits.py::test_reader_finds_its_files_after_a_forced_unmount` is expected to fail.

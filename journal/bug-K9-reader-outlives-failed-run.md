@@ -11,6 +11,16 @@ failed or killed run, in the background, where reads wait for a new agent.
 **Test.** `tests/integration/test_failure_propagation.py::test_kill_of_the_launcher_ends_all_descendants` and
 `test_reader_from_outside_outlives_a_failed_run`.
 
-**Remaining.** Between a run's failure and its end, an outside reader gets `EIO` like the analysis, and only the run's status
-tells. Making it wait would hang every run whose dask worker meets a lost chunk, instead of naming the chunk with status 69.
-The same holds if the run's mount server is killed.
+## Between the failure and the run's end
+
+An outside reader got `EIO` for everything, like the analysis, and zarr 2 took that for absent chunks.
+
+**Fix.** Its lookups, opens and listings succeed if the agent has the manifest pages. Any other request waits for the run's end, after which a new
+agent serves it.
+
+**Test.** `tests/integration/test_mount_server.py::test_reader_from_outside_gets_no_error_of_a_failed_run`.
+
+**Cost and remainder.** The analysis may be waiting for that reader, as for a dask worker that has met a lost chunk. Without a timeout, that run would hang
+instead of naming the chunk, and Pinch never interrupts an analysis. So 10 s after the first such request, they get `EIO`
+(`test_failed_run_ends_although_it_waits_for_a_reader_from_outside`, and an expected failure in `tests/faults/test_mount_limits.py`). If the run's mount
+server is killed, they get `ENOTCONN` from the kernel.

@@ -78,4 +78,10 @@ analysis leaves behind blocks the path until it exits.
 
 In a promise check, a reader under `pinch mount` got `EIO` instead of blocking. A killed thread still takes a pending request, but
 the kernel no longer faults its buffer in, and fails the request. New threads now touch their buffers first. A buffer that has been
-swapped out, or the data of a `WRITE`, can still cause it.
+swapped out, or the data of a `WRITE`, can still cause it. `test_request_buffer_is_resident_before_a_request_arrives` reads the server's page table.
+
+## The wait for leftover processes
+
+The wait for late writers, the server's delay and the launcher's wait for the unmount added up to 0.25 s, where 0.15 s had been promised. They now count
+from the analysis's exit. With an idle orphan after a write, the launcher exited a median 0.14 s later than without the orphan, and 0.26 s before the change
+(9 runs each, alternately, on a busy machine).

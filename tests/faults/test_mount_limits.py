@@ -7,11 +7,13 @@ import sys
 
 import pytest
 
-from pinch.worker.mount.mountpoint import detach_mount, is_mounted
+from pinch.common.system.procfs import read_thread_state
+from pinch.worker.mount.mountpoint import is_mounted
 from pinch.worker.mount.processes import read_start_time
 from tests.faults.test_living_readers import remove_by_force, start_reader
 from tests.integration.test_default_paths import start_shell_run, start_standing_worker
 from tests.integration.test_mount_command import start_mount
+from tests.integration.test_mount_server import unmount_by_force
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.runs import Analysis
 from tests.support.trees import create_random_bytes
@@ -20,11 +22,11 @@ from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 FAILURE_TIMEOUT_SECONDS = 3  # After the reader has been told that its read cannot complete.
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lazy unmount exposes the empty mount point")
-def test_reader_finds_its_files_after_a_lazy_unmount(cluster, tmp_path):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the kernel has aborted the connection")
+def test_reader_finds_its_files_after_a_forced_unmount(cluster, tmp_path):
     with start_mount(cluster, cluster.publish_files({"first": b"1", "second": b"2"}), tmp_path):
         (tmp_path / "data/first").read_bytes()
-        detach_mount(str(tmp_path / "data"))
+        unmount_by_force(tmp_path / "data")
         assert os.path.isfile(tmp_path / "data/second")
 
 
@@ -57,59 +59,76 @@ def end_run(analysis):
     return analysis.process.returncode
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each mount stays until its readers exit")
-def test_standing_worker_keeps_at_most_one_mount(cluster, label, tmp_path):
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the worker may hold an array in each run's output"
+)
+def test_standing_worker_that_reads_outputs_keeps_at_most_one_mount(cluster, label, tmp_path):
     paths = set()
     with start_standing_worker() as read_file:
         for index in range(3):
-            analysis, path = start_shell_run(cluster, label, tmp_path / str(index))
-            read_file(f"{path}/value")
+            analysis, path = start_shell_run(
+                cluster, label, tmp_path / str(index), "echo 1 > $PINCH_DATA/new"
+            )
+            read_file(f"{path}/new")
             end_run(analysis)
             paths.add(path)
         assert sum(map(is_mounted, paths)) <= 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the worker may be working for either run")
-def test_standing_worker_passes_on_no_changes_of_a_concurrent_run(cluster, label, tmp_path):
-    first, path = start_shell_run(cluster, label, tmp_path / "first", "echo changed > $PINCH_DATA/value")
-    second, _ = start_shell_run(cluster, label, tmp_path / "second")
+def test_standing_worker_passes_on_no_new_file_of_a_concurrent_run(cluster, label, tmp_path):
+    first, path = start_shell_run(cluster, label, tmp_path / "first", "echo first > $PINCH_DATA/new")
+    second, _ = start_shell_run(cluster, label, tmp_path / "second", "echo second > $PINCH_DATA/new")
     with start_standing_worker() as read_file:
-        content = read_file(f"{path}/value")
+        content = read_file(f"{path}/new")
     statuses = [end_run(second), end_run(first)]
-    assert content == "one" or statuses[0] != 0
+    assert content == "second" or statuses[0] != 0
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing observes a path without a server")
-def test_stored_path_outlasts_the_kill_of_its_server(cluster, label, tmp_path):
+def test_stored_path_has_no_gap_after_the_kill_of_its_server(cluster, label, tmp_path):
+    """Suspending the second run's server stretches the time until it replaces the first one."""
     first, path = start_shell_run(cluster, label, tmp_path / "first")
-    code = "import os, sys; print(flush=True); input(); print(os.path.isfile(sys.argv[1]))"
+    code = (
+        "import os, sys; print(flush=True); input(); print(os.path.isfile(sys.argv[1]), flush=True); input()"
+    )
     second = Analysis(cluster, label, code, tmp_path, [], [f"{path}/value"])
     second.process.stdout.readline()
+    (server := second.get_children()[1]).suspend()
+    wait_until(lambda: all(read_thread_state(thread.id) == b"T" for thread in server.threads()))
     first.get_children()[1].kill()
     end_run(first)
-    stdout, _ = second.process.communicate("\n", timeout=TIMEOUT_SECONDS)
-    assert second.process.returncode != 0 or stdout == "True\n"
+    print(file=second.process.stdin, flush=True)
+    output = second.process.stdout.readline()
+    server.resume()
+    assert end_run(second) != 0 or output == "True\n"
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it cannot be told from a daemon that only reads"
-)
-def test_idle_background_writer_keeps_its_file_or_fails_the_run(cluster, label, tmp_path):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the directory belongs to the later run")
+def test_idle_background_writer_keeps_its_file_after_a_later_run(cluster, label, tmp_path):
     os.mkfifo(resume := tmp_path / "resume")
     script = f"(read line < {resume}; echo late > $PINCH_DATA/result) > /dev/null 2>&1 & echo $!"
     options = ["--output-directory", tmp_path / "output"]
     result = cluster.run_pinch("run", label, *options, "sh", "-c", script, check=False)
+    cluster.run_pinch("run", label, *options, "touch", "{data}/other")
     resume.write_text("\n")
     wait_until(lambda: read_start_time(int(result.stdout)) is None)
     assert result.returncode != 0 or (tmp_path / "output/result").exists()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it gets the errors that end the analysis")
-def test_reader_from_outside_finds_its_files_while_a_failed_run_lasts(cluster, label, tmp_path):
-    script = (
-        f"{shlex.join(PINCH_COMMAND)} run {label} --cache-budget 1000TiB true"  # Its refusal fails the run.
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the analysis may be waiting for that reader")
+def test_reader_from_outside_reads_while_a_failed_run_lasts(cluster, label, tmp_path):
+    refused_run = f"{shlex.join(PINCH_COMMAND)} run {label} --cache-budget 1000TiB true"
+    analysis, path = start_shell_run(cluster, label, tmp_path / "run", refused_run)
+    result = subprocess.run(
+        ["cat", f"{path}/value"], capture_output=True, timeout=TIMEOUT_SECONDS, check=False
     )
-    analysis, path = start_shell_run(cluster, label, tmp_path / "run", script)
-    is_present = os.path.isfile(f"{path}/value")
     end_run(analysis)
-    assert is_present
+    assert result.stdout == b"one"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the kernel refuses it without a request")
+def test_process_with_another_group_finds_its_files_under_a_mount_path(cluster, label, tmp_path):
+    command = ["setpriv", "--regid=1", "--clear-groups", "sh", "-c", "ls {data}; true"]
+    result = cluster.run_pinch("run", label, "--mount-path", tmp_path / "data", "--", *command, check=False)
+    assert result.returncode != 0 or result.stdout == "value\n"

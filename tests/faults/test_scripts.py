@@ -8,11 +8,7 @@ from pathlib import Path
 import pytest
 
 DIRECTORY = Path(__file__).with_name("scripts")
-OPEN_BUGS = {
-    "dead_mount_server_blocks_other_runs": "a path without a server may be about to get one",
-    "du_fails_concurrent_runs": "any outside reader may work for a concurrent run",
-    "busy_pipe_consumer_rejects_results": "the consumer may be about to write under the mount",
-}
+OPEN_BUGS = {}
 
 
 def create_parameter(name):

@@ -169,8 +169,7 @@ def test_stored_path_outlasts_the_run_that_had_it(cluster, tmp_path, on_node, st
     second, _ = start_run(prefix, label, f"echo; read line; {access.format(first_path)} || true")
     finish_run(first)
     stdout, stderr = second.communicate("\n", timeout=TIMEOUT_SECONDS)
-    # In a namespace, the stored path leads to the run's own mount.
-    assert (second.returncode, stdout) == (69 if is_root else 0, "value\n"), stderr
+    assert (second.returncode, stdout) == (0, "value\n"), stderr
     wait_until(lambda: subprocess.run([*on_node, "test", "-e", first_path], check=False).returncode)
 
 
@@ -250,3 +249,22 @@ def test_background_process_reads_the_second_dataset(cluster, tmp_path):
     analysis = Analysis(cluster, main, code, tmp_path, ["--with", other], arguments)
     analysis.process.wait(TIMEOUT_SECONDS)
     assert analysis.finish(text="\n").stdout == "100000\n"
+
+
+def test_process_with_another_group_finds_the_files_or_is_refused(cluster, tmp_path):
+    label = publish_value(cluster, tmp_path / "source", b"one\n")
+    command = ["--", "sg", "daemon", "-c", "cat {data}/value"]
+    assert cluster.run_pinch("run", label, *command).stdout == "one\n"
+    (script := tmp_path / "job.sh").write_text("sg daemon -c 'cat $PINCH_DATA/value; true'\n")
+    for arguments in (command, ["sh", script]):
+        result = cluster.run_pinch("run", label, "--mount-path", tmp_path / "data", *arguments, check=False)
+        assert result.returncode == 2 and "Change the group first" in result.stderr
+    script.write_text("cat $PINCH_DATA/value\nsg daemon -c true\n")
+    assert cluster.run_pinch("run", label, "--mount-path", tmp_path / "data", "sh", script).stdout == "one\n"
+
+
+def test_other_user_cannot_read_the_default_path(cluster, tmp_path):
+    label = publish_value(cluster, tmp_path / "source", b"one\n")
+    as_user = ["setpriv", f"--reuid={USER_ID}", f"--regid={USER_ID}", "--clear-groups"]
+    result = cluster.run_pinch("run", label, "--", *as_user, "cat", "{data}/value", check=False)
+    assert result.returncode == 1 and "Permission denied" in result.stderr

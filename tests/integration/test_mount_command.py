@@ -62,13 +62,13 @@ def get_helpers(command):
 )
 def test_mount_ends_cleanly(cluster, version, tmp_path, signal_number):
     with start_mount(cluster, version, tmp_path) as process:
-        assert (tmp_path / "data/data.bin").read_bytes() == CONTENT
-        (tmp_path / "data/result").write_text("saved")
+        script = "cat data/data.bin; printf saved > data/result"
+        assert subprocess.check_output(["sh", "-ec", script], cwd=tmp_path) == CONTENT
         process.send_signal(signal_number) if signal_number else detach_mount(str(tmp_path / "data"))
         assert process.wait(TIMEOUT_SECONDS) == 0
         log = process.stderr.read()
         assert f"output is in {tmp_path}/output" in log
-        assert (f"Discard their results: {os.getpid()} (" in log) == (signal_number is None)
+        assert "Discard their results" not in log
     assert os.listdir(tmp_path) == ["output"]
     assert (tmp_path / "output/result").read_text() == "saved"
 

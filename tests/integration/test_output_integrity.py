@@ -93,16 +93,6 @@ def test_background_redirection_finishes_its_file(cluster, label, tmp_path, comm
         assert (output / "result").read_text().split() == [str(number) for number in range(1, 1001)]
 
 
-def test_pipe_consumer_that_is_still_computing_fails_the_run(run_shell, tmp_path):
-    os.mkfifo(ready := tmp_path / "ready")
-    consumer = f"exec &> /dev/null; echo > {ready}; until [ -e {tmp_path}/stop ]; do :; done; cat > result"
-    try:
-        result = run_shell(f"echo 1 > >({consumer}); read line < {ready}", check=False)
-    finally:
-        (tmp_path / "stop").touch()
-    assert result.returncode == 74 and "still producing output" in result.stderr
-
-
 def test_late_nested_command_finishes_its_file(run_shell, label, tmp_path):
     nested = f"{shlex.join(PINCH_COMMAND)} run {label} --no-mount -- echo done"
     run_shell(f"exec 3> result; (while kill -0 $$; do sleep 0.1; done; {nested} >&3) &")

@@ -19,6 +19,7 @@ from pinch.worker.ipc.enclosing_run import find_enclosing_run
 from pinch.worker.ipc.memory_access import create_memory_scope, mark_as_infrastructure
 from pinch.worker.ipc.messages import OpenedVersion, OpenVersion, Report
 from pinch.worker.ipc.settings import AgentSettings
+from pinch.worker.mount.import_paths import remove_import_paths
 from pinch.worker.mount.process import Mount
 from pinch.worker.reports.history import create_run_id, record_run
 from pinch.worker.run.agents import start_agent
@@ -67,6 +68,7 @@ def command(
         memory_scope=create_memory_scope("mount", os.getpid()),
     )
     mark_as_infrastructure()
+    remove_import_paths(directory, [])
     with contextlib.ExitStack() as stack:
         agent, address = start_agent(settings, reference)
         stack.callback(agent.stop)
@@ -100,15 +102,15 @@ def wait_for_stop(mount: Mount, ready_line: str) -> None:
     signal.pthread_sigmask(signal.SIG_BLOCK, awaited_signals)
     click.echo(ready_line)
     is_stopping, has_server = False, True
-    while has_server or mount.point.is_mounted():
+    # Python's sigtimedwait returns garbage if the process is stopped until after the timeout.
+    signal.setitimer(signal.ITIMER_REAL, POLL_SECONDS, POLL_SECONDS)
+    while mount.point.is_mounted():
         if has_server and (
             result := os.waitid(os.P_PID, mount.server.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
         ):
             if result.si_status == 0:
                 return
             is_stopping, has_server = True, False
-            # Python's sigtimedwait returns garbage if the process is stopped until after the timeout.
-            signal.setitimer(signal.ITIMER_REAL, POLL_SECONDS, POLL_SECONDS)
             print_notice(
                 f"the mount server has died, so requests to {mount.directory} block. "
                 "It is unmounted once its readers have exited or been killed"

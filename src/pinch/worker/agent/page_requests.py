@@ -51,10 +51,11 @@ class PageRequests:
     def _send_page(self, request: PageRequest) -> None:
         if request not in self._requests:
             return
-        if self._record.failure is not None:
-            self._end_request(request, Failure.from_error(self._record.failure))
-            return
         session, chunk = request.session, request.chunk
+        if self._record.failure is not None:  # A process outside the run must still find the mount's files.
+            data = session.pages.get_cached_data(chunk)
+            self._end_request(request, PageData(data) if data else Failure.from_error(self._record.failure))
+            return
         new_bytes = session.read_blocks.count_new_page_bytes(chunk)
         if session.exceeds_limit(new_bytes):
             self._stalls.block_request(request, session, new_bytes, session.pages.describe_page(chunk, {}))

@@ -157,6 +157,12 @@ class PageStore:
             raise PageMissingError(chunk)
         return self._pages.get_page(chunk)
 
+    def get_cached_data(self, chunk: ChunkReference) -> bytes | None:
+        """Return a page only if that takes no transfer."""
+        if chunk == self._root:
+            return self._root_data
+        return self._pages.get_page(chunk) if chunk in self._pages else None
+
     def get_requested_data(self, chunk: ChunkReference) -> bytes:
         """Return a page for a reader, or raise PageMissingError."""
         if chunk == self._root:

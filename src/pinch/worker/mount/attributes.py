@@ -13,6 +13,7 @@ LIFETIME_SECONDS = 1 << 30  # A version never changes, and the kernel sees every
 USER_ID, GROUP_ID = os.getuid(), os.getgid()
 # Node ID 0 lets the kernel cache the absence.
 ABSENT_ENTRY = kernel.ENTRY_OUT.pack(0, 0, LIFETIME_SECONDS, 0) + bytes(kernel.ATTRIBUTES.size)
+UNCACHED_ABSENT_ENTRY = bytes(len(ABSENT_ENTRY))
 
 
 def get_mode(file: File | Node) -> int:
@@ -54,17 +55,22 @@ def pack_attributes(file: File | Node, version_ctime_ns: int) -> bytes:
     )
 
 
+def get_attribute_lifetime(file: File | Node) -> int:
+    """The server must see another run's `stat` of a file that this mount has created or changed."""
+    return 0 if isinstance(file, Node) and not (file.source and file.is_directory) else LIFETIME_SECONDS
+
+
 def pack_attributes_reply(file: File | Node, version_ctime_ns: int) -> bytes:
-    return kernel.ATTRIBUTES_OUT.pack(LIFETIME_SECONDS) + pack_attributes(file, version_ctime_ns)
+    return kernel.ATTRIBUTES_OUT.pack(get_attribute_lifetime(file)) + pack_attributes(file, version_ctime_ns)
 
 
 def pack_entry(file: File | Node | None, version_ctime_ns: int) -> bytes:
     if file is None:
         return ABSENT_ENTRY
     node_id = file.node_id if isinstance(file, Node) else file.ordinal + 1
-    return kernel.ENTRY_OUT.pack(node_id, 0, LIFETIME_SECONDS, LIFETIME_SECONDS) + pack_attributes(
-        file, version_ctime_ns
-    )
+    return kernel.ENTRY_OUT.pack(
+        node_id, 0, LIFETIME_SECONDS, get_attribute_lifetime(file)
+    ) + pack_attributes(file, version_ctime_ns)
 
 
 def pack_directory_entry(file: File | Node, name: bytes, next_offset: int) -> bytes:

@@ -15,14 +15,16 @@ from pinch.common.system.linux import MS_NODEV, MS_NOSUID, MS_RDONLY, mount_file
 from pinch.common.system.notices import print_notice
 from pinch.model.protocol import Version
 from pinch.worker.mount import mountpoint
-from pinch.worker.mount.mountpoint import NAMESPACE_VARIABLE, MountPoint
+from pinch.worker.mount.mountpoint import NAMESPACE_VARIABLE, MountDescriptors, MountPoint
 from pinch.worker.mount.namespace import enter_mount_namespace, succeeds_in_fork
 from pinch.worker.mount.path_locks import POLL_SECONDS, PathLocks
+from pinch.worker.mount.processes import read_start_time
 
 DIGEST_PREFIX_LENGTH = 12
 NAMESPACE_SUFFIX = ".namespace"
 NAMESPACE_MOUNT_NAME = "data"
 MS_REMOUNT = 32
+LOST_SERVER_SECONDS = 3
 TRANSITION_TIMEOUT_SECONDS = 300  # For another run's start, or its end with the sync of its output.
 
 
@@ -35,7 +37,9 @@ def cover_directory(directory: str) -> Iterator[None]:
 
 
 class DefaultPaths:
-    def __init__(self) -> None:
+    def __init__(self, agent_address: str) -> None:
+        self._agent_address = agent_address
+        self._unserved_paths: list[str] = []  # Versions' paths whose servers were killed.
         self._own_paths: set[str] = set()
         self._has_namespace = False
         self._tokens: dict[str, bytes] = {}  # By the path of each mount on which this run depends.
@@ -59,8 +63,9 @@ class DefaultPaths:
         self._has_namespace = True
         return True
 
-    def create_mount(self, version: Version, is_read_only: bool, server_pid: int) -> tuple[MountPoint, int]:
-        """Return the mount and the descriptor to serve."""
+    def create_mount(
+        self, version: Version, is_read_only: bool, server_pid: int
+    ) -> tuple[MountPoint, MountDescriptors]:
         name = f"{version.label}-{version.manifest_digest[:DIGEST_PREFIX_LENGTH]}"
         if self._has_namespace:
             try:
@@ -71,18 +76,34 @@ class DefaultPaths:
             self._remove_stale_mounts()
             return self._mount_visibly(f"{self._locks.parent}/{name}", is_read_only, version.label)
         except (OSError, AdmissionError, UsageError) as error:
-            point, descriptor = mountpoint.create_mount(None, is_read_only, version.label)
+            point, descriptors = mountpoint.open_mount(None, is_read_only, version.label)
             print_notice(f"{version.label} is at {point.directory}, a path that no later run has: {error}")
-            return point, descriptor
+            return point, descriptors
+
+    def wait_for_servers(self) -> None:
+        """Wait until a server, perhaps this run's, has replaced each killed one on a version's path."""
+        deadline = time.monotonic() + TRANSITION_TIMEOUT_SECONDS
+        for path in self._unserved_paths:
+            while not (self._locks.has_server(path) and os.path.isdir(path)):
+                if time.monotonic() > deadline:
+                    raise UnavailableError(f"cannot replace the dead mount at {path}. Pass --mount-path")
+                time.sleep(POLL_SECONDS)
 
     def find_failure(self) -> str | None:
-        """Return why this run's result may contain an ended run's changes."""
+        """Return why this run's result may contain another run's changes, or the errors of its mount."""
         for path, token in self._tokens.items():
             if self._locks.read_token(path) != token:
                 return (
                     f"a process outside any run, such as a standing dask worker, has read under {path}, "
-                    "where it gets an ended run's changes. It may have worked for this run. Restart that "
-                    "process, which frees the path, and repeat this run"
+                    "where it got another run's changes. It may have worked for this run. Repeat this run "
+                    "after that run has ended, and restart that process, which frees the path"
+                )
+        for path in self._list_server_records():
+            pid, start_time = map(int, os.path.basename(path).split("-"))
+            if read_start_time(pid) != start_time and os.path.exists(path):
+                return (
+                    "the analysis followed a stored path into the mount of another run, whose server "
+                    "was then killed, so reads may have failed. Repeat this run"
                 )
         return None
 
@@ -92,22 +113,49 @@ class DefaultPaths:
             self._locks.release_path(path)
         for path in self._tokens:
             self._locks.unlock_dependents(path)
+        for path in self._list_server_records():
+            with contextlib.suppress(OSError):
+                os.unlink(path)
+                os.rmdir(os.path.dirname(path))
 
-    def _mount_visibly(self, path: str, is_read_only: bool, label: str) -> tuple[MountPoint, int]:
+    def _list_server_records(self) -> list[str]:
+        with contextlib.suppress(OSError):
+            if self._own_paths:
+                directory = self._locks.get_servers_directory(self._agent_address)
+                return [f"{directory}/{name}" for name in os.listdir(directory)]
+        return []
+
+    def _mount_visibly(
+        self, version_path: str, is_read_only: bool, label: str
+    ) -> tuple[MountPoint, MountDescriptors]:
+        path = version_path
         if not self._reserve_or_retain_path(path):
-            raise UsageError(f"another run is using {path}")
+            while os.path.lexists(path := f"{version_path}.{os.urandom(4).hex()}") or not self._reserve_path(
+                path
+            ):
+                pass
         try:
-            point, descriptor = mountpoint.create_mount(path, is_read_only, label)
-        except (AdmissionError, UsageError):
+            if os.path.islink(path):  # The server that it led to was killed.
+                os.unlink(path)
+            point, descriptors = mountpoint.open_mount(
+                path, is_read_only, label, self._locks.has_server(path)
+            )
+        except (OSError, AdmissionError, UsageError):
             with contextlib.suppress(OSError):
                 os.rmdir(path)
             self._locks.release_path(path)
+            if version_path in self._unserved_paths:
+                self._unserved_paths.remove(version_path)
             raise
-        return point._replace(keeps_directory=False), descriptor  # An empty one would pass for the version.
+        finally:
+            self._locks.unlock_dependents(path)
+        if path != version_path:
+            print_notice(f"{label} is at {path}, since another run is using {version_path}")
+        return point._replace(keeps_directory=False), descriptors  # An empty one would pass for the version.
 
     def _mount_in_namespace(
         self, label: str, name: str, is_read_only: bool, server_pid: int
-    ) -> tuple[MountPoint, int]:
+    ) -> tuple[MountPoint, MountDescriptors]:
         """Outside the namespace, the path is a symlink that leads into it. Inside, a tmpfs covers that."""
         prefix, suffix = f"{self._locks.parent}/{name}", f"{NAMESPACE_SUFFIX}/{NAMESPACE_MOUNT_NAME}"
         path = stable_path = prefix + suffix
@@ -126,7 +174,8 @@ class DefaultPaths:
         with cover_directory(directory):
             os.mkdir(path, 0o700)
         descriptor = mountpoint.mount_directly(path, is_read_only, label)
-        return MountPoint(path, mountpoint.get_mount_device(path), keeps_directory=True), descriptor
+        point = MountPoint(path, mountpoint.get_mount_device(path), keeps_directory=True)
+        return point, MountDescriptors(descriptor)
 
     def _probe_namespace(self) -> None:
         parent = self._locks.parent
@@ -138,12 +187,19 @@ class DefaultPaths:
 
         The analysis may follow a stored path there, and libraries take an absent file for fill values.
         """
-        deadline = time.monotonic() + TRANSITION_TIMEOUT_SECONDS
+        start_time = time.monotonic()
         while not self._reserve_path(path):
+            waited_seconds = time.monotonic() - start_time
             if self._locks.add_dependent(path):
-                self._tokens[path] = self._locks.read_token(path)
-                return False
-            if time.monotonic() > deadline:
+                if (has_server := self._locks.has_server(path)) or self._has_lost_server(
+                    path, waited_seconds
+                ):
+                    self._tokens[path] = self._locks.read_token(path)
+                    if not (has_server or self._has_namespace):
+                        self._unserved_paths.append(path)
+                    return False
+                self._locks.unlock_dependents(path)
+            if waited_seconds > TRANSITION_TIMEOUT_SECONDS:
                 raise UnavailableError(
                     f"another run has been mounting or unmounting {path} for {TRANSITION_TIMEOUT_SECONDS} s. "
                     "Resume or end that run, or pass --mount-path"
@@ -151,20 +207,38 @@ class DefaultPaths:
             time.sleep(POLL_SECONDS)
         return True
 
+    def _has_lost_server(self, path: str, waited_seconds: float) -> bool:
+        """Whether the server of `path` was killed, as opposed to one that starts or has ended."""
+        if mountpoint.is_mounted(path) and mountpoint.is_stale(path):
+            return True
+        return waited_seconds > LOST_SERVER_SECONDS and (
+            self._has_namespace or self._locks.has_dependents(path)
+        )
+
     def _reserve_path(self, path: str) -> bool:
-        if not self._locks.reserve_path(path):
+        """Outside a namespace, this also takes the dependents' lock, which the caller holds for the mount."""
+        locks = self._locks
+        if not locks.reserve_path(path):
             return False
-        # Removing the directory would unmount it in the namespace of that server.
-        if self._locks.has_server(path) and (
-            self._has_namespace
-            or self._locks.has_dependents(path)
-            or not mountpoint.is_mounted(path)
-            or not mountpoint.is_replaceable(path)
-        ):
-            self._locks.release_path(path)
-            return False
-        self._own_paths.add(path)
-        return True
+        if self._has_namespace:  # Removing the directory would unmount it in the namespace of that server.
+            is_free = not locks.has_server(path)
+        elif not locks.has_server(path):  # A dependent's server replaces a killed one.
+            is_free = locks.exclude_dependents(path)
+        else:  # The lock keeps that server from removing the new mount.
+            is_free = (
+                locks.add_dependent(path)
+                and mountpoint.is_mounted(path)
+                and (
+                    mountpoint.is_transferable(path)
+                    or (not locks.has_dependents(path) and mountpoint.is_replaceable(path))
+                )
+            )
+        if is_free:
+            self._own_paths.add(path)
+        else:
+            locks.unlock_dependents(path)
+            locks.release_path(path)
+        return is_free
 
     def _remove_stale_mounts(self) -> None:
         """Remove the mounts of runs that were killed."""

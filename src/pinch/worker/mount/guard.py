@@ -1,7 +1,8 @@
 """Protects the readers of a mount that no launcher supervises (journal/mount-lifetime.md).
 
 While there are readers, the server keeps the mount busy, so that an unmount fails. A guard process has a copy
-of the /dev/fuse descriptor, so that after the server's death requests block instead of failing.
+of the /dev/fuse descriptor, so that after the server's death requests block instead of failing. Fallback
+links keep the files reachable after a lazy unmount.
 """
 
 import contextlib
@@ -11,9 +12,12 @@ import os
 import stat
 import subprocess
 import sys
+import threading
 import time
+from collections.abc import Callable
 
 from pinch.worker.mount import kernel
+from pinch.worker.mount.fallback_links import FallbackLinks
 from pinch.worker.mount.mountpoint import MountPoint
 from pinch.worker.mount.processes import ProcessSet, ProcessTable, describe_processes, has_fatal_signal
 
@@ -25,8 +29,18 @@ MAX_REQUEST_BYTES = 2 << 20  # The kernel refuses a buffer that could not hold t
 class MountGuard:
     """The server's side. The guard process gets a line of JSON for each change to the set of readers."""
 
-    def __init__(self, mount_point: MountPoint, descriptor: int, agent_address: str | None) -> None:
+    def __init__(
+        self,
+        mount_point: MountPoint,
+        descriptor: int,
+        agent_address: str | None,
+        links: FallbackLinks,
+        list_root_names: Callable[[], list[bytes] | None],
+    ) -> None:
         """With `agent_address`, the descendants of that run's analysis are protected too."""
+        self.links = links
+        self._list_root_names = list_root_names
+        self._lock = threading.Lock()
         self._mount_point = mount_point
         self._descriptor = descriptor
         self._agent_address = agent_address
@@ -36,17 +50,29 @@ class MountGuard:
     def update_readers(self, readers: ProcessTable) -> None:
         """Start the guard process unless it is running. Calls must not overlap."""
         if not readers and self._agent_address is None:
-            if self._busy_descriptor is not None:
-                os.close(self._busy_descriptor)
-                self._busy_descriptor = None
-        elif self._busy_descriptor is None:
+            self.release_mount()
+        elif self._busy_descriptor is None and self._mount_point.is_mounted():
             self._busy_descriptor = self._mount_point.open_root()
+        self.update_links()
         with contextlib.suppress(OSError):  # The next call tries again.
             if self._process is None or self._process.poll() is not None:
                 self._process = self._start_process()
             assert self._process.stdin is not None
             self._process.stdin.write(json.dumps(readers).encode() + b"\n")
             self._process.stdin.flush()
+
+    def update_links(self) -> None:
+        with self._lock:
+            if self._busy_descriptor is not None:
+                self.links.update_links(self._busy_descriptor, self._list_root_names())
+
+    def release_mount(self) -> None:
+        """Remove the fallback links, and stop keeping the mount busy."""
+        with self._lock:
+            self.links.remove_links()
+            if self._busy_descriptor is not None:
+                os.close(self._busy_descriptor)
+                self._busy_descriptor = None
 
     def stop(self) -> None:
         if self._process is not None:

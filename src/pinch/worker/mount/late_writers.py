@@ -22,8 +22,13 @@ BUSY_CPU_TICKS = 5  # In the second half of the wait.
 EARLY_IDLE_SECONDS, LATE_IDLE_SECONDS = 0.1, 1
 
 
-def wait_for_writers(writes: WriteOperations, orphan_pids: list[int], launcher_pid: int) -> bool:
-    """Wait for open files, further changes and pipe consumers. Return False if a writer is still active."""
+def wait_for_writers(
+    writes: WriteOperations, orphan_pids: list[int], launcher_pid: int
+) -> tuple[bool, list[int]]:
+    """Wait for open files, further changes and pipe consumers.
+
+    Return whether a writer is still active, and the consumers that are still computing.
+    """
     start_time, is_announced = time.monotonic(), False
     earlier_ticks: dict[int, int] | None = None
 
@@ -38,15 +43,17 @@ def wait_for_writers(writes: WriteOperations, orphan_pids: list[int], launcher_p
         consumer_pids = [pid for pid in orphan_pids if is_pipe_consumer(pid, launcher_pid)]
         # `is_writing` comes last, since a consumer may open its file and leave it to a child.
         if not (is_starting or consumer_pids) and writes.close_if_idle(is_writing):
-            return True
+            return False, []
         elapsed_seconds = time.monotonic() - start_time
         if earlier_ticks is None and elapsed_seconds > TIMEOUT_SECONDS / 2:
             earlier_ticks = {pid: count_tree_ticks(pid) for pid in consumer_pids}
         elif earlier_ticks is not None and elapsed_seconds > TIMEOUT_SECONDS:
             # A consumer that is computing has yet to write its result.
-            return not is_writing() and all(
-                count_tree_ticks(pid) - earlier_ticks.get(pid, 0) < BUSY_CPU_TICKS for pid in consumer_pids
-            )
+            return is_writing(), [
+                pid
+                for pid in consumer_pids
+                if count_tree_ticks(pid) - earlier_ticks.get(pid, 0) >= BUSY_CPU_TICKS
+            ]
         if elapsed_seconds > NOTICE_DELAY_SECONDS and not is_announced:
             is_announced = True
             print_notice(f"waiting up to {TIMEOUT_SECONDS} s for background processes to finish their output")

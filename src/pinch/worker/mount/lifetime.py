@@ -1,7 +1,6 @@
 """The main thread of the mount server: it decides when the mount is removed (journal/mount-lifetime.md)."""
 
 import contextlib
-import errno
 import gc
 import os
 import select
@@ -14,18 +13,18 @@ import msgspec
 from pinch.common.system.notices import print_notice
 from pinch.common.system.procfs import read_process_status
 from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES
-from pinch.worker.mount.descendants import Descendants, is_run_member, kill_descendants
+from pinch.worker.mount.descendants import Descendants, kill_descendants
 from pinch.worker.mount.guard import MountGuard, is_standard_error_a_pipe
-from pinch.worker.mount.kernel import OperationError
-from pinch.worker.mount.messages import Detach, Stop
-from pinch.worker.mount.mountpoint import MountPoint, is_mounted
-from pinch.worker.mount.path_locks import PathLocks
-from pinch.worker.mount.processes import describe_processes, has_fatal_signal
+from pinch.worker.mount.messages import Accept, Detach, Stop
+from pinch.worker.mount.mountpoint import MountPoint, get_mount_device, is_mounted
+from pinch.worker.mount.processes import ProcessTable, describe_processes, has_fatal_signal
+from pinch.worker.mount.served_path import ServedPath
 from pinch.worker.mount.server import FuseServer
 
 SAVE_INTERVAL_SECONDS = 1.0
 AGENT_IDLE_SECONDS = 30
 TAKEOVER_DELAY_SECONDS = 0.05
+TRANSFER_DELAY_SECONDS = 1  # For the lookups that have followed a fallback link.
 MAX_UNPRUNED_THREAD_COUNT = 256
 MIN_POLL_SECONDS, READER_POLL_SECONDS = 0.002, 0.1
 
@@ -38,10 +37,12 @@ class MountLifetime:
         mount_point: MountPoint,
         guard: MountGuard,
         address: str,
-        path_locks: PathLocks | None,
+        served_path: ServedPath | None,
     ) -> None:
-        """`path_locks` is None unless the mount is on a default path."""
-        self._path_locks = path_locks
+        """`served_path` is None unless the mount is on a default path."""
+        self._served_path = served_path
+        self._has_saved_readers = False
+        self._replacement_time: float | None = None  # When another mount was first seen on the path.
         self._server = server
         self._mount_point = mount_point
         self._guard = guard
@@ -64,6 +65,7 @@ class MountLifetime:
                 self._ignored_pids.add(message.sender_pid)
             is_stopping = is_stopping or message is not None or not self._has_owner
             pids = self._list_readers()
+            self._guard.update_links()
             if isinstance(message, Detach) or (is_stopping and not pids):
                 break
             if is_stopping and not is_announced:
@@ -76,13 +78,13 @@ class MountLifetime:
             if time.monotonic() >= next_save_time:
                 server.save_changes()
                 next_save_time = time.monotonic() + SAVE_INTERVAL_SECONDS
-        if not self._is_mounted() and (pids := self._list_readers()):
+        if not self._is_reachable() and (pids := self._list_readers()):
             print_notice(
                 f"{self._mount_point.directory} was unmounted by force, so these processes may find its "
                 f"files absent. Discard their results: {describe_processes(pids)}"
             )
         server.close()
-        self._serve_remaining_processes([])
+        self._serve_remaining_processes([], time.monotonic())
 
     def serve_run(self) -> bool:
         """Serve until the analysis and its descendants have exited. Return False after a foreign unmount."""
@@ -91,14 +93,19 @@ class MountLifetime:
         while message is None and self._has_owner and not server.is_unmounted:
             message = self._receive_message(SAVE_INTERVAL_SECONDS)
             server.save_changes()
+            if server.foreign_readers:
+                server.foreign_readers.release_idle_readers()
             if message is None and len(server.readers.thread_ids) > MAX_UNPRUNED_THREAD_COUNT:
                 server.readers.list_running()
-        pids, is_needed, has_active_writers = [], False, False
+        pids, is_needed, has_active_writers, exit_time = [], False, False, time.monotonic()
         if isinstance(message, Detach):
+            exit_time = message.exit_time
             self._ignored_pids.add(message.caller_pid)
             if message.exit_status is not None and not server.reader.client.arena.failure_flag[0]:
-                is_complete = server.wait_for_writers(message.pids, launcher_pid)
-                has_active_writers = not is_complete and message.exit_status == 0
+                is_writing, consumer_pids = server.wait_for_writers(message.pids, launcher_pid)
+                has_active_writers = is_writing and message.exit_status == 0
+                if consumer_pids and not has_active_writers:
+                    server.late_writes.reserve_output(consumer_pids)
             pids = message.pids
             if server.reader.client.arena.failure_flag[0]:  # The launcher kills its descendants.
                 is_needed = not all(map(server.other_runs.is_descendant, self._list_readers()))
@@ -113,37 +120,40 @@ class MountLifetime:
         server.retries_failures = is_needed
         server.close(has_active_writers)
         if is_needed:
-            if server.has_output:
-                server.watch_opens(self._fail_dependents)
-            self._serve_remaining_processes(pids)
+            self._serve_remaining_processes(pids, exit_time)
         elif was_mounted:
             self._owner.close()  # It can finish the run while the unmount frees the mapped pages.
             self._remove_mount()
         return was_mounted
 
-    def _serve_remaining_processes(self, orphan_pids: list[int]) -> None:
-        """Serve read-only, beyond the owner's exit, while a reader or a descendant of the analysis runs."""
+    def _serve_remaining_processes(self, orphan_pids: list[int], exit_time: float) -> None:
+        """Serve beyond the owner's exit, while a reader or a descendant of the analysis runs."""
         descendants = Descendants(orphan_pids, self._agent_address)
         self._server.has_descendants = descendants.has_running_member
 
         def is_unused() -> bool:
             if descendants.has_running_member() or self._list_readers() or not self._exclude_dependents():
                 return False
-            if not (is_sealed := self._server.readers.seal_if_empty(self._ignored_pids)) and self._path_locks:
-                self._path_locks.unlock_dependents(self._mount_point.directory)
+            if (
+                not (is_sealed := self._server.readers.seal_if_empty(self._ignored_pids))
+                and self._served_path
+            ):
+                self._served_path.admit_dependents()
             return is_sealed
 
-        if self._is_mounted() and (orphan_pids or not is_unused()):
+        if self._is_reachable() and (orphan_pids or not is_unused()):
             # Helpers such as multiprocessing's resource tracker exit a few milliseconds after the analysis.
-            deadline = time.monotonic() + TAKEOVER_DELAY_SECONDS
+            deadline = exit_time + TAKEOVER_DELAY_SECONDS
             while (is_used := not is_unused()) and time.monotonic() < deadline:
                 time.sleep(MIN_POLL_SECONDS)
             if is_used:
                 self._server.recovery.registration.take_over()
             self._detach_from_owner()
             self._serve_in_background(is_unused)
+        self._server.late_writes.release_output(is_final=True)
+        self._guard.release_mount()
         # After a foreign unmount, a new mount may have the directory and even the device number.
-        elif self._is_mounted() or not is_mounted(self._mount_point.directory):
+        if self._is_mounted() or not is_mounted(self._mount_point.directory):
             self._remove_mount()
         self._guard.stop()
         if not self._has_owner or self._server.recovery.has_started_agent:
@@ -154,7 +164,8 @@ class MountLifetime:
         with contextlib.suppress(ConnectionError):  # The owner finishes meanwhile.
             self._owner.send(b"\0", socket.MSG_NOSIGNAL)
         os.chdir("/")
-        self._server.readers.watch_changes(self._guard.update_readers)
+        self._server.readers.watch_changes(self._update_readers)
+        self._server.can_transfer = lambda: self._has_saved_readers and self._guard.links.is_complete
         if pids := self._list_readers():
             print_notice(
                 f"{self._mount_point.directory} stays mounted, read-only, until these processes exit: "
@@ -163,49 +174,70 @@ class MountLifetime:
         if is_standard_error_a_pipe():
             os.dup2(1, 2)  # Standard output is /dev/null.
 
+    def _update_readers(self, readers: ProcessTable) -> None:
+        self._guard.update_readers(readers)
+        if self._served_path:
+            self._has_saved_readers = self._served_path.save_readers(
+                {pid: entry for pid, entry in readers.items() if pid not in self._ignored_pids}
+            )
+
     def _serve_in_background(self, is_unused: Callable[[], bool]) -> None:
         """Free the cache when the owner has finished, and whenever the mount has been without a reader."""
         server, poll_seconds = self._server, MIN_POLL_SECONDS
         release_time = time.monotonic() + AGENT_IDLE_SECONDS
-        while self._is_mounted():
-            if is_unused():
-                self._remove_mount()
-                return
+        while self._follow_mount_table() and (self._is_in_transfer() or not is_unused()):
             had_owner = self._has_owner or not server.recovery.is_allowed.is_set()
-            self._receive_message(poll_seconds)
-            has_dependents = self._path_locks and self._path_locks.has_dependents(self._mount_point.directory)
-            max_poll_seconds = READER_POLL_SECONDS if has_dependents else SAVE_INTERVAL_SECONDS
-            poll_seconds = min(1.2 * poll_seconds, max_poll_seconds)
+            message = self._receive_message(poll_seconds)
+            poll_seconds = min(1.2 * poll_seconds, READER_POLL_SECONDS)
             if server.readers.thread_ids or self._list_readers():
                 release_time = time.monotonic() + AGENT_IDLE_SECONDS
+            if isinstance(message, Accept) or not self._has_owner:
+                server.late_writes.record_decision(isinstance(message, Accept))
             if not self._has_owner and (had_owner or time.monotonic() > release_time):
                 release_time = time.monotonic() + AGENT_IDLE_SECONDS
                 server.recovery.release_agent()
                 server.recovery.is_allowed.set()
                 gc.collect()  # The cache's memory is freed with its last mapping.
+            if server.late_writes.is_resumed:
+                server.save_changes()
+            server.late_writes.release_output()
+            if server.foreign_readers:
+                server.foreign_readers.release_idle_readers()
+                if (
+                    server.foreign_readers.has_shared_changes
+                    and self._served_path
+                    and self._served_path.has_dependents()
+                ):
+                    server.invalidate_open_files()  # The server must see a read through a kept mapping.
 
-    def _fail_dependents(self, thread_id: int) -> None:
-        """A reader from outside this ended run may work for any of them, and would get its changes."""
-        locks, directory = self._path_locks, self._mount_point.directory
-        if locks and locks.has_dependents(directory):
-            self._server.threads.pass_lead()  # Reading `environ` can wait for a page fault on this mount.
-            if not (
-                is_run_member(thread_id, self._agent_address)
-                or self._server.other_runs.fail_run_of_thread(thread_id)
-            ):
-                try:
-                    locks.replace_token(directory)
-                except OSError:
-                    raise OperationError(errno.EIO) from None
+    def _follow_mount_table(self) -> bool:
+        """Return False once no process can reach the mount. After a transfer, only its open files remain."""
+        if self._replacement_time is None:
+            if get_mount_device(self._mount_point.directory) in (None, self._mount_point.device):
+                self._guard.update_links()
+                return self._is_reachable()
+            self._replacement_time = time.monotonic()
+            if self._served_path:
+                self._served_path.release_path()
+        if not self._is_in_transfer():
+            self._guard.release_mount()
+        return not self._server.is_unmounted
+
+    def _is_in_transfer(self) -> bool:
+        start_time = self._replacement_time
+        return start_time is not None and time.monotonic() < start_time + TRANSFER_DELAY_SECONDS
 
     def _exclude_dependents(self) -> bool:
-        """Return False while a concurrent run of the version may follow a stored path into the mount."""
-        return not self._path_locks or self._path_locks.exclude_dependents(self._mount_point.directory)
+        return not self._served_path or self._served_path.exclude_dependents()
 
     def _remove_mount(self) -> None:
-        if self._path_locks:
-            self._path_locks.set_serving(self._mount_point.directory, False)
-        self._mount_point.remove()
+        if self._served_path:
+            self._served_path.remove_mount(self._mount_point)
+        else:
+            self._mount_point.remove()
+
+    def _is_reachable(self) -> bool:
+        return self._is_mounted() or (self._guard.links.is_complete and not self._server.is_unmounted)
 
     def _list_readers(self) -> list[int]:
         return [pid for pid in self._server.readers.list_running() if pid not in self._ignored_pids]
@@ -214,12 +246,12 @@ class MountLifetime:
         # The connection stays open while another mount namespace has a copy of the mount.
         return not self._server.is_unmounted and self._mount_point.is_mounted()
 
-    def _receive_message(self, timeout_seconds: float) -> Stop | Detach | None:
+    def _receive_message(self, timeout_seconds: float) -> Stop | Detach | Accept | None:
         if not self._poller.poll(timeout_seconds * 1000):
             return None
         with contextlib.suppress(ConnectionError):
             if packet := self._owner.recv(MAX_MESSAGE_BYTES):
-                message: Stop | Detach = msgspec.msgpack.decode(packet, type=Stop | Detach)
+                message: Stop | Detach | Accept = msgspec.msgpack.decode(packet, type=Stop | Detach | Accept)
                 return message
         self._has_owner = False
         self._poller.unregister(self._owner)

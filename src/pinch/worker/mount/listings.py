@@ -18,9 +18,14 @@ CACHED_HANDLE = 1
 
 class Listings:
     def __init__(
-        self, reader: VersionReader, nodes: dict[int, Node], get_file: Callable[[int], File]
+        self,
+        reader: VersionReader,
+        nodes: dict[int, Node],
+        get_file: Callable[[int], File],
+        check_run: Callable[[], None],
     ) -> None:
         self._reader = reader
+        self._check_run = check_run
         self._ctime_ns = get_version_ctime(reader.version)
         self._nodes = nodes
         self._get_file = get_file
@@ -70,7 +75,7 @@ class Listings:
     def read_directory(
         self, has_attributes: bool, node_id: int, arguments: memoryview, thread_id: int
     ) -> bytes:
-        self._reader.client.check_run()
+        self._check_run()
         _, offset, size, _ = kernel.READ_IN.unpack_from(arguments)
         added_count, index = divmod(offset, 1 << INDEX_BITS)
         if not offset and (node := self._nodes.get(node_id)):

@@ -4,13 +4,14 @@ from pinch.worker.ipc.messages import Message
 
 
 class Serve(Message):
-    """It carries the /dev/fuse descriptor, and then the output directory's locks."""
+    """It carries the /dev/fuse descriptor, the output directory's locks, and the covered directory."""
 
     label: str
     directory: bytes
     device: str | None
     keeps_directory: bool
     input_versions: dict[str, str]
+    lock_count: int
 
 
 class Stop(Message):
@@ -24,4 +25,9 @@ class Detach(Message):
 
     pids: list[int]
     caller_pid: int  # The owner's parent, which learns of the end of a run from its exit status.
+    exit_time: float  # The analysis's, on the monotonic clock.
     exit_status: int | None = None  # The analysis's, if its background processes may finish their writes.
+
+
+class Accept(Message):
+    """The run's writes are kept, so its descendants may continue them."""

@@ -12,11 +12,15 @@ from typing import NamedTuple
 from pinch.common.errors import AdmissionError, UsageError
 from pinch.common.system.linux import MS_NODEV, MS_NOSUID, MS_RDONLY, mount_file_system
 from pinch.common.system.procfs import has_single_user_namespace
+from pinch.worker.mount.fallback_links import parse_link, remove_dangling_links
+from pinch.worker.mount.path_locks import get_version_path
 
 DIRECTORY_PREFIX = "pinch-mount-"
 NAMESPACE_VARIABLE = "PINCH_MOUNT_NAMESPACE"
+FUSE_CONFIG_PATH = "/etc/fuse.conf"
 MNT_DETACH = 2
-IDLE_BLOCK_BYTES = 512  # The block size in statfs that marks a mount as replaceable.
+# Block sizes in statfs. They mark a mount for `is_replaceable` and for `is_transferable`.
+IDLE_BLOCK_BYTES, TRANSFERABLE_BLOCK_BYTES = 512, 1024
 FUSE_REMEDY = (
     "Install fuse3 and make /dev/fuse readable and writable "
     "(in a container: --device /dev/fuse --cap-add SYS_ADMIN)"
@@ -49,12 +53,33 @@ class MountPoint(NamedTuple):
             remove_mount(self.directory, self.keeps_directory)
 
 
+class MountDescriptors(NamedTuple):
+    connection: int  # Of /dev/fuse.
+    covered_directory: int | None = None
+
+    def close(self) -> None:
+        for descriptor in self:
+            if descriptor is not None:
+                os.close(descriptor)
+
+
 def create_mount(
     path: str | None = None, is_read_only: bool = False, label: str = "pinch"
 ) -> tuple[MountPoint, int]:
-    """Mount on `path`, or on a new private directory. Return the mount and the descriptor to serve.
+    """Like `open_mount`, but return only the descriptor of /dev/fuse."""
+    point, (descriptor, covered_descriptor) = open_mount(path, is_read_only, label)
+    if covered_descriptor is not None:
+        os.close(covered_descriptor)
+    return point, descriptor
+
+
+def open_mount(
+    path: str | None, is_read_only: bool, label: str, is_transfer: bool = False
+) -> tuple[MountPoint, MountDescriptors]:
+    """Mount on `path`, or on a new private directory.
 
     `label` is the source in the mount table, from which `pinch publish` learns the version.
+    With `is_transfer`, it replaces the mount at `path`, whose fallback links serve the path in between.
     """
     remove_stale_mounts()
     keeps_directory = path is not None and os.path.lexists(path)
@@ -62,13 +87,13 @@ def create_mount(
         directory, descriptor = mount_private_directory(is_read_only, label)
     else:
         try:
-            directory, descriptor = mount_directory(path, is_read_only, label)
+            directory, descriptor = mount_directory(path, is_read_only, label, is_transfer)
         except AdmissionError:  # The previous mount's server may remove the directory, once, meanwhile.
-            directory, descriptor = mount_directory(path, is_read_only, label)
+            directory, descriptor = mount_directory(path, is_read_only, label, is_transfer)
     return MountPoint(directory, get_mount_device(directory), keeps_directory), descriptor
 
 
-def mount_private_directory(is_read_only: bool, label: str) -> tuple[str, int]:
+def mount_private_directory(is_read_only: bool, label: str) -> tuple[str, MountDescriptors]:
     """fusermount3 refuses some file systems, and its AppArmor profile allows only a few directories."""
     candidates = (os.environ.get("TMPDIR"), "/tmp", os.environ.get("XDG_RUNTIME_DIR"), os.environ.get("HOME"))
     errors = []
@@ -88,9 +113,11 @@ def mount_private_directory(is_read_only: bool, label: str) -> tuple[str, int]:
     raise errors[0]
 
 
-def mount_directory(directory: str, is_read_only: bool, label: str) -> tuple[str, int]:
+def mount_directory(
+    directory: str, is_read_only: bool, label: str, is_transfer: bool = False
+) -> tuple[str, MountDescriptors]:
     try:
-        if is_mounted(directory) and is_replaceable(directory):
+        if is_replacement := is_mounted(directory) and (is_transfer or is_replaceable(directory)):
             detach_mount(directory)
         check_unmounted(directory)  # Opening a mount whose server has died would block.
         os.makedirs(directory, 0o700, exist_ok=True)
@@ -100,11 +127,15 @@ def mount_directory(directory: str, is_read_only: bool, label: str) -> tuple[str
     try:
         fcntl.flock(lock, fcntl.LOCK_EX)
         check_unmounted(directory)
-        if os.listdir(lock):
+        remove_dangling_links(lock)
+        names = os.listdir(lock)
+        if not all(parse_link(name, lock) or not os.path.lexists(f"{directory}/{name}") for name in names):
             raise UsageError(f"the mount point {directory} is not empty")
-        return directory, (mount_directly if os.geteuid() == 0 else mount_as_user)(
-            directory, is_read_only, label
-        )
+        if names and not (is_replacement or get_version_path(directory)):  # The latter names one version.
+            raise UsageError(f"{directory} is in use by the readers of a mount that was unmounted lazily")
+        descriptor = (mount_directly if os.geteuid() == 0 else mount_as_user)(directory, is_read_only, label)
+        fcntl.flock(lock, fcntl.LOCK_UN)
+        return directory, MountDescriptors(descriptor, os.dup(lock))
     except OSError as error:
         remedy = APPARMOR_REMEDY if "mount failed: Permission denied" in str(error) else FUSE_REMEDY
         if os.geteuid() and has_single_user_namespace() and os.access("/dev/fuse", os.W_OK):
@@ -122,9 +153,34 @@ def check_unmounted(directory: str) -> None:
         )
 
 
+def is_path_private(directory: str) -> bool:
+    """Whether its parent keeps other users out, so that allow_other admits only the user's other groups."""
+    return get_version_path(directory) is not None and not os.stat(os.path.dirname(directory)).st_mode & 0o077
+
+
+def may_users_allow_others() -> bool:
+    with contextlib.suppress(OSError), open(FUSE_CONFIG_PATH, "rb") as file:
+        return any(
+            line.partition(b"#")[0].strip() == b"user_allow_other" and line.endswith(b"\n") for line in file
+        )
+    return False
+
+
+def allows_other_groups(directory: str) -> bool:
+    device = get_mount_device(directory)
+    with open("/proc/self/mountinfo", "rb") as mounts:
+        return any(
+            fields[2].decode() == device and b"allow_other" in fields[-1]
+            for fields in map(bytes.split, mounts)
+        )
+
+
 def mount_directly(directory: str, is_read_only: bool, label: str) -> int:
     descriptor = os.open("/dev/fuse", os.O_RDWR)
-    options = f"fd={descriptor},rootmode=40000,user_id={os.getuid()},group_id={os.getgid()}"
+    options = (
+        f"fd={descriptor},rootmode=40000,user_id={os.getuid()},group_id={os.getgid()}"
+        + ",allow_other" * is_path_private(directory)
+    )
     try:
         mount_file_system(
             "fuse.pinch", directory, MS_NOSUID | MS_NODEV | MS_RDONLY * is_read_only, options, label
@@ -139,6 +195,7 @@ def mount_as_user(directory: str, is_read_only: bool, label: str) -> int:
     import subprocess
 
     options = f"nosuid,nodev,fsname={label},subtype=pinch" + ",ro" * is_read_only
+    options += ",allow_other" * (is_path_private(directory) and may_users_allow_others())
     receiver, sender = socket.socketpair()
     with receiver, sender:
         result = subprocess.run(
@@ -164,12 +221,24 @@ def detach_mount(directory: str) -> None:
 
 
 def remove_mount(directory: str, keeps_directory: bool = False) -> None:
-    """Detach the mount, if it is still there, and remove its directory."""
+    """Detach the mount, if it is still there, and remove its directory.
+
+    A concurrent run's temporary path becomes a symlink to the version's, since that run may have stored it.
+    """
     with contextlib.suppress(OSError):
         if is_mounted(directory):
             detach_mount(directory)
+        if not is_mounted(directory):
+            descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW)
+            try:
+                if not is_mounted(directory):  # The next run may have mounted it.
+                    remove_dangling_links(descriptor)
+            finally:
+                os.close(descriptor)
         if not keeps_directory:
             os.rmdir(directory)
+            if (version_path := get_version_path(directory)) not in (None, directory):
+                os.symlink(os.path.basename(str(version_path)), directory)
 
 
 def list_mounts() -> dict[str, str]:
@@ -195,6 +264,13 @@ def is_mounted(directory: str) -> bool:
 def is_replaceable(directory: str) -> bool:
     """Whether the mount's server has died, or has outlived its command and no process needs it."""
     return is_stale(directory) or os.statvfs(directory).f_bsize == IDLE_BLOCK_BYTES
+
+
+def is_transferable(directory: str) -> bool:
+    """Whether the mount's run has ended, and its readers may continue on a new mount of the version."""
+    with contextlib.suppress(OSError):
+        return os.statvfs(directory).f_bsize == TRANSFERABLE_BLOCK_BYTES
+    return False
 
 
 def is_stale(directory: str) -> bool:

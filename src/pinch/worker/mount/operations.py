@@ -13,7 +13,7 @@ from pinch.worker.mount import kernel
 from pinch.worker.mount.attributes import get_mode, get_version_ctime, pack_attributes_reply, pack_entry
 from pinch.worker.mount.kernel import Opcode, Operation, OperationError
 from pinch.worker.mount.listings import Listings
-from pinch.worker.mount.nodes import FIRST_CREATED_NODE_ID
+from pinch.worker.mount.nodes import FIRST_CREATED_NODE_ID, ROOT_NODE_ID
 from pinch.worker.mount.readahead import Readahead
 from pinch.worker.mount.reads import ReadOperation
 from pinch.worker.mount.replies import MAX_READ_BYTES
@@ -38,6 +38,7 @@ class Operations:
         allows_direct_io: bool,
     ) -> None:
         self._reader = reader
+        self._state = threads.state
         self._ctime_ns = get_version_ctime(reader.version)
         self._writes = writes
         self._nodes = writes.overlay.nodes
@@ -46,7 +47,7 @@ class Operations:
         self._reads = ReadOperation(reader, writes, self._get_file, threads, readahead)
         self.prepare_reply = self._reads.reply_buffer.prepare_reply
         self._files: dict[int, File] = {}
-        listings = Listings(reader, self._nodes, self._get_file)
+        listings = Listings(reader, self._nodes, self._get_file, self._check_run)
         self.table: dict[int, Operation] = {
             **writes.table,
             Opcode.INIT: self._initialize,
@@ -66,6 +67,14 @@ class Operations:
             Opcode.FORGET: self._forget_node,
             Opcode.BATCH_FORGET: self._forget_nodes,
         }
+
+    def get_direct_io_flag(self) -> int:
+        """Return 0 on a buffered mount."""
+        return self._open_flags & kernel.FOPEN_DIRECT_IO
+
+    def _check_run(self) -> None:
+        if not self._state.ignores_failure:
+            self._reader.client.check_run()
 
     def _get_file(self, node_id: int) -> File:
         if file := self._files.get(node_id):
@@ -116,7 +125,7 @@ class Operations:
         )
 
     def _look_up(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
-        self._reader.client.check_run()
+        self._check_run()
         name = bytes(arguments[:-1])
         if directory := self._nodes.get(node_id):
             file = self._writes.overlay.find_child(directory, name)
@@ -125,7 +134,8 @@ class Operations:
         return pack_entry(self._remember_file(file) if isinstance(file, File) else file, self._ctime_ns)
 
     def _get_attributes(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
-        self._reader.client.check_run()
+        if node_id != ROOT_NODE_ID:  # `df` must not make a mount in the background start an agent.
+            self._check_run()
         return pack_attributes_reply(self._nodes.get(node_id) or self._get_file(node_id), self._ctime_ns)
 
     def _check_access(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
@@ -137,13 +147,13 @@ class Operations:
         return b""
 
     def _read_link(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
-        self._reader.client.check_run()
+        self._check_run()
         if node_id >= FIRST_CREATED_NODE_ID:
             return self._writes.read_link(node_id)
         return self._get_file(node_id).entry.content
 
     def _open_file(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
-        self._reader.client.check_run()
+        self._check_run()
         is_writable = bool(kernel.OPEN_IN.unpack_from(arguments)[0] & os.O_ACCMODE)
         if node_id not in self._nodes and not is_writable:
             return kernel.OPEN_OUT.pack(0, self._open_flags)

@@ -224,6 +224,26 @@ class OutputDirectory:
             if not self.is_standalone:
                 snapshot.mark_unfinished(self.path)
 
+    def resume_writes(self) -> None:
+        """Take the directory back after the run, as a standalone mount. Raise OSError if it has changed."""
+        try:
+            if os.path.isdir(self.path):
+                self.unlock()  # The launcher may have removed the directory that was locked.
+                self._lock_directory()
+            state = self.load_state()
+            expected_id = self._run_id if self._has_own_state[0] else self.restored_writer_id
+            if (
+                (state and state.writer_run_id) != expected_id
+                or snapshot.has_unfinished_writes(self.path)
+                or (state is None and self.locks and snapshot.list_content(self.path))
+            ):
+                raise OSError(errno.EBUSY, "it was changed or moved after the run")
+        except BaseException:
+            self.unlock()
+            raise
+        self.is_standalone, self._has_snapshot = True, False
+        self.input_versions |= state.input_versions if state else {}
+
     def record_write_failure(self) -> None:
         if self._has_snapshot:
             with contextlib.suppress(OSError):  # It is marked already.
@@ -317,7 +337,7 @@ class OutputDirectory:
     def remove_state(self) -> None:
         self._check_writer()
         os.unlink(self._state_path)
-        self._has_own_state[0] = False
+        self._has_own_state[0], self.restored_writer_id = False, None
         with contextlib.suppress(OSError):  # The snapshot has earlier content, or a failed run's is kept.
             name = snapshot.TEMPORARY_NAME if self.is_standalone else snapshot.SNAPSHOT_NAME
             os.rmdir(f"{self.state_directory}/{name}")

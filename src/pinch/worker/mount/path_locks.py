@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import os
+import re
 import struct
 import time
 import zlib
@@ -11,6 +12,17 @@ SERVER_OFFSET, DEPENDENT_OFFSET = 1 << 32, 2 << 32
 FLOCK = struct.Struct("hhqqi4x")  # Type, whence, start, length and process ID.
 TOKEN_BYTES, TOKEN_COUNT = 8, 1 << 16
 CLEANUP_TIMEOUT_SECONDS, POLL_SECONDS = 2, 0.005
+
+
+def get_parent_directory() -> str:
+    """Not $TMPDIR, which batch systems set for each job."""
+    return f"{os.path.realpath('/tmp')}/pinch-mounts-{os.geteuid()}"
+
+
+def get_version_path(path: str) -> str | None:
+    """Return the version's path if `path` is that one, or the temporary path of a concurrent run."""
+    match = re.fullmatch(r"(.*/pinch-mounts-\d+/[^/]+@\d+-[0-9a-f]+)(\.[0-9a-f]{8})?", path)
+    return match[1] if match and os.path.dirname(path) == get_parent_directory() else None
 
 
 def compute_token_offset(path: str) -> int:
@@ -26,8 +38,7 @@ class PathLocks:
 
     def __init__(self) -> None:
         """Create the paths' parent directory, and keep cleaners of /tmp from it until this process exits."""
-        # Not $TMPDIR, which batch systems set for each job.
-        self.parent = f"{os.path.realpath('/tmp')}/pinch-mounts-{os.geteuid()}"
+        self.parent = get_parent_directory()
         os.makedirs(self.parent, 0o700, exist_ok=True)
         descriptor = os.open(self.parent, os.O_RDONLY | os.O_DIRECTORY | os.O_NOFOLLOW)
         status = os.fstat(descriptor)
@@ -58,16 +69,22 @@ class PathLocks:
     def set_serving(self, path: str, is_serving: bool) -> None:
         self._set_lock(path, fcntl.LOCK_SH if is_serving else fcntl.LOCK_UN, SERVER_OFFSET)
 
+    def succeed_server(self, path: str) -> None:
+        """Wait until `path` has no server, and become its server."""
+        self._set_lock(path, fcntl.LOCK_EX, SERVER_OFFSET)
+        self.set_serving(path, True)
+
+    def get_servers_directory(self, agent_address: str) -> str:
+        """It has a file PID-START_TIME for each server of another run's mount that this run has used."""
+        return f"{self.parent}/.servers-{os.fsencode(agent_address).hex()[-128:]}"
+
     def has_server(self, path: str) -> bool:
         """Whether a server, in any mount namespace, has a mount at `path`."""
         return self._is_locked(path, SERVER_OFFSET)
 
     def add_dependent(self, path: str) -> bool:
-        """Keep the mount at `path` until this process exits. Return False if none stays there."""
-        if self._set_lock(path, fcntl.LOCK_SH | fcntl.LOCK_NB, DEPENDENT_OFFSET) and self.has_server(path):
-            return True
-        self.unlock_dependents(path)
-        return False
+        """Keep any mount at `path` until this process exits. Return False while it is mounted or removed."""
+        return self._set_lock(path, fcntl.LOCK_SH | fcntl.LOCK_NB, DEPENDENT_OFFSET)
 
     def has_dependents(self, path: str) -> bool:
         return self._is_locked(path, DEPENDENT_OFFSET)
@@ -80,7 +97,7 @@ class PathLocks:
         self._set_lock(path, fcntl.LOCK_UN, DEPENDENT_OFFSET)
 
     def replace_token(self, path: str) -> None:
-        """Tell the dependents of `path` that an ended run's changes may have been read on their behalf."""
+        """Tell the dependents of `path` that another run's changes may have been read on their behalf."""
         os.pwrite(self._descriptor, os.urandom(TOKEN_BYTES), compute_token_offset(path))
 
     def read_token(self, path: str) -> bytes:

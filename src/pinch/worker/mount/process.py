@@ -7,6 +7,7 @@ import select
 import signal
 import socket
 import sys
+import time
 from collections.abc import Callable
 
 import msgspec
@@ -20,18 +21,14 @@ from pinch.worker.ipc.launch import AgentHandle
 from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES, Report, encode_packet
 from pinch.worker.ipc.settings import AgentSettings
 from pinch.worker.mount.default_paths import DefaultPaths
-from pinch.worker.mount.messages import Detach, Serve, Stop
-from pinch.worker.mount.mountpoint import MountPoint, create_mount
+from pinch.worker.mount.messages import Accept, Detach, Serve, Stop
+from pinch.worker.mount.mountpoint import MountPoint, open_mount
 from pinch.worker.mount.output import OutputDirectory
-from pinch.worker.mount.path_locks import PathLocks
 
 BUFFERED_MOUNT_VARIABLE = "PINCH_BUFFERED_MOUNT"
 MAX_FAILURE_BYTES = 16 << 10
 # An analysis passes the first two on from a `pinch` command of its own. SIGKILL leaves files half written.
 REJECTED_STATUSES = (os.EX_UNAVAILABLE, os.EX_IOERR, 128 + signal.SIGKILL)
-# Helpers such as multiprocessing's resource tracker exit a few milliseconds after the analysis.
-DETACH_GRACE_MILLISECONDS = 100
-FAILED_RUN_GRACE_MILLISECONDS = 2000
 RECURSION_LIMIT = 20_000  # Directory trees are walked recursively, and a path can have 2,048 names.
 MAX_DESCENDANT_COUNT = 10_000  # So that a Detach fits into one packet.
 
@@ -66,6 +63,7 @@ class Mount:
         self._mount_path = mount_path
         self._write_failure = mmap.mmap(-1, MAX_FAILURE_BYTES)  # Shared with the server.
         self._exit_status: int | None = None
+        self._is_accepted = False
         kept_descriptors = [self._agent_connection.fileno()] if self._agent_connection else []
         self.server = Child(self._run_server, *kept_descriptors)
 
@@ -86,24 +84,34 @@ class Mount:
         """
         self._output.acquire(version)
         self._output.add_inputs({version.label: version.manifest_digest} | (input_versions or {}))
-        self.point, self._descriptor = (
+        self.point, descriptors = (
             default_paths.create_mount(version, is_read_only, self.server.pid)
             if default_paths
-            else create_mount(self._mount_path, is_read_only, version.label)
+            else open_mount(self._mount_path, is_read_only, version.label)
         )
+        self._descriptor = descriptors.connection
         try:
             self._output.check_outside_mount(self.directory)
         except UsageError:
-            os.close(self._descriptor)
+            descriptors.close()
             self.point.remove()
             raise
-        message = Serve(
-            version.label, os.fsencode(self.directory), *self.point[1:], self._output.input_versions
-        )
         # With a copy of the lock, the server keeps the next mount out even if this process is killed.
         locks = self._output.locks
+        message = Serve(
+            version.label,
+            os.fsencode(self.directory),
+            *self.point[1:],
+            self._output.input_versions,
+            len(locks),
+        )
+        covered = [] if descriptors.covered_directory is None else [descriptors.covered_directory]
         with contextlib.suppress(ConnectionError):  # `finish` reports a server that has died.
-            socket.send_fds(self.server.connection, [encode_packet(message)], [self._descriptor, *locks])
+            socket.send_fds(
+                self.server.connection, [encode_packet(message)], [self._descriptor, *locks, *covered]
+            )
+        for descriptor in covered:
+            os.close(descriptor)
         self._is_serving = True
         # While this descriptor is open, the server's death blocks requests instead of failing them.
         if not self._agent_connection:
@@ -133,18 +141,24 @@ class Mount:
         descendant_pids: list[int],
         exit_status: int | None = None,
         wait_for_reply: Callable[[socket.socket], None] | None = None,
+        exit_time: float | None = None,
     ) -> None:
         """Save what was written and unmount. Further calls do nothing.
 
-        While `descendant_pids` or a standalone mount's readers run, the mount stays, read-only.
+        While `descendant_pids` or a standalone mount's readers run, the mount stays.
         With the analysis's `exit_status`, its background processes get some time to finish their writes.
-        `wait_for_reply` can do other work until its argument is readable.
+        `wait_for_reply` can do other work until its argument is readable. `exit_time` is monotonic.
         """
         if self._is_serving and self._is_detached is None:
             self._is_detached = False
             if exit_status in REJECTED_STATUSES or (exit_status or 0) > 128:  # A signal asks for a quick end.
                 exit_status = None
-            message = Detach(descendant_pids[:MAX_DESCENDANT_COUNT], os.getppid(), exit_status)
+            message = Detach(
+                descendant_pids[:MAX_DESCENDANT_COUNT],
+                os.getppid(),
+                exit_time or time.monotonic(),
+                exit_status,
+            )
             self.server.send(encode_packet(message))
             if wait_for_reply:
                 wait_for_reply(self.server.connection)
@@ -166,18 +180,19 @@ class Mount:
         if self._exit_status and self._is_serving and not self._agent_connection:
             self.point.remove()
 
-    def release_server(self, expects_exit: bool = False, has_failed: bool = False) -> None:
-        """After the agent has stopped, allow a server that `close` left running to start its own.
-
-        With `expects_exit`, wait briefly for it to unmount. If the run `has_failed`, its orphans have been
-        killed, so the wait is longer: only a reader from outside the run can keep the mount.
-        """
+    def release_server(self) -> None:
+        """After the agent has stopped, allow a server that `close` left running to start its own."""
         if self._is_detached:
+            if self._is_accepted:
+                self.server.send(encode_packet(Accept()))
             self.server.connection.shutdown(socket.SHUT_WR)
-        if self._is_detached and expects_exit:
+
+    def wait_for_unmount(self, deadline: float) -> None:
+        """Call this after `release_server`. `deadline` is on the monotonic clock."""
+        if self._is_detached:
             poller = select.poll()
             poller.register(self.server.connection, select.POLLIN)
-            poller.poll(FAILED_RUN_GRACE_MILLISECONDS if has_failed else DETACH_GRACE_MILLISECONDS)
+            poller.poll(max(deadline - time.monotonic(), 0) * 1000)
 
     def finish(self, report: Report) -> None:
         """Fail the run if the server died or a write failed. Then accept or reject what it wrote."""
@@ -205,6 +220,7 @@ class Mount:
             try:
                 self._output.save_inputs()
                 self._output.accept_writes()
+                self._is_accepted = not self._agent_connection
             except (OSError, msgspec.DecodeError) as error:
                 report.mark_write_failure(f"cannot use the output directory {self._output.path}: {error}")
         if path or self._output.is_last_writer():
@@ -212,13 +228,15 @@ class Mount:
 
     def _run_server(self, owner_descriptor: int) -> None:
         from pinch.worker.mount.descendants import kill_descendants
+        from pinch.worker.mount.fallback_links import FallbackLinks
         from pinch.worker.mount.guard import MountGuard
         from pinch.worker.mount.kernel import OperationError
         from pinch.worker.mount.lifetime import MountLifetime
+        from pinch.worker.mount.served_path import ServedPath
         from pinch.worker.mount.server import FuseServer
 
         owner = socket.socket(fileno=owner_descriptor)
-        packet, descriptors, _, _ = socket.recv_fds(owner, MAX_MESSAGE_BYTES, 3)
+        packet, descriptors, _, _ = socket.recv_fds(owner, MAX_MESSAGE_BYTES, 4)
         if not packet:
             return
         message = msgspec.msgpack.decode(packet, type=Serve)
@@ -226,12 +244,12 @@ class Mount:
         self._output.input_versions = message.input_versions
         for descriptor in descriptors:
             os.set_inheritable(descriptor, False)
-        self._descriptor, *self._output.locks = descriptors
-        path_locks = None
+        self._descriptor, *self._output.locks = descriptors[: 1 + message.lock_count]
+        links = FallbackLinks(next(iter(descriptors[1 + message.lock_count :]), None))
+        served_path = None
         if self._mount_path is None:
             with contextlib.suppress(OSError):  # The mount then has a temporary path.
-                path_locks = PathLocks()
-                path_locks.set_serving(self.directory, True)
+                served_path = ServedPath(self.directory)
 
         # After a failure the mount stays, so that the analysis gets errors and not an empty directory.
         try:
@@ -246,6 +264,7 @@ class Mount:
                 self._settings,
                 AgentHandle(self._agent_connection) if self._agent_connection else None,
                 self._owner_pid,
+                served_path,
             )
         except (PinchError, OperationError):  # The run has ended already, or its failure is recorded.
             os.close(self._descriptor)
@@ -255,21 +274,25 @@ class Mount:
             if not owner.recv(1):  # The launcher was killed.
                 kill_descendants(self._agent_address)
         else:
+            if served_path:  # Those of the mount that this one has replaced.
+                server.readers.add_processes(served_path.load_readers())
             if not server.threads.start_thread():
                 print_notice("the mount server cannot start a thread: raise the limit on processes")
                 os._exit(os.EX_OSERR)
             run_address = None if self._agent_connection else self._agent_address
-            guard = MountGuard(self.point, self._descriptor, run_address)
-            lifetime = MountLifetime(server, owner, self.point, guard, self._agent_address, path_locks)
+            guard = MountGuard(self.point, self._descriptor, run_address, links, server.list_root_names)
+            lifetime = MountLifetime(server, owner, self.point, guard, self._agent_address, served_path)
             if self._agent_connection:
                 lifetime.serve_standalone()
             elif not lifetime.serve_run():  # The analysis may have found no files.
                 os._exit(os.EX_UNAVAILABLE)
+            if served_path:
+                served_path.remove_records()
             os._exit(0)
         self.point.remove()
 
     def _record_write_failure(self, text: str) -> None:
         if not self._write_failure.tell():
             self._write_failure.write(text.encode(errors="backslashreplace")[:MAX_FAILURE_BYTES])
-            if self._agent_connection:
+            if self._output.is_standalone:
                 print_notice(text)

@@ -44,6 +44,10 @@ class ProcessSet:
                 # A shell keeps no array open, and each command that it runs begins as its fork.
                 self._add_process(pid, 0 if status["Name"] in SHELL_NAMES else hash_image(pid))
 
+    def add_processes(self, table: ProcessTable) -> None:
+        with self._lock:
+            self._table |= table
+
     def has_running_member(self, ignored_pids: set[int]) -> bool:
         """Unlike `list_running`, this does not search for forks."""
         table = self._table.copy()

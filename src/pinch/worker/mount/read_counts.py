@@ -1,6 +1,7 @@
 """Lets a mount's next agent continue the --max-fetch count, without counting a block twice."""
 
 import contextlib
+import contextvars
 from itertools import islice
 
 from pinch.common.errors import PinchError
@@ -18,6 +19,9 @@ from pinch.worker.ipc.messages import (
 )
 
 BATCH_SIZE = 512  # So that a message fits into one packet.
+
+# While it is set, manifest pages come from that reader's agent.
+page_source = contextvars.ContextVar[VersionReader | None]("page_source", default=None)
 
 
 class CountingReader(VersionReader):
@@ -72,6 +76,8 @@ class CountingReader(VersionReader):
         return length
 
     def _fetch_page_data(self, chunk: ChunkReference) -> bytes:
+        if other := page_source.get():
+            return other._fetch_page_data(chunk)
         data = super()._fetch_page_data(chunk)
         self._read_blocks.add_page(chunk)
         return data

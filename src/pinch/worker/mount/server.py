@@ -16,28 +16,35 @@ from collections.abc import Callable
 from pinch.common.errors import PinchError
 from pinch.common.system.notices import print_notice
 from pinch.common.system.threads import M_ARENA_MAX
-from pinch.worker.client.reader import AgentClient
+from pinch.model.manifest import PageMissingError
+from pinch.worker.client.reader import AgentClient, may_wait_for_pages
 from pinch.worker.ipc.launch import AgentHandle
 from pinch.worker.ipc.settings import AgentSettings
 from pinch.worker.mount import kernel
+from pinch.worker.mount.fallback_links import MAX_LINK_COUNT
+from pinch.worker.mount.foreign_readers import ForeignReaders
 from pinch.worker.mount.interrupts import explain_interrupt, explain_wait
 from pinch.worker.mount.kernel import Opcode, Operation, OperationError
 from pinch.worker.mount.late_writers import wait_for_writers
-from pinch.worker.mount.mountpoint import IDLE_BLOCK_BYTES, libc
+from pinch.worker.mount.late_writes import LateWrites
+from pinch.worker.mount.mountpoint import IDLE_BLOCK_BYTES, TRANSFERABLE_BLOCK_BYTES, libc
+from pinch.worker.mount.nodes import ROOT_NODE_ID
 from pinch.worker.mount.operations import MAX_WRITE_BYTES, Operations
-from pinch.worker.mount.other_runs import OtherRuns
+from pinch.worker.mount.other_runs import OtherRuns, RequestSource
 from pinch.worker.mount.output import OutputDirectory
 from pinch.worker.mount.overlay import Overlay
 from pinch.worker.mount.persistence import close_overlay, restore_overlay
 from pinch.worker.mount.polling import RequestReader
 from pinch.worker.mount.processes import ProcessSet, get_pending_signals, has_fatal_signal
-from pinch.worker.mount.read_counts import CountingReader
+from pinch.worker.mount.read_counts import CountingReader, page_source
 from pinch.worker.mount.readahead import Readahead
 from pinch.worker.mount.recovery import WAIT_INTERVAL_SECONDS, AgentRecovery
+from pinch.worker.mount.served_path import ServedPath
 from pinch.worker.mount.threads import LeaderPool
 from pinch.worker.mount.writes import WriteOperations
 
 LONG_WAIT_SECONDS = 5
+RUN_END_TIMEOUT_SECONDS = 10
 REQUEST_BUFFER_BYTES = MAX_WRITE_BYTES + mmap.PAGESIZE
 RESIDENT_REQUEST_BYTES = 8 << 10  # Only a WRITE request is longer.
 IN_HEADER_BYTES, unpack_in_header = kernel.IN_HEADER.size, kernel.IN_HEADER.unpack_from
@@ -63,8 +70,9 @@ class FuseServer:
         settings: AgentSettings,
         standalone_agent: AgentHandle | None,
         launcher_pid: int,
+        served_path: ServedPath | None,
     ) -> None:
-        """`standalone_agent` is the agent of `pinch mount`, or None under a launcher."""
+        """`standalone_agent` is the agent of `pinch mount`. `served_path` is set on a default path."""
         # With one heap for all threads, the replies' buffers are reused and memory does not grow with them.
         libc.mallopt(M_ARENA_MAX, 1)
         gc.enable()
@@ -77,13 +85,17 @@ class FuseServer:
         self.readers = ProcessSet()
         # Whether a process that the analysis has left is running. It may not have read yet.
         self.has_descendants: Callable[[], bool] = lambda: True
+        # Whether a new mount can take the path without a gap, and learn of the readers.
+        self.can_transfer: Callable[[], bool] = lambda: False
+        self._version_root_names: list[bytes] | None = None
+        self._has_ended = False
+        self._failure_deadline = math.inf
         threads = self.threads = LeaderPool(self._serve_requests)
         self._state = threads.state
         self.other_runs = OtherRuns(
             directory, launcher_pid, agent_address, settings.enclosing_run.agent_address, threads.pass_lead
         )
         self._is_closing = False
-        self.has_output = False  # Whether the mount differs from the version. Set by `close`.
         self.is_unmounted = False
         client = AgentClient(agent_address, self._handle_wait)
         reader = self.reader = CountingReader(client, reference)
@@ -93,11 +105,15 @@ class FuseServer:
         readahead = Readahead(directory, threads)
         operations = Operations(reader, self._writes, threads, readahead, allows_direct_io)
         self._operations = operations.table
+        self.late_writes = LateWrites(self._writes, agent_address, self.close)
+        self.foreign_readers = served_path and ForeignReaders(
+            operations, self._overlay, self.other_runs, served_path, threads, self._handle_wait
+        )
         if not self._is_standalone:
             # A WRITE needs an open file, and may come from the kernel.
             for opcode in {Opcode.OPEN, *self._writes.table} - {Opcode.WRITE, Opcode.FSYNC, Opcode.FSYNCDIR}:
                 self._operations[opcode] = functools.partial(
-                    self._refuse_other_writer, opcode, self._operations[opcode]
+                    self._check_writer, opcode, self._operations[opcode]
                 )
         self._requests = RequestReader(descriptor, operations.prepare_reply)
         self._get_active_statistics = self._operations[Opcode.STATFS]
@@ -115,47 +131,66 @@ class FuseServer:
             with contextlib.suppress(OperationError), self._writes.lock_overlay():
                 overlay.save_changes(includes_times=True)
 
-    def watch_opens(self, on_open: Callable[[int], None]) -> None:
-        """Call `on_open` with the ID of each thread of another process that opens a file or a directory."""
+    def list_root_names(self) -> list[bytes] | None:
+        """Return the top-level names, or None if they are too many or that would take a request."""
+        if self._version_root_names is None:
+            token = may_wait_for_pages.set(False)
+            with contextlib.suppress(PageMissingError):
+                self._load_root_names()
+            may_wait_for_pages.reset(token)
+        root = self._overlay.nodes.get(ROOT_NODE_ID)
+        if self._version_root_names is None or len(self._version_root_names) > MAX_LINK_COUNT:
+            return None
+        return self._version_root_names + (root.added_names if root else [])
 
-        def open_node(
-            operation: Operation, node_id: int, arguments: memoryview, thread_id: int
-        ) -> bytes | memoryview:
-            if thread_id not in self.threads.thread_ids:
-                on_open(thread_id)
-            return operation(node_id, arguments, thread_id)
+    def _load_root_names(self) -> None:
+        manifest = self.reader.manifest
+        ordinals = manifest.get_child_ordinals(b"")
+        if len(ordinals) > MAX_LINK_COUNT:
+            self._version_root_names = [b""] * (MAX_LINK_COUNT + 1)
+        else:
+            self._version_root_names = [file.path for file in manifest.iterate_files(ordinals)]
 
-        for opcode in (Opcode.OPEN, Opcode.OPENDIR):
-            self._operations[opcode] = functools.partial(open_node, self._operations[opcode])
-
-    def wait_for_writers(self, orphan_pids: list[int], launcher_pid: int) -> bool:
+    def wait_for_writers(self, orphan_pids: list[int], launcher_pid: int) -> tuple[bool, list[int]]:
         return wait_for_writers(self._writes, orphan_pids, launcher_pid)
 
-    def close(self, has_active_writers: bool = False) -> None:
-        """Save what has been written. Later writes fail with EROFS.
-
-        `has_active_writers` counts as a failed write.
-        """
-        self._is_closing = True
+    def invalidate_open_files(self) -> None:
+        """Make the kernel write back a mapping's dirty pages, and request the overlay's open files again."""
         for node in list(self._overlay.nodes.values()):
-            if node.open_count:  # Invalidation makes the kernel write back a mapping's dirty pages.
+            if node.open_count:
                 with contextlib.suppress(OSError):
                     arguments = kernel.INVALIDATE_INODE_OUT.pack(node.node_id, 0, 0)
                     length = OUT_HEADER_BYTES + len(arguments)
                     header = pack_out_header(length, kernel.NOTIFY_INVALIDATE_INODE, 0)
                     os.write(self._descriptor, header + arguments)
+
+    def close(self, has_active_writers: bool = False) -> None:
+        """Save what has been written. Later writes fail with EROFS, unless `late_writes` resumes them.
+
+        `has_active_writers` counts as a failed write.
+        """
+        self._is_closing = True
+        self.invalidate_open_files()
         with contextlib.suppress(OperationError), self._writes.lock_overlay():
             self._writes.is_closed = True
             if has_active_writers:
                 self._writes.report_active_writers()
-            is_kept = self._is_standalone or self.other_runs.has_launcher()  # Otherwise it is rolled back.
+            # Otherwise it is rolled back.
+            is_kept = self._overlay.output.is_standalone or self.other_runs.has_launcher()
             if summary := close_overlay(self._overlay, is_kept, self.retries_failures):
-                self.has_output = True
                 print_notice(summary)
             self._overlay.output.end_writes()
-        self._overlay.output.unlock()
+        if not self.late_writes.has_consumers:
+            self._overlay.output.unlock()
+        self._has_ended = True
+        if self.foreign_readers:
+            self.foreign_readers.has_ended = True
         self._is_closing = not self.retries_failures
-        if self.retries_failures and not self._is_standalone and self.other_runs.has_launcher():
+        if (
+            self.retries_failures
+            and not self._overlay.output.is_standalone
+            and self.other_runs.has_launcher()
+        ):
             self.reader.update_limit()  # The launcher is about to end the run's agent.
 
     def _serve_requests(self) -> None:
@@ -190,8 +225,8 @@ class FuseServer:
                     and opcode in READER_OPCODES
                     and thread_id not in self.threads.thread_ids
                 ):
-                    if not self._is_standalone and opcode != Opcode.READ:
-                        self.other_runs.fail_run_of_thread(thread_id)
+                    if opcode != Opcode.READ:
+                        self._check_new_reader(thread_id)
                     self.readers.add_thread(thread_id)
                 reply, error_number = operation(node_id, buffer[IN_HEADER_BYTES:length], thread_id), 0
             except OperationError as error:
@@ -206,12 +241,34 @@ class FuseServer:
                 if error.errno not in (errno.ENOENT, errno.ENODEV):  # Withdrawn, or unmounted.
                     raise
 
-    def _refuse_other_writer(
+    def _check_new_reader(self, thread_id: int) -> None:
+        needs_links = self.retries_failures
+        if not self._is_standalone:
+            source = self.other_runs.find_source(thread_id)
+            needs_links |= source.is_outside
+            if source.agent_address and not (source.directory and self.foreign_readers):
+                self.other_runs.fail_run(source)
+        if needs_links and self._version_root_names is None:
+            with contextlib.suppress(PinchError, OverlayBusyError):  # The next new reader tries again.
+                self._load_root_names()
+
+    def _check_writer(
         self, opcode: int, operation: Operation, node_id: int, arguments: memoryview, thread_id: int
     ) -> bytes | memoryview:
-        is_write = opcode != Opcode.OPEN or kernel.OPEN_IN.unpack_from(arguments)[0] & os.O_ACCMODE
-        if is_write and self.other_runs.fail_run_of_thread(thread_id):
+        if opcode == Opcode.OPEN and not kernel.OPEN_IN.unpack_from(arguments)[0] & os.O_ACCMODE:
+            return operation(node_id, arguments, thread_id)
+        if self.other_runs.fail_run_of_thread(thread_id):
             raise OperationError(errno.EACCES)
+        if not self._has_ended:
+            if self.foreign_readers and self.other_runs.find_source(thread_id).is_outside:
+                self.foreign_readers.has_shared_changes = True
+            try:
+                return operation(node_id, arguments, thread_id)
+            except OperationError as error:
+                if error.error_number != errno.EROFS or not self._writes.is_closed:
+                    raise
+        self.threads.pass_lead()
+        self.late_writes.resume_writes(thread_id)
         return operation(node_id, arguments, thread_id)
 
     def _retry_request(
@@ -221,8 +278,19 @@ class FuseServer:
         opcode, _, node_id, thread_id = unpack_in_header(request)
         if not self.other_runs.has_launcher():
             self.retries_failures = True
-        elif not self.retries_failures and opcode != Opcode.READ and thread_id not in self.threads.thread_ids:
-            self.other_runs.fail_run_of_thread(thread_id)  # It may have opened no file.
+        if not self._is_standalone and thread_id not in self.threads.thread_ids:
+            source = self.other_runs.find_source(thread_id)
+            is_foreign = bool(source.directory) or (source.is_outside and not self.retries_failures)
+            if (
+                is_foreign
+                and opcode != Opcode.READ
+                and (result := self._answer_without_agent(request, source))
+            ):
+                return result
+            if is_foreign and not self.retries_failures:
+                self._wait_for_run_end(thread_id)
+            if not self.retries_failures:
+                self.other_runs.fail_run_of_thread(thread_id)  # It may have opened no file.
         while self.retries_failures:
             self.threads.pass_lead()
             try:
@@ -238,9 +306,52 @@ class FuseServer:
                 error = next_error
         return b"", errno.EIO  # The agent has recorded the failure on the run, or is itself lost.
 
+    def _answer_without_agent(
+        self, request: memoryview, source: RequestSource
+    ) -> tuple[bytes | memoryview, int] | None:
+        """Return the reply and the errno, or None if no running agent has the manifest pages.
+
+        A concurrent run's request uses that run's agent.
+        """
+        opcode, _, node_id, thread_id = unpack_in_header(request)
+        self._state.ignores_failure = True
+        try:
+            if source.directory and self.foreign_readers:
+                page_source.set(self.foreign_readers.get_reader(source.agent_address))
+            if opcode in READER_OPCODES:
+                self.readers.add_thread(thread_id)
+            return self._operations[opcode](node_id, request[IN_HEADER_BYTES:], thread_id), 0
+        except OperationError as error:
+            return b"", error.error_number
+        except (PinchError, OverlayBusyError, OSError):
+            return None
+        finally:
+            page_source.set(None)
+            self._state.ignores_failure = False
+
+    def _wait_for_run_end(self, thread_id: int) -> None:
+        """Delay a failed request from outside the run, which a new agent serves after the run's end.
+
+        The analysis may be waiting for that process, so all such requests share one timeout.
+        """
+        self.threads.pass_lead()
+        self._failure_deadline = min(self._failure_deadline, time.monotonic() + RUN_END_TIMEOUT_SECONDS)
+        with contextlib.suppress(OperationError):  # The mount is being removed.
+            self.readers.add_thread(thread_id)
+            while time.monotonic() < self._failure_deadline and not (
+                self.retries_failures or self._is_closing or has_fatal_signal(thread_id)
+            ):
+                time.sleep(WAIT_INTERVAL_SECONDS)
+
     def _get_statistics(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes | memoryview:
-        if self._writes.is_closed and not (self.readers.list_running() or self.has_descendants()):
-            return kernel.STATFS_OUT.pack(0, 0, 0, 0, 0, IDLE_BLOCK_BYTES, kernel.MAX_NAME_BYTES, 0)
+        if self._writes.is_closed and not self.has_descendants():
+            foreign_readers, has_readers = self.foreign_readers, bool(self.readers.list_running())
+            if foreign_readers and self.can_transfer() and not foreign_readers.needs_mount(has_readers):
+                return kernel.STATFS_OUT.pack(
+                    0, 0, 0, 0, 0, TRANSFERABLE_BLOCK_BYTES, kernel.MAX_NAME_BYTES, 0
+                )
+            if not has_readers:
+                return kernel.STATFS_OUT.pack(0, 0, 0, 0, 0, IDLE_BLOCK_BYTES, kernel.MAX_NAME_BYTES, 0)
         return self._get_active_statistics(node_id, arguments, thread_id)
 
     def _handle_wait(self) -> None:

@@ -98,7 +98,7 @@ class WriteOperations:
             self._on_failure(
                 f"a background process was still {activity} at the end of the "
                 "run, so the output may be incomplete. Make the analysis wait for that process, or have the "
-                "process write outside {data} and read no pipe from the analysis"
+                "process write outside {data}"
             )
 
     def release_file(self, node_id: int, is_writable: bool) -> None:

@@ -1,0 +1,263 @@
+"""Checks the requests of processes that follow a stored path into another run's mount.
+
+A concurrent run of the version gets what both mounts have unchanged, through its own agent. Anything else
+fails that run. A process outside any run cannot be attributed, so it fails all of the path's dependents if it
+gets a change (journal/bug-F188-stored-path-vanishes.md).
+"""
+
+import contextlib
+import errno
+import functools
+import itertools
+import mmap
+import os
+import threading
+import time
+from collections.abc import Callable
+from typing import NamedTuple
+
+from pinch.common.errors import PinchError
+from pinch.model.manifest import File, join_path
+from pinch.worker.client.reader import AgentClient, VersionReader
+from pinch.worker.ipc.channel import AgentLostError
+from pinch.worker.mount import kernel
+from pinch.worker.mount.attributes import ABSENT_ENTRY, UNCACHED_ABSENT_ENTRY
+from pinch.worker.mount.changes import find_unchanged_file, get_mount_path, is_status_unchanged
+from pinch.worker.mount.kernel import Opcode, Operation, OperationError
+from pinch.worker.mount.operations import Operations
+from pinch.worker.mount.other_runs import OtherRuns, RequestSource
+from pinch.worker.mount.overlay import Overlay
+from pinch.worker.mount.processes import read_start_time, read_status
+from pinch.worker.mount.served_path import ServedPath
+from pinch.worker.mount.threads import LeaderPool
+from pinch.worker.mount.writes import COUNTED_HANDLE, WRITABLE_HANDLE
+
+READER_IDLE_SECONDS = 1
+
+Reply = bytes | memoryview
+
+
+class ForeignFile(NamedTuple):
+    """A file that a concurrent run has open."""
+
+    file: File
+    source: RequestSource
+    reader: VersionReader
+    inner_handle: int
+
+
+class ForeignReaders:
+    def __init__(
+        self,
+        operations: Operations,
+        overlay: Overlay,
+        other_runs: OtherRuns,
+        served_path: ServedPath,
+        threads: LeaderPool,
+        on_wait: Callable[[], None],
+    ) -> None:
+        """Wraps the entries of `operations.table`."""
+        self.has_shared_changes = False  # Whether a process outside any run has used a changed entry.
+        self.has_ended = False  # Whether the mount's run has ended.
+        self._get_direct_io_flag = operations.get_direct_io_flag
+        self._overlay = overlay
+        self._other_runs = other_runs
+        self._served_path = served_path
+        self._threads = threads
+        self._on_wait = on_wait
+        self._files: dict[int, ForeignFile] = {}  # By handle.
+        self._handles = itertools.count(WRITABLE_HANDLE + 1)
+        self._file_users: set[tuple[int, int | None]] = set()  # Process IDs and start times.
+        self._readers: dict[str, tuple[VersionReader, float]] = {}  # With the time of use, by agent address.
+        self.open_file_count = 0  # Of all processes.
+        self._count_lock = threading.Lock()
+        wrappers = {
+            Opcode.LOOKUP: self._look_up,
+            Opcode.GETATTR: self._get_attributes,
+            Opcode.ACCESS: self._get_attributes,
+            Opcode.READLINK: self._read_link,
+            Opcode.CREATE: self._count_open_file,
+            Opcode.OPEN: self._open_file,
+            Opcode.OPENDIR: self._open_directory,
+            Opcode.READ: self._read_file,
+            Opcode.RELEASE: self._release_file,
+        }
+        for opcode, wrapper in wrappers.items():
+            operations.table[opcode] = functools.partial(wrapper, operations.table[opcode])
+        operations.table[Opcode.FLUSH] = self._flush_file
+
+    def release_idle_readers(self) -> None:
+        """An agent's cache is freed with its last mapping. An open file has its own reference."""
+        for address, (_, use_time) in list(self._readers.items()):
+            if time.monotonic() > use_time + READER_IDLE_SECONDS:
+                del self._readers[address]
+
+    def needs_mount(self, has_readers: bool) -> bool:
+        """Whether a new mount on the path would leave a process a stale open file, or take its changes."""
+        return bool(self.open_file_count) or (has_readers and self.has_shared_changes)
+
+    def _look_up(self, operation: Operation, node_id: int, arguments: memoryview, thread_id: int) -> Reply:
+        """The kernel must not cache an absence: the next process may have the name in its own mount."""
+        if (reply := operation(node_id, arguments, thread_id)) is not ABSENT_ENTRY:
+            return reply
+        source, name = self._other_runs.find_source(thread_id), bytes(arguments[:-1])
+        if source.is_outside:
+            if (parent := self._overlay.nodes.get(node_id)) and name in parent.hidden_names:
+                self._record_outside_use(is_in_version=True)
+        elif source.directory:
+            path = join_path(get_mount_path(self._overlay, node_id), name)
+            with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+                self._get_own_status(source, path)
+                self._other_runs.fail_run(source)
+        return UNCACHED_ABSENT_ENTRY
+
+    def _get_attributes(
+        self, operation: Operation, node_id: int, arguments: memoryview, thread_id: int
+    ) -> Reply:
+        """Resolving a path examines its directories, whose times change with any file that a run adds."""
+        node = self._overlay.nodes.get(node_id)
+        if node and not (node.source and node.is_directory):
+            source = self._other_runs.find_source(thread_id)
+            if source.directory:
+                self._check_entry(source, node_id)
+        return operation(node_id, arguments, thread_id)
+
+    def _read_link(self, operation: Operation, node_id: int, arguments: memoryview, thread_id: int) -> Reply:
+        source = self._other_runs.find_source(thread_id)
+        if source.directory:
+            self._check_entry(source, node_id)
+        elif source.is_outside and self._has_opened_file(thread_id):
+            self._check_outside_use(node_id)
+        return operation(node_id, arguments, thread_id)
+
+    def _count_open_file(
+        self, operation: Operation, node_id: int, arguments: memoryview, thread_id: int
+    ) -> Reply:
+        reply = operation(node_id, arguments, thread_id)
+        with self._count_lock:
+            self.open_file_count += 1
+        return reply
+
+    def _open_file(self, operation: Operation, node_id: int, arguments: memoryview, thread_id: int) -> Reply:
+        source = self._other_runs.find_source(thread_id)
+        if source.is_outside:
+            self._file_users.add(get_process_identity(thread_id))
+            self._check_outside_use(node_id)
+        file = self._check_entry(source, node_id) if source.directory else None
+        reply = self._count_open_file(operation, node_id, arguments, thread_id)
+        inner_handle, flags = kernel.OPEN_OUT.unpack(reply)
+        if source.is_outside and inner_handle == COUNTED_HANDLE:  # The page cache would hide its later reads.
+            return kernel.OPEN_OUT.pack(inner_handle, flags | self._get_direct_io_flag())
+        if file is None:
+            return reply
+        try:
+            reader = self.get_reader(source.agent_address)
+        except (PinchError, OSError):  # Its run has ended or failed, or this process is at a limit.
+            return reply
+        self._files[handle := next(self._handles)] = ForeignFile(file, source, reader, inner_handle)
+        return kernel.OPEN_OUT.pack(handle, flags & ~kernel.FOPEN_NOFLUSH)
+
+    def _open_directory(
+        self, operation: Operation, node_id: int, arguments: memoryview, thread_id: int
+    ) -> Reply:
+        source = self._other_runs.find_source(thread_id)
+        if source.directory:
+            self._check_entry(source, node_id)
+        elif source.is_outside:
+            # `du` and `find` open no file. While the run lasts, its own workers list what it adds.
+            if not self.has_ended:
+                self._file_users.add(get_process_identity(thread_id))
+            elif self._has_opened_file(thread_id):
+                self._check_outside_use(node_id)
+        return operation(node_id, arguments, thread_id)
+
+    def _read_file(self, operation: Operation, node_id: int, arguments: memoryview, thread_id: int) -> Reply:
+        handle, offset, size, flags = kernel.READ_IN.unpack_from(arguments)
+        if handle > WRITABLE_HANDLE:
+            file, source, reader, _ = self._files[handle]
+            if node_id in self._overlay.nodes and not find_unchanged_file(self._overlay, node_id):
+                self._other_runs.fail_run(source)
+            # Readahead must not fail a run, so it gets only what is cached.
+            elif not flags & kernel.FUSE_READ_LOCKOWNER and size > mmap.PAGESIZE:
+                with contextlib.suppress(PinchError, OSError):
+                    if (data := reader.read_if_cached(file, offset, size, thread_id)) is not None:
+                        return data
+            else:
+                try:
+                    return reader.read(file, offset, size, thread_id)
+                except (AgentLostError, OSError):
+                    pass
+                except PinchError:  # Its agent has recorded the failure.
+                    raise OperationError(errno.EIO) from None
+        elif node_id in self._overlay.nodes and self._other_runs.find_source(thread_id).is_outside:
+            self._check_outside_use(node_id)
+        return operation(node_id, arguments, thread_id)
+
+    def _flush_file(self, node_id: int, arguments: memoryview, thread_id: int) -> Reply:
+        """Either mount may have changed the file since it was opened."""
+        if opened := self._files.get(kernel.HANDLE.unpack_from(arguments)[0]):
+            self._check_entry(opened.source, node_id)
+        return b""
+
+    def _release_file(
+        self, operation: Operation, node_id: int, arguments: memoryview, thread_id: int
+    ) -> Reply:
+        with self._count_lock:
+            self.open_file_count -= 1
+        if opened := self._files.pop(kernel.HANDLE.unpack_from(arguments)[0], None):
+            arguments = memoryview(kernel.HANDLE.pack(opened.inner_handle))
+        return operation(node_id, arguments, thread_id)
+
+    def _has_opened_file(self, thread_id: int) -> bool:
+        """Whether the process has opened a file here, or has listed a directory while the run lasted."""
+        return get_process_identity(thread_id) in self._file_users
+
+    def get_reader(self, agent_address: str) -> VersionReader:
+        if entry := self._readers.get(agent_address):
+            reader = entry[0]
+        else:
+            reader = VersionReader(AgentClient(agent_address, self._on_wait), self._overlay.version.label)
+        self._readers[agent_address] = reader, time.monotonic()
+        return reader
+
+    def _check_entry(self, source: RequestSource, node_id: int) -> File | None:
+        """Return the version's entry if neither mount has changed it. Otherwise fail the run of `source`."""
+        if file := find_unchanged_file(self._overlay, node_id):
+            with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+                if is_status_unchanged(self._get_own_status(source, file.path), file, self._overlay):
+                    return file
+        self._other_runs.fail_run(source)
+        return None
+
+    def _get_own_status(self, source: RequestSource, path: bytes) -> os.stat_result:
+        """Return the status of `path` in the mount of `source`. Raises FileNotFoundError on any error."""
+        self._threads.pass_lead()
+        try:
+            self._served_path.record_foreign_run(source.agent_address)
+            return os.lstat(os.path.join(os.fsencode(source.directory), path))
+        except (FileNotFoundError, NotADirectoryError):
+            raise
+        except OSError:
+            self._other_runs.fail_run(source)
+            raise FileNotFoundError from None
+
+    def _check_outside_use(self, node_id: int) -> None:
+        overlay = self._overlay
+        if overlay.nodes and not find_unchanged_file(overlay, node_id):
+            self._record_outside_use(
+                self.has_ended or overlay.manifest.find_file(get_mount_path(overlay, node_id)) is not None
+            )
+
+    def _record_outside_use(self, is_in_version: bool) -> None:
+        """While the run lasts, a path that the version lacks is taken to come from that run."""
+        self.has_shared_changes = True
+        if is_in_version:
+            try:
+                self._served_path.fail_dependents()
+            except OSError:
+                raise OperationError(errno.EIO) from None
+
+
+def get_process_identity(thread_id: int) -> tuple[int, int | None]:
+    pid = int(read_status(thread_id).get("Tgid", 0))
+    return pid, read_start_time(pid)

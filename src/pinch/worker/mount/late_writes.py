@@ -1,0 +1,88 @@
+"""Reopens a run's output directory for a descendant that writes after the analysis has exited."""
+
+import errno
+import threading
+import time
+from collections.abc import Callable
+
+import msgspec
+
+from pinch.common.system.notices import print_notice
+from pinch.worker.mount.descendants import is_run_member
+from pinch.worker.mount.kernel import OperationError
+from pinch.worker.mount.late_writers import LATE_IDLE_SECONDS
+from pinch.worker.mount.persistence import reopen_overlay
+from pinch.worker.mount.processes import describe_processes, has_fatal_signal, read_start_time
+from pinch.worker.mount.writes import WriteOperations
+
+POLL_SECONDS = 0.02
+
+
+class LateWrites:
+    """No read of a mount in the background fails, so such writes are valid as under `pinch mount`."""
+
+    def __init__(self, writes: WriteOperations, agent_address: str, close_output: Callable[[], None]) -> None:
+        self.is_resumed = False
+        self._writes = writes
+        self._agent_address = agent_address
+        self._close_output = close_output
+        self._is_accepted = False
+        self._is_decided = threading.Event()
+        self._lock = threading.Lock()
+        self._consumer_start_times: dict[int, int | None] = {}
+
+    @property
+    def has_consumers(self) -> bool:
+        return bool(self._consumer_start_times)
+
+    def reserve_output(self, consumer_pids: list[int]) -> None:
+        """Keep the output directory locked against saves and other runs until `consumer_pids` have exited."""
+        self._consumer_start_times = {pid: read_start_time(pid) for pid in consumer_pids}
+        print_notice(
+            f"{self._writes.overlay.output.path} stays in use until these processes, which are computing on "
+            f"a pipe from the analysis and may write there, exit: {describe_processes(consumer_pids)}"
+        )
+
+    def record_decision(self, is_accepted: bool) -> None:
+        """`is_accepted` is whether the launcher has kept the run's writes. Only the first call counts."""
+        if not self._is_decided.is_set():
+            self._is_accepted = is_accepted
+            self._is_decided.set()
+
+    def resume_writes(self, thread_id: int) -> None:
+        """Return once the overlay is writable for `thread_id`, or raise OperationError."""
+        if not is_run_member(thread_id, self._agent_address):
+            raise OperationError(errno.EROFS)
+        while not self._is_decided.wait(POLL_SECONDS):
+            if has_fatal_signal(thread_id):
+                raise OperationError(errno.EINTR)
+        with self._lock, self._writes.lock_overlay() as overlay:
+            if not self._is_accepted:
+                raise OperationError(errno.EROFS)
+            if not self.is_resumed:
+                try:
+                    reopen_overlay(overlay)
+                except (OSError, msgspec.DecodeError) as error:
+                    print_notice(f"a background process cannot write to {overlay.output.path}: {error}")
+                    raise OperationError(errno.EROFS) from None
+                self.is_resumed, self._writes.is_closed = True, False
+            self._writes.change_time = time.monotonic()
+
+    def release_output(self, is_final: bool = False) -> None:
+        """Save the writes and unlock the output directory, unless it is still needed and not `is_final`."""
+        writes, start_times = self._writes, self._consumer_start_times
+
+        def is_writing() -> bool:
+            return bool(writes.writer_counts) or time.monotonic() < writes.change_time + LATE_IDLE_SECONDS
+
+        is_computing = any(start and read_start_time(pid) == start for pid, start in start_times.items())
+        if is_computing and not is_final and (self._is_accepted or not self._is_decided.is_set()):
+            return
+        with self._lock:
+            self._consumer_start_times = {}
+            self._is_accepted &= not is_final
+            if self.is_resumed and (is_final or writes.close_if_idle(is_writing)):
+                self._close_output()
+                self.is_resumed = False
+            elif start_times and not self.is_resumed:
+                writes.overlay.output.unlock()

@@ -1,0 +1,93 @@
+"""A descendant that writes after the run has ended continues the run's output."""
+
+import contextlib
+import fcntl
+import os
+
+import pytest
+
+from pinch.worker.mount.processes import read_start_time
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture
+def label(cluster):
+    return cluster.publish_files({"value": b"one\n", "large": b"l" * 10_000, "sessions/notes": b""}).label
+
+
+@pytest.fixture
+def run_shell(cluster, label, tmp_path):
+    def run_script(script, **options):
+        arguments = ["--output-directory", tmp_path / "output", "bash", "-ec", f"cd $PINCH_DATA; {script}"]
+        return cluster.run_pinch("run", label, *arguments, **options)
+
+    return run_script
+
+
+@pytest.fixture
+def start_late_writer(run_shell, tmp_path):
+    """Return a function that resumes the background process, and returns its status."""
+
+    def start_run(early_script, late_script):
+        os.mkfifo(resume := tmp_path / "resume")
+        background = f"read line < {resume}; bash -ec '{late_script}' || echo $? > {tmp_path}/status"
+        pid = int(run_shell(f"{early_script}; ({background}) &> /dev/null & echo $!").stdout)
+
+        def finish_writer():
+            resume.write_text("\n")
+            wait_until(lambda: read_start_time(pid) is None and not is_locked(tmp_path / "output"))
+            return int(path.read_text()) if (path := tmp_path / "status").exists() else 0
+
+        return finish_writer
+
+    return start_run
+
+
+def is_locked(directory):
+    with contextlib.suppress(FileNotFoundError), contextlib.ExitStack() as stack:
+        stack.callback(os.close, descriptor := os.open(directory, os.O_RDONLY))
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return True
+    return False
+
+
+@pytest.mark.parametrize(
+    "early_script, expected",
+    [
+        ("true", "late"),
+        ("touch sessions/temporary; rm sessions/temporary", "late"),
+        ("echo early > sessions/result; printf E | dd of=large conv=notrunc", "early late"),
+    ],
+)
+def test_idle_background_writer_keeps_its_changes(
+    start_late_writer, run_shell, tmp_path, early_script, expected
+):
+    late_script = "echo late >> sessions/result; rm value; printf L | dd of=large seek=1 bs=1 conv=notrunc"
+    assert start_late_writer(early_script, late_script)() == 0
+    assert (tmp_path / "output/sessions/result").read_text().split() == expected.split()
+    result = run_shell("echo $(ls; head -c 3 large)")
+    assert result.stdout == f"large sessions {'E' if 'early' in expected else 'l'}Ll\n"
+
+
+def test_late_writer_leaves_a_later_run_s_output_alone(start_late_writer, run_shell):
+    finish_writer = start_late_writer("echo first > result", "echo late > result")
+    run_shell("echo second > result")
+    assert finish_writer() == 1
+    assert run_shell("cat result").stdout == "second\n"
+
+
+@pytest.mark.parametrize("writes_output", [True, False])
+def test_pipe_consumer_that_is_still_computing_keeps_the_output_directory(run_shell, tmp_path, writes_output):
+    os.mkfifo(ready := tmp_path / "ready")
+    target = "late" if writes_output else tmp_path / "late"
+    consumer = f"exec &> /dev/null; echo > {ready}; until [ -e {tmp_path}/stop ]; do :; done; cat > {target}"
+    try:
+        result = run_shell(f"echo 0 > early; echo 1 > >({consumer}); read line < {ready}")
+        assert "stays in use" in result.stderr
+        assert "in use" in run_shell("true", check=False).stderr
+    finally:
+        (tmp_path / "stop").touch()
+    wait_until(lambda: not is_locked(tmp_path / "output"))
+    assert run_shell(f"cat early {target}").stdout == "0\n1\n"

@@ -1,0 +1,186 @@
+"""The mount's readers after a lazy unmount, a failed run and the server's death, and the server's memory."""
+
+import contextlib
+import mmap
+import os
+import shlex
+import struct
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from pinch.worker.client.reader import DECODED_PAGE_COUNT, AgentClient
+from pinch.worker.ipc.channel import Channel
+from pinch.worker.ipc.messages import GetPage
+from pinch.worker.mount.mountpoint import MNT_DETACH, detach_mount, libc
+from pinch.worker.mount.processes import read_start_time
+from pinch.worker.mount.read_counts import CountingReader
+from tests.faults.test_living_readers import remove_by_force
+from tests.integration.test_default_paths import start_shell_run, start_standing_worker
+from tests.integration.test_failure_propagation import start_shell
+from tests.integration.test_mount_command import get_helpers, start_mount
+from tests.support.cluster import PINCH_COMMAND
+from tests.support.trees import create_random_bytes
+from tests.support.waiting import TIMEOUT_SECONDS, wait_until
+
+PAGE_PRESENT = 1 << 63
+MNT_FORCE = 1
+
+
+@pytest.fixture
+def version(cluster):
+    return cluster.publish_files({"first": b"1", "array/second": b"2"})
+
+
+def test_reader_finds_its_files_after_a_lazy_unmount(cluster, version, tmp_path):
+    data = tmp_path / "data"
+    with start_mount(cluster, version, tmp_path) as mount, start_standing_worker() as read_file:
+        assert read_file(data / "first") == "1"
+        subprocess.run(["sh", "-c", "echo 3 > data/result"], cwd=tmp_path, check=True)
+        detach_mount(str(data))
+        assert read_file(data / "array/second") == "2"
+        assert mount.wait(TIMEOUT_SECONDS) == 0
+        assert [read_file(data / name) for name in ("array/second", "result")] == ["2", "3"]
+        assert "in use" in cluster.run_pinch("mount", version.label, data, check=False).stderr
+    wait_until(lambda: os.listdir(tmp_path) == ["output"])
+
+
+def test_reader_finds_its_files_after_a_lazy_unmount_of_an_ended_run(cluster, version, tmp_path):
+    with start_standing_worker() as read_file:
+        analysis, path = start_shell_run(cluster, version.label, tmp_path / "run")
+        read_file(f"{path}/first")
+        analysis.finish(text="\n")
+        detach_mount(path)
+        assert read_file(f"{path}/array/second") == "2"
+    wait_until(lambda: not os.path.exists(path))
+
+
+def unmount_by_force(directory):
+    libc.umount2(os.fsencode(directory), MNT_FORCE | MNT_DETACH)
+
+
+def test_forced_unmount_names_the_readers(cluster, version, tmp_path):
+    with start_mount(cluster, version, tmp_path) as mount:
+        (tmp_path / "data/first").read_bytes()
+        (tmp_path / "data/result").write_text("saved")
+        unmount_by_force(tmp_path / "data")
+        assert mount.wait(TIMEOUT_SECONDS) == 0
+        assert f"Discard their results: {os.getpid()} (" in mount.stderr.read()
+    assert os.listdir(tmp_path) == ["output"]
+    assert (tmp_path / "output/result").read_text() == "saved"
+
+
+def test_links_of_a_killed_server_do_not_block_the_next_mount(cluster, version, tmp_path):
+    (tmp_path / "data").mkdir()
+    with subprocess.Popen(["true"]) as process:
+        (tmp_path / "data/first").symlink_to(f"/proc/{process.pid}/fd/9/./first")
+    with start_mount(cluster, version, tmp_path):
+        assert subprocess.check_output(["cat", tmp_path / "data/first"]) == b"1"
+    assert not os.listdir(tmp_path / "data")
+
+
+def test_reader_from_outside_gets_no_error_of_a_failed_run(cluster, version, tmp_path):
+    refused_run = f"{shlex.join(PINCH_COMMAND)} run {version.label} --cache-budget 1000TiB true"
+    analysis, path = start_shell_run(cluster, version.label, tmp_path / "run", refused_run)
+    code = """import os, sys
+print(os.path.isfile(sys.argv[1]) and (file := open(sys.argv[1])).readable(), flush=True)
+print(file.read())"""
+    command = [sys.executable, "-c", code, f"{path}/array/second"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as reader:
+        assert reader.stdout.readline() == "True\n"
+        analysis.finish(69, "\n")
+        assert reader.stdout.read() == "2\n"
+
+
+def test_failed_run_ends_although_it_waits_for_a_reader_from_outside(cluster, version, tmp_path):
+    refused_run = f"{shlex.join(PINCH_COMMAND)} run {version.label} --cache-budget 1000TiB true"
+    analysis, path = start_shell_run(cluster, version.label, tmp_path / "run", refused_run)
+    result = subprocess.run(
+        ["cat", f"{path}/first"], capture_output=True, timeout=TIMEOUT_SECONDS, check=False
+    )
+    assert b"Input/output error" in result.stderr
+    analysis.finish(69, "\n")
+
+
+def test_reader_whose_request_the_killed_server_had_read_can_be_killed(cluster, tmp_path):
+    version = cluster.publish_files({"signal.bin": create_random_bytes(12 << 20, 3), "notes": b"1"})
+    with start_mount(cluster, version, tmp_path) as mount, start_standing_worker() as read_file:
+        read_file(tmp_path / "data/notes")  # This reader keeps the guard from closing the connection.
+        remove_by_force(cluster, version)
+        pipes = {"stdout": subprocess.DEVNULL, "stderr": subprocess.PIPE}
+        reader = subprocess.Popen(["cksum", tmp_path / "data/signal.bin"], **pipes)
+        with reader.stderr:
+            assert b"was deleted" in reader.stderr.readline()  # The server has read the request.
+            server = get_helpers(mount)[1]
+            server.kill()
+            wait_until(lambda: read_start_time(server.pid) is None)
+            reader.kill()
+            assert reader.wait(TIMEOUT_SECONDS) == -9
+
+
+def find_request_buffer(pid):
+    """Return the address into which a thread of `pid` is reading from /dev/fuse, with `readv`."""
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(OSError, ValueError):
+            _, descriptor, vector, count = (
+                int(field, 0) for field in (task / "syscall").read_text().split()[:4]
+            )
+            if count == 1 and os.readlink(task / f"fd/{descriptor}") == "/dev/fuse":
+                with open(task / "mem", "rb", buffering=0) as memory:
+                    return struct.unpack("Q", os.pread(memory.fileno(), 8, vector))[0]
+    return None
+
+
+def test_request_buffer_is_resident_before_a_request_arrives(cluster, version, tmp_path):
+    """The kernel faults in no page for a killed thread, and fails the request with EIO instead."""
+    with start_mount(cluster, version, tmp_path) as mount:
+        os.stat(tmp_path / "data")
+        pid = get_helpers(mount)[1].pid
+        address = wait_until(lambda: find_request_buffer(pid))
+        with open(f"/proc/{pid}/pagemap", "rb", buffering=0) as pages:
+            for offset in (0, 4096):  # A SYMLINK request has a name and a target of up to 4 KiB.
+                entry = os.pread(pages.fileno(), 8, (address + offset) // mmap.PAGESIZE * 8)
+                assert struct.unpack("Q", entry)[0] & PAGE_PRESENT
+
+
+def test_mount_keeps_only_its_decoded_manifest_pages(cluster, tmp_path, monkeypatch):
+    """The agent has the others, within the budget."""
+    files = {f"{index:04}": create_random_bytes(2000, index) for index in range(1500)}
+    label = cluster.publish_files(files).label
+    analysis, address = start_shell(
+        cluster, label, tmp_path, "echo $PINCH_AGENT; read line", ["--max-fetch", "100%"]
+    )
+    call, requested_pages = Channel.call, []
+
+    def record_call(channel, request, *arguments):
+        if isinstance(request, GetPage):
+            requested_pages[-1].add(request.chunk)
+        return call(channel, request, *arguments)
+
+    monkeypatch.setattr(Channel, "call", record_call)
+    manifest = CountingReader(AgentClient(address), label).manifest
+    for _ in range(2):
+        requested_pages.append(set())
+        for name, content in files.items():
+            assert manifest.read_inline_file(manifest.find_file(name.encode())) == content
+    assert len(requested_pages[0]) > 2 * DECODED_PAGE_COUNT
+    assert len(requested_pages[0] - requested_pages[1]) <= DECODED_PAGE_COUNT
+    analysis.finish(0, "\n")
+
+
+@pytest.mark.parametrize("directory", ["data", "data/code"])
+def test_python_path_in_the_mount_reaches_only_the_analysis(cluster, tmp_path, directory):
+    label = cluster.publish_files({"tool.py": b"print(42)", "code/tool.py": b"print(42)"}).label
+    (tmp_path / "data").mkdir()
+    python = f"{shlex.quote(sys.executable)} -B -m tool"
+    script = f"{python}; (while kill -0 $PPID; do sleep 0.05; done; {python}) 2> /dev/null &"
+    command = [*PINCH_COMMAND, "run", label, "--mount-path", "data", "--", "sh", "-c", script]
+    paths = [str(tmp_path / directory), *filter(None, [cluster.environment.get("PYTHONPATH")])]
+    environment = cluster.environment | {"PYTHONPATH": os.pathsep.join(paths)}
+    with (tmp_path / "log").open("w") as log:
+        subprocess.run(
+            command, env=environment, cwd=tmp_path, stdout=log, timeout=TIMEOUT_SECONDS, check=True
+        )
+    wait_until(lambda: (tmp_path / "log").read_text() == "42\n42\n")
