@@ -1,5 +1,6 @@
 """`pinch publish --base`, and republishing without reading."""
 
+import contextlib
 import json
 import mmap
 import os
@@ -134,6 +135,31 @@ def test_base_that_is_deleted_and_collected_meanwhile_is_not_inherited(cluster, 
         cluster.config, write_tree(tmp_path, files), name, derivation=Derivation(), report_progress=callback
     )
     assert cluster.read_files(name) == BASE_FILES | files
+
+
+@pytest.mark.parametrize("path", ["new", "README"])
+def test_overwrite_continues_after_its_first_base_is_collected(cluster, name, tmp_path, path):
+    def collect_base():
+        other = write_tree(tmp_path / "other", {"README": b"other"})
+        cluster.run_pinch("publish", other, name, "--base", name, "--overwrite")
+        cluster.run_pinch("delete", f"{name}@1")
+        cluster.run_pinch("gc", name, "--force")
+
+    options = {"derivation": Derivation(overwrites=True)}
+    with (
+        pytest.raises(UsageError, match="conflict at 'README'")
+        if path == "README"
+        else contextlib.nullcontext()
+    ):
+        callback = call_at_step("saving the manifest", collect_base)
+        publish_directory(
+            cluster.config,
+            write_tree(tmp_path / "source", {path: b"1"}),
+            name,
+            report_progress=callback,
+            **options,
+        )
+    assert cluster.read_files(name) == BASE_FILES | {path: b"1"} | {"README": b"other"}
 
 
 @pytest.fixture

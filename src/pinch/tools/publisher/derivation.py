@@ -13,7 +13,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from pinch.common.errors import NotFoundError, UsageError
+from pinch.common.errors import ChunkUnavailableError, NotFoundError, UsageError
 from pinch.model.digest import count_chunks
 from pinch.model.manifest import (
     CHUNKS_PER_SEGMENT,
@@ -89,17 +89,28 @@ class ManifestEditor(ManifestWriter):
                 self._check_overwrite(base, path)
 
     async def create_change_checker(
-        self, origin: VersionTree | None, base: VersionTree
+        self, origin: VersionTree | None, base: VersionTree, is_origin_deleted: bool
     ) -> Callable[[Change], None]:
         """Return a function that raises UsageError if a change to `base` is a conflict."""
-        concurrent_paths = set()
+        concurrent_paths: set[bytes] | None = set()  # None if they are unknown.
         if origin and (self.derivation.overwrites or self.derivation.removed_paths):
-            concurrent_paths = {change.path async for change in iterate_changes(origin, base, b"")}
+            try:
+                concurrent_paths = {change.path async for change in iterate_changes(origin, base, b"")}
+            except ChunkUnavailableError:
+                if not is_origin_deleted:
+                    raise
+                concurrent_paths = None
 
         def check_change(change: Change) -> None:
             if change.kind == "metadata" or (not change.old and change.new and stat.S_ISDIR(change.new.mode)):
                 return
-            if origin and change.path in concurrent_paths:
+            if origin and concurrent_paths is None and (change.old or self._is_removed(change.path)):
+                raise _create_conflict(
+                    change.path,
+                    f"{origin.version.label} was deleted and collected, so another publish may have changed "
+                    f"it meanwhile: compare it with {base.version.label}, and run the command again",
+                )
+            if origin and concurrent_paths and change.path in concurrent_paths:
                 raise _create_conflict(
                     change.path,
                     f"another publish has changed it between {origin.version.label} and {base.version.label}",

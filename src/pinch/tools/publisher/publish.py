@@ -197,6 +197,7 @@ class _Publish:
         self._confirmations: set[Confirmation] = set()
         self._may_be_committed = False
         self._origin: Version | None = None  # See Derivation.origin.
+        self._input_version: Version | None = None  # Derivation.origin, also with `overwrites`.
         self._base: Version | None = None  # Of _summary.
         self._summary: ManifestSummary | None = None
         self._fetcher: ChunkFetcher | None = None
@@ -332,6 +333,7 @@ class _Publish:
             earlier = [await self._find_version(versions, derivation.origin)]
             if derivation.origin_digest not in ("", earlier[0].manifest_digest):
                 raise UsageError(f"the run has changed other content than this cluster's {earlier[0].label}")
+            self._input_version = earlier[0]
             self._origin = latest if derivation.overwrites else earlier[0]
         if derivation.base:
             self._pinned_base, earlier = await self._find_version(versions, derivation.base), []
@@ -360,7 +362,9 @@ class _Publish:
         allows_removal = self._options.allows_removal
         if self._editor and self._pinned_base in (None, latest):
             origin_tree = self._open_tree(self._origin) if self._origin else None
-            check_change = await self._editor.create_change_checker(origin_tree, old_tree)
+            check_change = await self._editor.create_change_checker(
+                origin_tree, old_tree, self._origin not in versions
+            )
             self._changes = await summarize_changes(old_tree, new_tree, True, check_change)
         else:
             try:
@@ -433,7 +437,7 @@ class _Publish:
         saved_count = self._manifest.pages.row_count
         if base and self._options.check_base:
             await self._options.check_base(
-                BaseHistory(self._open_tree(base), versions[: versions.index(base) + 1])
+                BaseHistory(self._open_tree(base), versions[: versions.index(base) + 1], self._input_version)
             )
         if self._editor:
             manifest = await self._editor.derive_manifest(self._open_tree(base) if base else None)

@@ -8,13 +8,15 @@ from pinch.tools.datasets.tree import VersionTree
 
 
 class BaseHistory:
-    def __init__(self, base: VersionTree, versions: list[Version]) -> None:
-        """`versions` are sorted by number, and end with that of `base`."""
+    def __init__(self, base: VersionTree, versions: list[Version], input_version: Version | None) -> None:
+        """`versions` are sorted by number, and end with that of `base`. `input_version` may be deleted."""
         self.base = base
         self._versions = versions
+        self._input_version = input_version
 
     def find_tree(self, manifest_digest: str) -> VersionTree | None:
-        version = next((item for item in self._versions if item.manifest_digest == manifest_digest), None)
+        versions = filter(None, [*self._versions, self._input_version])
+        version = next((item for item in versions if item.manifest_digest == manifest_digest), None)
         return VersionTree(self.base.fetcher, version) if version else None
 
     async def find_joint_write(self, paths: Collection[bytes], others: Collection[bytes]) -> bytes | None:
