@@ -5,6 +5,10 @@ and failed the run. It is documented to return at once.
 
 **Cause.** `Dataset._create_extent` resolves each path in the calling thread, which fetches the path's manifest pages.
 
-**Open.** No fix was tried.
+**Fix.** If a page is missing in the calling process, the hint carries the path, and the agent resolves it as the prediction reaches it.
+No reader awaits that page, so its loss fails no run.
 
-**Expected failure.** `tests/faults/test_known_issues.py::test_prefetch_does_not_wait_for_a_manifest_page`.
+**Cost.** The readers' protocol has a new message, `PathHint`. With an agent of an earlier release, the call still waits. A path that is no
+file raises only if its page has been read, and is otherwise ignored.
+
+**Test.** `test_prefetch.py`.

@@ -6,8 +6,6 @@ from pinch.common.errors import UsageError
 from tests.integration.test_import_sources import DATA, create_listing, import_url, serve_responses
 from tests.libraries.test_unreported_failures import FILE_BYTES, create_script
 from tests.support.runs import Analysis, run_script
-from tests.support.trees import create_random_files
-from tests.support.wire import Run
 
 
 class KnownIssueError(Exception):
@@ -55,30 +53,6 @@ def test_numeric_file_names_are_imported_from_a_server_that_forbids_dot_files(cl
         except UsageError as error:
             check_symptom("Zarr store" in str(error), error)
             raise
-
-
-@mark_known_issue("the calling thread resolves each path in the manifest")
-def test_prefetch_does_not_wait_for_a_manifest_page(create_cluster, tmp_path):
-    """The page is unavailable from the start, so that it cannot be read ahead. A wait ends with an error."""
-    cluster = create_cluster(2)
-    files = create_random_files(200, 2000, 0)
-    version = cluster.publish_files(files)
-    with Run(cluster.config, version.label) as run:
-        digests = {page.digest for page in run.manifest.iterate_pages()} - {version.root.chunk.digest}
-    assert digests
-    for digest in digests:
-        for (path,) in cluster.find_chunk_files(version.dataset_id, digest).values():
-            path.unlink()
-    code = """
-        import sys, pinch
-        dataset = pinch.open(sys.argv[1], stall_timeout=2)
-        print("opened")
-        dataset.prefetch(sys.argv[2])
-        print("returned")
-    """
-    result = run_script(cluster, code, tmp_path, version.label, max(files))
-    check_symptom(result.stdout == "opened\n" and "manifest page" in result.stderr, result.stderr)
-    assert result.stdout == "opened\nreturned\n", result.stderr
 
 
 @mark_known_issue("nothing repeats the request that ends a run's registration")

@@ -1,8 +1,16 @@
 """A script without a launcher and its multiprocessing workers are one run."""
 
+import json
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
 import pytest
 
-from tests.support.runs import run_script
+from tests.support.runs import run_script, write_script
+from tests.support.waiting import wait_until
 
 PREAMBLE = """
     import contextlib, multiprocessing, os, sys
@@ -127,9 +135,6 @@ def test_exit_of_an_orphaned_fork_does_not_end_the_run(cluster, name, tmp_path):
     assert result.stderr.count("fetched") == 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the exit handler of the main process prints the summary"
-)
 def test_summary_is_printed_if_only_a_worker_imports_pinch(cluster, name, tmp_path):
     code = """
         import os, sys
@@ -140,6 +145,25 @@ def test_summary_is_printed_if_only_a_worker_imports_pinch(cluster, name, tmp_pa
             print(bool(pinch.open(sys.argv[1]).open("data.bin").read()), flush=True)
     """
     result = run_script(cluster, code, tmp_path, name)
-    if (result.returncode, result.stdout) != (0, "True\n"):
-        pytest.fail(f"the worker's read failed: {result}")
-    assert "fetched" in result.stderr
+    assert (result.returncode, result.stdout) == (0, "True\n"), result.stderr
+    assert result.stderr.count(": fetched") == 1
+    runs = json.loads(cluster.run_pinch("runs", "--json").stdout)
+    (run,) = (run for run in runs if run["version"] == f"{name}@1")
+    assert (run["status"], run["command"][-1], run["bytes_read"]) == ("unknown", name, 1_000_000)
+
+
+def test_run_of_a_killed_script_ends_although_its_forked_workers_remain(cluster, name, tmp_path):
+    code = """
+        import concurrent.futures, multiprocessing, os, signal, sys, pinch
+        pinch.open(sys.argv[1])
+        executor = concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context("fork"))
+        print(executor.submit(os.getpid).result(), os.environ["PINCH_AGENT"], flush=True)
+        os.kill(os.getpid(), signal.SIGKILL)
+    """
+    command = [sys.executable, write_script(tmp_path, code), name]
+    with subprocess.Popen(command, env=cluster.environment, stdout=subprocess.PIPE, text=True) as script:
+        worker_pid, address = script.stdout.readline().split()
+    try:
+        wait_until(lambda: f"@{address}" not in Path("/proc/net/unix").read_text())
+    finally:
+        os.kill(int(worker_pid), signal.SIGKILL)

@@ -1,10 +1,10 @@
 """Reads that the analysis has announced."""
 
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 
 from pinch.model.access import Extent
-from pinch.model.manifest import Manifest
+from pinch.model.manifest import File, Manifest
 from pinch.policy.predictors.arbiter import Arbiter
 from pinch.policy.predictors.base import Priority, wait_for_pages
 from pinch.policy.scheduler.plan import Prediction
@@ -12,7 +12,7 @@ from pinch.policy.scheduler.plan import Prediction
 MAX_QUEUED_HINT_COUNT = 1 << 16
 HINT_CREDIT_BLOCKS = 1 << 20
 
-Hint = tuple[int, int, int]  # ordinal, offset, length
+Hint = tuple[int | bytes, int, int]  # ordinal or path, offset, length
 
 
 class HintPredictor:
@@ -22,7 +22,7 @@ class HintPredictor:
         self._queue: deque[Hint] = deque()
         self._is_started = False
 
-    def add_hints(self, hints: list[Hint]) -> None:
+    def add_hints(self, hints: Sequence[Hint]) -> None:
         """Append `dataset.prefetch` ranges to one sequence. Those beyond the queue's limit are ignored."""
         self._queue.extend(hints[: MAX_QUEUED_HINT_COUNT - len(self._queue)])
         if not self._is_started:
@@ -41,7 +41,7 @@ class HintPredictor:
                 )
             )
 
-    def add_read(self, hints: list[Hint]) -> None:
+    def add_read(self, hints: Sequence[Hint]) -> None:
         """Fetch the later pieces of a read that is too large for one request."""
         extents = self._resolve_hints(hints)
         self._arbiter.start_plan(Prediction("read", Priority.READ, extents, HINT_CREDIT_BLOCKS))
@@ -54,5 +54,15 @@ class HintPredictor:
         for hint in hints:
             if hint is None:
                 yield None
-            elif file := (yield from wait_for_pages(self._manifest.get_file, hint[0])):
-                yield file, hint[1], hint[2]
+            elif file := (yield from wait_for_pages(self._find_file, hint[0])):
+                yield file, min(hint[1], file.entry.size), min(hint[2], file.entry.size)
+
+    def _find_file(self, key: int | bytes) -> File | None:
+        """A path that is no regular file is ignored: the analysis gets that error when it opens the path."""
+        if isinstance(key, int):
+            return self._manifest.get_file(key)
+        try:
+            file = self._manifest.resolve_file(key)
+        except OSError:
+            return None
+        return None if file is None or file.is_directory else file

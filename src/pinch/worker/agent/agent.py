@@ -126,6 +126,12 @@ class Agent:
         )
         self._poll_logs()
 
+    def create_report(self, exit_status: int) -> messages.Report:
+        self._consume_logs()
+        return create_report(
+            self._services, self._sessions, self._reads.timeline, self._lookahead.state, exit_status
+        )
+
     async def close(self, exit_status: int) -> None:
         """Store the traces, end the registrations and free the cache, once."""
         if not self._is_finished:
@@ -223,7 +229,7 @@ class Agent:
                 self._observe_inline_read(request)
             case messages.GetPage():
                 self._page_requests.add_request(reader, request_id, request)
-            case messages.Hint():
+            case messages.Hint() | messages.PathHint():
                 with self._services.record.prediction_guard:
                     self._add_hints(request)
             case messages.Interrupt():
@@ -242,7 +248,11 @@ class Agent:
             with self._services.record.prediction_guard, contextlib.suppress(PageMissingError):
                 session.predictors.index.observe_inline_file(session.get_file(read.file_id & ORDINAL_MASK))
 
-    def _add_hints(self, hint: messages.Hint) -> None:
+    def _add_hints(self, hint: messages.Hint | messages.PathHint) -> None:
+        if isinstance(hint, messages.PathHint):
+            if self._services.settings.is_prefetch_enabled:
+                self._sessions[hint.file_id_base >> ORDINAL_BITS].predictors.hints.add_hints(hint.ranges)
+            return
         predictor = self._sessions[hint.extents[0][0] >> ORDINAL_BITS].predictors.hints
         hints = [(file_id & ORDINAL_MASK, offset, length) for file_id, offset, length in hint.extents]
         if hint.is_certain:
@@ -255,10 +265,7 @@ class Agent:
         reply: messages.Reply = Done()
         try:
             if isinstance(request, messages.Finish):
-                report = create_report(
-                    services, self._sessions, self._reads.timeline, self._lookahead.state, request.exit_status
-                )
-                reply = messages.Finished(report)
+                reply = messages.Finished(self.create_report(request.exit_status))
                 await self.close(request.exit_status)
             elif isinstance(request, messages.ReportFailure):
                 services.record.fail(request.failure.create_error())

@@ -19,11 +19,12 @@ from pinch.common.system.notices import print_notice
 from pinch.common.system.process_exit import wait_for_exit
 from pinch.worker.agent.admission import AdmissionClient
 from pinch.worker.agent.early_connection import EarlyConnection
-from pinch.worker.ipc.launch import Launch
+from pinch.worker.ipc.launch import Launch, UnreportedScript
 from pinch.worker.ipc.memory_access import mark_as_infrastructure
 from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES, Failure, encode_packet
 
 if TYPE_CHECKING:
+    from pinch.worker.agent.agent import Agent
     from pinch.worker.shared_agent.cache import Lease
 
 # Each adds a few milliseconds of imports to the ones before it.
@@ -120,10 +121,25 @@ async def serve(
             gc.enable()
             agent = Agent(launch.settings, listener, admissions, lease, launch.memory_descriptor)
             stack.push_async_callback(agent.close, exit_status=1)
+            if launch.unreported_script:
+                stack.callback(report_script, agent, launch.unreported_script)
         except PinchError as error:
             loop = asyncio.get_running_loop()
             loop.add_reader(listener.fileno(), refuse_reader, listener, Failure.from_error(error))
         await end.wait()
+
+
+def report_script(agent: "Agent", script: UnreportedScript) -> None:
+    """Print the summary and add the run to the history. The script has exited, with an unknown status."""
+    from pinch.worker.reports.history import record_run
+
+    report = agent.create_report(exit_status=0)
+    if report.failure is None:
+        report.status = "unknown"
+    if report.version is not None:
+        command = os.fsdecode(script.command).split("\0")
+        record_run(report, command, script.started_at, directory=os.fsdecode(script.history_directory))
+        print_notice(report.format_summary().removeprefix("pinch: "))
 
 
 async def import_modules() -> None:

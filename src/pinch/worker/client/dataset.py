@@ -3,19 +3,21 @@
 import errno
 import math
 import os
+import sys
 from collections.abc import Iterable, Iterator
-from itertools import islice
+from itertools import groupby, islice
 from types import TracebackType
 from typing import Any, Self
 
 from pinch.common.errors import UsageError
 from pinch.model.access import Extent
-from pinch.model.manifest import File
+from pinch.model.manifest import File, PageMissingError
 from pinch.model.names import normalize_path, parse_reference, parse_size
 from pinch.worker.client.attachment import get_reader
 from pinch.worker.client.file import LazyFile
 from pinch.worker.client.paths import PathLike, create_os_error, is_path_error, resolve_file
-from pinch.worker.client.reader import HINT_BATCH_SIZE, VersionReader
+from pinch.worker.client.reader import HINT_BATCH_SIZE, VersionReader, may_wait_for_pages
+from pinch.worker.ipc.messages import PATH_HINT_PROTOCOL_VERSION
 
 
 class Dataset:
@@ -92,13 +94,15 @@ class Dataset:
         """Announce reads in the order in which they will happen, and return at once.
 
         Pass one path, optionally with a byte range, or an iterable of paths and (path, offset, length).
-        They are fetched as the reader approaches them, within the cache budget.
+        They are fetched as the reader approaches them, within the cache budget. A path that is no file
+        raises OSError if its manifest page has been read, and is otherwise ignored.
         """
-        if isinstance(path, str | bytes | os.PathLike):
-            self.reader.send_hints([self._create_extent(path, offset, length)])
-        else:
-            ranges = (item if isinstance(item, tuple) else (item, 0, None) for item in path)
-            self.reader.send_hints(self._create_extent(*item) for item in ranges)
+        self.reader.client.check_run()
+        items = [(path, offset, length)] if isinstance(path, str | bytes | os.PathLike) else path
+        ranges = (item if isinstance(item, tuple) else (item, 0, None) for item in items)
+        hints: Iterable[Any] = (self._create_hint(*item) for item in ranges)
+        for is_path, group in groupby(hints, lambda hint: isinstance(hint[0], bytes)):
+            (self.reader.send_path_hints if is_path else self.reader.send_hints)(group)
 
     def get_store(self, path: PathLike = "") -> Any:
         """Return a read-only store for the installed zarr package, rooted at the directory `path`."""
@@ -161,12 +165,21 @@ class Dataset:
             if file.is_directory:
                 yield from self.iterate_descendants(file)
 
-    def _create_extent(self, path: PathLike, offset: int, length: int | None) -> Extent:
-        file = self.get_regular_file(path)
+    def _create_hint(self, path: PathLike, offset: int, length: int | None) -> tuple[File | bytes, int, int]:
+        """Return the path in place of its file if the agent must resolve it, since a page is missing here."""
         if offset < 0 or (length is not None and length < 0):
             raise ValueError(f"offset {offset} and length {length} must not be negative")
-        size = file.entry.size
-        return file, min(int(offset), size), size if length is None else min(int(length), size)
+        greeting = self.reader.client.get_thread_state().channel.greeting
+        token = may_wait_for_pages.set(greeting.protocol_version < PATH_HINT_PROTOCOL_VERSION)
+        target: File | bytes
+        try:
+            target = self.get_regular_file(path)
+            size = target.entry.size
+        except PageMissingError:
+            target, size = os.fsencode(path), sys.maxsize
+        finally:
+            may_wait_for_pages.reset(token)
+        return target, min(int(offset), size), size if length is None else min(int(length), size)
 
 
 def convert_to_seconds(time_ns: int) -> float:

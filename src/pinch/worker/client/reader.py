@@ -16,11 +16,12 @@ from typing import TypeVar
 from pinch.common.errors import FormatError, PinchError, UnavailableError
 from pinch.model.access import Extent
 from pinch.model.digest import BLOCK_BYTES, ChunkReference
-from pinch.model.manifest import File, Manifest, Page, PageMissingError, decode_page
+from pinch.model.manifest import MAX_PATH_BYTES, File, Manifest, Page, PageMissingError, decode_page
 from pinch.worker.ipc.access_log import AccessLog
 from pinch.worker.ipc.arena import ArenaReader
 from pinch.worker.ipc.channel import Channel
 from pinch.worker.ipc.messages import (
+    MAX_MESSAGE_BYTES,
     Demand,
     Done,
     Failure,
@@ -31,6 +32,7 @@ from pinch.worker.ipc.messages import (
     OpenedVersion,
     OpenVersion,
     PageData,
+    PathHint,
     Read,
     Release,
     ReportFailure,
@@ -38,6 +40,7 @@ from pinch.worker.ipc.messages import (
 
 DECODED_PAGE_COUNT = 16
 HINT_BATCH_SIZE = 2048
+PATH_HINT_BATCH_SIZE = MAX_MESSAGE_BYTES // (MAX_PATH_BYTES + 64)
 MAX_DEMAND_COUNT = 1000  # For one piece.
 
 Result = TypeVar("Result")
@@ -266,6 +269,11 @@ class VersionReader:
         ranges = ((self._file_id_base + file.ordinal, offset, length) for file, offset, length in extents)
         while batch := list(islice(ranges, HINT_BATCH_SIZE)):
             self.client.get_thread_state().channel.send(Hint(batch, is_certain))
+
+    def send_path_hints(self, ranges: Iterable[tuple[bytes, int, int]]) -> None:
+        valid_ranges = (item for item in ranges if len(item[0]) <= MAX_PATH_BYTES)
+        while batch := list(islice(valid_ranges, PATH_HINT_BATCH_SIZE)):
+            self.client.get_thread_state().channel.send(PathHint(self._file_id_base, batch))
 
     def _read_inline_file(self, file: File, offset: int, length: int) -> bytes:
         self.client.get_thread_state().channel.send(

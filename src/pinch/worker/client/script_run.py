@@ -4,6 +4,7 @@ import contextlib
 import errno
 import importlib
 import math
+import multiprocessing.util
 import os
 import socket
 import subprocess
@@ -18,6 +19,7 @@ from pinch.common.config import load_client_config
 from pinch.common.errors import UnavailableError
 from pinch.common.system.notices import print_notice
 from pinch.common.system.process_exit import open_process
+from pinch.common.system.procfs import read_process_link
 from pinch.worker.agent.identity import create_trace_query
 from pinch.worker.client import failures, script_status
 from pinch.worker.client.process_tree import (
@@ -39,11 +41,11 @@ from pinch.worker.ipc.arena import IS_FREE_THREADED
 from pinch.worker.ipc.channel import AgentLostError, Channel, finish_agent
 from pinch.worker.ipc.credentials import is_same_user
 from pinch.worker.ipc.enclosing_run import find_enclosing_run
-from pinch.worker.ipc.launch import AgentHandle, Launch
+from pinch.worker.ipc.launch import AgentHandle, Launch, UnreportedScript
 from pinch.worker.ipc.memory_access import create_memory_scope, offer_own_memory
 from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE, Interrupt
 from pinch.worker.ipc.settings import AgentSettings
-from pinch.worker.reports.history import record_run
+from pinch.worker.reports.history import MAX_COMMAND_CHARACTERS, get_history_directory, record_run
 from pinch.worker.shared_agent.protocol import launch_shared_run
 
 # By process ID, since a fork inherits the table and owns no agent.
@@ -95,6 +97,10 @@ def start_agent(main_pid: int, reference: str, options: dict[str, Any]) -> Agent
     try:
         with offer_own_memory(settings.memory_scope) as memory_descriptor:
             launch = Launch(settings, reference, memory_descriptor=memory_descriptor)
+            if record is None and not is_main:
+                text = os.fsencode("\0".join(command)[: MAX_COMMAND_CHARACTERS + 1])
+                directory = os.fsencode(get_history_directory())
+                launch.unreported_script = UnreportedScript(text, start.time, directory)
             if shared := launch_shared_run(launch, start.address, pidfds):
                 agent = shared[0]
             else:
@@ -113,9 +119,22 @@ def start_agent(main_pid: int, reference: str, options: dict[str, Any]) -> Agent
             os.close(descriptor)
     if is_main:
         _owned_agents[main_pid] = start, agent
+        close_in_pool_workers(agent)
     if record is not None:
         record.append_entry(start)
     return client
+
+
+def close_in_pool_workers(agent: AgentHandle) -> None:
+    """The run lasts while any fork has the owner's connection. Only a daemon needs that."""
+    link_name = f"fd/{agent.connection.fileno()}"
+    link = read_process_link(os.getpid(), link_name)
+
+    def close_connection(agent: AgentHandle) -> None:
+        if read_process_link(os.getpid(), link_name) == link:  # The script may have reused the descriptor.
+            agent.connection.close()
+
+    multiprocessing.util.register_after_fork(agent, close_connection)
 
 
 def spawn_private_agent() -> AgentHandle:

@@ -21,12 +21,21 @@ MAX_DESCRIPTOR_COUNT = 4
 EXIT_TIMEOUT_SECONDS = 15
 
 
+class UnreportedScript(msgspec.Struct):
+    """A script whose main process has no exit handler of Pinch, so the agent reports its run."""
+
+    command: bytes  # Its words, separated by NUL.
+    started_at: float
+    history_directory: bytes
+
+
 class Launch(msgspec.Struct, tag=True):
     settings: AgentSettings
     reference: str | None  # The version to ask admission for at once.
     variables: dict[bytes, bytes] = {}  # For a shared agent: the owner's PINCH_* environment.
     protocol_version: int = PROTOCOL_VERSION
     memory_descriptor: int | None = None  # Each process replaces the number with its own.
+    unreported_script: UnreportedScript | None = None
 
 
 class AgentHandle:

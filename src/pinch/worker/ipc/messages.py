@@ -17,7 +17,8 @@ MAX_MESSAGE_BYTES = 2 * BLOCK_BYTES
 AGENT_ADDRESS_VARIABLE = "PINCH_AGENT"
 LIST_PINS_PROTOCOL_VERSION = 1
 READ_BLOCKS_PROTOCOL_VERSION = 2
-READER_PROTOCOL_VERSION = 2
+PATH_HINT_PROTOCOL_VERSION = 3
+READER_PROTOCOL_VERSION = 3
 RELEASE_MISMATCH_MESSAGE = (
     "the analysis and its agent are different releases of Pinch, and cannot understand each other: "
     "install the launcher's release in the analysis's environment"
@@ -108,6 +109,13 @@ class Hint(Message):
 
     extents: list[tuple[int, int, int]]
     is_certain: bool  # The extents are the rest of a read in progress.
+
+
+class PathHint(Message):
+    """Like Hint, with (path, offset, length), for files whose manifest pages the reader does not have."""
+
+    file_id_base: int
+    ranges: list[tuple[bytes, int, int]]
 
 
 class SetLimit(Message):
@@ -232,6 +240,7 @@ Request = (
     | InlineRead
     | Release
     | Hint
+    | PathHint
     | SetLimit
     | AddReadBlocks
     | KeepRegistration

@@ -30,8 +30,8 @@ def get_history_directory() -> str:
     return os.path.join(state_directory, "pinch", "runs")
 
 
-def create_history_directory() -> str:
-    os.makedirs(directory := get_history_directory(), 0o700, exist_ok=True)
+def create_history_directory(directory: str = "") -> str:
+    os.makedirs(directory := directory or get_history_directory(), 0o700, exist_ok=True)
     return directory
 
 
@@ -39,7 +39,9 @@ def create_run_id() -> str:
     return os.urandom(4).hex()
 
 
-def record_run(report: Report, command: Sequence[str], started_at: float, run_id: str = "") -> RecordedRun:
+def record_run(
+    report: Report, command: Sequence[str], started_at: float, run_id: str = "", directory: str = ""
+) -> RecordedRun:
     """Add a run to the history, unless its directory is read-only or full."""
     text = "\0".join(command).encode(errors="backslashreplace").decode()
     run = RecordedRun(
@@ -50,8 +52,8 @@ def record_run(report: Report, command: Sequence[str], started_at: float, run_id
         wall_seconds=time.time() - started_at,
     )
     with contextlib.suppress(OSError):
-        directory = create_history_directory()
-        for expired_path in list_run_files()[MAX_RUN_COUNT - 1 :]:
+        directory = create_history_directory(directory)
+        for expired_path in list_run_files(directory)[MAX_RUN_COUNT - 1 :]:
             with contextlib.suppress(FileNotFoundError):  # Another run has removed it.
                 os.remove(expired_path)
         path = os.path.join(directory, f"{time.time_ns():020}-{run.run_id}.json")
@@ -63,9 +65,9 @@ def record_run(report: Report, command: Sequence[str], started_at: float, run_id
     return run
 
 
-def list_run_files() -> list[str]:
+def list_run_files(directory: str = "") -> list[str]:
     """Return the paths of the history's reports, the run that ended last first."""
-    directory = get_history_directory()
+    directory = directory or get_history_directory()
     try:
         names = os.listdir(directory)
     except OSError:

@@ -1,0 +1,12 @@
+# A killed script's run lasted as long as its pool's orphans
+
+**Found by.** The tester of the clients.
+
+**Symptom.** A script with a forked `ProcessPoolExecutor` was killed. Its idle workers remained, and the shared agent refused the next run.
+
+**Cause.** The agent ends when its owner's connection closes, and each fork has a copy.
+
+**Fix.** A fork that `multiprocessing` has started closes its copy. Ending the run with the main process was rejected: a script that
+becomes a daemon through `os.fork` and `os._exit` reads on through that agent. So a plain fork still keeps a killed script's run.
+
+**Test.** `test_process_tree.py::test_run_of_a_killed_script_ends_although_its_forked_workers_remain`.
