@@ -1,10 +1,17 @@
-"""What an operator installs by the runbooks: the package, and the files of Prometheus."""
+"""What an operator installs by the runbooks: the package, nodes, and the files of Prometheus."""
 
 import os
+import pwd
 import re
+import resource
 import tomllib
 from pathlib import Path
 
+import pytest
+
+from pinch.common.errors import UsageError
+from pinch.server.node.settings import load_node_settings
+from pinch.tools.cluster import installation
 from tests.support.users import NOBODY_ID
 
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
@@ -24,3 +31,27 @@ def test_new_monitoring_files_belong_to_the_owner_of_their_directory(cluster, tm
         (NOBODY_ID, NOBODY_ID)
     }
     assert (tmp_path / "token").stat().st_mode & 0o777 == 0o600
+
+
+def test_failed_attempt_leaves_no_monitoring_file_that_a_rerun_keeps(cluster, tmp_path):
+    def forbid_writes():
+        resource.setrlimit(resource.RLIMIT_FSIZE, (0, 0))
+
+    assert cluster.run_pinch(
+        "cluster", "monitoring", tmp_path, check=False, preexec_fn=forbid_writes
+    ).returncode
+    cluster.run_pinch("cluster", "monitoring", tmp_path)
+    assert "scrape_configs" in (tmp_path / "prometheus.yml").read_text()
+    assert "alert:" in (tmp_path / "alerts.yml").read_text() and len(list(tmp_path.iterdir())) == 5
+
+
+def test_join_refuses_a_directory_that_the_user_cannot_enter(cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr(installation, "check_account", lambda account: None)  # This Python may be in /root.
+    settings = load_node_settings(cluster.directory / "nodes/storage-0")
+    arguments = (settings, Path("/disk/node"), pwd.getpwuid(NOBODY_ID).pw_name, False, tmp_path)
+    (tmp_path / "disk").mkdir(0o700)
+    with pytest.raises(UsageError, match=f"cannot enter {tmp_path}/disk"):
+        installation.install_node(*arguments)
+    assert [path.name for path in tmp_path.rglob("*")] == ["disk"]
+    (tmp_path / "disk").chmod(0o711)
+    installation.install_node(*arguments)

@@ -92,3 +92,25 @@ def test_status_warns_of_metadata_replicas_on_one_machine(machine_ids, warning_c
     replicas = [ReplicaStatus("name", "host:1", "serving", machine_id=item) for item in machine_ids]
     placement = add_nodes(Placement(), create_members("ab"))
     assert len(create_cluster_status(placement, {}, {}, replicas, None).warnings) == warning_count
+
+
+def create_racks(is_third_started):
+    """a and b are in rack1, and c is in rack2."""
+    return [
+        Member("a", "a:1", "rack1", is_live=True, machine_id="a"),
+        Member("b", "b:1", "rack1", is_live=True, machine_id="b"),
+        Member("c", "c:1", "rack2", is_live=is_third_started, machine_id="c" if is_third_started else ""),
+    ]
+
+
+def test_replicas_share_no_domain_while_the_other_has_reported_no_machine():
+    placement = update_placement(Placement(), create_racks(is_third_started=False))
+    assert placement.groups and all(2 in group.owners for group in placement.groups)
+
+
+def test_last_started_node_of_the_second_domain_cannot_be_drained():
+    members = [*create_racks(is_third_started=True), Member("d", "d:1", "rack2", is_live=False)]
+    placement = update_placement(Placement(), members)
+    with pytest.raises(UsageError, match="one failure domain"):
+        set_draining(placement, "c", True)
+    assert set_draining(placement, "d", True) and remove_node(placement, "c", force=True)

@@ -39,7 +39,18 @@ def set_draining(placement: Placement, name: str, is_draining: bool, force: bool
             f"without {name}, all storage nodes are on one machine: add and start a node on another first, "
             f"or run `pinch node remove {name} --force`"
         )
+    if not force and _count_started_domains(members) < REPLICA_COUNT <= _count_started_domains(
+        placement.members
+    ):
+        raise UsageError(
+            f"without {name}, all storage nodes that have started are in one failure domain: start a node of "
+            f"another first, or run `pinch node remove {name} --force`"
+        )
     return update_placement(placement, members) if members != placement.members else None
+
+
+def _count_started_domains(members: list[Member]) -> int:
+    return count_failure_domains(member for member in members if member.machine_id or member.is_live)
 
 
 def remove_node(placement: Placement, name: str, force: bool) -> Placement | None:

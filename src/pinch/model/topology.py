@@ -37,7 +37,9 @@ def compute_partitions(members: list[Member]) -> list[int]:
 
     A group's owners are in different partitions. Only members with a known machine select the rule.
     """
-    for key_names in _SEPARATION_RULES:
+    # If those are in one domain, a rule without domains would put both replicas there.
+    spans_domains = count_failure_domains(member for member in members if member.machine_id) >= REPLICA_COUNT
+    for key_names in _SEPARATION_RULES if spans_domains else ():
         partitions = _find_components(members, key_names)
         known_partitions = {
             partition

@@ -48,20 +48,32 @@ def check_account(account: pwd.struct_passwd) -> None:
         return
     if os.getuid() != 0:
         raise UsageError(f"only root can install a node for the user {account.pw_name!r}")
-    command = ["env", sys.executable, "-I", "-m", "pinch", "--version"]
+    if not _can_run_command(account, ["env", sys.executable, "-I", "-m", "pinch", "--version"], Path("/")):
+        raise UsageError(
+            f"the user {account.pw_name!r} cannot run Pinch with {sys.executable}: "
+            "install Python and Pinch where all users can read them, such as /usr and /opt"
+        )
+
+
+def check_parent_directories(account: pwd.struct_passwd, data_directory: Path, root: Path) -> None:
+    """Refuse a data_directory below an existing directory of `root` that the account cannot enter."""
+    if account.pw_uid == os.getuid():
+        return
+    for parent in reversed(data_directory.relative_to(root).parents[:-1]):
+        if (path := root / parent).is_dir() and not _can_run_command(account, ["test", "-x", "."], path):
+            raise UsageError(f"the user {account.pw_name!r} cannot enter {path}: run `chmod a+x` on it")
+
+
+def _can_run_command(account: pwd.struct_passwd, command: list[str], working_directory: Path) -> bool:
     result = subprocess.run(
         command,
         user=account.pw_uid,
         group=account.pw_gid,
         extra_groups=os.getgrouplist(account.pw_name, account.pw_gid),
-        cwd="/",
+        cwd=working_directory,
         capture_output=True,
     )
-    if result.returncode:
-        raise UsageError(
-            f"the user {account.pw_name!r} cannot run Pinch with {sys.executable}: "
-            "install Python and Pinch where all users can read them, such as /usr and /opt"
-        )
+    return result.returncode == 0
 
 
 def assign_data_directories(names: Sequence[str], disks: Sequence[Path], root: Path) -> dict[str, Path]:
@@ -128,6 +140,7 @@ def install_node(settings: NodeSettings, data_directory: Path, user: str, bootst
         root / path.relative_to("/")
         for path in (CONFIGURATION_DIRECTORY / settings.name, UNIT_DIRECTORY, data_directory)
     )
+    check_parent_directories(account, data_directory, root)
     if (node_directory / SETTINGS_FILE_NAME).exists() and (
         load_node_settings(node_directory).cluster_id != settings.cluster_id
     ):

@@ -1,17 +1,20 @@
 """Writes a Prometheus configuration for a cluster."""
 
 import os
+import tempfile
 from importlib.resources import files
 from pathlib import Path
 
 import msgspec
 
-from pinch.common.system.files import write_private_file
 from pinch.common.transport.addresses import parse_address
 from pinch.common.transport.client import MetadataClient
 from pinch.common.transport.tls import requires_tls
 from pinch.model.messages import TokenRequest
 from pinch.tools.cluster.administration import create_token, fetch_status
+
+PUBLIC_FILE_MODE = 0o644
+PRIVATE_FILE_MODE = 0o600
 
 
 async def write_prometheus_files(metadata: MetadataClient, ca_certificate: str, directory: Path) -> int:
@@ -29,19 +32,33 @@ async def write_prometheus_files(metadata: MetadataClient, ca_certificate: str, 
     directory.mkdir(parents=True, exist_ok=True)
     templates = files(__package__) / "templates"
     contents = {name: (templates / name).read_text() for name in ("prometheus.yml", "alerts.yml")}
-    contents["ca.pem"] = ca_certificate
-    missing_names = [name for name in (*contents, "token", "targets.json") if not (directory / name).exists()]
-    for name in contents.keys() & missing_names:
-        (directory / name).write_text(contents[name])
-    if "token" in missing_names:
+    for name, content in {**contents, "ca.pem": ca_certificate}.items():
+        if not (directory / name).exists():
+            _install_file(directory / name, content.encode(), PUBLIC_FILE_MODE)
+    if not (directory / "token").exists():
         token = await create_token(metadata, TokenRequest("metrics", None, "prometheus", None))
-        write_private_file(directory / "token", token.encode())
-    (directory / "targets.json").write_bytes(msgspec.json.format(msgspec.json.encode(targets)))
-    if os.geteuid() == 0:  # Prometheus runs as the directory's owner, and only the owner can read the token.
-        owner = directory.stat()
-        for name in missing_names:
-            os.chown(directory / name, owner.st_uid, owner.st_gid, follow_symlinks=False)
+        _install_file(directory / "token", token.encode(), PRIVATE_FILE_MODE)
+    _install_file(
+        directory / "targets.json", msgspec.json.format(msgspec.json.encode(targets)), PUBLIC_FILE_MODE
+    )
     return len(targets)
+
+
+def _install_file(path: Path, content: bytes, mode: int) -> None:
+    """Replace `path` atomically. Root gives it to the directory's owner, as which Prometheus runs."""
+    descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
+    try:
+        with open(descriptor, "wb") as file:
+            file.write(content)
+            file.flush()
+            os.fchmod(descriptor, mode)
+            if os.geteuid() == 0:
+                owner = path.parent.stat()
+                os.fchown(descriptor, owner.st_uid, owner.st_gid)
+            os.fsync(descriptor)
+        os.replace(temporary_name, path)
+    finally:
+        Path(temporary_name).unlink(missing_ok=True)
 
 
 def _create_target(name: str, address: str, role: str) -> dict[str, object]:
