@@ -62,3 +62,8 @@ A signal in the moment when a command closes its event loop prints a traceback a
 `test_another_node_caches_a_hot_chunk_for_authorized_readers` timed out once while it waited for each replica's 404. Its request stated epoch 1, and a replica answers
 a stale epoch with another status. A publish after a `gc` advances the epoch, so the outcome depended on which tests the same pytest worker had run. With the epoch advanced on purpose
 it failed at the same line. The requests of the cache tests now state the run's epoch.
+
+## The checker's seeded test
+
+`test_promises_hold_under_seeded_faults` took 129 s of its 300 s at a load average of about 25. Its history shows serial restarts and the
+product's own timers, and no wait that could go without changing its workload, so it is unchanged.
