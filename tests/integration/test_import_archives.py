@@ -10,6 +10,7 @@ import pytest
 from pinch.common.errors import UsageError
 from pinch.model.digest import CHUNK_BYTES
 from pinch.tools.publisher.remote_source import RemoteSource
+from tests.integration.test_export_versions import assert_refused
 from tests.integration.test_import_sources import DATA, import_url
 from tests.support.trees import create_random_bytes, create_random_files, write_tree
 
@@ -84,3 +85,15 @@ def test_zip_member_keeps_its_name_and_time(cluster, tmp_path, system, stored_na
     assert import_url(cluster, f"zip://::{path}") == {expected_name: DATA}
     *_, file = RemoteSource(f"zip://::{path}", (), False, b"", 60).scan_files()
     assert file.mtime_ns == calendar.timegm(member.date_time) * 10**9
+
+
+def test_export_refuses_a_long_name_before_it_replaces_anything(cluster, tmp_path):
+    name, copy = cluster.publish_files({"a": b"1"}).dataset_name, tmp_path / "copy"
+    cluster.run_pinch("export", name, copy)
+    with zipfile.ZipFile(path := tmp_path / "a.zip", "w") as archive:
+        for member in ("a", "notes/" + "x" * 300):
+            archive.writestr(member, b"2")
+    cluster.run_pinch("publish", f"zip://::{path}", name)
+    assert_refused(cluster, copy, "too long", name, copy, "--overwrite")
+    cluster.run_pinch("export", name, copy, "--overwrite", "--exclude", "x*")
+    assert (copy / "a").read_bytes() == b"2"

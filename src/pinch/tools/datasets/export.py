@@ -21,6 +21,7 @@ from blake3 import blake3
 from pinch.common.errors import PinchError
 from pinch.common.system.files import sync_path
 from pinch.common.transport.client import MetadataClient
+from pinch.common.transport.status import ConflictError
 from pinch.common.transport.tasks import run_for_each
 from pinch.model.digest import CHUNK_BYTES
 from pinch.model.manifest import Entry
@@ -55,6 +56,7 @@ from pinch.tools.publisher.bookkeeping import EXPORT_MARKER_NAME
 from pinch.tools.publisher.transfer import ProgressCallback
 
 PIECE_CONCURRENCY = 64
+SHORT_NAME_BYTES = 128  # No file system in use has a lower limit.
 
 
 @dataclass
@@ -127,6 +129,7 @@ class _Export:
             local_path = self._selection.directory.get_local_path(path)
             if state == FileState.MISSING:
                 extended_directories.add(os.path.dirname(local_path))
+                _check_name_length(self._destination, local_path)
             elif state != FileState.EQUAL:
                 state = record_existing_path(path, local_path, state)
             self._states.append(state)
@@ -355,6 +358,19 @@ class _Export:
         if not (self._is_directory or piece.entry.is_symlink):
             record = ExportRecord(version.dataset_id, version.number, piece.path)
         return Download(piece, local_path, partial_path, is_resumed, self._is_staged, record)
+
+
+def _check_name_length(destination: bytes, local_path: bytes) -> None:
+    """Look the name up in `destination`: its directory may be absent, and some limits are in characters."""
+    if len(name := os.path.basename(local_path)) > SHORT_NAME_BYTES:
+        try:
+            os.lstat(os.path.join(destination, name))
+        except OSError as error:
+            if error.errno == errno.ENAMETOOLONG:
+                raise ConflictError(
+                    f"the name of {os.fsdecode(local_path)!r} is too long for that file system: nothing was "
+                    "written; exclude it"
+                ) from None
 
 
 def _create_change_error(local_path: bytes) -> PinchError:
