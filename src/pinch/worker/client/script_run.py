@@ -194,6 +194,7 @@ def finish_script() -> None:
     failure = next(iter(open_failures.values()), None) or find_marked_failure()
     exit_status = failure.exit_status if failure else 0
     if starts:
+        script_status.flush_streams()
         exit_status = finish_run(starts[0], agent, failure)
     elif failure and not failures.is_under_launcher():
         print_notice(f"the run failed: {failure.message}")

@@ -7,12 +7,40 @@ import _thread
 import sys
 from types import FrameType
 
+FAILED_FLUSH_STATUS = 120  # As in Python.
+
 exit_status: int | None = None  # Set by `finish_tracking`. None if it is unknown.
 
 _main_frame: FrameType | None = None
 _main_thread_id = 0
 _exit_call: tuple[int, int] | None = None  # The last sys.exit: its status, and f_lasti of _main_frame.
 _original_exit = sys.exit
+
+
+class FailedStream:
+    """Repeats a flush's error. The stream may have discarded the text, so a second flush could succeed."""
+
+    def __init__(self, stream: object, error: Exception) -> None:
+        self._stream, self._error = stream, error
+
+    def __getattr__(self, name: str) -> object:
+        return getattr(self._stream, name)
+
+    def flush(self) -> None:
+        raise self._error.with_traceback(None)
+
+
+def flush_streams() -> None:
+    """Python flushes them after the exit handlers, and replaces the exit status if that fails."""
+    global exit_status
+    for name in ("stdout", "stderr"):
+        stream = getattr(sys, name, None)
+        try:
+            if stream is not None and not getattr(stream, "closed", False):
+                stream.flush()
+        except Exception as error:
+            setattr(sys, name, FailedStream(stream, error.with_traceback(None)))
+            exit_status = FAILED_FLUSH_STATUS
 
 
 def start_tracking() -> None:
