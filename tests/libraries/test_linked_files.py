@@ -190,19 +190,48 @@ def test_mne_reads_no_part_from_outside_the_version(cluster, tmp_path, path, spl
     assert (result.returncode, result.stdout) == expected_outcome, result.stderr
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a handle cannot see a library's lookup beside its name"
+@pytest.mark.parametrize(
+    "statement",
+    [
+        'path = path if os.path.exists(path) else "gain.txt"',
+        'path = path if pathlib.Path(path).is_file() else "gain.txt"',
+        pytest.param(
+            'path = (glob.glob(os.path.dirname(path) + "/*.txt") or ["gain.txt"])[0]',
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only os.stat is observed"),
+        ),
+        pytest.param(
+            'del file; path = path if os.path.exists(path) else "gain.txt"',
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no handle is in use"),
+        ),
+    ],
 )
-def test_unknown_library_takes_no_file_from_the_working_directory(cluster, tmp_path):
+def test_unknown_library_takes_no_file_from_the_working_directory(cluster, tmp_path, statement):
     label = cluster.publish_files({"signal.bin": b"", "gain.txt": b"published"}).label
     (tmp_path / "gain.txt").write_text("unrelated")
-    code = """
-        import os, sys, pinch
+    code = f"""
+        import glob, os, pathlib, sys, pinch
         os.chdir(os.path.dirname(__file__))
-        path = os.path.join(os.path.dirname(pinch.open(sys.argv[1]).open("signal.bin").name), "gain.txt")
-        print(open(path if os.path.exists(path) else "gain.txt").read())
+        file = pinch.open(sys.argv[1]).open("signal.bin")
+        path = os.path.join(os.path.dirname(file.name), "gain.txt")
+        {statement}
+        print(open(path).read())
     """
     result = run_script(cluster, code, tmp_path, label)
     if result.returncode not in (0, 2):
         pytest.fail(f"the script neither succeeded nor was refused: {result}")
-    assert result.returncode == 2 or result.stdout == "published\n"
+    assert result.returncode == 2 and "cannot find gain.txt" in result.stderr
+
+
+def test_lookups_that_a_local_copy_would_not_answer_otherwise_fail_no_run(cluster, tmp_path):
+    label = cluster.publish_files({"directory/signal.bin": b"", "directory/gain.txt": b"1"}).label
+    code = """
+        import os, pickle, shutil, sys, pinch
+        files = [pinch.open(sys.argv[1]).open(f"directory/{name}") for name in ("signal.bin", "gain.txt")]
+        names = [files[0].name, repr(files.pop())]
+        assert not any(map(os.path.exists, [*names, names[0] + ".json", os.path.dirname(names[0])]))
+        assert os.stat in os.supports_dir_fd and type("Holder", (), {"stat": os.stat})().stat(path="/")
+        assert pickle.loads(pickle.dumps(os.stat))("/") == os.stat("/", follow_symlinks=False)
+        shutil.copy2(__file__, __file__ + ".copy")
+    """
+    result = run_script(cluster, code, tmp_path, label)
+    assert result.returncode == 0, result.stderr

@@ -14,10 +14,8 @@ from pinch.common.errors import UsageError
 from pinch.model.manifest import File
 from pinch.worker.client.failures import fail_run
 from pinch.worker.client.hdf5_links import Hdf5Monitor, is_hdf5_open
+from pinch.worker.client.name_lookups import NAME_PREFIX, add_named_handle, observe_stat_calls
 from pinch.worker.client.reader import VersionReader
-
-# Nobody can create this directory, so no path that is derived from a handle's name exists.
-NAME_PREFIX = "/proc/pinch"
 
 
 class LinkDetector:
@@ -47,11 +45,16 @@ class LinkDetector:
             self._is_split_fif = is_split_fif(self._reader, self._file)
         if self._is_split_fif:
             self.refuse_access("MNE cannot read the next part of the split recording")
+        observe_stat_calls()
+        return self._create_name()
+
+    def _create_name(self) -> str:
+        add_named_handle(self, self._reader, self._file)
         return f"{NAME_PREFIX}/{self._get_location()}"
 
     def create_repr(self) -> str:
         """h5py uses the repr as the file's name, so it is the name."""
-        text = HandleRepr(f"{NAME_PREFIX}/{self._get_location()}")
+        text = HandleRepr(self._create_name())
         text.detector = self
         return text
 
