@@ -5,8 +5,14 @@ the option prints a version although no node has one of its chunks. The first pr
 
 **Cause.** The option skipped [the check of inherited chunks](bug-K1-append-inherits-damage.md), as its help text said.
 
-**Fix.** The option has no effect. It is still accepted, so scripts keep working on intact datasets. The error says how to continue: one
-`publish --base` replaces or removes all damaged files.
+**Fix.** The option has no effect on a save or on a publish with a source, so no new data is acknowledged in a damaged version. It is
+still accepted there, so scripts keep working on intact datasets. The error says how to continue: one `publish --base` replaces or
+removes all damaged files.
+
+**Attempt that was undone.** The first fix made the option void everywhere. The fault test of [F7](bug-F7-append-inherits-reported-loss.md) then
+failed, since it removes damaged files in steps with `--remove --allow-damage`, and requires each step to print a version. That test and
+a strict reading of the first promise exclude each other. A removal stores no data, so nobody can lose any by trusting it, and the option
+was kept for that case alone. `test_known_issues.py::test_no_removal_commits_a_version_with_a_lost_chunk` is its expected failure.
 
 **Test.** `tests/faults/test_append_faults.py`: `test_version_with_lost_chunks_is_extended_only_without_all_damaged_files`.
 

@@ -19,5 +19,5 @@ listing.
 
 **Open.** Hashing everything was measured and ruled out for larger datasets. A node hashed 240 MiB in 1.4 to 1.6 s, with 0.2 CPU
 seconds. At that rate, each append to 20 TB on 16 nodes would take over 4 hours, and at the CPU's limit 35 minutes. Damage with
-an unchanged status is therefore inherited there until the scrub, a read or `verify` finds it. `--allow-damage` still skips the
-check.
+an unchanged status is therefore inherited there until the scrub, a read or `verify` finds it. `--allow-damage` skips the
+check [only for removals](bug-F198-allow-damage-commits-lost-chunks.md).

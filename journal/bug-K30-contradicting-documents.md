@@ -9,7 +9,7 @@
 | | Contradiction | Settled | Open |
 | --- | --- | --- | --- |
 | C1 | A wholly killed run stays registered for a day, or for 30 days | 30 days (`REGISTRATION_LIFETIME_SECONDS`), which protects suspended jobs | |
-| C2 | Two copies of every chunk, or `--allow-damage` | Two copies, after [a new audit](bug-K1-append-inherits-damage.md). The option [has no effect](bug-F198-allow-damage-commits-lost-chunks.md) | None |
+| C2 | Two copies of every chunk, or `--allow-damage` | Two copies, after [a new audit](bug-K1-append-inherits-damage.md). The option [applies only to removals](bug-F198-allow-damage-commits-lost-chunks.md) | A removal with the option inherits damage |
 | C3 | The default `--max-fetch` is half of the version, or at least the budget | The larger of the two (`resolve_max_fetch`). The summary line keeps a whole small version from being silent | |
 | C4 | A run fetches at most twice the limit plus 30 MiB, but refetches count once | The bound is of distinct bytes, and excludes nothing at the default limit | [Traffic has no bound](bug-K28-background-fetch-count.md) |
 | C5 | The budget is for a worker or a run; the tiers are fixed, or grow | The budget caps tiers that grow and shrink. Concurrent runs [shrink to fit the machine](memory-pressure.md) | One figure for a machine needs a shared agent |

@@ -27,12 +27,6 @@ into_option = click.option(
 overwrite_option = click.option(
     "--overwrite", is_flag=True, help="Replace the latest version's files that have other content."
 )
-allow_damage_option = click.option(
-    "--allow-damage",
-    is_flag=True,
-    expose_value=False,
-    help="Has no effect: no version inherits a damaged file.",
-)
 
 
 def describe_changes(result: PublishResult) -> str:

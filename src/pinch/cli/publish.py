@@ -11,7 +11,7 @@ from pinch.cli._datasets import (
     processes_option,
     timeout_option,
 )
-from pinch.cli._publishing import allow_damage_option, into_option, overwrite_option, publish_and_print
+from pinch.cli._publishing import into_option, overwrite_option, publish_and_print
 from pinch.common.config import load_client_config
 from pinch.common.errors import UsageError
 from pinch.model.names import parse_reference
@@ -69,7 +69,11 @@ def parse_derivation(
 @click.option(
     "--allow-hard-links", is_flag=True, help="Also publish files that are hard links to excluded ones."
 )
-@allow_damage_option
+@click.option(
+    "--allow-damage",
+    is_flag=True,
+    help="Without SOURCE, --remove paths even if other damaged files remain. With SOURCE, it has no effect.",
+)
 @processes_option
 @timeout_option
 @json_option
@@ -84,6 +88,7 @@ def command(
     include_git: bool,
     allow_removal: bool,
     allow_hard_links: bool,
+    allow_damage: bool,
     processes: int | None,
     timeout: float,
     as_json: bool,
@@ -111,5 +116,7 @@ def command(
         source = LocalSource(Path(path), exclude, include_git, allow_hard_links, prefix)
     else:  # An unset shell variable must not mean the working directory.
         raise UsageError("invalid SOURCE: the path is empty")
-    options = PublishOptions(derivation, None, allow_removal, processes, timeout)
+    options = PublishOptions(
+        derivation, None, allow_removal, allow_damage and not locations, processes, timeout
+    )
     publish_and_print(source, name, options, as_json)

@@ -11,7 +11,7 @@ from pinch.cli._datasets import (
     refuse_empty_path,
     timeout_option,
 )
-from pinch.cli._publishing import allow_damage_option, into_option, overwrite_option, publish_and_print
+from pinch.cli._publishing import into_option, overwrite_option, publish_and_print
 from pinch.tools.cluster.administration import parse_dataset_name
 from pinch.tools.publisher.derivation import Derivation, parse_version_path
 from pinch.tools.publisher.publish import PublishOptions
@@ -37,7 +37,9 @@ from pinch.tools.publisher.run_output import (
 @into_option
 @overwrite_option
 @exclude_option
-@allow_damage_option
+@click.option(
+    "--allow-damage", is_flag=True, expose_value=False, help="Has no effect: no save inherits a damaged file."
+)
 @processes_option
 @timeout_option
 @json_option

@@ -23,6 +23,7 @@ async def wait_for_inherited_chunks(
     metadata: MetadataClient,
     base: Version,
     is_inherited: Callable[[bytes], bool],
+    allows_damage: bool,
     timeout_seconds: float,
 ) -> int:
     """Return an epoch in which every group has 2 replicas, and a new audit finds no inherited file damaged.
@@ -52,6 +53,8 @@ async def wait_for_inherited_chunks(
         )
         if count := status.under_replicated_group_count:
             problem = f"{count} placement groups await repair"
+        elif allows_damage:
+            return status.epoch
         elif status.is_audit_running:
             max_audit_age_ms = int(1000 * (time.monotonic() - since))
             continue

@@ -78,6 +78,7 @@ class PublishOptions(NamedTuple):
     derivation: Derivation | None = None
     provenance: Provenance | None = None
     allows_removal: bool = False
+    allows_damage: bool = False  # Only for a version that adds no data to its base.
     process_count: int | None = None
     timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
     report_progress: ProgressCallback = lambda step, done_bytes, total_bytes: None
@@ -476,6 +477,7 @@ class _Publish:
                         self._metadata,
                         base,
                         self._editor.is_inherited,
+                        self._options.allows_damage,
                         self._timeout_seconds,
                     )
                 except NotFoundError:
