@@ -132,3 +132,11 @@ def test_process_with_another_group_finds_its_files_under_a_mount_path(cluster, 
     command = ["setpriv", "--regid=1", "--clear-groups", "sh", "-c", "ls {data}; true"]
     result = cluster.run_pinch("run", label, "--mount-path", tmp_path / "data", "--", *command, check=False)
     assert result.returncode != 0 or result.stdout == "value\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Python ignores SIGPIPE before Pinch starts")
+def test_analysis_inherits_an_ignored_sigpipe(cluster, label):
+    run = shlex.join([*PINCH_COMMAND, "run", label, "--", "sh", "-c", "kill -PIPE $$"])
+    assert not subprocess.run(
+        ["sh", "-c", f"trap '' PIPE; {run}"], env=cluster.environment, check=False
+    ).returncode

@@ -22,7 +22,7 @@ from tests.libraries.test_mount_lifetime import list_agents
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.runs import Analysis
 from tests.support.trees import create_random_bytes
-from tests.support.users import create_user_prefix
+from tests.support.users import USER_ID, create_user_prefix
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
 SIGNAL = create_random_bytes(3 << 20, 0)
@@ -288,3 +288,32 @@ def test_ended_run_s_mount_starts_no_agent_for_df_or_a_concurrent_run(start_inte
     assert second.evaluate(f"open('{first.path}/array/1').read()") == "'1'"
     assert not list_agents(server)
     second.finish()
+
+
+def test_process_with_an_empty_environment_belongs_to_its_run(start_interactive):
+    first, second = start_interactive(), start_interactive()
+    second.evaluate(f"os.system('env -i /bin/touch {first.path}/result')")
+    second.finish(69)
+    assert first.evaluate("(data / 'result').exists()") == "False"
+    first.finish()
+
+
+def test_kill_of_an_ended_run_s_server_leaves_no_registration(cluster, label, start_interactive):
+    """A batch system kills what a job leaves."""
+    first, second = start_interactive(), start_interactive()
+    server = first.analysis.get_children()[1]
+    first.finish()
+    server.kill()
+    wait_until(lambda: os.path.islink(first.path))
+    second.finish()
+    wait_until(lambda: not cluster.run_pinch("delete", label, check=False).returncode, "the deletion")
+
+
+def test_find_lists_a_namespace_s_mount_from_outside(label, on_node, start_run):  # noqa: F811
+    process, path = start_run(create_user_prefix(has_user_namespaces=True), label, "echo {data}; read line")
+    as_user = ["setpriv", f"--reuid={USER_ID}", f"--regid={USER_ID}", "--clear-groups"]
+    output = subprocess.check_output(
+        [*on_node, *as_user, "env", "-C", "/", "find", path, "-name", "value"], text=True
+    )
+    finish_run(process)
+    assert output == f"{path}/value\n"

@@ -22,6 +22,7 @@ from tests.integration.test_default_paths import start_shell_run, start_standing
 from tests.integration.test_failure_propagation import start_shell
 from tests.integration.test_mount_command import get_helpers, start_mount
 from tests.support.cluster import PINCH_COMMAND
+from tests.support.runs import Analysis
 from tests.support.trees import create_random_bytes
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
@@ -184,3 +185,45 @@ def test_python_path_in_the_mount_reaches_only_the_analysis(cluster, tmp_path, d
             command, env=environment, cwd=tmp_path, stdout=log, timeout=TIMEOUT_SECONDS, check=True
         )
     wait_until(lambda: (tmp_path / "log").read_text() == "42\n42\n")
+
+
+def test_script_without_an_interpreter_line_runs(cluster, version, tmp_path):
+    (script := tmp_path / "script").write_text('echo "$1"\n')
+    script.chmod(0o755)
+    assert cluster.run_pinch("run", version.label, script, "a b").stdout == "a b\n"
+
+
+def test_pool_whose_worker_gets_sigbus_ends_with_the_failed_run(cluster, tmp_path):
+    code = """
+        import mmap, multiprocessing, os, sys
+        mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, access=mmap.ACCESS_READ)
+        def read_byte(offset):
+            return mapping[offset]
+        print(flush=True)
+        input()
+        multiprocessing.get_context("fork").Pool(1).map(read_byte, [6 << 20])
+    """
+    label = cluster.publish_files({"signal.bin": create_random_bytes(12 << 20, 4)}).label
+    analysis = Analysis(cluster, label, code, tmp_path, [], ["{data}/signal.bin"])
+    analysis.process.stdout.readline()
+    (agent := analysis.get_children()[0]).kill()
+    wait_until(lambda: read_start_time(agent.pid) is None)
+    assert "a failed page fault" in analysis.finish(69, "\n").stderr
+
+
+def test_continuing_a_large_output_takes_the_documented_memory(cluster, version, tmp_path):
+    file_count, peak_bytes = 40_000, []
+    for index in range(2):
+        analysis, _ = start_shell(
+            cluster,
+            version.label,
+            tmp_path,
+            "touch $PINCH_DATA/result; echo; read line",
+            ["--output-directory", tmp_path / "output"],
+        )
+        status = Path(f"/proc/{analysis.get_children()[1].pid}/status").read_text()
+        peak_bytes.append(int(status.partition("VmHWM:")[2].split()[0]) << 10)
+        analysis.finish(0, "\n")
+        for number in range(0 if index else file_count):
+            os.close(os.open(f"{tmp_path}/output/{number}", os.O_CREAT | os.O_WRONLY))
+    assert (peak_bytes[1] - peak_bytes[0]) / file_count < 900

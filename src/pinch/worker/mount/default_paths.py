@@ -22,7 +22,8 @@ from pinch.worker.mount.processes import read_start_time
 
 DIGEST_PREFIX_LENGTH = 12
 NAMESPACE_SUFFIX = ".namespace"
-NAMESPACE_MOUNT_NAME = "data"
+# The first name is the symlink: `find` and `tar` do not follow one that is their argument.
+NAMESPACE_MOUNT_NAME = "mount/data"
 MS_REMOUNT = 32
 LOST_SERVER_SECONDS = 3
 TRANSITION_TIMEOUT_SECONDS = 300  # For another run's start, or its end with the sync of its output.
@@ -156,23 +157,25 @@ class DefaultPaths:
     def _mount_in_namespace(
         self, label: str, name: str, is_read_only: bool, server_pid: int
     ) -> tuple[MountPoint, MountDescriptors]:
-        """Outside the namespace, the path is a symlink that leads into it. Inside, a tmpfs covers that."""
+        """Outside the namespace, the parent is a symlink that leads into it. Inside, a tmpfs covers that."""
         prefix, suffix = f"{self._locks.parent}/{name}", f"{NAMESPACE_SUFFIX}/{NAMESPACE_MOUNT_NAME}"
         path = stable_path = prefix + suffix
         if not self._reserve_or_retain_path(path):
             while not self._reserve_path(path := f"{prefix}-{os.urandom(4).hex()}{suffix}"):
                 pass
             if not mountpoint.is_mounted(stable_path):  # Its symlink does not lead into a sibling namespace.
-                os.makedirs(directory := os.path.dirname(stable_path), 0o700, exist_ok=True)
+                os.makedirs(
+                    directory := os.path.dirname(link := os.path.dirname(stable_path)), 0o700, exist_ok=True
+                )
                 with cover_directory(directory):
-                    os.symlink(path, stable_path)
+                    os.symlink(os.path.dirname(path), link)
             print_notice(f"{label} is at {path}, which no later run has: another run is using {stable_path}")
-        os.makedirs(directory := os.path.dirname(path), 0o700, exist_ok=True)
+        os.makedirs(directory := os.path.dirname(link := os.path.dirname(path)), 0o700, exist_ok=True)
         with contextlib.suppress(FileNotFoundError):
-            os.unlink(path)
-        os.symlink(f"/proc/{server_pid}/root{path}", path)
+            os.unlink(link)
+        os.symlink(f"/proc/{server_pid}/root{link}", link)
         with cover_directory(directory):
-            os.mkdir(path, 0o700)
+            os.makedirs(path, 0o700)
         descriptor = mountpoint.mount_directly(path, is_read_only, label)
         point = MountPoint(path, mountpoint.get_mount_device(path), keeps_directory=True)
         return point, MountDescriptors(descriptor)
@@ -255,6 +258,6 @@ class DefaultPaths:
             if name.endswith(NAMESPACE_SUFFIX) and self._locks.lock_for_cleanup(path):
                 if not (self._locks.has_server(path) or self._locks.has_dependents(path)):
                     with contextlib.suppress(OSError):
-                        os.unlink(path)
-                        os.rmdir(os.path.dirname(path))
+                        os.unlink(link := os.path.dirname(path))
+                        os.rmdir(os.path.dirname(link))
                 self._locks.release_path(path)

@@ -95,6 +95,9 @@ class MountLifetime:
             server.save_changes()
             if server.foreign_readers:
                 server.foreign_readers.release_idle_readers()
+            if message is None and server.has_lost_reader():
+                print_notice("the failed run is ended: a failed page fault has killed one of its processes")
+                kill_descendants(self._agent_address)
             if message is None and len(server.readers.thread_ids) > MAX_UNPRUNED_THREAD_COUNT:
                 server.readers.list_running()
         pids, is_needed, has_active_writers, exit_time = [], False, False, time.monotonic()
@@ -146,7 +149,11 @@ class MountLifetime:
             deadline = exit_time + TAKEOVER_DELAY_SECONDS
             while (is_used := not is_unused()) and time.monotonic() < deadline:
                 time.sleep(MIN_POLL_SECONDS)
-            if is_used:
+            # A concurrent run has its own registration, and a batch system may kill this process.
+            if is_used and (
+                descendants.has_running_member()
+                or not all(self._server.other_runs.find_source(pid).directory for pid in self._list_readers())
+            ):
                 self._server.recovery.registration.take_over()
             self._detach_from_owner()
             self._serve_in_background(is_unused)

@@ -1,5 +1,6 @@
 """Attributes a request to the mount's own run, to another run, or to a process outside any run."""
 
+import itertools
 import os
 import time
 from collections.abc import Callable
@@ -88,7 +89,10 @@ class OtherRuns:
             return RequestSource()
         self._pass_lead()  # Reading `environ` can wait for a page fault on this mount.
         pid = int(read_status(thread_id).get("Tgid", thread_id))
-        addresses = read_agent_addresses(thread_id)
+        # A process that has started with an empty environment belongs to the run of its ancestors.
+        for member_id in itertools.chain([thread_id], iterate_ancestor_pids(thread_id)):
+            if addresses := read_agent_addresses(member_id):
+                break
         if (
             self._agent_address in addresses
             or pid in (os.getpid(), self._launcher_pid)
@@ -101,7 +105,7 @@ class OtherRuns:
             connect_agent(addresses[-1])
         except PinchError:  # Its run has ended.
             return RequestSource(is_outside=True)
-        return RequestSource(False, addresses[-1], self._find_own_directory(thread_id))
+        return RequestSource(False, addresses[-1], self._find_own_directory(member_id))
 
     def _find_own_directory(self, thread_id: int) -> str:
         version_path = get_version_path(self._directory)

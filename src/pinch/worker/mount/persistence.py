@@ -1,6 +1,7 @@
 """Saves an overlay's changes in the output directory, and restores them for a later mount."""
 
 import contextlib
+import heapq
 import os
 import stat
 from collections.abc import Iterator
@@ -116,12 +117,18 @@ def restore_overlay(overlay: Overlay) -> None:
         return
     overlay.output.restored_writer_id = state.writer_run_id
     # Parents come first. For one path, a deletion precedes what replaces it, and ordinary files come last.
-    items: list[tuple[bytes, int, Change | os.stat_result]] = [
-        (unquote_to_bytes(change.path), change.source is not None, change) for change in state.changes
+    changes = [
+        (unquote_to_bytes(change.path), int(change.source is not None), change) for change in state.changes
     ]
-    items += [(path, 2, status) for path, status in walk_tree(os.fsencode(overlay.output.path), b"")]
+    changes.sort(key=lambda item: item[:2])
+    root = os.fsencode(overlay.output.path)
+    # A list of all statuses would take more memory than the nodes.
+    files = ((path, 2, os.lstat(os.path.join(root, path))) for path in sorted(walk_tree(root, b"")))
+    items: Iterator[tuple[bytes, int, Change | os.stat_result]] = heapq.merge(
+        changes, files, key=lambda item: item[:2]
+    )
     linked_nodes: dict[int, Node] = {}
-    for path, _, item in sorted(items, key=lambda item: item[:2]):
+    for path, _, item in items:
         directory, _, name = path.rpartition(b"/")
         parent = find_directory(overlay, directory, isinstance(item, Change) and item.source is not None)
         if parent is None:  # The server died after removing the directory, and before saving the state.
@@ -181,10 +188,9 @@ def restore_change(overlay: Overlay, parent: Node, name: bytes, change: Change) 
         overlay.has_outdated_state = True
 
 
-def walk_tree(root: bytes, directory: bytes) -> Iterator[tuple[bytes, os.stat_result]]:
+def walk_tree(root: bytes, directory: bytes) -> Iterator[bytes]:
     for name in os.listdir(os.path.join(root, directory)):
         if (path := join_path(directory, name)) != STATE_DIRECTORY_NAME.encode():
-            status = os.lstat(os.path.join(root, path))
-            yield path, status
-            if stat.S_ISDIR(status.st_mode):
+            yield path
+            if stat.S_ISDIR(os.lstat(os.path.join(root, path)).st_mode):
                 yield from walk_tree(root, path)

@@ -22,7 +22,7 @@ from pinch.worker.ipc.launch import AgentHandle
 from pinch.worker.ipc.settings import AgentSettings
 from pinch.worker.mount import kernel
 from pinch.worker.mount.fallback_links import MAX_LINK_COUNT
-from pinch.worker.mount.foreign_readers import ForeignReaders
+from pinch.worker.mount.foreign_readers import ForeignReaders, get_process_identity
 from pinch.worker.mount.interrupts import explain_interrupt, explain_wait
 from pinch.worker.mount.kernel import Opcode, Operation, OperationError
 from pinch.worker.mount.late_writers import wait_for_writers
@@ -35,7 +35,7 @@ from pinch.worker.mount.output import OutputDirectory
 from pinch.worker.mount.overlay import Overlay
 from pinch.worker.mount.persistence import close_overlay, restore_overlay
 from pinch.worker.mount.polling import RequestReader
-from pinch.worker.mount.processes import ProcessSet, get_pending_signals, has_fatal_signal
+from pinch.worker.mount.processes import ProcessSet, get_pending_signals, has_fatal_signal, read_start_time
 from pinch.worker.mount.read_counts import CountingReader, page_source
 from pinch.worker.mount.readahead import Readahead
 from pinch.worker.mount.recovery import WAIT_INTERVAL_SECONDS, AgentRecovery
@@ -90,6 +90,7 @@ class FuseServer:
         self._version_root_names: list[bytes] | None = None
         self._has_ended = False
         self._failure_deadline = math.inf
+        self._failed_faults: dict[int, float] = {}  # The time of the first, by process ID.
         threads = self.threads = LeaderPool(self._serve_requests)
         self._state = threads.state
         self.other_runs = OtherRuns(
@@ -130,6 +131,14 @@ class FuseServer:
         ):
             with contextlib.suppress(OperationError), self._writes.lock_overlay():
                 overlay.save_changes(includes_times=True)
+
+    def has_lost_reader(self) -> bool:
+        """Whether the analysis has outlived a process that got SIGBUS. A pool waits forever for its task."""
+        for pid, fault_time in list(self._failed_faults.items()):
+            if time.monotonic() > fault_time + RUN_END_TIMEOUT_SECONDS and read_start_time(pid) is None:
+                self._failed_faults.clear()
+                return True
+        return False
 
     def list_root_names(self) -> list[bytes] | None:
         """Return the top-level names, or None if they are too many or that would take a request."""
@@ -304,6 +313,10 @@ class FuseServer:
                 return b"", final_error.error_number
             except (PinchError, OverlayBusyError) as next_error:
                 error = next_error
+        if opcode == Opcode.READ and self.other_runs.is_descendant(thread_id):
+            flags = kernel.READ_IN.unpack_from(request, IN_HEADER_BYTES)[3]
+            if not flags & kernel.FUSE_READ_LOCKOWNER and thread_id not in self.threads.thread_ids:
+                self._failed_faults.setdefault(get_process_identity(thread_id)[0], time.monotonic())
         return b"", errno.EIO  # The agent has recorded the failure on the run, or is itself lost.
 
     def _answer_without_agent(

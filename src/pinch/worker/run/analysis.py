@@ -2,6 +2,8 @@
 
 import contextlib
 import ctypes
+import errno
+import functools
 import os
 import signal
 import subprocess
@@ -63,8 +65,17 @@ def run_analysis(
         signal.signal(signal.SIGCHLD, original_child_action)
         signal.pthread_sigmask(signal.SIG_SETMASK, original_mask)
 
+    start_process = functools.partial(
+        subprocess.Popen, env=environment, close_fds=False, preexec_fn=prepare_process
+    )
     try:
-        process = subprocess.Popen(command, env=environment, close_fds=False, preexec_fn=prepare_process)
+        try:
+            process = start_process(command)
+        except OSError as error:
+            if error.errno != errno.ENOEXEC:
+                raise
+            # As in execvp, a file without a #! line is a shell script.
+            process = start_process(["/bin/sh", "-c", 'exec "$0" "$@"', *command])
     except BlockingIOError:
         raise AdmissionError(PROCESS_LIMIT_MESSAGE) from None
     except OSError as error:

@@ -1,0 +1,12 @@
+# F255: a script without `#!` was refused, and an ignored SIGPIPE is reset (partly open)
+
+**Found by** the tester of the clients. The first gave status 127. Also at 820a07a.
+
+**Cause.** `subprocess` does not fall back to the shell as `execvp` does, and it resets the signals that Python ignores.
+
+**Fix.** After `ENOEXEC`, the shell runs the command.
+
+**Test.** `integration/test_mount_server.py::test_script_without_an_interpreter_line_runs`.
+
+**Remaining.** Python ignores SIGPIPE and SIGXFSZ before any of Pinch's code runs, and records no earlier action. The parent's mask is no substitute: a Python parent ignores
+them too, and resets them for its children. `faults/test_mount_limits.py::test_analysis_inherits_an_ignored_sigpipe` is expected to fail.

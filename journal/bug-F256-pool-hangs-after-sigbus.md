@@ -1,0 +1,11 @@
+# F256: a pool hung after a failed page fault had killed its worker
+
+**Found by** the tester of the clients. The run had failed, and never exited. Also at 820a07a.
+
+**Cause.** The kernel turns the read error into SIGBUS, and `Pool.map` waits forever for the lost task.
+
+**Fix.** If a process of a failed run has exited after a failed page read, and the analysis still runs 10 s after that read, the mount server kills the run's processes. The status is 69.
+
+**Test.** `integration/test_mount_server.py::test_pool_whose_worker_gets_sigbus_ends_with_the_failed_run`.
+
+**Cost.** An analysis that would have gone on is ended, where its result was already rejected. **Remaining.** After the mount server's own death, nothing sees the fault.
