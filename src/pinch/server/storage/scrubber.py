@@ -1,6 +1,7 @@
 """Verifies every stored chunk at a limited rate. The store quarantines those that fail."""
 
 import asyncio
+import contextlib
 import time
 
 import msgspec
@@ -32,15 +33,22 @@ def load_scrub_position(store: ChunkStore) -> ScrubPosition:
         return ScrubPosition()
 
 
-async def run_scrub_pass(store: ChunkStore, tuning: Tuning) -> None:
-    """Finish the interrupted pass, or wait until the next one is due and run it."""
+def _save_scrub_position(store: ChunkStore, position: ScrubPosition) -> None:
+    with contextlib.suppress(OSError):  # A full disk only makes a later process repeat some chunks.
+        write_private_file(store.data_directory / POSITION_FILE_NAME, msgspec.json.encode(position))
+
+
+async def run_scrub_pass(store: ChunkStore, tuning: Tuning, position: ScrubPosition | None = None) -> None:
+    """Finish the interrupted pass, or wait until the next one is due and run it.
+
+    `position` is updated in place, and defaults to the saved one.
+    """
     await asyncio.to_thread(store.restore_quarantined_chunks)
-    path = store.data_directory / POSITION_FILE_NAME
-    position = await asyncio.to_thread(load_scrub_position, store)
+    position = position or await asyncio.to_thread(load_scrub_position, store)
     if position.next_first_byte >= 256:
         interval = tuning.scrub_interval_seconds
         await asyncio.sleep(min(position.started_at + interval - time.time(), interval))
-        position = ScrubPosition(time.time(), 0)
+        position.started_at, position.next_first_byte = time.time(), 0
     limiter = RateLimiter(tuning.scrub_bytes_per_second)
     saved_at = time.monotonic()
     for first_byte in sorted(await asyncio.to_thread(store.list_first_bytes)):
@@ -54,6 +62,6 @@ async def run_scrub_pass(store: ChunkStore, tuning: Tuning) -> None:
         if time.monotonic() - saved_at > 10:
             saved_at = time.monotonic()
             position.next_first_byte = first_byte + 1
-            await asyncio.to_thread(write_private_file, path, msgspec.json.encode(position))
+            await asyncio.to_thread(_save_scrub_position, store, position)
     position.next_first_byte = 256
-    await asyncio.to_thread(write_private_file, path, msgspec.json.encode(position))
+    await asyncio.to_thread(_save_scrub_position, store, position)

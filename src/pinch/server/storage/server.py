@@ -37,7 +37,7 @@ from pinch.server.storage.reconciler import Reconciler
 from pinch.server.storage.remote_cache import RemoteCache
 from pinch.server.storage.rescue import RescueEndpoints
 from pinch.server.storage.revocation_endpoints import RevocationEndpoints
-from pinch.server.storage.scrubber import run_scrub_pass
+from pinch.server.storage.scrubber import load_scrub_position, run_scrub_pass
 
 CACHE_BYTES = 64 << 20  # Of memory, for other nodes' blocks.
 QUARANTINE_INTERVAL_SECONDS = 5
@@ -53,6 +53,7 @@ async def serve_storage(settings: NodeSettings, disk: DiskMonitor) -> None:
     """Serve until a failed disk has recovered. Serving stored chunks needs no metadata replica."""
     data_directory = disk.data_directory
     store = ChunkStore(data_directory, disk)
+    scrub_position = load_scrub_position(store)
     verifier = TokenVerifier(settings.public_key)
     machine_id, device_number = settings.resolve_machine_id(), data_directory.stat().st_dev
 
@@ -145,7 +146,7 @@ async def serve_storage(settings: NodeSettings, disk: DiskMonitor) -> None:
                     repeat_forever(
                         partial(asyncio.to_thread, store.probe_random_chunk), disk.probe_interval_seconds
                     ),
-                    repeat_forever(partial(run_scrub_pass, store, settings.tuning), 1),
+                    repeat_forever(partial(run_scrub_pass, store, settings.tuning, scrub_position), 1),
                     repeat_forever(
                         partial(asyncio.to_thread, store.refresh_quarantine), QUARANTINE_INTERVAL_SECONDS
                     ),

@@ -143,6 +143,11 @@ class Supervisor:
             if request.incarnation != self._incarnation:
                 raise UnavailableError("etcd has started or stopped since the comparison began")
             return await self._comparer.handle_request(request, self._is_stopped)
+        if isinstance(request, AddLearner):
+            if request.name not in self._settings.peer_names:
+                raise UnavailableError(f"{request.name!r} is not one of {self._settings.peer_names}")
+            # A member that accepts no connection would hold etcd's only learner slot, and never catch up.
+            await self._peers.send_request(request.name, GetReport(), MemberReport)
         async with self._membership_lock:  # Raft drops a change, with no error, while another is pending.
             if request.incarnation != self._incarnation:
                 raise UnavailableError("etcd has restarted since the join began")
@@ -152,8 +157,6 @@ class Supervisor:
 
     async def _change_membership(self, request: AddLearner | PromoteLearner) -> list[Member] | None:
         if isinstance(request, AddLearner):
-            if request.name not in self._settings.peer_names:
-                raise UnavailableError(f"{request.name!r} is not one of {self._settings.peer_names}")
             if request.stale_learner_id is not None and any(
                 member.id == request.stale_learner_id and member.is_learner
                 for member in await self.gateway.list_members()
