@@ -6,6 +6,6 @@
 
 **Cause.** The failure to save the position ended the pass, and the next one read the old position from the disk.
 
-**Fix.** The position lives in memory. The file serves only a restart, so a failure to write it is ignored.
+**Fix.** The position lives in memory. The file serves only a restart, so a lack of space for it is ignored.
 
 **Test.** `tests/unit/test_scrub_position.py`.

@@ -1,7 +1,6 @@
 """Verifies every stored chunk at a limited rate. The store quarantines those that fail."""
 
 import asyncio
-import contextlib
 import time
 
 import msgspec
@@ -10,6 +9,7 @@ from pinch.common.system.files import write_private_file
 from pinch.common.transport.tasks import RateLimiter
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.messages import InventoryRequest
+from pinch.server.node.disk import is_disk_fault
 from pinch.server.node.settings import Tuning
 from pinch.server.storage.chunk_store import ChunkStore
 
@@ -34,8 +34,11 @@ def load_scrub_position(store: ChunkStore) -> ScrubPosition:
 
 
 def _save_scrub_position(store: ChunkStore, position: ScrubPosition) -> None:
-    with contextlib.suppress(OSError):  # A full disk only makes a later process repeat some chunks.
+    try:
         write_private_file(store.data_directory / POSITION_FILE_NAME, msgspec.json.encode(position))
+    except OSError as error:
+        if is_disk_fault(error):  # A full disk only makes a later process repeat some chunks.
+            raise
 
 
 async def run_scrub_pass(store: ChunkStore, tuning: Tuning, position: ScrubPosition | None = None) -> None:
