@@ -34,6 +34,10 @@ each exited with 0 and found every file.
 name takes 30 to 45 microseconds instead of 2, and a `stat` of a new file 23 to 28 instead of 17 to 20. Each concurrent run leaves a symlink in
 `/tmp/pinch-mounts-UID`. One server stays while runs of the version overlap.
 
-**Remaining.** Between the kill of the path's server and its replacement, the kernel answers by itself, so a first access then is unnoticed
+**Remaining.** Between the kill of the path's server and its replacement, the kernel answers by itself, so a run that has opened nothing there is not failed
 (`tests/faults/test_mount_limits.py` stretches that time). Failing every dependent would let one cancelled task fail its whole job array. A `stat`
 alone, of a file that only the reading run has changed, gives the version's attributes from the kernel's cache.
+
+A batch system that kills what a task leaves makes that kill ordinary. In 97 runs of four jobs that polled stored paths every millisecond, with such a kill after
+each, 21 exited with 69 and 5 missed a file with status 0. Three in ten of those analyses only called `stat`; whether the five were among them was not recorded.
+Left to try: an ending run hands its path to a dependent before it exits, by exchanging the directory of fallback links for a symlink (`RENAME_EXCHANGE`).
