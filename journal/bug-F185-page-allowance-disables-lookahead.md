@@ -1,9 +1,17 @@
-# F185: lookahead hardly prefetches in a version whose manifest exceeds the page cache (open)
+# F185: lookahead hardly prefetches in a version whose manifest exceeds the page cache
 
 **Found by** the worker tester, as a regression of [F88](bug-F88-manifest-page-storm.md), which has the figures: a first run over 1,500 of 60,000 paths on the small worker misses nearly every read.
 
-**Cause** (by reading). Lookahead waits up to 2 s for a manifest page, and `_prefetch_page` declines to fetch an evicted page once the allowance is spent. Guessed readahead draws on the same allowance.
+**Cause.** Lookahead waits up to 2 s for a manifest page, and `_prefetch_page` declines to fetch an evicted page once the allowance is spent. Guessed readahead draws on the same allowance.
 
-**Open.** It costs only speed, and undoing F88 would bring back a fetch storm. No fix was tried; a separate allowance for lookahead is the first thing to try.
+**Fix.** The pages that the prediction process asks for need no allowance. It looks up paths in batches and keeps 48 pages itself, and readahead and plans stay under the allowance.
 
-**Test.** None, since tests assert no speed. The script is `worker_page_allowance_disables_lookahead`.
+| 1,500 of 60,000 paths, over loopback | Misses | Stall, s | Transferred, MiB |
+| --- | --- | --- | --- |
+| 820a07a, one run | 61 | 3.7 | 356 |
+| Before, three runs | 853 to 1,500 | 5.5 to 7.8 | 69 to 70 |
+| After, three runs | 433 to 492 | 3.7 to 3.9 | 88 to 89 |
+
+**Test.** `unit/test_session_pages.py::test_lookahead_gets_an_evicted_page_that_a_guess_does_not`.
+
+**Cost.** The traffic above. A loop that leaves a list of 50,000 paths after 300 transferred 23 to 29 MiB instead of 18.

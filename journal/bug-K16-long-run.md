@@ -8,3 +8,6 @@ Every twentieth of the run took 27 to 46 s, on a machine whose load was three ti
 At the 511 to 1,006 MB/s that the benchmark itself measured, the passes alone take 100 to 198 s, so its limit was probably too short. Nothing was changed. [K15](bug-K15-private-memory.md) has that run's memory.
 
 Two related leads passed in 256 MiB without a kill: twenty `--with` datasets, all read, and 240 threads under a 16 MiB budget, which added 4 MiB to the agent by their end.
+
+The two other leads showed no fault either. With a 4 MiB budget and `--stall-timeout 1`, reads of 240 threads waited up to 6 s for slots, and all were right: the timeout applies only while
+nothing arrives. A shared agent of 100 MiB served 48 runs, eight at a time with eight threads each, through mounts and handles, without a failure or a wrong byte.

@@ -1,9 +1,12 @@
 """The manifest pages and traces of a run's sessions, against a cluster that answers when it is told to."""
 
 import asyncio
+import contextlib
 import random
 import stat
 from types import SimpleNamespace
+
+import pytest
 
 from pinch.model.access import Access
 from pinch.model.digest import DIGEST_BYTES
@@ -98,6 +101,23 @@ async def test_guessed_pages_that_evict_each_other_cause_no_storm():
     paths = [b"%06d" % number for number in range(40_000)]
     order = random.Random(0).sample(paths, 3000)
     assert await measure_traffic(4) < 2.5 * await measure_traffic(0)
+
+
+async def test_lookahead_gets_an_evicted_page_that_a_guess_does_not():
+    run, paths = Run(), [b"%06d" % number for number in range(40_000)]
+    session = run.open_session(paths)
+    for path in paths[::100] * 2:  # Guesses fetch every page, and spend the allowance.
+        for _ in range(4):
+            with contextlib.suppress(PageMissingError):
+                session.manifest.find_file(path)
+            await run.deliver_pages()
+    with pytest.raises(PageMissingError) as error:
+        session.manifest.find_file(paths[20_000])
+    assert not run.transfers
+    with pytest.raises(PageMissingError):
+        session.pages.get_lookahead_data(error.value.chunk)
+    await run.deliver_pages()
+    assert session.pages.get_lookahead_data(error.value.chunk) == run.pages[error.value.chunk]
 
 
 async def test_file_in_a_very_deep_directory_is_found():

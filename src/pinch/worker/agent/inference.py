@@ -291,7 +291,7 @@ class InferenceHost:
             elif kind == "pages":
                 for chunk in msgspec.convert(arguments[0], list[ChunkReference]):
                     with contextlib.suppress(PageMissingError):
-                        self._session.pages.get_requested_data(chunk)
+                        self._session.pages.get_lookahead_data(chunk)
             else:
                 await send_frame(writer, *await self._answer_request(kind, arguments))
 
@@ -314,7 +314,7 @@ class InferenceHost:
             return self._session.version.root, None
         if kind == "page":
             chunk = msgspec.convert(arguments[0], ChunkReference)
-            return None, await self._query_manifest(self._session.pages.get_requested_data, chunk)
+            return None, await self._query_manifest(self._session.pages.get_lookahead_data, chunk)
         file = await self._find_file(arguments[0])
         if kind == "sibling":
             sibling = file and await self._query_manifest(self._session.manifest.get_file, file.ordinal + 1)
