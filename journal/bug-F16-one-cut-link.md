@@ -8,3 +8,6 @@ placement groups await repair".
 **Fix.** It asks the next replica after an answer with under-replicated groups or an incomplete audit.
 
 **Test.** `tests/unit/test_cluster_limits.py::test_append_asks_another_replica_than_one_that_is_cut_off`.
+
+**A cut between two storage nodes.** The core tester found that appends wait if one of the two also restarts, since it cannot reconcile. That is
+as promised: a returning node is not counted until it has reconciled, and an append needs two replicas of every group.

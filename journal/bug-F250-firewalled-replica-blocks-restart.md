@@ -10,5 +10,7 @@
 
 **Test.** `test_member_that_accepts_no_connection_gets_no_learner` in `tests/faults/test_store_join.py`.
 
-**Not tried.** A firewall that blocks only etcd's port passes this check, and by reading has the same effect. With a silent third replica, the
-tester measured 34 to 50 s without a quorum for each clean restart.
+**Remains.** A firewall that drops only the packets to etcd's port passes this check, and had the same effect in one trial. A probe of that port was
+drafted and dropped: the joining replica's etcd is stopped, so the probe depends on a refusal, and a network that answers a closed port with silence
+would prevent every join. `test_member_whose_etcd_port_drops_packets_gets_no_learner` is the expected failure. With a silent third replica, each
+clean restart also left the cluster without a quorum for 34 to 50 s.
