@@ -11,6 +11,7 @@ from pinch.model.names import parse_location
 from pinch.worker.agent.scratch import get_max_memory_bytes
 from pinch.worker.client.dataset import Dataset
 from pinch.worker.client.reader import AgentClient, VersionReader
+from pinch.worker.client.submitted_jobs import is_submitted_job
 from pinch.worker.ipc.enclosing_run import find_enclosing_run
 from pinch.worker.ipc.settings import AgentSettings
 from pinch.worker.run.agents import start_agent
@@ -28,7 +29,7 @@ def open_location(location: str, path: str, follow_symlinks: bool = True) -> Ite
     config = load_client_config()
     reference, address = find_enclosing_run().pin_reference(reference, config)
     with contextlib.ExitStack() as stack:
-        if address is None:
+        if address is None or is_submitted_job(address):
             budget_bytes = min(BUDGET_BYTES, get_max_memory_bytes())
             agent, address = start_agent(AgentSettings(config, None, budget_bytes, "100%"))
             stack.callback(agent.stop)

@@ -7,7 +7,7 @@ import socket
 from collections.abc import Coroutine
 from typing import TYPE_CHECKING
 
-from pinch.common.errors import NotFoundError, PinchError, UnavailableError, UsageError
+from pinch.common.errors import NotFoundError, PinchError, UsageError
 from pinch.common.transport.connection import Connection
 from pinch.model.access import MAX_OPEN_VERSION_COUNT, ORDINAL_BITS, ORDINAL_MASK
 from pinch.model.digest import BLOCK_BYTES
@@ -37,7 +37,7 @@ from pinch.worker.fetch.fetcher import Fetcher
 from pinch.worker.fetch.pool import ProcessPool
 from pinch.worker.ipc import messages
 from pinch.worker.ipc.enclosing_run import create_version_error
-from pinch.worker.ipc.messages import Done, Failure, Request
+from pinch.worker.ipc.messages import Done, Failure, Request, RunEndedError
 from pinch.worker.ipc.pins import create_pin_key
 from pinch.worker.ipc.settings import AgentSettings
 
@@ -137,7 +137,7 @@ class Agent:
         if not self._is_finished:
             self._is_finished = True
             is_complete = exit_status == 0 and self._services.record.failure is None
-            self._services.record.fail(UnavailableError("the run has ended, so no more data can be read"))
+            self._services.record.fail(RunEndedError("the run has ended, so no more data can be read"))
             for host in self._inference_hosts:
                 host.stop_process()
             file = self._scratch_file
@@ -301,6 +301,7 @@ class Agent:
                     session.max_fetch_bytes = resolve_max_fetch(request.max_fetch, session.version.size, 0)
         except PinchError as error:
             reply = Failure.from_error(error)
+            reply.is_run_end = isinstance(error, RunEndedError)
         reader.send(request_id, reply)
 
     async def _open_version(self, name: str, version: str) -> Session:

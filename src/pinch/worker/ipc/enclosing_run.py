@@ -18,6 +18,7 @@ from pinch.worker.ipc.messages import (
     GetFailure,
     OpenedVersion,
     OpenVersion,
+    RunEndedError,
 )
 from pinch.worker.ipc.pins import VERSION_VARIABLE as VERSION_VARIABLE
 from pinch.worker.ipc.pins import Pins, create_pin_key, read_inherited_pins
@@ -55,7 +56,7 @@ class EnclosingRun(msgspec.Struct, frozen=True):
                 return PinnedReference(opened.version.label, self.agent_address)
             except NotFoundError:  # The command's own cluster may have it, and otherwise says so.
                 return PinnedReference(reference)
-            except (AgentLostError, AuthorizationError):
+            except (AgentLostError, RunEndedError, AuthorizationError):
                 pass  # The run has ended or is on another machine, or the command has another token.
         if pin := self.pins.get(create_pin_key(name, version)):
             return PinnedReference(pin.label)
@@ -85,7 +86,7 @@ def check_runs(agent_addresses: list[str]) -> None:
             channel.close_descriptors()
             try:
                 channel.call(GetFailure(), Done)
-            except AgentLostError:
+            except (AgentLostError, RunEndedError):
                 is_agent_lost = True
             except PinchError as error:
                 failure = str(error)

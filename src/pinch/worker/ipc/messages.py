@@ -145,16 +145,24 @@ class Done(Message):
     pass
 
 
+class RunEndedError(errors.UnavailableError):
+    """The run has ended without a failure, and its agent is about to exit."""
+
+
 class Failure(Message):
     error_name: str
     text: str
+    is_run_end: bool = False  # Only the agent of that run sets it. To any other run, the error is a failure.
 
     @classmethod
     def from_error(cls, error: errors.PinchError) -> "Failure":
+        error_type = errors.UnavailableError if isinstance(error, RunEndedError) else type(error)
         # Paths may hold surrogates, which MessagePack strings cannot.
-        return cls(type(error).__name__, str(error).encode(errors="backslashreplace").decode())
+        return cls(error_type.__name__, str(error).encode(errors="backslashreplace").decode())
 
     def create_error(self) -> errors.PinchError:
+        if self.is_run_end:
+            return RunEndedError(self.text)
         error: errors.PinchError = getattr(errors, self.error_name, errors.PinchError)(self.text)
         return error
 
