@@ -11,6 +11,7 @@ from pathlib import Path
 import psutil
 import pytest
 
+from pinch.worker.mount.processes import read_start_time
 from tests.support.slurm import Slurm
 from tests.support.waiting import wait_until
 
@@ -133,3 +134,23 @@ def test_preempted_job_is_requeued(slurm, script, recordings, tmp_path):
     assert slurm.get_job(job_id)["Restarts"] == "1"
     assert read_report(tmp_path)["status"] == "succeeded"
     check_checkpoint(tmp_path, recordings)
+
+
+@pytest.mark.parametrize(
+    "template", ["{}", "sh -c '{}; true'", "setsid -w {}", "(setsid {} &)", "env -u SLURM_TASK_PID {}"]
+)
+def test_shared_agent_exits_with_its_job(slurm, tmp_path, template):
+    start_command = template.format("pinch agent serve --detach --cache-budget 100MiB --max-runs 2")
+    script = f"""#!/bin/bash
+        export PINCH_CACHE_DIR=$PWD
+        {start_command}
+        until pinch agent status --json > status.json; do sleep 0.1; done
+        pinch agent status && pinch agent status
+    """
+    assert slurm.wait_for_job(slurm.submit_job(script, tmp_path, "--mem=1G")) == ("COMPLETED", "0:0")
+    pid = json.loads((tmp_path / "status.json").read_text())["pid"]
+    try:
+        wait_until(lambda: read_start_time(pid) is None)
+    except BaseException:
+        psutil.Process(pid).terminate()
+        raise

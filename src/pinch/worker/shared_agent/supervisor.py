@@ -31,8 +31,9 @@ from pinch.worker.agent.scratch import (
 from pinch.worker.ipc.credentials import get_peer_credentials, is_same_user
 from pinch.worker.ipc.launch import MAX_DESCRIPTOR_COUNT, PROTOCOL_VERSION, Launch, create_listener
 from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES, Done, Failure, encode_packet
-from pinch.worker.shared_agent.address import JOB_VARIABLES, get_address
+from pinch.worker.shared_agent.address import get_address
 from pinch.worker.shared_agent.cache import Lease
+from pinch.worker.shared_agent.job_process import find_job_pid
 from pinch.worker.shared_agent.layout import create_layout
 from pinch.worker.shared_agent.protocol import (
     GetStatus,
@@ -77,10 +78,9 @@ class Supervisor:
         self._selector.register(self._listener, selectors.EVENT_READ, self._accept_client)
         self._stop_requester: socket.socket | None = None
         self._is_terminating = False
-        self._leader_pid = os.getsid(0)
+        self._leader_pid = find_job_pid() or 0
         self._leader = read_process_status(self._leader_pid)
-        # The leader may have exited already, or be in another PID namespace.
-        self._is_in_job = self._leader.is_running and any(map(os.environ.get, JOB_VARIABLES))
+        self._is_in_job = bool(self._leader_pid)
         for name in ("worker.agent.agent", "worker.agent.inference", "policy.predictors.ensemble"):
             importlib.import_module(f"pinch.{name}")  # Once for all runs.
 
