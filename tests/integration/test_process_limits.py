@@ -3,6 +3,8 @@
 import contextlib
 import os
 import signal
+import subprocess
+import tempfile
 import uuid
 import zlib
 from pathlib import Path
@@ -11,6 +13,8 @@ import psutil
 import pytest
 
 from benchmarks.cgroup import create_memory_cgroup
+from tests.support import users
+from tests.support.cluster import PINCH_COMMAND
 from tests.support.runs import Analysis
 from tests.support.trees import create_random_bytes
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
@@ -145,3 +149,28 @@ def test_sigterm_ends_a_run_whose_helper_hangs(cluster, version, tmp_path, index
     finally:
         with contextlib.suppress(psutil.NoSuchProcess):
             helper.kill()
+
+
+def test_run_near_the_process_limit_of_a_user_is_refused_or_succeeds(cluster, version, on_node, monkeypatch):
+    """Root is exempt from `ulimit -u`, which counts all tasks of a user, so each run has its own user ID."""
+    statuses, content = [], create_random_bytes(CONTENT_BYTES, 1)[:100_000]
+    with tempfile.TemporaryDirectory() as directory:
+        os.chmod(directory, 0o777)
+        config = Path(directory, "client.toml")
+        config.write_bytes(Path(cluster.environment["PINCH_CONFIG"]).read_bytes())
+        for limit in range(1, 15):
+            monkeypatch.setattr(users, "USER_ID", 1_000_000 + os.getpid() * 16 + limit)
+            (home := Path(directory, str(limit))).mkdir()
+            os.chown(home, users.USER_ID, users.USER_ID)
+            environment = cluster.environment | {"PINCH_CONFIG": str(config)}
+            environment |= dict.fromkeys(("HOME", "XDG_STATE_HOME", "PINCH_CACHE_DIR", "TMPDIR"), str(home))
+            command = [*on_node, *users.create_user_prefix(True), "env", "-C", home]
+            command += ["prlimit", f"--nproc={limit}", *PINCH_COMMAND, "run", version.label]
+            command += ["--", "cmp", "-n", "100000", "{data}/data.bin", "-"]
+            result = subprocess.run(
+                command, env=environment, input=content, capture_output=True, timeout=TIMEOUT_SECONDS
+            )
+            assert result.returncode in (0, 75) and b"Traceback" not in result.stderr, (limit, result.stderr)
+            assert result.returncode == 0 or b"`ulimit -u`" in result.stderr, (limit, result.stderr)
+            statuses.append(result.returncode)
+    assert (statuses[0], statuses[-1]) == (75, 0)

@@ -4,6 +4,8 @@ import contextlib
 import os
 from collections.abc import Callable
 
+from pinch.common.errors import AdmissionError
+from pinch.common.system.child import PROCESS_LIMIT_MESSAGE
 from pinch.common.system.linux import MS_REC, MS_SLAVE, mount_file_system, unshare_namespaces
 from pinch.common.system.procfs import read_process_file
 
@@ -30,7 +32,13 @@ def enter_mount_namespace() -> None:
 def succeeds_in_fork(function: Callable[[], object]) -> bool:
     """Try steps that cannot be undone. AppArmor lets a process enter a user namespace, but not use it."""
     read_end, write_end = os.pipe()
-    if not (pid := os.fork()):
+    try:
+        pid = os.fork()
+    except BlockingIOError:
+        os.close(read_end)
+        os.close(write_end)
+        raise AdmissionError(PROCESS_LIMIT_MESSAGE) from None
+    if not pid:
         try:
             function()
             os.write(write_end, b"\0")

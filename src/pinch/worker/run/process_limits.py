@@ -6,6 +6,7 @@ import resource
 from pinch.common.errors import AdmissionError
 from pinch.common.system.resources import get_process_limit, iterate_limits, list_memory_limits
 from pinch.model.names import format_size
+from pinch.worker.mount.namespace import succeeds_in_fork
 
 MIN_MEMORY_BYTES = 48 << 20
 MIN_ADDRESS_SPACE_BYTES = 80 << 20
@@ -31,3 +32,20 @@ def check_process_limits() -> None:
                 raise AdmissionError(
                     f"a run needs {MIN_FREE_TASK_COUNT} more processes, but {directory}/{name} leaves {count}"
                 )
+    check_user_process_limit()
+
+
+def check_user_process_limit() -> None:
+    """Fork under a lowered RLIMIT_NPROC: only the kernel knows the user's task count, and who is exempt."""
+    limit, hard_limit = resource.getrlimit(resource.RLIMIT_NPROC)
+    if limit == resource.RLIM_INFINITY:
+        return
+    resource.setrlimit(resource.RLIMIT_NPROC, (max(limit - MIN_FREE_TASK_COUNT + 1, 0), hard_limit))
+    try:
+        succeeds_in_fork(lambda: None)
+    except AdmissionError:
+        raise AdmissionError(
+            f"a run needs {MIN_FREE_TASK_COUNT} more processes, but `ulimit -u` of {limit} leaves fewer"
+        ) from None
+    finally:
+        resource.setrlimit(resource.RLIMIT_NPROC, (limit, hard_limit))
