@@ -8,10 +8,13 @@ revoked from the start.
 
 **Fix.** An enrollment's token is issued and listed like any other, so `revoke --user` revokes it by its ID. `cache add` and `node add` take the
 cluster's time, or one second after the name's last revocation, and each revocation is later than the previous one. If the cluster is stopped,
-`cache add` uses the time 0, which every revocation of the name covers. A rotation keeps each node's time of issue.
+`cache add` uses the time 0, which every revocation of the name covers. A rotation keeps a storage node's time of issue.
 
 **Tests.** `tests/faults/test_unknown_health.py::test_cache_token_is_issued_after_and_covered_by_revocations_of_its_name`, and in
 `tests/faults/test_wrong_clocks.py` the tests of node tokens.
 
-**Cost.** A rotation does not revive a cache node whose name was revoked, and a revoked name can be added again only while the cluster runs. The
+**Open.** A rotation runs without the cluster, and dates a cache node's token by the administrator's clock. Keeping the earlier time was tried, and
+left a revoked node revoked. The `rotation` case of those tests is the expected failure.
+
+**Cost.** A revoked name can be added again only while the cluster runs. The
 administrator's token in `client.toml` still has its machine's time, since it must be issued without the cluster: `revoke --file` covers it.

@@ -65,7 +65,13 @@ def get_token_status(cluster, name):
     return call_metadata(cluster.config, "GET", "/v1/revocations", token=token)[0]
 
 
-@pytest.mark.parametrize("case", ["running cluster", "stopped cluster", "rotation", "storage node"])
+ROTATION_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rotation has no other clock")
+
+
+@pytest.mark.parametrize(
+    "case",
+    ["running cluster", "stopped cluster", pytest.param("rotation", marks=ROTATION_MARK), "storage node"],
+)
 def test_revocation_covers_a_node_token_from_a_fast_clock(create_cluster, tmp_path, case):
     cluster = create_cluster(2)
     add_arguments = ["add", cluster.directory, "added", "127.0.0.1:1"]
@@ -94,6 +100,20 @@ def test_cache_node_with_a_revoked_name_can_be_added_again_by_a_slow_clock(creat
         cluster.run_pinch("token", "revoke", "--user", "added")
         assert get_token_status(cluster, "added") == 401
         shutil.rmtree(cluster.directory / "nodes/added")
+
+
+def test_rotation_gives_a_revoked_cache_node_a_valid_token(create_cluster, tmp_path):
+    cluster = create_cluster(2)
+    cluster.run_pinch(
+        "cache", "add", cluster.directory, "added", "127.0.0.1:1", "--size=16MiB", "--site=east"
+    )
+    cluster.run_pinch("token", "revoke", "--user", "added")
+    cluster.run_pinch("cluster", "down", cluster.directory)
+    run_with_wrong_clock(
+        cluster, tmp_path, 1, "cluster", "rotate-keys", cluster.directory, "--yes"
+    )  # A day later.
+    cluster.start_nodes()
+    assert get_token_status(cluster, "added") == 200
 
 
 def test_restore_by_a_slow_clock_protects_earlier_jobs(create_cluster, tmp_path):

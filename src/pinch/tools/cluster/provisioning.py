@@ -140,7 +140,8 @@ def rotate_keys(directory: Path) -> list[Path]:
             node.machine_id,
             node.site,
             node.cache_bytes,
-            _read_issue_time(node),
+            # A cache node may have been revoked by name for the leak that this rotation answers.
+            None if node.role == "cache" else _read_issue_time(node),
         ),
         nodes,
     )
