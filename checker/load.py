@@ -111,6 +111,7 @@ class Load:
         )
 
     def limit_fetch(self, plan: RunPlan, generator: random.Random) -> RunPlan:
+        """The seed makes the command new, so that admission does not refuse it for an earlier run."""
         return replace(
             plan,
             pattern=generator.choice(["sequential", "strided", "scattered"]),

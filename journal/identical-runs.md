@@ -17,5 +17,3 @@ another job ID in its environment, is not refused. Inputs that are not seen, suc
 cause a refusal, whose message gives the option that avoids it.
 
 Traces are still shared between users by command line, since that affects only speed.
-
-**Withdrawn.** Each such refusal was a guess, so the first option is now in force ([K32](bug-K32-identical-runs.md)).

@@ -1,41 +1,54 @@
-"""What an earlier run with the same command has read never decides whether a run is admitted."""
+"""An earlier large run gets only an identical run refused."""
 
+import contextlib
+import os
+import sqlite3
 import subprocess
+import sys
+from unittest.mock import patch
 
 import pytest
 
 from tests.support.trees import create_random_bytes, write_tree
+from tests.support.waiting import TIMEOUT_SECONDS
 
 FILES = {f"sub-{index}": create_random_bytes(1 << 20, index) for index in range(4)}
+LONG_TIMEOUT_COMMAND = f"""
+import runpy
+from pinch.worker.agent import metadata_client
+metadata_client.FINAL_TIMEOUT_SECONDS = {TIMEOUT_SECONDS}
+runpy.run_module("pinch", run_name="__main__")
+"""
+
+
+def store_trace(run_analysis):
+    """A run drops its trace if the upload is slow. The run under test is the unchanged program."""
+    with patch("tests.support.cluster.PINCH_COMMAND", [sys.executable, "-c", LONG_TIMEOUT_COMMAND]):
+        if (result := run_analysis("100%")).stdout != f"{4 << 20}\n":
+            pytest.fail(f"the first run failed: {result.stderr}")
 
 
 @pytest.mark.parametrize(
-    "change",
-    [None, "token", "variable", "directory", "standard input", "nested file", "named file", "unnamed file"],
+    "change", [None, "token", "variable", "directory", "standard input", "nested file", "named file"]
 )
 def test_run_with_another_input_is_admitted(cluster, tmp_path, change):
     version = cluster.publish_files(FILES)
-    files = {"work/settings/subject": b"*", "named": b"*", "unnamed": b"*", "other/settings/subject": b"1"}
+    files = {"work/settings/subject": b"*", "named": b"*", "other/settings/subject": b"1"}
     directory = write_tree(tmp_path, files) / "work"
     # The narrowest selection wins.
     script = """
-        read subject; subject=$(printf '%s\\n' "$subject" "$SUBJECT" "$(cat settings/subject)" \\
-            "$(cat "$0")" "$(cat ../unnamed)" | grep 1 || echo '*')
+        read subject; subject=$(printf '%s\\n' "$subject" "$SUBJECT" "$(cat settings/subject)" "$(cat "$0")" |
+            grep 1 || echo '*')
         grep -q student "$PINCH_CONFIG" && subject=1
         cat "$PINCH_DATA"/sub-$subject | wc -c
     """
 
     def run_analysis(max_fetch, **options):
-        limits = [
-            "--max-fetch",
-            max_fetch,
-            *([] if change or max_fetch == "100%" else ["--stall-timeout", "1"]),
-        ]
-        command = ["run", version.label, *limits, "sh", "-c", script, tmp_path / "named"]
+        command = ["run", version.label, "--max-fetch", max_fetch, "sh", "-c", script, tmp_path / "named"]
         defaults = {"cwd": directory} | ({} if "stdin" in options else {"stdin": subprocess.DEVNULL})
         return cluster.run_pinch(*command, check=False, **defaults | options)
 
-    assert run_analysis("100%").stdout == f"{4 << 20}\n"
+    store_trace(run_analysis)
     (directory / "first.log").write_text("text")
     options = {}
     if change == "token":
@@ -50,12 +63,58 @@ def test_run_with_another_input_is_admitted(cluster, tmp_path, change):
         options["cwd"] = tmp_path / "other"
     elif change in ("nested file", "named file"):
         (directory / "settings/subject" if change == "nested file" else tmp_path / "named").write_text("1")
-    elif change == "unnamed file":
-        (tmp_path / "unnamed").write_text("1")
     with open(tmp_path / "other/settings/subject") as file:
         result = run_analysis("50%", **options, **({"stdin": file} if change == "standard input" else {}))
-    if change:
-        assert (result.returncode, result.stdout) == (0, f"{1 << 20}\n"), result.stderr
-    else:
-        assert result.returncode == 69 and "reached the --max-fetch limit" in result.stderr
-        assert int(result.stdout or 0) <= 2 << 20
+    assert (result.returncode, result.stdout) == ((0, f"{1 << 20}\n") if change else (75, "")), result.stderr
+
+
+COMPUTED_PATH_COMMAND = 'cat "$(dirname "$PWD")"/sub""ject'
+QUERY_SCRIPT = """
+import pathlib, sqlite3
+print(*sqlite3.connect(pathlib.Path.cwd().parent / "database").execute("select * from subjects").fetchone())
+"""
+
+
+def select_subject(directory, subject):
+    (directory / "subject").write_text(subject)
+    with contextlib.closing(sqlite3.connect(directory / "database")) as database:
+        database.executescript(f"drop table if exists subjects; create table subjects as select '{subject}'")
+
+
+@pytest.mark.parametrize(
+    ("selector", "has_new_package"),
+    [
+        (COMPUTED_PATH_COMMAND, True),
+        ("cat ../subject", False),
+        ("sh select.sh", False),
+        (f"{sys.executable} query.py", False),
+        pytest.param(
+            COMPUTED_PATH_COMMAND,
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="Pinch cannot see that input"),
+        ),
+    ],
+    ids=["package", "path in the command", "path in a script", "database", "computed path"],
+)
+def test_run_with_an_input_that_no_argument_names_is_admitted(cluster, tmp_path, selector, has_new_package):
+    version = cluster.publish_files(FILES)
+    packages = "environment/lib/python3.11/site-packages"
+    scripts = {"select.sh": f"cat {tmp_path}/subject", "query.py": QUERY_SCRIPT}
+    files = {"work": None, "environment/bin": None, f"{packages}/subject-1.dist-info": None}
+    files |= {f"work/{name}": text.encode() for name, text in scripts.items() if name in selector}
+    select_subject(write_tree(tmp_path, files), "*")
+    environment = cluster.environment | {"PATH": f"{tmp_path}/environment/bin:{os.environ['PATH']}"}
+    script = f'subject=$({selector}); cat "$PINCH_DATA"/sub-$subject | wc -c'
+
+    def run_analysis(max_fetch):
+        command = ["run", version.label, "--max-fetch", max_fetch, "sh", "-c", script]
+        options = {"cwd": tmp_path / "work", "stdin": subprocess.DEVNULL, "environment": environment}
+        return cluster.run_pinch(*command, check=False, **options)
+
+    store_trace(run_analysis)
+    select_subject(tmp_path, "1")
+    if has_new_package:
+        (tmp_path / packages / "subject-1.dist-info").rename(tmp_path / packages / "subject-2.dist-info")
+    if (result := run_analysis("50%")).returncode not in (0, 75):
+        pytest.fail(f"the second run was neither admitted nor refused: {result.stderr}")
+    assert result.stdout == f"{1 << 20}\n"

@@ -88,11 +88,7 @@ def test_a_plan_matches_the_rerun_and_runs_nothing(cluster, source_files, call_p
     estimate = create_plan("--cache-budget", "4MiB", *command)
     assert (estimate["is_same_command"], estimate["distinct_bytes_read"]) == (True, 8 * MIB)
     large = create_plan("--cache-budget", "32MiB", "--max-fetch", "1MiB", *command)
-    assert large["with_trace"]["bytes_fetched"] == 8 * MIB and large["max_fetch_bytes"] == MIB
-    assert (
-        "reads would stall at --max-fetch"
-        in call_pinch("plan", label, "--max-fetch", "1MiB", *command).stdout
-    )
+    assert large["with_trace"]["bytes_fetched"] == 8 * MIB and "--max-fetch" in large["refusal"]
     assert create_plan("--cache-budget", "9000TiB", *command)["distinct_bytes_read"] == 8 * MIB
     similar = create_plan("--round-trip", "100", *command, "another argument")
     assert similar["without_trace"]["stall_seconds"] > similar["with_trace"]["stall_seconds"]

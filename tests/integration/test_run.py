@@ -121,7 +121,8 @@ def test_rerun_finds_the_trace(cluster, version, tmp_path):
     assert demand_only.report["predictors"] == {}
 
 
-def test_max_fetch_fails_the_run_and_its_repeat(cluster, version, tmp_path):
+def test_max_fetch_fails_the_run_and_refuses_its_repeat(cluster, version, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)  # A change below the working directory makes two runs differ.
     code = """
         import contextlib, os
         with contextlib.suppress(OSError), open(os.environ["PINCH_DATA"] + "/large.bin", "rb") as file:
@@ -129,11 +130,13 @@ def test_max_fetch_fails_the_run_and_its_repeat(cluster, version, tmp_path):
                 pass
     """
     options = ["--cache-budget", "8MiB", "--stall-timeout", "0.5"]
-    for _ in range(2):
-        outcome = Analysis(cluster, version.label, code, tmp_path, options).finish(69)
-        assert "--max-fetch" in outcome.stderr
-        assert outcome.report["missing_chunks"][0]["path"] == "large.bin"
-        assert outcome.report["distinct_bytes_fetched"] <= version.size // 2 + 8 * MIB
+    outcome = Analysis(cluster, version.label, code, tmp_path, options).finish(69)
+    assert "--max-fetch" in outcome.stderr
+    assert outcome.report["missing_chunks"][0]["path"] == "large.bin"
+    assert outcome.report["distinct_bytes_fetched"] <= version.size // 2 + 8 * MIB
+    assert (
+        "identical earlier run" in Analysis(cluster, version.label, code, tmp_path, options).finish(75).stderr
+    )
     Analysis(cluster, version.label, code, tmp_path, [*options, "--max-fetch", "100%"]).finish()
 
 

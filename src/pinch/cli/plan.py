@@ -16,6 +16,7 @@ from pinch.model.timeline import decode_timeline
 from pinch.policy.scheduler.budget import divide_budget
 from pinch.policy.scheduler.limit import resolve_max_fetch
 from pinch.policy.scheduler.link import INITIAL_BLOCKS_PER_SECOND
+from pinch.worker.agent.earlier_runs import describe_inputs
 from pinch.worker.agent.identity import create_trace_query
 from pinch.worker.agent.scratch import get_max_memory_bytes, resolve_budget
 from pinch.worker.ipc.enclosing_run import pin_reference
@@ -82,7 +83,8 @@ def command(
         download.round_trip_seconds if round_trip is None else round_trip / 1000, bytes_per_second
     )
     max_fetch_bytes = resolve_max_fetch(max_fetch, download.admission.version.size, budget.total_bytes)
-    estimate = create_estimate(download, query, budget, max_fetch_bytes, link)
+    inputs = describe_inputs(list(analysis), config)
+    estimate = create_estimate(download, query, inputs, budget, max_fetch_bytes, link)
     if as_json:
         print_json(estimate)
     else:
@@ -127,6 +129,7 @@ def print_estimate(estimate: "Estimate") -> None:
                 f"a budget of {format_size(estimate.cache_budget_bytes)}, a round trip of "
                 f"{estimate.round_trip_seconds * 1000:.1f} ms and {format_size(estimate.bytes_per_second)}/s",
             ),
-            ("Limit", limit if read_bytes > estimate.max_fetch_bytes else None),
+            ("Refused", estimate.refusal),
+            ("Limit", limit if read_bytes > estimate.max_fetch_bytes and not estimate.refusal else None),
         ]
     )

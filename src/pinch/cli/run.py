@@ -15,6 +15,7 @@ from pinch.common.errors import PinchError, UnavailableError, UsageError
 from pinch.common.system.notices import print_notice
 from pinch.model.names import parse_size
 from pinch.policy.scheduler.limit import resolve_max_fetch
+from pinch.worker.agent.earlier_runs import describe_inputs
 from pinch.worker.agent.identity import create_trace_query
 from pinch.worker.ipc.enclosing_run import find_enclosing_run
 from pinch.worker.ipc.memory_access import create_memory_scope
@@ -117,6 +118,7 @@ def command(
             max_fetch,
             stall_timeout,
             not no_prefetch,
+            inputs=describe_inputs(list(analysis), config),
             enclosing_run=find_enclosing_run(),
             memory_scope=create_memory_scope("launcher", os.getpid()),
         )

@@ -98,6 +98,8 @@ class TraceSummary(msgspec.Struct, frozen=True):
     segment_count: Count
     distinct_bytes: Count  # Bytes in the distinct blocks read, including a read that --max-fetch blocked.
     is_complete: bool  # The analysis exited with status 0.
+    input_key: Key = b""  # A hash of the token, machine, directory and environment. Empty if unknown.
+    started_at: float = 0  # Unix time on the worker.
 
 
 class TraceUpload(msgspec.Struct, frozen=True):

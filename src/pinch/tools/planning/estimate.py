@@ -2,6 +2,7 @@
 
 import msgspec
 
+from pinch.common.errors import AdmissionError
 from pinch.model.access import Access
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.manifest import Manifest
@@ -15,6 +16,8 @@ from pinch.policy.simulator.simulation import Result, Simulation
 from pinch.policy.simulator.workload import Read, create_manifest
 from pinch.tools.planning.download import Download
 from pinch.tools.planning.sample import TraceSample
+from pinch.worker.agent.earlier_runs import check_earlier_runs
+from pinch.worker.ipc.settings import RunInputs
 
 MAX_UNPRESSURED_RATIO = 1.05
 
@@ -36,6 +39,7 @@ class Estimate(msgspec.Struct):
     max_fetch_bytes: int
     round_trip_seconds: float
     bytes_per_second: float
+    refusal: str | None
     with_trace: Cost  # If the run repeats the traced reads.
     without_trace: Cost | None  # If it makes as many other reads. None for the same command.
 
@@ -43,13 +47,20 @@ class Estimate(msgspec.Struct):
 def create_estimate(
     download: Download,
     query: TraceQuery,
+    inputs: RunInputs | None,
     budget: Budget,
     max_fetch_bytes: int,
     link: LinkProfile,
 ) -> Estimate:
-    version, trace, sample = download.admission.version, download.admission.traces[0], download.sample
+    version, traces, sample = download.admission.version, download.admission.traces, download.sample
+    trace = traces[0]
     is_same_command = (trace.query.command_key, trace.version_number) == (query.command_key, version.number)
     costs = simulate_sample(sample, trace.distinct_bytes, budget, link, is_same_command)
+    refusal = None
+    try:
+        check_earlier_runs(traces, query, inputs, version.number, max_fetch_bytes)
+    except AdmissionError as error:
+        refusal = str(error)
     return Estimate(
         version=version.label,
         version_bytes=version.size,
@@ -62,6 +73,7 @@ def create_estimate(
         max_fetch_bytes=max_fetch_bytes,
         round_trip_seconds=link.round_trip_seconds,
         bytes_per_second=link.bytes_per_second,
+        refusal=refusal,
         with_trace=costs[0],
         without_trace=costs[1],
     )

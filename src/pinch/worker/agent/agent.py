@@ -19,6 +19,7 @@ from pinch.policy.scheduler.scheduler import Scheduler
 from pinch.worker.agent.admission import AdmissionClient
 from pinch.worker.agent.disk import DiskTier
 from pinch.worker.agent.driver import Driver
+from pinch.worker.agent.earlier_runs import check_earlier_runs
 from pinch.worker.agent.guarded_arena import GuardedArena
 from pinch.worker.agent.limit_stalls import LimitStalls
 from pinch.worker.agent.lookahead_access import LookaheadAccess
@@ -325,6 +326,10 @@ class Agent:
             return pinned
         try:
             session = Session(services, admission, run_id, len(self._sessions) << ORDINAL_BITS)
+            query, inputs = services.settings.trace_query, services.settings.inputs
+            check_earlier_runs(
+                admission.traces, query, inputs, session.version.number, session.max_fetch_bytes
+            )
         except PinchError:
             await end_run()
             raise

@@ -124,6 +124,8 @@ class TraceExchange:
                 session.distinct_bytes,
                 is_complete,
             )
+            if inputs := self._services.settings.inputs:
+                summary = msgspec.structs.replace(summary, input_key=inputs.key, started_at=inputs.started_at)
             with contextlib.suppress(PinchError):
                 if not self._is_redundant:
                     self._is_redundant = not await self._services.metadata.call(

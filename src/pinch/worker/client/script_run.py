@@ -20,6 +20,7 @@ from pinch.common.errors import UnavailableError
 from pinch.common.system.notices import print_notice
 from pinch.common.system.process_exit import open_process
 from pinch.common.system.procfs import read_process_link
+from pinch.worker.agent.earlier_runs import describe_inputs
 from pinch.worker.agent.identity import create_trace_query
 from pinch.worker.client import failures, script_status
 from pinch.worker.client.process_tree import (
@@ -87,6 +88,7 @@ def start_agent(main_pid: int, reference: str, options: dict[str, Any]) -> Agent
         AgentSettings(
             config,
             create_trace_query(command),
+            inputs=describe_inputs(command, config),
             enclosing_run=msgspec.structs.replace(find_enclosing_run(), agent_address=""),
             memory_scope=create_memory_scope("script", main_pid),
         ),
