@@ -44,5 +44,5 @@ finds an agent that has outlived its script, and accepts a fault without an addr
 Pacing the memory test's allocation by its headroom was undone: a second reader found that a very slow agent then passed.
 
 **Judged looser by a second reader, and restored.** The workers that count cache fills have their backoff again: six runs, three at a time on one CPU, got 5.7 to 6.6 times the
-filled bytes from caches, where the test demands more than 1. `test_identical_runs.py` runs the unchanged program, since admission no longer depends on a trace.
+filled bytes from caches, where the test demands more than 1. In `test_identical_runs.py`, only the run that stores the trace has a long timeout; the run under test is the unchanged program.
 The checker excuses a remaining mount only for another run's lock, and for at most the 200 s that a run may take.
