@@ -9,6 +9,8 @@ prefixes of the interpreter, `$PATH` and other variables. Test: `integration/tes
 
 **Databases and mentioned files.** The scan also follows the paths in the text of the command, of scripts and of settings files, and admits any run whose text names a
 database or network client. A wrong match only admits a run, which `--max-fetch` still limits. The same test has three such cases, each of which was refused before.
+A tester then found five kinds of change that it missed: a path with other letters or a space, a new symlink, a deletion, a truncation and a glob.
+`test_any_change_to_a_mentioned_file_admits_the_run` has them.
 
 **Attempt that was undone.** Removing the refusal fixed every case, but withdrew a promise: a job that was resubmitted unchanged fetched up to its limit again, and stalled
 for 300 s before it failed.

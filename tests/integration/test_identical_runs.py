@@ -118,3 +118,50 @@ def test_run_with_an_input_that_no_argument_names_is_admitted(cluster, tmp_path,
     if (result := run_analysis("50%")).returncode not in (0, 75):
         pytest.fail(f"the second run was neither admitted nor refused: {result.stderr}")
     assert result.stdout == f"{1 << 20}\n"
+
+
+@pytest.mark.parametrize("change", [None, "rewritten", "symlink", "deleted", "emptied", "glob"])
+def test_any_change_to_a_mentioned_file_admits_the_run(cluster, tmp_path, change):
+    version = cluster.publish_files(FILES)
+    write_tree(tmp_path, {"work": None, "müller lab/all": b"*", "müller lab/one": b"1", "list/subject": b"*"})
+    path = tmp_path / "müller lab/subject"
+    path.symlink_to("all")
+    selector = f"cat {tmp_path}/list/s*" if change == "glob" else f"grep -s . '{path}' || echo 1"
+    (tmp_path / "work/analysis.sh").write_text(f'cat "$PINCH_DATA"/sub-$({selector}) | wc -c')
+
+    def run_analysis(max_fetch):
+        command = ["run", version.label, "--max-fetch", max_fetch, "sh", "analysis.sh"]
+        return cluster.run_pinch(*command, check=False, cwd=tmp_path / "work", stdin=subprocess.DEVNULL)
+
+    store_trace(run_analysis)
+    if change in ("symlink", "deleted"):
+        path.unlink()
+    if change == "symlink":
+        path.symlink_to("one")
+    elif change in ("rewritten", "emptied"):
+        path.write_text("1" * (change == "rewritten"))
+    elif change == "glob":
+        (tmp_path / "list/subject").write_text("1")
+    result = run_analysis("50%")
+    assert (result.returncode, result.stdout) == ((0, f"{1 << 20}\n") if change else (75, "")), result.stderr
+
+
+def test_scan_does_not_block_the_agent_on_its_own_mount(cluster, tmp_path):
+    mounted = cluster.publish_files({"events.json": b" " * (1 << 20)})
+    version = cluster.publish_files(FILES)
+    script = f"""
+import pinch
+open({str(tmp_path / "data/events.json")!r}).close()
+dataset = pinch.open({version.label!r})
+print(sum(len(dataset.open(name).read()) for name in {list(FILES)}))
+"""
+    write_tree(tmp_path, {"work/analysis.py": script.encode(), "data": None})
+
+    def run_analysis(max_fetch):
+        options = ["--mount-path", tmp_path / "data", "--max-fetch", max_fetch]
+        command = ["run", mounted.label, *options, sys.executable, "analysis.py"]
+        return cluster.run_pinch(*command, check=False, cwd=tmp_path / "work", stdin=subprocess.DEVNULL)
+
+    store_trace(run_analysis)
+    result = run_analysis("50%")
+    assert result.returncode != 0 and "an identical earlier run" in result.stderr, result.stderr

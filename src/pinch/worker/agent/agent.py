@@ -19,7 +19,7 @@ from pinch.policy.scheduler.scheduler import Scheduler
 from pinch.worker.agent.admission import AdmissionClient
 from pinch.worker.agent.disk import DiskTier
 from pinch.worker.agent.driver import Driver
-from pinch.worker.agent.earlier_runs import check_earlier_runs
+from pinch.worker.agent.earlier_runs import SCAN_TIMEOUT_SECONDS, check_earlier_runs, list_exceeding_traces
 from pinch.worker.agent.guarded_arena import GuardedArena
 from pinch.worker.agent.limit_stalls import LimitStalls
 from pinch.worker.agent.lookahead_access import LookaheadAccess
@@ -327,9 +327,12 @@ class Agent:
         try:
             session = Session(services, admission, run_id, len(self._sessions) << ORDINAL_BITS)
             query, inputs = services.settings.trace_query, services.settings.inputs
-            check_earlier_runs(
-                admission.traces, query, inputs, session.version.number, session.max_fetch_bytes
-            )
+            comparison = (admission.traces, query, inputs, session.version.number, session.max_fetch_bytes)
+            if list_exceeding_traces(*comparison):
+                # The scan may enter this run's mount, which needs the event loop. A slow one admits the run.
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(SCAN_TIMEOUT_SECONDS):
+                        await asyncio.to_thread(check_earlier_runs, *comparison)
         except PinchError:
             await end_run()
             raise

@@ -17,7 +17,12 @@ from pinch.common.errors import AdmissionError
 from pinch.model.names import format_size
 from pinch.model.protocol import TraceQuery, TraceSummary
 from pinch.worker.agent.identity import create_key, find_program
-from pinch.worker.agent.mentioned_inputs import list_mentioned_paths, mentions_client, read_source
+from pinch.worker.agent.mentioned_inputs import (
+    get_change_time,
+    list_mentioned_paths,
+    mentions_client,
+    read_source,
+)
 from pinch.worker.ipc.settings import RunInputs
 from pinch.worker.reports.history import get_history_directory
 
@@ -32,6 +37,7 @@ PACKAGE_PATTERNS = (
     b"var/lib/dpkg/status",
 )
 MAX_ENTRY_COUNT = 10_000
+SCAN_TIMEOUT_SECONDS = 30
 MAX_PATH_BYTES, MAX_TOTAL_PATH_BYTES = 512, 32 << 10  # So that the settings fit into one packet.
 
 
@@ -62,6 +68,25 @@ def describe_inputs(command: list[str], config: ClientConfig) -> RunInputs | Non
     )
 
 
+def list_exceeding_traces(
+    traces: list[TraceSummary],
+    query: TraceQuery | None,
+    inputs: RunInputs | None,
+    version_number: int,
+    limit_bytes: int,
+) -> list[TraceSummary]:
+    """Return the traces with this run's command, environment and version that read over `limit_bytes`."""
+    if query is None or inputs is None:
+        return []
+    return [
+        trace
+        for trace in traces
+        if (trace.query.command_key, trace.input_key) == (query.command_key, inputs.key)
+        and trace.version_number == version_number
+        and trace.distinct_bytes > limit_bytes
+    ]
+
+
 def check_earlier_runs(
     traces: list[TraceSummary],
     query: TraceQuery | None,
@@ -69,16 +94,9 @@ def check_earlier_runs(
     version_number: int,
     limit_bytes: int,
 ) -> None:
-    if query is None or inputs is None:
-        return
-    for trace in traces:
-        if (
-            (trace.query.command_key, trace.input_key) == (query.command_key, inputs.key)
-            and trace.version_number == version_number
-            and trace.distinct_bytes > limit_bytes
-            and are_files_unchanged(inputs, trace.started_at)
-            and are_packages_unchanged(inputs, trace.started_at)
-        ):
+    for trace in list_exceeding_traces(traces, query, inputs, version_number, limit_bytes):
+        assert inputs
+        if are_files_unchanged(inputs, trace.started_at) and are_packages_unchanged(inputs, trace.started_at):
             raise AdmissionError(
                 f"an identical earlier run read at least {format_size(trace.distinct_bytes)}, more than the "
                 f"--max-fetch limit of {format_size(limit_bytes)}: pass --max-fetch {trace.distinct_bytes} "
@@ -94,19 +112,26 @@ def are_files_unchanged(inputs: RunInputs, unix_time: float) -> bool:
     paths = [*filter(os.path.isfile, named_paths), *{inputs.directory, os.path.dirname(program)}]
     mentioned_paths: set[bytes] = set()
     try:
+        source_devices = {
+            os.stat(path).st_dev for path in (inputs.directory, program) if os.path.exists(path)
+        }
         for path in paths:
             if os.path.isfile(path):
                 status = os.stat(path)
                 # The command key covers the program's content. An empty file is a new report or a marker.
                 if status.st_ctime >= unix_time and status.st_size and path != program:
                     return False
-                if mentions_client(text := read_source(path, path == program)):
-                    return False
+                # A read elsewhere might be one from a mount, and count as the analysis's own.
+                text = read_source(path, path == program) if status.st_dev in source_devices else b""
                 candidates = {
-                    os.path.normpath(os.path.join(directory, mentioned_path))
+                    os.path.normpath(match)
                     for mentioned_path in list_mentioned_paths(text)
                     for directory in (inputs.directory, os.path.dirname(path))
+                    for match in expand_pattern(os.path.join(directory, mentioned_path))
                 }
+                change_times = map(get_change_time, candidates - mentioned_paths - {program})
+                if mentions_client(text) or any(change_time >= unix_time for change_time in change_times):
+                    return False
                 paths += filter(os.path.isfile, candidates - mentioned_paths)
                 mentioned_paths |= candidates
             elif os.path.isdir(path) and path != inputs.history_directory:
@@ -116,6 +141,12 @@ def are_files_unchanged(inputs: RunInputs, unix_time: float) -> bool:
     except OSError:
         return False
     return True
+
+
+def expand_pattern(path: bytes) -> list[bytes]:
+    import glob  # Most runs have no identical earlier one.
+
+    return list(itertools.islice(glob.iglob(path), MAX_ENTRY_COUNT + 1)) or [path]
 
 
 def are_packages_unchanged(inputs: RunInputs, unix_time: float) -> bool:

@@ -6,7 +6,8 @@ import re
 SOURCE_SUFFIXES = (b".py", b".sh", b".R", b".r", b".m", b".jl", b".smk", b"Snakefile", b"Makefile")
 SETTINGS_SUFFIXES = (b".toml", b".yaml", b".yml", b".json", b".ini", b".cfg")
 MAX_SOURCE_BYTES = 256 << 10
-PATH_PATTERN = rb"[\w.~+@/-]+"
+# A quoted path may have spaces.
+PATH_PATTERNS = (rb"[\w\x80-\xff.~+@/*?-]+", rb"'([^'\n]*)'", rb'"([^"\n]*)"')
 CLIENT_PATTERN = (
     rb"(?i)sql|duckdb|psycopg|postgres|mariadb|mongo|odbc|jdbc|datajoint|dbConnect|"
     rb"\b(?:redis|dbm|shelve|requests|urllib3?|httpx|aiohttp|socket|curl|wget|boto3|ssh)\b"
@@ -20,7 +21,18 @@ def mentions_client(text: bytes) -> bool:
 
 def list_mentioned_paths(text: bytes) -> list[bytes]:
     text = re.sub(rb"\$\{?HOME\b\}?", b"~", text)
-    return sorted({os.path.expanduser(path) for path in re.findall(PATH_PATTERN, text) if b"/" in path})
+    words = {word for pattern in PATH_PATTERNS for word in re.findall(pattern, text)}
+    return sorted(os.path.expanduser(word) for word in words if b"/" in word)
+
+
+def get_change_time(path: bytes) -> float:
+    """Return the latest `ctime` of a file and a symlink to it, or that of an absent file's directory."""
+    if os.path.isfile(path):
+        return max(os.stat(path).st_ctime, os.lstat(path).st_ctime)
+    directory = os.path.dirname(path)
+    if directory != b"/" and not os.path.exists(path) and os.path.isdir(directory):
+        return os.stat(directory).st_ctime
+    return 0
 
 
 def read_source(path: bytes, is_program: bool) -> bytes:
