@@ -3,11 +3,13 @@
 import contextlib
 import fcntl
 import os
+import subprocess
 
 import pytest
 
 from pinch.worker.mount.processes import read_start_time
-from tests.support.waiting import wait_until
+from tests.support.cluster import PINCH_COMMAND
+from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
 
 @pytest.fixture
@@ -91,3 +93,24 @@ def test_pipe_consumer_that_is_still_computing_keeps_the_output_directory(run_sh
         (tmp_path / "stop").touch()
     wait_until(lambda: not is_locked(tmp_path / "output"))
     assert run_shell(f"cat early {target}").stdout == "0\n1\n"
+
+
+@pytest.mark.parametrize("early_script", ["true", "echo early > early"])
+def test_late_writer_waits_for_a_run_that_only_reads(cluster, label, run_shell, tmp_path, early_script):
+    os.mkfifo(resume := tmp_path / "resume")
+    script = f"cd $PINCH_DATA; {early_script}; (read line < {resume}; echo late > late) & echo $!"
+    command = [*PINCH_COMMAND, "run", label, "--output-directory", tmp_path / "output", "sh", "-c", script]
+    with (log_path := tmp_path / "log").open("w") as log, (tmp_path / "pid").open("w") as pid_file:
+        subprocess.run(
+            command, env=cluster.environment, stdout=pid_file, stderr=log, timeout=TIMEOUT_SECONDS, check=True
+        )
+    run_shell(f"echo > {resume}; until grep -q 'background process' {log_path}; do sleep 0.05; done")
+    pid = int((tmp_path / "pid").read_text())
+    wait_until(lambda: read_start_time(pid) is None and not is_locked(tmp_path / "output"))
+    assert run_shell("cat late").stdout == "late\n"
+
+
+def test_late_writer_does_not_wait_for_a_run_that_has_written(start_late_writer, run_shell, tmp_path):
+    start_late_writer("echo first > result", "echo late > result")
+    wait_script = f"echo > {tmp_path}/resume; until [ -s {tmp_path}/status ]; do sleep 0.05; done"
+    assert run_shell(f"echo second > result; {wait_script}; cat result").stdout == "second\n"

@@ -1,6 +1,7 @@
 """Reopens a run's output directory for a descendant that writes after the analysis has exited."""
 
 import errno
+import math
 import threading
 import time
 from collections.abc import Callable
@@ -11,6 +12,7 @@ from pinch.common.system.notices import print_notice
 from pinch.worker.mount.descendants import is_run_member
 from pinch.worker.mount.kernel import OperationError
 from pinch.worker.mount.late_writers import LATE_IDLE_SECONDS
+from pinch.worker.mount.output import LOCK_TIMEOUT_SECONDS
 from pinch.worker.mount.persistence import reopen_overlay
 from pinch.worker.mount.processes import describe_processes, has_fatal_signal, read_start_time
 from pinch.worker.mount.writes import WriteOperations
@@ -53,20 +55,34 @@ class LateWrites:
         """Return once the overlay is writable for `thread_id`, or raise OperationError."""
         if not is_run_member(thread_id, self._agent_address):
             raise OperationError(errno.EROFS)
-        while not self._is_decided.wait(POLL_SECONDS):
+        notice_time = time.monotonic() + LOCK_TIMEOUT_SECONDS
+        while not (self._is_decided.is_set() and self._try_resume_writes()):
             if has_fatal_signal(thread_id):
                 raise OperationError(errno.EINTR)
+            if self._is_decided.is_set() and time.monotonic() >= notice_time:
+                notice_time = math.inf
+                print_notice(
+                    f"a background process waits to write to {self._writes.overlay.output.path}, "
+                    "which another run, mount or save is using"
+                )
+            time.sleep(POLL_SECONDS)
+
+    def _try_resume_writes(self) -> bool:
+        """Return False if another process has locked the output directory, without writing there."""
         with self._lock, self._writes.lock_overlay() as overlay:
             if not self._is_accepted:
                 raise OperationError(errno.EROFS)
             if not self.is_resumed:
                 try:
                     reopen_overlay(overlay)
+                except BlockingIOError:
+                    return False
                 except (OSError, msgspec.DecodeError) as error:
                     print_notice(f"a background process cannot write to {overlay.output.path}: {error}")
                     raise OperationError(errno.EROFS) from None
                 self.is_resumed, self._writes.is_closed = True, False
             self._writes.change_time = time.monotonic()
+        return True
 
     def release_output(self, is_final: bool = False) -> None:
         """Save the writes and unlock the output directory, unless it is still needed and not `is_final`."""

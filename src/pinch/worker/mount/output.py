@@ -157,8 +157,8 @@ class OutputDirectory:
             return bool((state := self.load_state()) and state.writer_run_id == self._run_id)
         return False
 
-    def _lock_directory(self) -> None:
-        deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
+    def _lock_directory(self, timeout_seconds: float = LOCK_TIMEOUT_SECONDS) -> None:
+        deadline = time.monotonic() + timeout_seconds
         while not self.locks:
             os.makedirs(self.path, 0o700, exist_ok=True)  # The lock's holder may remove it.
             self.locks = [os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)]
@@ -168,7 +168,7 @@ class OutputDirectory:
                     self._lock_file()
             except OSError as error:
                 self.unlock()
-                if not isinstance(error, BlockingIOError) or time.monotonic() > deadline:
+                if not isinstance(error, BlockingIOError) or time.monotonic() >= deadline:
                     raise
                 time.sleep(LOCK_POLL_SECONDS)
 
@@ -225,13 +225,22 @@ class OutputDirectory:
                 snapshot.mark_unfinished(self.path)
 
     def resume_writes(self) -> None:
-        """Take the directory back after the run, as a standalone mount. Raise OSError if it has changed."""
+        """Take the directory back after the run, as a standalone mount. Raise OSError if it has changed.
+
+        The error is BlockingIOError if another process holds the lock and has written nothing so far.
+        """
+        expected_id = self._run_id if self._has_own_state[0] else self.restored_writer_id
         try:
             if os.path.isdir(self.path):
                 self.unlock()  # The launcher may have removed the directory that was locked.
-                self._lock_directory()
+                try:
+                    self._lock_directory(timeout_seconds=0)
+                except BlockingIOError:
+                    state = self.load_state()
+                    if state is None or state.writer_run_id == expected_id:
+                        raise
+                    raise OSError(errno.EBUSY, "another run or mount is writing there") from None
             state = self.load_state()
-            expected_id = self._run_id if self._has_own_state[0] else self.restored_writer_id
             if (
                 (state and state.writer_run_id) != expected_id
                 or snapshot.has_unfinished_writes(self.path)
