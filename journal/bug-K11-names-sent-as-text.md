@@ -16,6 +16,6 @@ busy machine. Asking in the submitting thread took 5 to 6 ms, since each system 
 
 **Test.** `test_dask_clients.py`, and `test_travelling_pins.py::test_independent_dask_worker_reads_the_version_of_its_client_or_refuses`.
 
-**Open.** An actor's methods are no tasks, and count as those of a client without `pinch`. A worker of another task system that gets a name as text makes the same calls as a script that has read that name from its
+**Open.** A worker of another task system that gets a name as text makes the same calls as a script that has read that name from its
 input, and nothing of its client reaches it. Expected failure:
 `test_travelling_pins.py::test_name_that_reaches_another_task_system_as_text_mixes_no_versions`.

@@ -237,3 +237,159 @@ def test_function_with_a_url_as_text_gets_no_result_of_another_version(cluster, 
     assert result.returncode == 1 and len(lines) == 1 and f"has tasks of {name}@1" in result.stderr, (
         result.stderr
     )
+
+
+# The second client starts while a task of the first is running.
+RUN_BESIDE_TASK = """
+    environment = dict(os.environ)
+    started, released = distributed.Event("started"), distributed.Event("released")
+    if sys.argv[3] == "first":
+        for reference in sys.argv[4:]:
+            pinch.open(reference)
+        future = client.submit(lambda: (started.set(), released.wait()))
+        started.wait()
+        exit_status = subprocess.call([sys.executable, *sys.argv[:3], "second"], env=environment)
+        released.set()
+        future.result()
+        client.close()
+        sys.exit(exit_status)
+    pinch.open(name)
+"""
+
+
+def test_actor_and_client_run_take_no_version_from_the_task_of_another_client(
+    cluster, tmp_path, scheduler_path
+):
+    name = create_dataset_name()
+    for value in (1, 2):
+        publish_arrays(cluster, tmp_path / "source", value, name)
+    code = """
+    def read_zarr():
+        import zarr
+        return int(zarr.open(f"pinch://{name}/power.zarr/power", mode="r")[0])
+
+    def get_version():
+        return pinch.open(name).version
+
+    class Reader:
+        def get_version(self):
+            return get_version()
+
+        def submit_read(self):
+            return distributed.get_client().submit(get_version, pure=False).result()
+
+    for function in (get_version, read_zarr):
+        with pytest.raises(pinch.UsageError, match="does not know which version"):
+            client.run(function)
+    actor = client.submit(Reader, actor=True).result()
+    print(actor.submit_read().result(), actor.get_version().result())
+    """
+    code = create_client(RUN_BESIDE_TASK + code)
+    result = run_script(cluster, code, tmp_path, name, scheduler_path, "first", f"{name}@1")
+    assert (result.returncode, result.stdout) == (0, f"{name}@2 {name}@2\n"), result.stderr
+
+
+def test_zarr_read_ignores_the_task_of_another_client(cluster, tmp_path, scheduler_path):
+    publish_arrays(cluster, tmp_path / "source", 2, name := create_dataset_name())
+    code = """
+    import zarr
+    print(client.submit(lambda: int(zarr.open(f"pinch://{name}/power.zarr/power", mode="r")[0])).result())
+    """
+    result = run_script(
+        cluster, create_client(RUN_BESIDE_TASK + code), tmp_path, name, scheduler_path, "first"
+    )
+    assert (result.returncode, result.stdout) == (0, "2\n"), result.stderr
+
+
+def test_scheduler_refuses_a_task_that_depends_on_a_refused_key(cluster, tmp_path, name, scheduler_path):
+    code = """
+        import dask.bag
+        environment = dict(os.environ)
+        pinch.open(f"{name}@{sys.argv[3]}")
+        futures = client.map(read_url, [url])
+        bag = dask.bag.from_sequence([url]).map(read_url).persist()
+        if sys.argv[3] == "1":
+            print(client.submit(sum, futures, pure=False).result(), *bag.compute(), flush=True)
+            subprocess.run([sys.executable, *sys.argv[:3], "2"], env=environment, check=True)
+        else:
+            for compute in (client.submit(sum, futures).result, bag.sum().compute):
+                with pytest.raises(pinch.UsageError, match=f"has tasks of {name}@1"):
+                    compute()
+    """
+    result = run_script(cluster, create_client(code), tmp_path, name, scheduler_path, "1")
+    assert (result.returncode, result.stdout) == (0, "1 1\n"), result.stderr
+
+
+@pytest.mark.parametrize(
+    ("host_modules", "version", "is_finished", "expected_error"),
+    [
+        ("pinch", 1, True, "has tasks of {name}@2"),
+        ("os", 1, True, "has tasks of {name}@2"),
+        ("pinch", 1, False, "has not yet resolved {name}"),
+        ("pinch", 2, True, ""),
+    ],
+)
+def test_scheduler_compares_a_version_that_the_workers_of_its_script_resolve(
+    cluster, tmp_path, name, host_modules, version, is_finished, expected_error
+):
+    guest_code = f"""
+        pinch.open(f"{{name}}@{version}")
+        print(client.submit(read_url, url, key="same-key").result())
+    """
+    (tmp_path / "guest.py").write_text(create_client(guest_code))
+    code = f"""
+        import subprocess, sys, time, distributed, fsspec, {host_modules}
+
+        def read_url(url):
+            with fsspec.open(url) as file:
+                return int(file.read())
+
+        if __name__ == "__main__":
+            options = dict(dashboard_address="127.0.0.1:0", host="127.0.0.1", timeout=120)
+            options["scheduler_kwargs"] = dict(scheduler_file=sys.argv[3])
+            with distributed.Client(n_workers={int(is_finished)}, **options) as client:
+                future = client.submit(read_url, f"pinch://{{sys.argv[2]}}/number", key="same-key")
+                assert not {is_finished} or future.result() == 2
+                while "same-key" not in client.cluster.scheduler.tasks:
+                    time.sleep(0.01)
+                subprocess.run([sys.executable, *sys.argv[1:]], timeout=60)
+    """
+    result = run_script(cluster, code, tmp_path, tmp_path / "guest.py", name, tmp_path / "scheduler.json")
+    assert (result.returncode, result.stdout) == (0, "" if expected_error else "2\n"), result.stderr
+    assert expected_error.format(name=name) in result.stderr
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "subprocess.run([sys.executable, '-c', f'import pinch; print(pinch.open({name!r}).version[-1])'], "
+        "stdout=open(path, 'w'))",
+        "os.system(f'{sys.executable} -m pinch cat {name}/number > {path}')",
+        pytest.param(
+            "open(path, 'w').write(multiprocessing.get_context('spawn').Pool(1).apply("
+            "eval, [f'__import__(\\'pinch\\').open({name!r}).version[-1]']))",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="multiprocessing passes on the worker's environment",
+            ),
+            id="spawn",
+        ),
+    ],
+)
+def test_program_of_a_task_reads_the_version_of_the_client(
+    cluster, tmp_path, name, scheduler_path, statement
+):
+    code = f"""
+        import multiprocessing
+        pinch.open(f"{{name}}@1")
+
+        def run_program(path):
+            {statement}
+
+        client.submit(run_program, sys.argv[3]).result()
+    """
+    result = run_script(cluster, create_client(code), tmp_path, name, scheduler_path, tmp_path / "output")
+    if result.returncode != 0:
+        pytest.fail(result.stderr)
+    assert (tmp_path / "output").read_text().strip() == "1"

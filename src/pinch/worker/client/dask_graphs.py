@@ -6,18 +6,27 @@ URL is the same for every version.
 
 import functools
 import pydoc
-from collections.abc import Iterable
 from typing import Any
 
 from pinch.common.errors import UsageError
-from pinch.worker.client.dask_pins import ANNOTATION_NAME, find_current_task, get_annotation, parse_annotation
-from pinch.worker.ipc.pins import format_pins
+from pinch.worker.client.dask_pins import (
+    ANNOTATION_NAME,
+    ClientPins,
+    context_task,
+    find_current_task,
+    get_annotation,
+    list_candidate_clients,
+    list_instances,
+    parse_annotation,
+)
+from pinch.worker.client.dask_programs import wrap_process_creation
+from pinch.worker.ipc.pins import Pins, format_pins
 
 IMPORT_ANNOTATION_NAME = "pinch-import"
 
 
-class SchedulerImport:
-    """Unpickles as None. That imports pinch if the scheduler has it, and so installs the check of keys."""
+class PinchImport:
+    """Unpickles as None. That imports pinch if the scheduler or worker has it, and so installs the hooks."""
 
     def __reduce__(self) -> tuple[Any, ...]:
         return pydoc.locate, ("pinch.no_such_attribute",)
@@ -32,12 +41,30 @@ def wrap_dask_methods() -> None:
     if not hasattr(scheduler_type, "_create_taskstate_from_graph"):
         return  # Workers treat the tasks of such a release as those of a client without pinch.
     send_message, create_tasks = client_type._send_to_scheduler, scheduler_type._create_taskstate_from_graph
+    from distributed.protocol.serialize import ToPickle
+
+    worker_type: Any = distributed.Worker
+    execute_task, create_task_message = worker_type.execute, scheduler_type._task_to_msg
+
+    @functools.wraps(create_task_message)
+    def create_task_message_with_import(scheduler: Any, task: Any, *arguments: Any, **options: Any) -> Any:
+        message = create_task_message(scheduler, task, *arguments, **options)
+        if (client := parse_annotation(get_annotation(task))) and client.pins:
+            worker_import = ToPickle(PinchImport())
+            message["annotations"] = message["annotations"] | {IMPORT_ANNOTATION_NAME: worker_import}
+        return message
+
+    @functools.wraps(execute_task)
+    async def execute_task_in_context(worker: Any, key: object, **arguments: Any) -> Any:
+        context_task.set(worker.state.tasks.get(key))  # Each call has an asyncio task, and so a context.
+        wrap_process_creation()
+        return await execute_task(worker, key, **arguments)
 
     @functools.wraps(send_message)
     def send_message_with_pins(client: Any, message: dict[str, Any]) -> Any:
         if message["op"] == "update-graph":
             # This precedes the callback that sends it. Here, each system call would wait for the GIL.
-            client.loop.add_callback(add_annotations, message["annotations"].data, find_current_task())
+            client.loop.add_callback(add_annotations, message["annotations"].data, list_submitters(client))
         return send_message(client, message)
 
     @functools.wraps(create_tasks)
@@ -55,12 +82,24 @@ def wrap_dask_methods() -> None:
 
     client_type._send_to_scheduler = send_message_with_pins
     scheduler_type._create_taskstate_from_graph = check_and_create_tasks
+    scheduler_type._task_to_msg = create_task_message_with_import
+    worker_type.execute = execute_task_in_context
 
 
-def add_annotations(annotations: dict[str, object], submitting_task: Any) -> None:
-    """A task that submits further tasks passes on the pins of its own client."""
-    if annotation := get_annotation(submitting_task) if submitting_task else create_annotation():
-        annotations |= {ANNOTATION_NAME: annotation, IMPORT_ANNOTATION_NAME: SchedulerImport()}
+def list_submitters(client: Any) -> list[ClientPins | None] | None:
+    """Return the runs for which a worker may be submitting, or None if this process submits for its own."""
+    return list_candidate_clients() if find_current_task() or client.id.startswith("Client-worker-") else None
+
+
+def add_annotations(annotations: dict[str, object], submitters: list[ClientPins | None] | None) -> None:
+    """A task or an actor that submits further tasks passes on the pins of its own client."""
+    if submitters is None:
+        annotation = create_annotation()
+    elif len(submitters) == 1 and submitters[0]:
+        annotation = format_pins(*submitters[0])
+    else:
+        return
+    annotations |= {ANNOTATION_NAME: annotation, IMPORT_ANNOTATION_NAME: PinchImport()}
 
 
 def create_annotation() -> str:
@@ -72,17 +111,44 @@ def create_annotation() -> str:
     return format_pins(address, request_run_pins(address))
 
 
-def find_key_conflict(scheduler: Any, keys: Iterable[object], annotation: str | None) -> UsageError | None:
-    """Return an error if one of `keys` is that of a task which a run of another version has submitted."""
+def find_key_conflict(scheduler: Any, graph: dict[object, Any], annotation: str | None) -> UsageError | None:
+    """Return an error if `graph` has or depends on the key of a task that may read another version.
+
+    A refused key remains that of the other client's task, so a later graph can depend on it.
+    """
     if (client := parse_annotation(annotation)) is None:
         return None
-    annotations = {get_annotation(scheduler.tasks[key]) for key in keys if key in scheduler.tasks}
-    for other_client in filter(None, map(parse_annotation, annotations)):
-        for reference in sorted(client.pins.keys() & other_client.pins.keys()):
-            label, other_label = client.pins[reference].label, other_client.pins[reference].label
-            if label != other_label:
-                return UsageError(
-                    f"this dask scheduler has tasks of {other_label}, whose results it would reuse for "
-                    f"{label}: release them and restart its workers, or use another scheduler"
-                )
+    keys = set(graph).union(*(getattr(node, "dependencies", ()) for node in graph.values()))
+    tasks = [task for key in keys if (task := scheduler.tasks.get(key)) and task.run_spec is not None]
+    for other_annotation, is_finished in {(get_annotation(task), task.state == "memory") for task in tasks}:
+        other_client = parse_annotation(other_annotation)
+        if other_client and other_client.address == client.address:
+            continue
+        host_pins = request_host_pins(other_client, client)
+        other_pins = (host_pins or {}) | (other_client.pins if other_client else {})
+        for reference, pin in sorted(client.pins.items()):
+            if reference in other_pins and other_pins[reference].label != pin.label:
+                return create_conflict_error(other_pins[reference].label, pin.label)
+            if host_pins is not None and not is_finished and reference not in (*other_pins, pin.label):
+                return create_conflict_error(f"a run that has not yet resolved {reference}", pin.label)
     return None
+
+
+def request_host_pins(task_client: ClientPins | None, new_client: ClientPins) -> Pins | None:
+    """Return the pins of the script that has started this cluster, if it resolves names for `task_client`.
+
+    Its workers do so when the task reads, so the annotation lacks these pins.
+    """
+    from pinch.worker.client.attachment import request_run_pins
+    from pinch.worker.client.task_workers import get_run_address
+
+    address = get_run_address()
+    is_resolved_by_host = task_client.address == address if task_client else list_instances("SpecCluster")
+    return request_run_pins(address) if is_resolved_by_host and new_client.address != address else None
+
+
+def create_conflict_error(task_description: str, label: str) -> UsageError:
+    return UsageError(
+        f"this dask scheduler has tasks of {task_description}, whose results it would reuse for "
+        f"{label}: release them and restart its workers, or use another scheduler"
+    )

@@ -3,11 +3,16 @@
 import functools
 import sys
 import threading
+from contextvars import ContextVar
 from typing import Any, NamedTuple
 
 from pinch.worker.ipc.pins import Pins, parse_pins
 
 ANNOTATION_NAME = "pinch"
+RUNNING_STATES = ("executing", "long-running", "cancelled", "resumed")
+
+# Zarr's I/O threads copy their caller's context. It is unset in a task that started before `import pinch`.
+context_task: ContextVar[Any] = ContextVar("pinch_dask_task")
 
 
 class ClientPins(NamedTuple):
@@ -42,26 +47,63 @@ def is_dask_service() -> bool:
 
 
 def find_current_task() -> Any:
+    """Return None unless this code is known to work for a task."""
     thread_state: Any = getattr(sys.modules.get("distributed.utils"), "thread_state", None)
-    if (key := getattr(thread_state, "key", None)) is None:
-        return None
-    return thread_state.execution_state["worker"].state.tasks.get(key)
+    if (key := getattr(thread_state, "key", None)) is not None:
+        return thread_state.execution_state["worker"].state.tasks.get(key)
+    task = context_task.get(None)
+    # A thread or a coroutine can outlast the task whose context it has copied.
+    return task if task and task.state in RUNNING_STATES else None
 
 
 def get_current_task_pins() -> ClientPins | None:
     return parse_annotation(get_annotation(task)) if (task := find_current_task()) else None
 
 
-def list_running_task_pins() -> list[ClientPins | None]:
-    """Return an entry for each run for whose task this thread may work, as Zarr's I/O threads do."""
-    if task := find_current_task():
-        return [parse_annotation(get_annotation(task))]
-    workers = list_instances("Worker")
-    if threading.current_thread() is threading.main_thread():  # It may be that of the workers' own script.
-        workers = [worker for worker in workers if worker.thread_id == threading.get_ident()]
-    annotations = {get_annotation(task) for worker in workers for task in worker.state.all_running_tasks}
+def list_candidate_clients() -> list[ClientPins | None]:
+    """Return an entry for each run for which this thread may work. None stands for an unknown client."""
+    annotations = {task and get_annotation(task) for task in list_candidate_tasks()} or {None}
     clients: dict[str, ClientPins] = {}
     for address, pins in filter(None, map(parse_annotation, annotations)):
         # A run's later tasks have more pins.
         clients.setdefault(address, ClientPins(address, {})).pins.update(pins)
     return [*clients.values(), *[None] * (None in annotations)]
+
+
+def list_candidate_tasks() -> list[Any]:
+    """An actor counts as the task that has created it. None stands for `Client.run` or a plugin."""
+    if task := find_current_task():
+        return [task]
+    worker_module = sys.modules["distributed.worker"]
+    if getattr(thread_state := worker_module.thread_state, "actor", False):
+        class_name = thread_state.key.rpartition(".")[0]
+        actor_tasks = list_actor_tasks(thread_state.execution_state["worker"])
+        return [task for task in actor_tasks if worker_module.key_split(task.key) == class_name]
+    workers = list_instances("Worker")
+    if any(worker.thread_id == threading.get_ident() for worker in workers):
+        # On the event loop, dask sets this variable only for a task or an actor's method.
+        if (worker := worker_module._worker_cvar.get(None)) is None:
+            return []
+        tasks = [task for task in worker.state.all_running_tasks if getattr(task.run_spec, "is_coro", True)]
+        return tasks + list_actor_tasks(worker)
+    if threading.current_thread() is threading.main_thread():  # That of the workers' own script.
+        return []
+    tasks = [
+        task for worker in workers for task in (*worker.state.all_running_tasks, *list_actor_tasks(worker))
+    ]
+    return tasks + [None for worker in workers if is_running_user_function(worker)]
+
+
+def list_actor_tasks(worker: Any) -> list[Any]:
+    return [task for key in list(worker.state.actors) if (task := worker.state.tasks.get(key))]
+
+
+def is_running_user_function(worker: Any) -> bool:
+    """Whether the worker's event loop is executing a function of `Client.run` or a plugin's setup."""
+    frame = sys._current_frames().get(worker.thread_id)
+    while frame and not (
+        frame.f_code.co_name in ("run", "plugin_add")
+        and frame.f_globals.get("__name__") == "distributed.worker"
+    ):
+        frame = frame.f_back
+    return frame is not None

@@ -8,7 +8,7 @@ import sys
 from pinch.common.errors import UsageError
 from pinch.model.names import parse_reference
 from pinch.worker.client import own_record
-from pinch.worker.client.dask_pins import ClientPins, get_current_task_pins, list_running_task_pins
+from pinch.worker.client.dask_pins import ClientPins, get_current_task_pins, list_candidate_clients
 from pinch.worker.client.process_tree import find_main_pid, get_tree_address, may_serve_clients, read_command
 from pinch.worker.client.submitted_jobs import can_join_agent
 from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE
@@ -82,7 +82,10 @@ def add_client_pin(reference: str, pins: Pins) -> Pins:
                 "open the data again in that run"
             )
         return pins
-    client_pins = {find_client_pin(reference, key, client) for client in list_running_task_pins() or [None]}
+    clients = list_candidate_clients()
+    client_pins = {find_client_pin(reference, key, client) for client in clients}
+    if len(client_pins) > 1 and all(is_own_run(client.address) for client in clients if client):
+        client_pins.discard(None)  # The worker's run is the client's, so it would resolve to the same pin.
     if len({pin and pin.label for pin in client_pins}) > 1:
         raise create_unknown_version_error(reference)
     return pins | {key: pin} if (pin := client_pins.pop()) else pins
@@ -102,5 +105,6 @@ def create_unknown_version_error(reference: str) -> UsageError:
     return UsageError(
         f"this dask worker does not know which version of {reference} its client reads: write {name}@NUMBER, "
         f"call `pinch.open({reference!r})` in the client before it submits the task, or send the task a "
-        "handle, a store or an fsspec file instead of text"
+        "handle, a store or an fsspec file instead of text. `Client.run` is no task, and a thread that a "
+        "task starts needs all tasks and actors of the worker to agree"
     )

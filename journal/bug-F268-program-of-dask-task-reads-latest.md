@@ -1,0 +1,18 @@
+# A program that a dask task started read the latest version
+
+**Found by.** The tester of the handles' fixes.
+
+**Symptom.** A run of version 1 submitted a task to a standing worker. The task ran `python -c` or `pinch cat`, which read version 2.
+
+**Cause.** The client's pins were in the task's annotation, and the program had the worker's environment.
+
+**Fix.** A worker wraps `subprocess.Popen` and `os.system`, and gives the program the client's pins as to a submitted job. It does so only
+if its own environment lacks one of them. `os.environ` cannot hold them, since tasks of several clients run at once.
+
+**Cost.** Such a program has an agent and a budget of its own.
+
+**Open.** `multiprocessing` without `fork` and native code start a process with the worker's environment, and take no other. So does a
+thread whose client is ambiguous (F262). Refusing names in every descendant of a worker was rejected: it would stop scripts that use dask
+only to launch independent analyses.
+
+**Test.** `test_dask_clients.py::test_program_of_a_task_reads_the_version_of_the_client`. Its `spawn` case is an expected failure.

@@ -1,0 +1,61 @@
+"""A program that a dask task starts gets the pins of the task's client, as a submitted job does."""
+
+import functools
+import os
+import shlex
+import subprocess
+from typing import Any
+
+from pinch.worker.client.dask_pins import list_candidate_clients
+from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE
+from pinch.worker.ipc.pins import PINS_VARIABLE, VERSION_VARIABLE, format_pins, read_inherited_pins
+
+POPEN_ENV_INDEX = 10
+
+
+@functools.cache
+def wrap_process_creation() -> None:
+    """Tasks of different clients run concurrently, so `os.environ` cannot hold their pins."""
+    popen_type: Any = subprocess.Popen
+    initialize_popen, run_shell = popen_type.__init__, os.system
+
+    @functools.wraps(initialize_popen)
+    def initialize_popen_with_pins(process: Any, *arguments: Any, **options: Any) -> None:
+        if len(arguments) <= POPEN_ENV_INDEX and (changes := get_environment_changes()):
+            environment = os.environ if options.get("env") is None else options["env"]
+            # With another address, the caller has chosen the program's run.
+            if environment.get(AGENT_ADDRESS_VARIABLE) == os.environ.get(AGENT_ADDRESS_VARIABLE):
+                merged = {**environment, **changes}
+                options["env"] = {name: value for name, value in merged.items() if value is not None}
+        initialize_popen(process, *arguments, **options)
+
+    def run_shell_with_pins(command: Any) -> int:
+        prefix = "".join(
+            f"unset {name}; " if value is None else f"export {name}={shlex.quote(value)}; "
+            for name, value in get_environment_changes().items()
+        )
+        return run_shell(prefix + os.fsdecode(command))
+
+    run_shell_with_pins.__module__, run_shell_with_pins.__qualname__ = "os", "system"  # For pickle.
+    popen_type.__init__, os.system = initialize_popen_with_pins, run_shell_with_pins
+
+
+def get_environment_changes() -> dict[str, str | None]:
+    """Return no changes if the worker's environment has the client's pins. None unsets a variable."""
+    clients = list_candidate_clients()
+    if len(clients) != 1 or (client := clients[0]) is None:
+        return {}
+    from pinch.worker.client.failures import MAIN_PID_VARIABLE
+    from pinch.worker.client.process_tree import SCRIPT_ADDRESS_PREFIX
+    from pinch.worker.client.task_workers import is_own_run
+
+    if client.pins.items() <= read_inherited_pins().items() or is_own_run(client.address):
+        return {}
+    # No agent has this address, so the program starts its own. The worker's may have other versions.
+    address = f"{SCRIPT_ADDRESS_PREFIX}{os.urandom(16).hex()}"
+    return {
+        AGENT_ADDRESS_VARIABLE: address,
+        PINS_VARIABLE: format_pins(address, client.pins),
+        VERSION_VARIABLE: None,
+        MAIN_PID_VARIABLE: None,
+    }
