@@ -1,8 +1,11 @@
 """A run that pickles an unpickled object again reads no second version through a worker of another run."""
 
+from textwrap import dedent
+
 import pytest
 
 from tests.libraries.test_travelling_pins import publish_first_version, publish_second_version
+from tests.support.cluster import Cluster
 from tests.support.runs import Analysis, run_script
 
 SAVE_OBJECTS = """
@@ -181,4 +184,20 @@ def test_dask_worker_refuses_a_dataset_that_the_forwarding_run_has_not_pinned(cl
     client.close()
     """
     result = run_script(cluster, START_WORKER + code, tmp_path, *arguments)
+    assert result.returncode == 0, result.stderr
+
+
+def test_forwarding_without_the_cluster_fails_no_run_and_allows_no_read_by_another_run(tmp_path):
+    code = """
+        pickle.dumps([file, mapper])
+        for function, item in [(lambda item: item.read(), file), (read_mapper, mapper)]:
+            with pytest.raises(pinch.UsageError, match="has not opened it"):
+                client.submit(function, item).result()
+        client.close()
+    """
+    with Cluster(tmp_path / "cluster") as cluster:
+        name, other_name = (publish_first_version(cluster) for _ in range(2))
+        saved_objects = run_script(cluster, SAVE_OBJECTS, tmp_path, name, other_name).stdout.strip()
+        cluster.kill_nodes(*cluster.metadata_names)
+        result = run_script(cluster, dedent(START_WORKER) + dedent(code), tmp_path, name, saved_objects)
     assert result.returncode == 0, result.stderr

@@ -222,6 +222,21 @@ def test_unknown_library_takes_no_file_from_the_working_directory(cluster, tmp_p
     assert result.returncode == 2 and "cannot find gain.txt" in result.stderr
 
 
+def test_lookup_beside_the_filename_of_h5py_is_refused(cluster, tmp_path):
+    with h5py.File(tmp_path / "signal.h5", "w"):
+        pass
+    label = cluster.publish_files(
+        {"signal.h5": (tmp_path / "signal.h5").read_bytes(), "gain.txt": b"1"}
+    ).label
+    code = """
+        import os, sys, h5py, pinch
+        with h5py.File(pinch.open(sys.argv[1]).open("signal.h5")) as file:
+            print(os.path.exists(os.path.join(os.path.dirname(file.filename), "gain.txt")))
+    """
+    result = run_script(cluster, code, tmp_path, label)
+    assert result.returncode == 2 and "cannot find gain.txt" in result.stderr, result
+
+
 def test_lookups_that_a_local_copy_would_not_answer_otherwise_fail_no_run(cluster, tmp_path):
     label = cluster.publish_files({"directory/signal.bin": b"", "directory/gain.txt": b"1"}).label
     code = """

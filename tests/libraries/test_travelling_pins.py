@@ -2,6 +2,7 @@
 
 import json
 import pickle
+import shlex
 import shutil
 import subprocess
 import sys
@@ -412,3 +413,22 @@ if input():
             if not shares_agent:
                 assert job.communicate("read\n", TIMEOUT_SECONDS)[0] == "b'1'\n"
     assert (submitter.returncode, job.returncode) == (0, 0)
+
+
+def test_job_on_the_same_machine_keeps_a_version_that_only_the_agent_has(cluster, tmp_path):
+    name, other_name = (publish_first_version(cluster) for _ in range(2))
+    script = f'{shlex.join(PINCH_COMMAND)} cat {other_name}/number > /dev/null && exec "$@"'
+    command = [*PINCH_COMMAND, "run", name, "--no-mount", "--", "sh", "-c", script, "sh", sys.executable]
+    command += ["-c", "import json, os; print(json.dumps(dict(os.environ)), flush=True); input()"]
+    options = dict.fromkeys(("stdin", "stdout"), subprocess.PIPE) | {"text": True}
+    with subprocess.Popen(command, env=cluster.environment, **options) as submitter:
+        variables = submitter.stdout.readline()
+        publish_second_version(cluster, other_name)
+        queue_code = (
+            "import json, subprocess, sys; exit(subprocess.call(sys.argv[2:], env=json.loads(sys.argv[1])))"
+        )
+        job_command = [sys.executable, write_script(tmp_path, READ_VERSIONS), other_name]
+        command = [sys.executable, "-c", queue_code, variables, *job_command]
+        job = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+        submitter.communicate("\n", TIMEOUT_SECONDS)
+    assert (job.returncode, job.stdout) == (0, "1\n"), job.stderr

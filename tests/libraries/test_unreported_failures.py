@@ -478,3 +478,15 @@ def test_notebook_waits_for_data_and_cannot_swallow_a_dead_agent(cluster, name, 
     process = start_script(body)
     raise_limit(read_line_with(process.stderr, "pinch limit"), cluster.environment)
     assert process.communicate(timeout=TIMEOUT_SECONDS)[0].split() == ["ok", "ok", "ok", "error"]
+
+
+def test_refusal_of_a_command_outside_the_run_does_not_fail_the_script(cluster, tmp_path):
+    code = """
+        import subprocess, sys, pinch
+        pinch.open(sys.argv[1])
+        code = f"import pinch; pinch.open({sys.argv[1]!r}, cache_budget='1MB')"
+        command = ["env", "-u", "PINCH_AGENT", "-u", "PINCH_VERSION", sys.executable, "-c", code]
+        print(subprocess.run(command).returncode)
+    """
+    result = run_script(cluster, code, tmp_path, cluster.publish_files({"number": b"1"}).label)
+    assert (result.returncode, result.stdout) == (0, "75\n"), result.stderr

@@ -6,6 +6,7 @@ import os
 import sys
 import threading
 from collections.abc import Callable, Iterable
+from contextvars import ContextVar
 from typing import Any
 
 from pinch.common.errors import AdmissionError, FormatError, PinchError, UnavailableError, UsageError
@@ -52,9 +53,11 @@ class Attachment:
     def forget_parent(self) -> None:
         self.lock = threading.RLock()
         self.refused_options: dict[str, AgentOptions] = {}  # By reference.
+        self.unavailable_labels: set[str] = set()  # `forward_pins` has failed to open these.
 
 
 _attachment = Attachment()
+_is_forwarding: ContextVar[bool] = ContextVar("pinch_is_forwarding", default=False)
 os.register_at_fork(after_in_child=_attachment.forget_parent)
 
 
@@ -84,6 +87,8 @@ def resolve_reference(reference: str, options: AgentOptions, pins: Pins) -> Vers
     """A name or a tag that another agent has resolved for this run is opened by its number."""
     name, version = parse_reference(reference)
     key = create_pin_key(name, version)
+    if _attachment.client is None:
+        inherit_submitter_pins()
     if name not in _attachment.readers and (inherited_pin := read_inherited_pins().get(name)):
         open_pin(inherited_pin, options)  # The agent then refuses other versions.
     if pin := pins.get(key):
@@ -150,6 +155,8 @@ def open_reader_with_retries(reference: str, options: AgentOptions) -> VersionRe
         try:
             reader = open_reader(reference, options)
         except (UnavailableError, FormatError, AdmissionError) as error:
+            if _is_forwarding.get():  # `forward_pins` reads nothing, and handles the error.
+                raise
             is_refusal = isinstance(error, AdmissionError)
             if is_refusal:
                 _attachment.refused_options.setdefault(reference, options)
@@ -222,11 +229,26 @@ def forward_pins(pins: Pins, dataset_names: Iterable[str], open_version: Callabl
         return {}
     run_pins = get_run_pins()
     if new_names := sorted(pins.keys() & set(dataset_names) - run_pins.keys()):
-        for name in new_names:
-            with contextlib.suppress(PinchError):  # A read reports it, and a failure of the run is recorded.
-                open_version(pins[name].label)
-        run_pins = {name: pins[name] for name in new_names} | get_run_pins()
+        new_pins = {
+            name: pins[name] for name in new_names if try_open_version(pins[name].label, open_version)
+        }
+        run_pins = new_pins | get_run_pins()
     return create_conflict_pins(pins, run_pins)
+
+
+def try_open_version(label: str, open_version: Callable[[str], object]) -> bool:
+    """Return False if the cluster is unavailable or refuses the run. That fails no run, and is final."""
+    if label not in _attachment.unavailable_labels:
+        token = _is_forwarding.set(True)
+        try:
+            open_version(label)
+        except (UnavailableError, FormatError, AdmissionError):
+            _attachment.unavailable_labels.add(label)
+        except PinchError:
+            pass  # A read reports it.
+        finally:
+            _is_forwarding.reset(token)
+    return label not in _attachment.unavailable_labels
 
 
 def reduce_reader(reader: VersionReader) -> tuple[Any, ...]:
@@ -241,6 +263,12 @@ def reduce_reader(reader: VersionReader) -> tuple[Any, ...]:
 
 copyreg.pickle(VersionReader, reduce_reader)
 copyreg.pickle(DeferredReader, reduce_reader)
+
+
+def inherit_submitter_pins() -> None:
+    """The submitter's agent has pins that the environment lacks, and the job's commands use those."""
+    if (address := os.environ.get(AGENT_ADDRESS_VARIABLE)) and is_submitted_job(address):
+        os.environ[PINS_VARIABLE] = format_pins(address, request_run_pins(address))
 
 
 def leave_submitting_run() -> None:

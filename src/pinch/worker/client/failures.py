@@ -81,11 +81,16 @@ def is_under_launcher() -> bool:
     return "PINCH_VERSION" in os.environ and not address.startswith(SCRIPT_ADDRESS_PREFIX)
 
 
+def is_under_script() -> bool:
+    """A command that starts without PINCH_AGENT is no part of the script's run."""
+    return {AGENT_ADDRESS_VARIABLE, MAIN_PID_VARIABLE} <= os.environ.keys() and not is_under_launcher()
+
+
 def find_reporting_records(main_pid: int) -> list[ScriptRecord]:
     pids = {main_pid}
     if own_record.is_multiprocessing_worker():
         pids.discard(os.getpid())  # An orphaned worker runs no exit handler.
-    if MAIN_PID_VARIABLE in os.environ and not is_under_launcher():
+    if is_under_script():
         pids.add(int(os.environ[MAIN_PID_VARIABLE]))
     return [record for record in map(find_record, pids) if record and record.sets_exit_status]
 
@@ -195,7 +200,7 @@ def report_to_enclosing_run(error: PinchError) -> None:
     failure = Failure.from_error(error)
     if is_under_launcher():
         report_to_launcher(error, failure)
-    elif MAIN_PID_VARIABLE in os.environ:
+    elif is_under_script():
         record = find_record(int(os.environ[MAIN_PID_VARIABLE]))
         if record and record.sets_exit_status:
             record.append_entry(Failed(create_failure_key(""), error.exit_status, failure.text))

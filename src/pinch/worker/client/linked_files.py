@@ -45,10 +45,10 @@ class LinkDetector:
             self._is_split_fif = is_split_fif(self._reader, self._file)
         if self._is_split_fif:
             self.refuse_access("MNE cannot read the next part of the split recording")
-        observe_stat_calls()
         return self._create_name()
 
     def _create_name(self) -> str:
+        observe_stat_calls()
         add_named_handle(self, self._reader, self._file)
         return f"{NAME_PREFIX}/{self._get_location()}"
 
