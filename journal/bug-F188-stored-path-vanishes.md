@@ -18,8 +18,7 @@ That fix gave status 69 for any open there, where 820a07a had given the right an
 **Fix.** The server serves another run of the version whatever both mounts have unchanged, which it checks with `lstat` in that run's mount: at
 an open, a close, a listing, a `readlink`, a lookup of an absent name, and a `stat` of a changed file. A difference or a write gives 69. Data comes
 from the reading run's own agent, so the budget, `--max-fetch`, the trace and failures are its own. A temporary path becomes a symlink to the
-version's when its run ends. If the path's server is killed, a dependent's server takes the path
-([F209](bug-F209-dead-server-blocks-other-runs.md)), and the runs that had used the dead one fail.
+version's when its run ends. If a temporary path's server is killed, the runs that had used it fail.
 
 | Rejected | Why |
 | --- | --- |
@@ -34,10 +33,33 @@ each exited with 0 and found every file.
 name takes 30 to 45 microseconds instead of 2, and a `stat` of a new file 23 to 28 instead of 17 to 20. Each concurrent run leaves a symlink in
 `/tmp/pinch-mounts-UID`. One server stays while runs of the version overlap.
 
-**Remaining.** Between the kill of the path's server and its replacement, the kernel answers by itself, so a run that has opened nothing there is not failed
-(`tests/faults/test_mount_limits.py` stretches that time). Failing every dependent would let one cancelled task fail its whole job array. A `stat`
-alone, of a file that only the reading run has changed, gives the version's attributes from the kernel's cache.
+## The kill of the path's server
 
-A batch system that kills what a task leaves makes that kill ordinary. In 97 runs of four jobs that polled stored paths every millisecond, with such a kill after
-each, 21 exited with 69 and 5 missed a file with status 0. Three in ten of those analyses only called `stat`; whether the five were among them was not recorded.
-Left to try: an ending run hands its path to a dependent before it exits, by exchanging the directory of fallback links for a symlink (`RENAME_EXCHANGE`).
+A dependent's server used to replace a dead mount with a symlink to its own. Until then the kernel answered by itself. A batch system that kills what a
+task leaves makes that ordinary: in 97 runs of four jobs that polled stored paths every millisecond, 21 exited with 69 and 5 missed a file with status 0.
+
+**Fix.** The mount is never replaced while a run depends on it. Before its analysis starts, each dependent gets a copy of the `/dev/fuse` descriptor, so
+after any kill requests block. The dependent that gets the dead server's lock starts a *successor*, a server without a run, on the same connection. Node IDs
+are manifest ordinals, so open files, mappings and working directories stay valid, and `FUSE_NOTIFY_RESEND` returns the requests that the dead server had read.
+A file in shared memory has the rest: the arguments of INIT, and the version's entries that the dead server had changed, which the kernel may still
+cache and which therefore fail their reader. A run that cannot start a successor fails before it closes its copy.
+
+| Rejected | Why |
+| --- | --- |
+| A mount namespace for each dependent, with its own mount on the version's path | It would also answer F238. But without root, `sudo`, `ssh` and `chgrp` would fail in all tasks of an array but one, whether or not they follow a stored path. Where `/tmp` propagates no mounts, as in a container, a worker that such a task starts would find later runs' paths empty, and a run nested in it would be absent outside: F48's fill values again. Machines without user namespaces would still need this fix |
+| An ending run hands its path to a dependent | It covers no cancelled task, and no file that is open in the old mount |
+| Failing every dependent | One cancelled task would fail its array |
+
+**Test.** `tests/integration/test_mount_succession.py`. In the same experiment, with three in ten tasks also cancelled at a random time, all 268
+runs that ended by themselves exited with 0 and found every file. A reader of three processes got no error during 106 kills of successors.
+
+**Cost.** A dependent's server has one sleeping thread and four descriptors. A successor and its guard are two further processes in that dependent's
+job, and requests wait for its start. No run takes over the version's path while it has dependents. A run waits up to 3 s at its start for a suspended server.
+
+**Remaining.**
+
+- Before Linux 6.9, the kernel cannot repeat a request. The successor fails each lost one, and with it all dependents, since the caller is unknown. That step
+  has a test, but no such kernel was run.
+- No run holds the connection of a *temporary* path. After its server's kill, a run that has opened nothing there finds files absent
+  (`tests/faults/test_mount_limits.py`). Each run would have to hold the connection of every other.
+- A forced unmount of the path fails its dependents.

@@ -7,7 +7,6 @@ import sys
 
 import pytest
 
-from pinch.common.system.procfs import read_thread_state
 from pinch.worker.mount.mountpoint import is_mounted
 from pinch.worker.mount.processes import read_start_time
 from tests.faults.test_living_readers import remove_by_force, start_reader
@@ -85,23 +84,21 @@ def test_standing_worker_passes_on_no_new_file_of_a_concurrent_run(cluster, labe
     assert content == "second" or statuses[0] != 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing observes a path without a server")
-def test_stored_path_has_no_gap_after_the_kill_of_its_server(cluster, label, tmp_path):
-    """Suspending the second run's server stretches the time until it replaces the first one."""
-    first, path = start_shell_run(cluster, label, tmp_path / "first")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no other run holds that path's connection")
+def test_temporary_path_of_a_killed_run_has_no_absent_files(cluster, label, tmp_path):
+    first, _ = start_shell_run(cluster, label, tmp_path / "first")
+    second, path = start_shell_run(cluster, label, tmp_path / "second")
     code = (
         "import os, sys; print(flush=True); input(); print(os.path.isfile(sys.argv[1]), flush=True); input()"
     )
-    second = Analysis(cluster, label, code, tmp_path, [], [f"{path}/value"])
-    second.process.stdout.readline()
-    (server := second.get_children()[1]).suspend()
-    wait_until(lambda: all(read_thread_state(thread.id) == b"T" for thread in server.threads()))
-    first.get_children()[1].kill()
-    end_run(first)
-    print(file=second.process.stdin, flush=True)
-    output = second.process.stdout.readline()
-    server.resume()
-    assert end_run(second) != 0 or output == "True\n"
+    third = Analysis(cluster, label, code, tmp_path, [], [f"{path}/value"])
+    third.process.stdout.readline()
+    (server := second.get_children()[1]).kill()
+    wait_until(lambda: read_start_time(server.pid) is None)
+    print(file=third.process.stdin, flush=True)
+    output = third.process.stdout.readline()
+    statuses = [end_run(third), end_run(second), end_run(first)]
+    assert statuses[0] != 0 or output == "True\n"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the directory belongs to the later run")

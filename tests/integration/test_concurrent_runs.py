@@ -139,18 +139,26 @@ def test_temporary_path_leads_to_the_version_in_a_later_run(start_interactive):
 
 
 @pytest.mark.parametrize("has_followed", [False, True])
-def test_killed_server_fails_only_the_runs_that_have_used_it(start_interactive, has_followed):
+def test_killed_server_fails_only_its_own_run(start_interactive, has_followed):
     first, second, third = start_interactive(), start_interactive(), start_interactive()
     if has_followed:
         second.evaluate(f"os.open('{first.path}/value', 0)")
     first.kill_server()
-    wait_until(lambda: os.path.islink(first.path))
     first.finish(69)
     assert third.evaluate(f"open('{first.path}/other').read()") == "'two'"
-    second.finish(69 if has_followed else 0)
+    second.finish()
     assert third.evaluate(f"open('{first.path}/value').read()") == "'one'"
     third.finish()
     wait_until(lambda: not any(os.path.exists(run.path) for run in (first, second, third)))
+
+
+def test_killed_server_of_a_temporary_path_fails_the_runs_that_have_used_it(start_interactive):
+    first, second, third = start_interactive(), start_interactive(), start_interactive()
+    third.evaluate(f"os.open('{second.path}/value', 0)")
+    second.kill_server()
+    assert "was then killed" in third.finish(69).stderr
+    second.finish(69)
+    first.finish()
 
 
 def test_new_run_finds_a_stored_path_beside_a_run_without_a_server(start_interactive):
@@ -304,7 +312,8 @@ def test_kill_of_an_ended_run_s_server_leaves_no_registration(cluster, label, st
     server = first.analysis.get_children()[1]
     first.finish()
     server.kill()
-    wait_until(lambda: os.path.islink(first.path))
+    wait_until(lambda: read_start_time(server.pid) is None)
+    assert second.evaluate(f"open('{first.path}/value').read()") == "'one'"
     second.finish()
     wait_until(lambda: not cluster.run_pinch("delete", label, check=False).returncode, "the deletion")
 

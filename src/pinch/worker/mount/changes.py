@@ -22,7 +22,18 @@ def find_unchanged_file(overlay: Overlay, node_id: int) -> File | None:
         file = None if is_node_changed(node) or not node.exists else node.source
     else:
         file = overlay.manifest.get_file(node_id - 1)
-    return file if file and get_mount_path(overlay, node_id) == file.path else None
+    if file is None or has_lost_change(overlay, file.path):
+        return None
+    return file if get_mount_path(overlay, node_id) == file.path else None
+
+
+def has_lost_change(overlay: Overlay, path: bytes) -> bool:
+    """Whether the kernel may have cached a killed server's change to `path` or to one of its ancestors."""
+    while path and overlay.lost_change_paths:
+        if path in overlay.lost_change_paths:
+            return True
+        path = path.rpartition(b"/")[0]
+    return False
 
 
 def get_mount_path(overlay: Overlay, node_id: int) -> bytes:

@@ -17,8 +17,9 @@ from pinch.model.protocol import Version
 from pinch.worker.mount import mountpoint
 from pinch.worker.mount.mountpoint import NAMESPACE_VARIABLE, MountDescriptors, MountPoint
 from pinch.worker.mount.namespace import enter_mount_namespace, succeeds_in_fork
-from pinch.worker.mount.path_locks import POLL_SECONDS, PathLocks
+from pinch.worker.mount.path_locks import POLL_SECONDS, PathLocks, get_socket_path
 from pinch.worker.mount.processes import read_start_time
+from pinch.worker.mount.shared_connection import join_connection, remove_unless_shared, share_connection
 
 DIGEST_PREFIX_LENGTH = 12
 NAMESPACE_SUFFIX = ".namespace"
@@ -40,7 +41,6 @@ def cover_directory(directory: str) -> Iterator[None]:
 class DefaultPaths:
     def __init__(self, agent_address: str) -> None:
         self._agent_address = agent_address
-        self._unserved_paths: list[str] = []  # Versions' paths whose servers were killed.
         self._own_paths: set[str] = set()
         self._has_namespace = False
         self._tokens: dict[str, bytes] = {}  # By the path of each mount on which this run depends.
@@ -81,14 +81,12 @@ class DefaultPaths:
             print_notice(f"{version.label} is at {point.directory}, a path that no later run has: {error}")
             return point, descriptors
 
-    def wait_for_servers(self) -> None:
-        """Wait until a server, perhaps this run's, has replaced each killed one on a version's path."""
-        deadline = time.monotonic() + TRANSITION_TIMEOUT_SECONDS
-        for path in self._unserved_paths:
-            while not (self._locks.has_server(path) and os.path.isdir(path)):
-                if time.monotonic() > deadline:
-                    raise UnavailableError(f"cannot replace the dead mount at {path}. Pass --mount-path")
-                time.sleep(POLL_SECONDS)
+    def remove_failed_mount(self, point: MountPoint) -> None:
+        """Call this after the failure of the server of one of this run's mounts."""
+        if point.directory in self._own_paths:
+            remove_unless_shared(self._locks, point)
+        else:
+            point.remove()
 
     def find_failure(self) -> str | None:
         """Return why this run's result may contain another run's changes, or the errors of its mount."""
@@ -97,7 +95,8 @@ class DefaultPaths:
                 return (
                     f"a process outside any run, such as a standing dask worker, has read under {path}, "
                     "where it got another run's changes. It may have worked for this run. Repeat this run "
-                    "after that run has ended, and restart that process, which frees the path"
+                    "after that run has ended, and restart that process, which frees the path. Before "
+                    "Linux 6.9, the kill of that path's server during a request has the same effect"
                 )
         for path in self._list_server_records():
             pid, start_time = map(int, os.path.basename(path).split("-"))
@@ -136,23 +135,30 @@ class DefaultPaths:
             ):
                 pass
         try:
-            if os.path.islink(path):  # The server that it led to was killed.
-                os.unlink(path)
-            point, descriptors = mountpoint.open_mount(
-                path, is_read_only, label, self._locks.has_server(path)
-            )
+            with contextlib.ExitStack() as cleanup:
+                if path != version_path:
+                    cleanup.callback(os.close, peer := join_connection(self._locks, version_path, label))
+                else:  # A kill must not leave the previous mount's listener beside the new mount.
+                    with contextlib.suppress(FileNotFoundError):
+                        os.unlink(get_socket_path(path))
+                point, descriptors = mountpoint.open_mount(
+                    path, is_read_only, label, self._locks.has_server(path)
+                )
+                cleanup.callback(point.remove)
+                cleanup.callback(descriptors.close)
+                shared = (peer,) if path != version_path else share_connection(point, descriptors)[2:]
+                cleanup.pop_all()
         except (OSError, AdmissionError, UsageError):
             with contextlib.suppress(OSError):
                 os.rmdir(path)
             self._locks.release_path(path)
-            if version_path in self._unserved_paths:
-                self._unserved_paths.remove(version_path)
             raise
         finally:
             self._locks.unlock_dependents(path)
         if path != version_path:
             print_notice(f"{label} is at {path}, since another run is using {version_path}")
-        return point._replace(keeps_directory=False), descriptors  # An empty one would pass for the version.
+        # An empty directory would pass for the version.
+        return point._replace(keeps_directory=False), descriptors._replace(shared=shared)
 
     def _mount_in_namespace(
         self, label: str, name: str, is_read_only: bool, server_pid: int
@@ -194,12 +200,8 @@ class DefaultPaths:
         while not self._reserve_path(path):
             waited_seconds = time.monotonic() - start_time
             if self._locks.add_dependent(path):
-                if (has_server := self._locks.has_server(path)) or self._has_lost_server(
-                    path, waited_seconds
-                ):
+                if self._locks.has_server(path) or self._has_lost_server(path, waited_seconds):
                     self._tokens[path] = self._locks.read_token(path)
-                    if not (has_server or self._has_namespace):
-                        self._unserved_paths.append(path)
                     return False
                 self._locks.unlock_dependents(path)
             if waited_seconds > TRANSITION_TIMEOUT_SECONDS:
@@ -227,14 +229,13 @@ class DefaultPaths:
             is_free = not locks.has_server(path)
         elif not locks.has_server(path):  # A dependent's server replaces a killed one.
             is_free = locks.exclude_dependents(path)
-        else:  # The lock keeps that server from removing the new mount.
+        else:  # The lock keeps that server from removing the new mount. Dependents hold the old connection.
             is_free = (
-                locks.add_dependent(path)
+                not locks.has_dependents(path)
+                and locks.add_dependent(path)
                 and mountpoint.is_mounted(path)
-                and (
-                    mountpoint.is_transferable(path)
-                    or (not locks.has_dependents(path) and mountpoint.is_replaceable(path))
-                )
+                and (mountpoint.is_transferable(path) or mountpoint.is_replaceable(path))
+                and locks.exclude_dependents(path)
             )
         if is_free:
             self._own_paths.add(path)
@@ -248,8 +249,9 @@ class DefaultPaths:
         for path in mountpoint.list_mounts().keys() - self._own_paths:
             # The locks come first, since a request to the mount of a suspended run would block.
             if os.path.dirname(path) == self._locks.parent and self._locks.lock_for_cleanup(path):
-                if not self._locks.has_server(path) and mountpoint.is_stale(path):
-                    mountpoint.remove_mount(path)
+                with self._locks.lock_joins(path):
+                    if not self._locks.has_server(path) and mountpoint.is_stale(path):
+                        mountpoint.remove_mount(path)
                 self._locks.release_path(path)
 
     def _remove_stale_links(self) -> None:

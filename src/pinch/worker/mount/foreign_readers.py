@@ -28,6 +28,7 @@ from pinch.worker.mount.operations import Operations
 from pinch.worker.mount.other_runs import OtherRuns, RequestSource
 from pinch.worker.mount.overlay import Overlay
 from pinch.worker.mount.processes import read_start_time, read_status
+from pinch.worker.mount.read_counts import page_source
 from pinch.worker.mount.served_path import ServedPath
 from pinch.worker.mount.threads import LeaderPool
 from pinch.worker.mount.writes import COUNTED_HANDLE, WRITABLE_HANDLE
@@ -66,7 +67,7 @@ class ForeignReaders:
         self._threads = threads
         self._on_wait = on_wait
         self._files: dict[int, ForeignFile] = {}  # By handle.
-        self._handles = itertools.count(WRITABLE_HANDLE + 1)
+        self._handles = itertools.count(time.monotonic_ns())  # Above those of any earlier server.
         self._file_users: set[tuple[int, int | None]] = set()  # Process IDs and start times.
         self._readers: dict[str, tuple[VersionReader, float]] = {}  # With the time of use, by agent address.
         self.open_file_count = 0  # Of all processes.
@@ -116,7 +117,7 @@ class ForeignReaders:
     ) -> Reply:
         """Resolving a path examines its directories, whose times change with any file that a run adds."""
         node = self._overlay.nodes.get(node_id)
-        if node and not (node.source and node.is_directory):
+        if (node and not (node.source and node.is_directory)) or self._has_lost_change(node_id):
             source = self._other_runs.find_source(thread_id)
             if source.directory:
                 self._check_entry(source, node_id)
@@ -173,8 +174,8 @@ class ForeignReaders:
 
     def _read_file(self, operation: Operation, node_id: int, arguments: memoryview, thread_id: int) -> Reply:
         handle, offset, size, flags = kernel.READ_IN.unpack_from(arguments)
-        if handle > WRITABLE_HANDLE:
-            file, source, reader, _ = self._files[handle]
+        if opened := self._find_file(handle, node_id, thread_id):
+            file, source, reader, _ = opened
             if node_id in self._overlay.nodes and not find_unchanged_file(self._overlay, node_id):
                 self._other_runs.fail_run(source)
             # Readahead must not fail a run, so it gets only what is cached.
@@ -189,13 +190,15 @@ class ForeignReaders:
                     pass
                 except PinchError:  # Its agent has recorded the failure.
                     raise OperationError(errno.EIO) from None
-        elif node_id in self._overlay.nodes and self._other_runs.find_source(thread_id).is_outside:
+        elif (node_id in self._overlay.nodes or self._has_lost_change(node_id)) and (
+            self._other_runs.find_source(thread_id).is_outside
+        ):
             self._check_outside_use(node_id)
         return operation(node_id, arguments, thread_id)
 
     def _flush_file(self, node_id: int, arguments: memoryview, thread_id: int) -> Reply:
         """Either mount may have changed the file since it was opened."""
-        if opened := self._files.get(kernel.HANDLE.unpack_from(arguments)[0]):
+        if opened := self._find_file(kernel.HANDLE.unpack_from(arguments)[0], node_id, thread_id):
             self._check_entry(opened.source, node_id)
         return b""
 
@@ -203,10 +206,29 @@ class ForeignReaders:
         self, operation: Operation, node_id: int, arguments: memoryview, thread_id: int
     ) -> Reply:
         with self._count_lock:
-            self.open_file_count -= 1
-        if opened := self._files.pop(kernel.HANDLE.unpack_from(arguments)[0], None):
-            arguments = memoryview(kernel.HANDLE.pack(opened.inner_handle))
+            self.open_file_count = max(self.open_file_count - 1, 0)  # An earlier server may have opened it.
+        if (handle := kernel.HANDLE.unpack_from(arguments)[0]) > WRITABLE_HANDLE:
+            opened = self._files.pop(handle, None)
+            arguments = memoryview(kernel.HANDLE.pack(opened.inner_handle if opened else 0))
         return operation(node_id, arguments, thread_id)
+
+    def _find_file(self, handle: int, node_id: int, thread_id: int) -> ForeignFile | None:
+        """Return a concurrent run's open file. An earlier server of the connection may have opened it."""
+        is_unknown = handle > WRITABLE_HANDLE and handle not in self._files
+        if is_unknown and (source := self._other_runs.find_source(thread_id)).directory:
+            try:
+                page_source.set(reader := self.get_reader(source.agent_address))
+                if file := self._check_entry(source, node_id):
+                    self._files[handle] = ForeignFile(file, source, reader, 0)
+            except (PinchError, OSError):  # Its run has ended or failed.
+                pass
+            finally:
+                page_source.set(None)
+        return self._files.get(handle)
+
+    def _has_lost_change(self, node_id: int) -> bool:
+        overlay = self._overlay
+        return bool(overlay.lost_change_paths) and not find_unchanged_file(overlay, node_id)
 
     def _has_opened_file(self, thread_id: int) -> bool:
         """Whether the process has opened a file here, or has listed a directory while the run lasted."""
@@ -243,7 +265,7 @@ class ForeignReaders:
 
     def _check_outside_use(self, node_id: int) -> None:
         overlay = self._overlay
-        if overlay.nodes and not find_unchanged_file(overlay, node_id):
+        if (overlay.nodes or overlay.lost_change_paths) and not find_unchanged_file(overlay, node_id):
             self._record_outside_use(
                 self.has_ended or overlay.manifest.find_file(get_mount_path(overlay, node_id)) is not None
             )

@@ -36,8 +36,13 @@ class MountGuard:
         agent_address: str | None,
         links: FallbackLinks,
         list_root_names: Callable[[], list[bytes] | None],
+        server_lock: int | None = None,
     ) -> None:
-        """With `agent_address`, the descendants of that run's analysis are protected too."""
+        """With `agent_address`, the descendants of that run's analysis are protected too.
+
+        `server_lock` is that of a SharedConnection. No successor starts until the guard process has exited.
+        """
+        self._server_lock = server_lock
         self.links = links
         self._list_root_names = list_root_names
         self._lock = threading.Lock()
@@ -79,12 +84,12 @@ class MountGuard:
             self._process.kill()
 
     def _start_process(self) -> "subprocess.Popen[bytes]":
-        arguments = json.dumps([self._mount_point, self._descriptor, self._agent_address])
+        arguments = json.dumps([self._mount_point, self._descriptor, self._agent_address, self._server_lock])
         return subprocess.Popen(
             [sys.executable, "-P", "-m", __name__, arguments],
             stdin=subprocess.PIPE,
             stderr=subprocess.DEVNULL if is_standard_error_a_pipe() else None,
-            pass_fds=[self._descriptor],
+            pass_fds=[item for item in (self._descriptor, self._server_lock) if item is not None],
             start_new_session=True,
         )
 
@@ -94,8 +99,13 @@ def is_standard_error_a_pipe() -> bool:
     return stat.S_IFMT(os.fstat(2).st_mode) in (stat.S_IFIFO, stat.S_IFSOCK)
 
 
-def run_guard(mount_point: MountPoint, descriptor: int, agent_address: str | None) -> None:
-    """Wait for the server's death, and then remove the mount once its readers have exited."""
+def run_guard(
+    mount_point: MountPoint, descriptor: int, agent_address: str | None, server_lock: int | None
+) -> None:
+    """Wait for the server's death, and then remove the mount once its readers have exited.
+
+    On a version's path, the readers from concurrent runs do not count, since those runs start a successor.
+    """
     os.chdir("/")
     last_line = b"{}"
     for line in sys.stdin.buffer:
@@ -105,12 +115,18 @@ def run_guard(mount_point: MountPoint, descriptor: int, agent_address: str | Non
     # An idle guard process needs none of what these modules import.
     from pinch.common.system.notices import print_notice
     from pinch.worker.mount.descendants import find_descendants
+    from pinch.worker.mount.other_runs import NO_LAUNCHER_PID, OtherRuns
+    from pinch.worker.mount.path_locks import PathLocks
+    from pinch.worker.mount.shared_connection import remove_unless_shared
 
     readers = ProcessSet({int(pid): tuple(entry) for pid, entry in json.loads(last_line).items()})
     requests = BlockedRequests(descriptor)
+    other_runs = OtherRuns(mount_point.directory, NO_LAUNCHER_PID, agent_address or "", "", lambda: None)
     is_announced = False
     while mount_point.is_mounted():
         pids = {*readers.list_running(), *(find_descendants(agent_address) if agent_address else ())}
+        if server_lock is not None:
+            pids = {pid for pid in pids if not other_runs.find_source(pid).directory}
         # Before Linux 6.9, a killed reader cannot exit during a request that the server has read.
         if all(map(has_fatal_signal, pids)):
             break
@@ -122,7 +138,10 @@ def run_guard(mount_point: MountPoint, descriptor: int, agent_address: str | Non
             )
         time.sleep(POLL_SECONDS)
         requests.answer_requests()
-    mount_point.remove()
+    if server_lock is None:
+        mount_point.remove()
+    else:
+        remove_unless_shared(PathLocks(), mount_point)
 
 
 class BlockedRequests:

@@ -51,6 +51,7 @@ class MountLifetime:
         self._poller = select.poll()
         self._poller.register(owner, select.POLLIN)
         self._has_owner = True
+        self._is_successor = False
         self._ignored_pids: set[int] = set()
 
     def serve_standalone(self) -> None:
@@ -129,6 +130,11 @@ class MountLifetime:
             self._remove_mount()
         return was_mounted
 
+    def serve_as_successor(self) -> None:
+        """Serve until the path has no dependent and no reader."""
+        self._is_successor = True
+        self._serve_remaining_processes([], time.monotonic())
+
     def _serve_remaining_processes(self, orphan_pids: list[int], exit_time: float) -> None:
         """Serve beyond the owner's exit, while a reader or a descendant of the analysis runs."""
         descendants = Descendants(orphan_pids, self._agent_address)
@@ -173,7 +179,7 @@ class MountLifetime:
         os.chdir("/")
         self._server.readers.watch_changes(self._update_readers)
         self._server.can_transfer = lambda: self._has_saved_readers and self._guard.links.is_complete
-        if pids := self._list_readers():
+        if not self._is_successor and (pids := self._list_readers()):
             print_notice(
                 f"{self._mount_point.directory} stays mounted, read-only, until these processes exit: "
                 f"{describe_processes(pids)}"

@@ -1,10 +1,11 @@
 """What the owner of a mount sends to its server. The first packet is a Serve."""
 
 from pinch.worker.ipc.messages import Message
+from pinch.worker.ipc.settings import AgentSettings
 
 
 class Serve(Message):
-    """It carries the /dev/fuse descriptor, the output directory's locks, and the covered directory."""
+    """It carries the output directory's locks, and then the MountDescriptors."""
 
     label: str
     directory: bytes
@@ -12,6 +13,17 @@ class Serve(Message):
     keeps_directory: bool
     input_versions: dict[str, str]
     lock_count: int
+
+
+class Succeed(Message):
+    """The standard input of a successor, which inherits the descriptors."""
+
+    label: str
+    directory: bytes
+    agent_address: str
+    settings: AgentSettings
+    descriptors: list[int]  # A SharedConnection.
+    lock_descriptor: int
 
 
 class Stop(Message):

@@ -13,7 +13,7 @@ from pinch.common.errors import AdmissionError, UsageError
 from pinch.common.system.linux import MS_NODEV, MS_NOSUID, MS_RDONLY, mount_file_system
 from pinch.common.system.procfs import has_single_user_namespace
 from pinch.worker.mount.fallback_links import parse_link, remove_dangling_links
-from pinch.worker.mount.path_locks import get_version_path
+from pinch.worker.mount.path_locks import get_socket_path, get_version_path
 
 DIRECTORY_PREFIX = "pinch-mount-"
 NAMESPACE_VARIABLE = "PINCH_MOUNT_NAMESPACE"
@@ -56,18 +56,22 @@ class MountPoint(NamedTuple):
 class MountDescriptors(NamedTuple):
     connection: int  # Of /dev/fuse.
     covered_directory: int | None = None
+    # On a version's path, the rest of a SharedConnection. On a temporary one, what `join_connection` returns.
+    shared: tuple[int, ...] = ()
+
+    def list_descriptors(self) -> list[int]:
+        return [item for item in (self.connection, self.covered_directory, *self.shared) if item is not None]
 
     def close(self) -> None:
-        for descriptor in self:
-            if descriptor is not None:
-                os.close(descriptor)
+        for descriptor in self.list_descriptors():
+            os.close(descriptor)
 
 
 def create_mount(
     path: str | None = None, is_read_only: bool = False, label: str = "pinch"
 ) -> tuple[MountPoint, int]:
     """Like `open_mount`, but return only the descriptor of /dev/fuse."""
-    point, (descriptor, covered_descriptor) = open_mount(path, is_read_only, label)
+    point, (descriptor, covered_descriptor, _) = open_mount(path, is_read_only, label)
     if covered_descriptor is not None:
         os.close(covered_descriptor)
     return point, descriptor
@@ -237,8 +241,10 @@ def remove_mount(directory: str, keeps_directory: bool = False) -> None:
                 os.close(descriptor)
         if not keeps_directory:
             os.rmdir(directory)
-            if (version_path := get_version_path(directory)) not in (None, directory):
-                os.symlink(os.path.basename(str(version_path)), directory)
+            if (version_path := get_version_path(directory)) == directory:
+                os.unlink(get_socket_path(directory))
+            elif version_path:
+                os.symlink(os.path.basename(version_path), directory)
 
 
 def list_mounts() -> dict[str, str]:
@@ -278,7 +284,7 @@ def is_stale(directory: str) -> bool:
     try:
         os.statvfs(directory)
     except OSError as error:
-        return error.errno == errno.ENOTCONN
+        return error.errno in (errno.ENOTCONN, errno.ECONNABORTED)
     return False
 
 

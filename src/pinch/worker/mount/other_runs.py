@@ -15,6 +15,7 @@ from pinch.worker.mount.descendants import is_mount_server, read_agent_addresses
 from pinch.worker.mount.path_locks import get_version_path
 from pinch.worker.mount.processes import read_status
 
+NO_LAUNCHER_PID = -1
 CACHE_SECONDS = 1  # Thread IDs are reused.
 
 

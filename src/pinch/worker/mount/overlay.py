@@ -51,6 +51,9 @@ class Overlay:
         self.unsynced_patches: set[Node] = set()
         self.unsynced_directories: set[Node] = set()
         self.retained_files: RetainedFiles | None = None  # Set once the output directory is released.
+        # It gets each file of the version that is changed, and each directory that is moved.
+        self.on_source_change: Callable[[File], None] = lambda file: None
+        self.lost_change_paths: set[bytes] = set()  # Those of a killed server that had the same connection.
         self._node_ids = itertools.count(FIRST_CREATED_NODE_ID)
 
     def get_node(self, node_id: int) -> Node:
@@ -141,6 +144,8 @@ class Overlay:
         if replaced:
             self._prepare_removal(replaced)
         self.begin_change(node)
+        if node.source:
+            self.on_source_change(node.source)
         removed_path = None  # Of the one step on disk that completes the rename.
         if node.is_stored:
             self._save_renames()
@@ -338,6 +343,8 @@ class Overlay:
             self.has_unsaved_changes |= self.has_outdated_state
             self.has_changes = self.has_state = True
         self.has_unsaved_changes |= bool(node and node.source)
+        if node and node.source and not node.is_directory:
+            self.on_source_change(node.source)
 
     def _store_directory(self, directory: Node) -> None:
         if directory.links and not directory.is_stored:

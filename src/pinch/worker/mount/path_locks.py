@@ -7,8 +7,9 @@ import re
 import struct
 import time
 import zlib
+from collections.abc import Iterator
 
-SERVER_OFFSET, DEPENDENT_OFFSET = 1 << 32, 2 << 32
+SERVER_OFFSET, DEPENDENT_OFFSET, JOIN_OFFSET = 1 << 32, 2 << 32, 3 << 32
 FLOCK = struct.Struct("hhqqi4x")  # Type, whence, start, length and process ID.
 TOKEN_BYTES, TOKEN_COUNT = 8, 1 << 16
 CLEANUP_TIMEOUT_SECONDS, POLL_SECONDS = 2, 0.005
@@ -25,12 +26,18 @@ def get_version_path(path: str) -> str | None:
     return match[1] if match and os.path.dirname(path) == get_parent_directory() else None
 
 
+def get_socket_path(version_path: str) -> str:
+    """Return where the server of `version_path` listens. A dataset's name may not fit a socket's path."""
+    parent, name = os.path.split(version_path)
+    return f"{parent}/.socket-{zlib.crc32(os.fsencode(name)):08x}-{name.rpartition('@')[2]}"
+
+
 def compute_token_offset(path: str) -> int:
     return zlib.crc32(os.fsencode(path)) % TOKEN_COUNT * TOKEN_BYTES
 
 
 class PathLocks:
-    """Each path has three bytes of one file: for its launcher, its mount server, and its dependents.
+    """Each path has four bytes of one file: for its launcher, its mount server, its dependents, and joins.
 
     A dependent is a concurrent run of the version. It has another path, but may follow a stored one here.
     A lock lasts until this process exits.
@@ -69,13 +76,17 @@ class PathLocks:
     def set_serving(self, path: str, is_serving: bool) -> None:
         self._set_lock(path, fcntl.LOCK_SH if is_serving else fcntl.LOCK_UN, SERVER_OFFSET)
 
-    def succeed_server(self, path: str) -> None:
-        """Wait until `path` has no server, and become its server."""
-        self._set_lock(path, fcntl.LOCK_EX, SERVER_OFFSET)
-        self.set_serving(path, True)
+    @contextlib.contextmanager
+    def lock_joins(self, path: str) -> Iterator[None]:
+        """Only one dependent at a time may replace a dead mount at `path`."""
+        self._set_lock(path, fcntl.LOCK_EX, JOIN_OFFSET)
+        try:
+            yield
+        finally:
+            self._set_lock(path, fcntl.LOCK_UN, JOIN_OFFSET)
 
     def get_servers_directory(self, agent_address: str) -> str:
-        """It has a file PID-START_TIME for each server of another run's mount that this run has used."""
+        """It has a file PID-START_TIME for each server of a temporary path that this run has used."""
         return f"{self.parent}/.servers-{os.fsencode(agent_address).hex()[-128:]}"
 
     def has_server(self, path: str) -> bool:

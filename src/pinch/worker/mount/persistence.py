@@ -173,6 +173,8 @@ def restore_change(overlay: Overlay, parent: Node, name: bytes, change: Change) 
     source = overlay.manifest.find_file(unquote_to_bytes(change.source))
     if source is None:
         raise FormatError(f"{overlay.version.label} has no path {change.source}")
+    if not stat.S_ISDIR(source.entry.mode) or change.source != change.path:
+        overlay.on_source_change(source)
     node = overlay.get_child(parent, name)
     if node is None:
         node = overlay.add_node(Node.from_file(source))

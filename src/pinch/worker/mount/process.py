@@ -1,6 +1,7 @@
 """One mount and its server process, as the launcher and `pinch mount` see them."""
 
 import contextlib
+import functools
 import mmap
 import os
 import select
@@ -16,6 +17,7 @@ from pinch.common.errors import PinchError, UsageError
 from pinch.common.system.child import Child
 from pinch.common.system.notices import print_notice
 from pinch.common.system.procfs import has_single_user_namespace
+from pinch.common.system.threads import try_start_thread
 from pinch.model.protocol import Version
 from pinch.worker.ipc.launch import AgentHandle
 from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES, Report, encode_packet
@@ -24,12 +26,15 @@ from pinch.worker.mount.default_paths import DefaultPaths
 from pinch.worker.mount.messages import Accept, Detach, Serve, Stop
 from pinch.worker.mount.mountpoint import MountPoint, open_mount
 from pinch.worker.mount.output import OutputDirectory
+from pinch.worker.mount.path_locks import get_version_path
+from pinch.worker.mount.shared_connection import ConnectionState, SharedConnection, remove_unless_shared
 
 BUFFERED_MOUNT_VARIABLE = "PINCH_BUFFERED_MOUNT"
 MAX_FAILURE_BYTES = 16 << 10
 # An analysis passes the first two on from a `pinch` command of its own. SIGKILL leaves files half written.
 REJECTED_STATUSES = (os.EX_UNAVAILABLE, os.EX_IOERR, 128 + signal.SIGKILL)
 RECURSION_LIMIT = 20_000  # Directory trees are walked recursively, and a path can have 2,048 names.
+MAX_SERVE_DESCRIPTOR_COUNT = 6
 MAX_DESCENDANT_COUNT = 10_000  # So that a Detach fits into one packet.
 
 
@@ -64,6 +69,7 @@ class Mount:
         self._write_failure = mmap.mmap(-1, MAX_FAILURE_BYTES)  # Shared with the server.
         self._exit_status: int | None = None
         self._is_accepted = False
+        self._default_paths: DefaultPaths | None = None
         kept_descriptors = [self._agent_connection.fileno()] if self._agent_connection else []
         self.server = Child(self._run_server, *kept_descriptors)
 
@@ -89,12 +95,12 @@ class Mount:
             if default_paths
             else open_mount(self._mount_path, is_read_only, version.label)
         )
-        self._descriptor = descriptors.connection
+        self._descriptor, self._default_paths = descriptors.connection, default_paths
         try:
             self._output.check_outside_mount(self.directory)
         except UsageError:
             descriptors.close()
-            self.point.remove()
+            self._remove_failed_mount()
             raise
         # With a copy of the lock, the server keeps the next mount out even if this process is killed.
         locks = self._output.locks
@@ -105,12 +111,11 @@ class Mount:
             self._output.input_versions,
             len(locks),
         )
-        covered = [] if descriptors.covered_directory is None else [descriptors.covered_directory]
         with contextlib.suppress(ConnectionError):  # `finish` reports a server that has died.
             socket.send_fds(
-                self.server.connection, [encode_packet(message)], [self._descriptor, *locks, *covered]
+                self.server.connection, [encode_packet(message)], [*locks, *descriptors.list_descriptors()]
             )
-        for descriptor in covered:
+        for descriptor in descriptors.list_descriptors()[1:]:
             os.close(descriptor)
         self._is_serving = True
         # While this descriptor is open, the server's death blocks requests instead of failing them.
@@ -178,6 +183,12 @@ class Mount:
         self._exit_status = 0 if self._is_detached else self.server.stop()
         # The guard process removes a standalone mount, once its readers have exited.
         if self._exit_status and self._is_serving and not self._agent_connection:
+            self._remove_failed_mount()
+
+    def _remove_failed_mount(self) -> None:
+        if self._default_paths:
+            self._default_paths.remove_failed_mount(self.point)
+        else:
             self.point.remove()
 
     def release_server(self) -> None:
@@ -234,9 +245,10 @@ class Mount:
         from pinch.worker.mount.lifetime import MountLifetime
         from pinch.worker.mount.served_path import ServedPath
         from pinch.worker.mount.server import FuseServer
+        from pinch.worker.mount.standby import Standby
 
         owner = socket.socket(fileno=owner_descriptor)
-        packet, descriptors, _, _ = socket.recv_fds(owner, MAX_MESSAGE_BYTES, 4)
+        packet, descriptors, _, _ = socket.recv_fds(owner, MAX_MESSAGE_BYTES, MAX_SERVE_DESCRIPTOR_COUNT)
         if not packet:
             return
         message = msgspec.msgpack.decode(packet, type=Serve)
@@ -244,8 +256,11 @@ class Mount:
         self._output.input_versions = message.input_versions
         for descriptor in descriptors:
             os.set_inheritable(descriptor, False)
-        self._descriptor, *self._output.locks = descriptors[: 1 + message.lock_count]
-        links = FallbackLinks(next(iter(descriptors[1 + message.lock_count :]), None))
+        self._output.locks, descriptors = descriptors[: message.lock_count], descriptors[message.lock_count :]
+        self._descriptor, links = descriptors[0], FallbackLinks(next(iter(descriptors[1:]), None))
+        version_path = get_version_path(self.directory) if self._mount_path is None else None
+        shared = SharedConnection(*descriptors) if version_path == self.directory else None
+        state = ConnectionState(shared.acquire_server_lock()) if shared else None
         served_path = None
         if self._mount_path is None:
             with contextlib.suppress(OSError):  # The mount then has a temporary path.
@@ -265,9 +280,11 @@ class Mount:
                 AgentHandle(self._agent_connection) if self._agent_connection else None,
                 self._owner_pid,
                 served_path,
+                state,
             )
         except (PinchError, OperationError):  # The run has ended already, or its failure is recorded.
-            os.close(self._descriptor)
+            for descriptor in descriptors:
+                os.close(descriptor)
             self._output.unlock()
             if self._agent_connection:
                 os._exit(os.EX_UNAVAILABLE)
@@ -276,11 +293,22 @@ class Mount:
         else:
             if served_path:  # Those of the mount that this one has replaced.
                 server.readers.add_processes(served_path.load_readers())
-            if not server.threads.start_thread():
+            tasks: list[Callable[[], None]] = [shared.serve_copies] if shared else []
+            if version_path and not shared:
+                standby = Standby(
+                    version_path,
+                    message.label,
+                    self._agent_address,
+                    self._settings,
+                    server.is_run_active,
+                )
+                tasks.append(functools.partial(standby.hold_connection, descriptors[-1]))
+            if not (server.threads.start_thread() and all(map(try_start_thread, tasks))):
                 print_notice("the mount server cannot start a thread: raise the limit on processes")
                 os._exit(os.EX_OSERR)
             run_address = None if self._agent_connection else self._agent_address
-            guard = MountGuard(self.point, self._descriptor, run_address, links, server.list_root_names)
+            lock = state.descriptor if state else None
+            guard = MountGuard(self.point, self._descriptor, run_address, links, server.list_root_names, lock)
             lifetime = MountLifetime(server, owner, self.point, guard, self._agent_address, served_path)
             if self._agent_connection:
                 lifetime.serve_standalone()
@@ -289,7 +317,10 @@ class Mount:
             if served_path:
                 served_path.remove_records()
             os._exit(0)
-        self.point.remove()
+        if served_path:
+            remove_unless_shared(served_path.locks, self.point)
+        else:
+            self.point.remove()
 
     def _record_write_failure(self, text: str) -> None:
         if not self._write_failure.tell():

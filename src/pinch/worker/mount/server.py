@@ -30,7 +30,7 @@ from pinch.worker.mount.late_writes import LateWrites
 from pinch.worker.mount.mountpoint import IDLE_BLOCK_BYTES, TRANSFERABLE_BLOCK_BYTES, libc
 from pinch.worker.mount.nodes import ROOT_NODE_ID
 from pinch.worker.mount.operations import MAX_WRITE_BYTES, Operations
-from pinch.worker.mount.other_runs import OtherRuns, RequestSource
+from pinch.worker.mount.other_runs import NO_LAUNCHER_PID, OtherRuns, RequestSource
 from pinch.worker.mount.output import OutputDirectory
 from pinch.worker.mount.overlay import Overlay
 from pinch.worker.mount.persistence import close_overlay, restore_overlay
@@ -39,7 +39,9 @@ from pinch.worker.mount.processes import ProcessSet, get_pending_signals, has_fa
 from pinch.worker.mount.read_counts import CountingReader, page_source
 from pinch.worker.mount.readahead import Readahead
 from pinch.worker.mount.recovery import WAIT_INTERVAL_SECONDS, AgentRecovery
+from pinch.worker.mount.resumption import adapt_operations, record_init, recover_lost_requests
 from pinch.worker.mount.served_path import ServedPath
+from pinch.worker.mount.shared_connection import ConnectionState
 from pinch.worker.mount.threads import LeaderPool
 from pinch.worker.mount.writes import WriteOperations
 
@@ -71,8 +73,12 @@ class FuseServer:
         standalone_agent: AgentHandle | None,
         launcher_pid: int,
         served_path: ServedPath | None,
+        connection_state: ConnectionState | None,
     ) -> None:
-        """`standalone_agent` is the agent of `pinch mount`. `served_path` is set on a default path."""
+        """`standalone_agent` is the agent of `pinch mount`. `served_path` is set on a default path.
+
+        `connection_state` is set on a version's path. A successor has no run, and passes NO_LAUNCHER_PID.
+        """
         # With one heap for all threads, the replies' buffers are reused and memory does not grow with them.
         libc.mallopt(M_ARENA_MAX, 1)
         gc.enable()
@@ -93,9 +99,10 @@ class FuseServer:
         self._failed_faults: dict[int, float] = {}  # The time of the first, by process ID.
         threads = self.threads = LeaderPool(self._serve_requests)
         self._state = threads.state
-        self.other_runs = OtherRuns(
-            directory, launcher_pid, agent_address, settings.enclosing_run.agent_address, threads.pass_lead
-        )
+        self._directory, self._served_path = directory, served_path
+        has_run = launcher_pid != NO_LAUNCHER_PID
+        addresses = (agent_address, settings.enclosing_run.agent_address) if has_run else ("", "")
+        self.other_runs = OtherRuns(directory, launcher_pid, *addresses, threads.pass_lead)
         self._is_closing = False
         self.is_unmounted = False
         client = AgentClient(agent_address, self._handle_wait)
@@ -106,7 +113,7 @@ class FuseServer:
         readahead = Readahead(directory, threads)
         operations = Operations(reader, self._writes, threads, readahead, allows_direct_io)
         self._operations = operations.table
-        self.late_writes = LateWrites(self._writes, agent_address, self.close)
+        self.late_writes = LateWrites(self._writes, addresses[0], self.close)
         self.foreign_readers = served_path and ForeignReaders(
             operations, self._overlay, self.other_runs, served_path, threads, self._handle_wait
         )
@@ -119,8 +126,32 @@ class FuseServer:
         self._requests = RequestReader(descriptor, operations.prepare_reply)
         self._get_active_statistics = self._operations[Opcode.STATFS]
         self._operations[Opcode.STATFS] = self._get_statistics
+        if connection_state:
+            self._overlay.on_source_change = connection_state.record_change
+            self._operations[Opcode.INIT] = functools.partial(
+                record_init, connection_state, self._operations[Opcode.INIT]
+            )
         with self._writes.lock_overlay():
             restore_overlay(self._overlay)
+
+    def resume_connection(self, state: ConnectionState) -> None:
+        """Prepare a successor for its first request. No thread may be serving yet."""
+        assert self._served_path is not None
+        self._overlay.lost_change_paths = state.changed_paths
+        if state.init_arguments:
+            self._operations[Opcode.INIT](ROOT_NODE_ID, memoryview(state.init_arguments), 0)
+        adapt_operations(self._operations)
+        self.retries_failures = True
+        self.close()
+        self.list_root_names()  # While it has an agent.
+        self.recovery.registration.leave_run()
+        self.recovery.release_agent()
+        recover_lost_requests(
+            self._descriptor, self._directory, self._answer_request, self._served_path.fail_dependents
+        )
+
+    def is_run_active(self) -> bool:
+        return not self._has_ended and self.other_runs.has_launcher()
 
     def save_changes(self) -> None:
         overlay = self._overlay
