@@ -18,3 +18,5 @@ in one directory must all succeed.
 **Cost and limits.** One more comparison of manifests for a save with deletions. Tasks that delete one common file and write their
 results beside it must exclude that file, as the message says. Files that a run adds to another existing directory are not taken for
 a replacement.
+
+Revised by [F285](bug-F285-continued-save-conflicts-with-itself.md) and [F286](bug-F286-tasks-that-remove-one-file.md).

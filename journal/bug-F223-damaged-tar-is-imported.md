@@ -11,3 +11,5 @@ without one.
 **Test.** `tests/integration/test_import_archives.py`.
 
 **Cost and limits.** A compressed archive is decompressed once more. A plain tar file has no checksum of its members' data.
+
+Revised by [F288](bug-F288-tar-with-zero-tail.md).

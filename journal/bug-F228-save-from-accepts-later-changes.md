@@ -11,3 +11,5 @@ directory is refused if its mtime is within a later run that has not succeeded, 
 
 **Cost and limits.** Nothing records what a run wrote outside `{data}`. Such a change by hand or on another machine looks like tidying or
 copying the results, which must stay possible.
+
+Revised by [F287](bug-F287-save-from-blames-unrelated-run.md).

@@ -9,3 +9,5 @@
 **Test.** `tests/integration/test_export_versions.py`: `test_last_copy_of_a_lost_chunk_is_replaced_only_with_delete`.
 
 **Cost and limits.** Replaced files are hashed once more, and the nodes hash their old replicas. A paused node delays such an export by up to `--timeout`.
+
+Revised by [F289](bug-F289-export-refused-while-rack-is-down.md) and [F290](bug-F290-export-fails-after-old-version-is-collected.md).

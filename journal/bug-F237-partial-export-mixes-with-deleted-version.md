@@ -13,3 +13,5 @@ compared with the version, or refused if the version lacks it. Copies of symlink
 
 **Cost and limits.** Such a copy is hashed for each partial export, until the whole version is exported to it. Inside a neighboring directory,
 only the version's own paths are compared.
+
+Revised by [F292](bug-F292-partial-export-keeps-nested-file.md).

@@ -24,3 +24,5 @@ parts of one run. In any format, a save is now refused if it has only the first 
 
 The recorded command does not separate them: a rerun may change an argument, and array tasks that read their index from the environment
 have one command. The expected failures are in `test_save.py`: `test_rerun_is_not_merged_with_the_earlier_result`.
+
+Revised by [F284](bug-F284-series-check-refuses-tasks.md).

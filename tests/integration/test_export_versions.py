@@ -16,7 +16,7 @@ from pinch.common.system import synchronizer
 from pinch.common.transport.tokens import Claims, TokenSigner
 from pinch.model.digest import CHUNK_BYTES, create_chunk_reference
 from pinch.tools.cluster.administration import call_cluster
-from pinch.tools.datasets import destination, export, history
+from pinch.tools.datasets import destination, export, history, leftovers
 from pinch.tools.datasets.fetcher import open_fetcher
 from pinch.tools.publisher import batches
 from tests.support.cluster import PINCH_COMMAND, create_dataset_name
@@ -550,3 +550,50 @@ def test_token_that_is_revoked_during_an_export_is_named(cluster, name, tmp_path
 
     with pytest.raises(AuthorizationError, match="revoked"):
         call_cluster(fetch_after_revocation, config)
+
+
+@pytest.mark.parametrize("function_name", ["find_other_paths", "find_lost_files"])
+def test_copy_is_updated_while_its_version_is_collected(cluster, tmp_path, monkeypatch, function_name):
+    version = cluster.publish_files(create_random_files(3, 5000, 0))
+    cluster.run_pinch("export", version.label, tmp_path)
+    files = {path: content[::-1] for path, content in read_files(tmp_path).items()}
+    name = cluster.publish_files(files, version.dataset_name).dataset_name
+    function = getattr(leftovers, function_name)
+
+    async def call_after_collection(*arguments):
+        monkeypatch.undo()
+        cluster.run_pinch("delete", version.label)
+        cluster.run_pinch("gc", name)
+        return await function(*arguments)
+
+    monkeypatch.setattr(leftovers, function_name, call_after_collection)
+    export_version(cluster, name, tmp_path, overwrites=True)
+    assert (read_files(tmp_path), len(cluster.list_versions(name))) == (files, 1)
+
+
+@pytest.mark.parametrize("path", ["a/new", "a/new/1"])
+def test_new_directory_of_a_deleted_version_is_not_kept(cluster, tmp_path, path):
+    version = cluster.publish_files({"a/0": b"1"})
+    cluster.run_pinch("export", version.label, tmp_path)
+    # Neither another dataset nor a directory of the user's is a part of the copy.
+    cluster.run_pinch("export", cluster.publish_files({"0": b"1"}).label, tmp_path / "mine/atlas")
+    cluster.run_pinch("export", version.label, tmp_path)
+    label = cluster.publish_files({"a/0": b"1", "a/new/1": b"2"}, version.dataset_name).label
+    cluster.run_pinch("export", f"{label}/{path}", tmp_path / "a/new")
+    cluster.run_pinch("delete", label)
+    assert_refused(cluster, tmp_path, path, version.label, tmp_path, "--overwrite")
+    cluster.run_pinch("export", version.label, tmp_path, "--delete", "--exclude", "mine")
+    assert read_files(tmp_path) == {"a/0": b"1", "mine/atlas/0": b"1"}
+
+
+@pytest.mark.parametrize("path", ["a/1", "a/deep/1", "a/new/1", None])
+def test_part_is_not_exported_beside_a_nested_file_of_a_deleted_version(cluster, tmp_path, path):
+    files = dict.fromkeys(["a/0", "a/deep/0", "b/0"], b"1")
+    version = cluster.publish_files(files | ({path: b"1"} if path else {}))
+    cluster.run_pinch("export", version.label, tmp_path)
+    name = cluster.publish_files(files | {"b/0": b"2"}, version.dataset_name).dataset_name
+    cluster.run_pinch("delete", version.label)
+    arguments = [f"{name}/b", tmp_path / "b", "--overwrite"]
+    if path:
+        assert_refused(cluster, tmp_path, "outside this export", *arguments)
+    cluster.run_pinch("export", *arguments, *["--keep-extra"] * bool(path))

@@ -2,6 +2,7 @@
 
 import calendar
 import io
+import subprocess
 import tarfile
 import zipfile
 
@@ -35,8 +36,9 @@ def create_tar(tmp_path, compression):
         lambda data, offset: data[:offset],
         lambda data, offset: data[: offset + 100],
         lambda data, offset: data[: offset - 5000] + bytes(20 << 20),
+        lambda data, offset: data[: offset - 5000].ljust(len(data), b"\0"),
     ],
-    ids=["flipped_bit", "zeroed_sector", "cut_at_header", "cut_in_header", "preallocated"],
+    ids=["flipped_bit", "zeroed_sector", "cut_at_header", "cut_in_header", "preallocated", "zero_tail"],
 )
 def test_tar_that_ends_early_is_refused(cluster, tmp_path, damage_archive):
     data, path = create_tar(tmp_path, ""), tmp_path / "a.tar"
@@ -44,6 +46,13 @@ def test_tar_that_ends_early_is_refused(cluster, tmp_path, damage_archive):
         path.write_bytes(damage_archive(data, archive.getmembers()[3].offset))
     with pytest.raises(UsageError, match="damaged or incomplete"):
         import_url(cluster, f"tar://study::{path}")
+
+
+@pytest.mark.parametrize("blocking_factor", [1, 20, 126, 2048, 8192])
+def test_tar_with_any_usual_record_size_is_imported(cluster, tmp_path, blocking_factor):
+    source, path = write_tree(tmp_path / "study", FILES), tmp_path / "a.tar"
+    subprocess.run(["tar", "-b", str(blocking_factor), "-cf", path, "-C", source.parent, "study"], check=True)
+    assert import_url(cluster, f"tar://study::{path}") == FILES
 
 
 @pytest.mark.parametrize(("compression", "suffix"), [("gz", "gz"), ("xz", "xz")])

@@ -29,8 +29,9 @@ def save_script(cluster, version, output_directory, script, *arguments):
         ("table/part-0.parquet", [PARTS[1]], ["table/part-0.parquet"]),
         ("table/old.csv", ["table/day=1/a.csv"], ["table/day=1/b.csv"]),
         ("table/old.csv", ["table/day=1/a.csv"], ["table/day=2/a.csv"]),
-        ("table/old.csv", ["table/a.csv", "table/b.csv"], ["table/a.csv"]),
-        ("old.csv", ["a.csv"], ["b.csv"]),
+        ("table/part-0.csv", ["table/a.csv", "table/b.csv"], ["table/a.csv"]),
+        ("old.parquet", ["a.parquet"], ["b.parquet"]),
+        ("table/part-0.csv", [PARTS[1]], [PARTS[2]]),
     ],
 )
 def test_file_is_replaced_by_only_one_of_two_runs(cluster, tmp_path, old_path, first_paths, second_paths):
@@ -51,16 +52,56 @@ def test_replacement_conflicts_with_that_of_its_directory(cluster, tmp_path):
     assert_refused(cluster, "table/all would become", tmp_path / "b", version.dataset_name)
 
 
-def test_tasks_that_remove_the_same_file_save_their_own_results(cluster, tmp_path):
-    files = {"sub-0/raw": b"0\n", "sub-1/raw": b"0\n"}
-    version = cluster.publish_files(files | {"stale": b"0\n"})
-    name, paths = version.dataset_name, ["sub-0/result", "sub-1/result", "a", "b"]
-    for index, path in enumerate(paths[:3]):
-        save_script(cluster, version, tmp_path / str(index), f"rm stale; echo 1 > {path}")
-    run_shell(cluster, version, tmp_path / "3", "rm stale; echo 1 > b")
-    assert_refused(cluster, "exclude ./stale", tmp_path / "3", name)
-    cluster.run_pinch("save", tmp_path / "3", name, "--exclude", "./stale")
-    assert cluster.read_files(name) == files | dict.fromkeys(paths, b"1\n")
+@pytest.mark.parametrize(
+    ("old_path", "template"),
+    [
+        ("stale", "result-{}"),
+        ("summary.csv", "sub-{}.csv"),
+        ("stale", "sub-{}/result"),
+        ("table/_SUCCESS", "table/part-{}.parquet"),
+    ],
+)
+def test_tasks_that_remove_the_same_file_save_their_own_results(cluster, tmp_path, old_path, template):
+    version = cluster.publish_files({old_path: b"0\n"})
+    paths = [template.format(index) for index in range(3)]
+    for index, path in enumerate(paths):
+        save_script(cluster, version, tmp_path / str(index), f"rm {old_path}; {create_write_script(path)}")
+    assert cluster.read_files(version.dataset_name) == dict.fromkeys(paths, b"1\n")
+
+
+def test_both_replacements_of_a_part_are_kept_if_it_is_excluded(cluster, tmp_path):
+    version = cluster.publish_files({PARTS[0]: b"0\n"})
+    name = version.dataset_name
+    save_script(cluster, version, tmp_path / "a", f"rm {PARTS[0]}; echo 1 > {PARTS[1]}")
+    run_shell(cluster, version, tmp_path / "b", f"rm {PARTS[0]}; echo 1 > {PARTS[2]}")
+    assert_refused(cluster, f"exclude ./{PARTS[0]}", tmp_path / "b", name)
+    cluster.run_pinch("save", tmp_path / "b", name, "--exclude", f"./{PARTS[0]}")
+    assert cluster.read_files(name) == dict.fromkeys(PARTS[1:3], b"1\n")
+
+
+@pytest.mark.parametrize("suffixes", [("raw", "nwb", "qc"), ("parquet", "a.parquet", "b.parquet")])
+def test_continued_task_does_not_conflict_with_its_own_save(cluster, tmp_path, suffixes):
+    old, new, extra = suffixes
+    version = cluster.publish_files({f"sub-{index}.{old}": b"0\n" for index in range(2)})
+    for index in range(2):
+        script = f"rm sub-{index}.{old}; echo 1 > sub-{index}.{new}"
+        save_script(cluster, version, tmp_path / str(index), script)
+    save_script(cluster, version, tmp_path / "0", f"echo 1 > sub-0.{extra}")
+    assert cluster.read_files(version.dataset_name).keys() == {
+        f"sub-0.{new}",
+        f"sub-1.{new}",
+        f"sub-0.{extra}",
+    }
+
+
+def test_part_that_was_replaced_twice_conflicts(cluster, tmp_path):
+    version = cluster.publish_files({PARTS[0]: b"0\n"})
+    name = version.dataset_name
+    for index in range(2):
+        script = f"rm {PARTS[index]}; echo 1 > {PARTS[index + 1]}"
+        save_script(cluster, cluster.list_versions(name)[-1], tmp_path / str(index), script)
+    run_shell(cluster, version, tmp_path / "b", f"rm {PARTS[0]}; echo 1 > {PARTS[3]}")
+    assert_refused(cluster, f"{PARTS[2]} would become", tmp_path / "b", name)
 
 
 def test_tasks_overwrite_a_common_file_beside_their_own_results(cluster, tmp_path):
@@ -91,7 +132,7 @@ def test_region_of_an_array_is_continued_and_computed_again(cluster, tmp_path):
     assert len(cluster.read_files(name)) == 5
 
 
-@pytest.mark.parametrize("template", ["table/part.{}.parquet", "cluster_{}.npy"])
+@pytest.mark.parametrize("template", ["table/part.{}.parquet", "table/{}.part", "data_{}.parquet"])
 def test_rerun_with_fewer_numbered_files_is_refused(cluster, tmp_path, template):
     version, name = cluster.publish_files({"raw": b"0\n"}), create_dataset_name()
     paths, arguments = [template.format(index) for index in range(8, 12)], [name, "--into", "results"]
@@ -106,6 +147,39 @@ def test_rerun_with_fewer_numbered_files_is_refused(cluster, tmp_path, template)
     cluster.run_pinch("publish", name, "--base", name, "--remove", "results")
     cluster.run_pinch("save", tmp_path / "b", *arguments)
     assert len(cluster.read_files(name)) == 3
+
+
+def test_same_command_with_fewer_numbered_files_is_refused(cluster, tmp_path):
+    name, script = (
+        create_dataset_name(),
+        "for index in $(seq $(cat count)); do cat count > cluster_$index.npy; done",
+    )
+    save_script(cluster, cluster.publish_files({"count": b"3"}), tmp_path / "a", script, name)
+    run_shell(cluster, cluster.publish_files({"count": b"2"}), tmp_path / "b", script)
+    assert_refused(cluster, "cluster_3.npy would become", tmp_path / "b", name, "--overwrite")
+
+
+@pytest.mark.parametrize("paths", [("sub-01.csv", "sub-02.csv"), ("x.mp3", "x.mp4")])
+def test_first_of_several_numbered_files_is_copied_and_corrected(cluster, tmp_path, paths):
+    version, name = cluster.publish_files({"raw": b"0\n"}), create_dataset_name()
+    save_script(cluster, version, tmp_path / "a", create_write_script(*paths), name)
+    save_script(cluster, version, tmp_path / "b", create_write_script(paths[0], "b"), name)
+    save_script(cluster, version, tmp_path / "c", f"echo 2 > {paths[0]}", name, "--overwrite")
+    assert cluster.read_files(name) == {paths[0]: b"2\n", paths[1]: b"1\n", "b": b"1\n"}
+
+
+@pytest.mark.parametrize(
+    "create_script", [create_array_script, "echo 1 > part-{}".format, "echo 1 > task-{}.csv".format]
+)
+def test_save_is_repeated_after_its_version_is_deleted(cluster, tmp_path, create_script):
+    version, name = cluster.publish_files({"raw": b"0\n"}), create_dataset_name()
+    for index in range(3):
+        save_script(cluster, version, tmp_path / str(index), create_script(index), name)
+    files = cluster.read_files(name)
+    for number in (1, 2):
+        cluster.run_pinch("delete", f"{name}@{number}")
+    cluster.run_pinch("save", tmp_path / "0", name)
+    assert cluster.read_files(name) == files
 
 
 def test_first_of_several_tasks_is_run_again(cluster, tmp_path):
@@ -153,3 +227,29 @@ def test_later_runs_change_to_results_outside_the_mount_is_refused(cluster, tmp_
     else:
         cluster.run_pinch("save", report, name, "--from", results, "--exclude", "c")
     cluster.run_pinch("save", report, name, "--from", tmp_path / "copy")
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "chmod -R g+w results",
+        "mv results old; cp -a old results",
+        pytest.param(
+            "rm results/scratch; exit 3",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="only its time shows who has deleted a file"
+            ),
+        ),
+    ],
+)
+def test_results_are_tidied_during_an_unrelated_run(cluster, tmp_path, script):
+    """The second run stands for a user who does this while it is active: the times are the same."""
+    version, name = cluster.publish_files({"raw": b"0\n"}), create_dataset_name()
+    os.utime(write_tree(tmp_path, {"template": b"0\n"}) / "template", (0, 0))
+    first_script = "mkdir results; echo 1 | tee results/a results/scratch; cp -p template results"
+    run_shell(cluster, version, tmp_path / "first", f"cd {tmp_path}; {first_script}")
+    run_shell(cluster, version, tmp_path / "second", f"cd {tmp_path}; {script}")
+    result = cluster.run_pinch(
+        "save", tmp_path / "first.json", name, "--from", tmp_path / "results", check=False
+    )
+    assert result.returncode == 0, result.stderr

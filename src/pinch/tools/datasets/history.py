@@ -8,11 +8,10 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from pinch.model.manifest import MAX_PATH_BYTES, Entry, create_entry_key, parse_entry_key
-from pinch.model.ownership import REPLICA_COUNT
 from pinch.model.protocol import Version
 from pinch.tools.datasets.diff import iterate_changes
 from pinch.tools.datasets.directory import FileState, LocalDirectory, compare_pieces
-from pinch.tools.datasets.replicas import Problem, verify_replicas
+from pinch.tools.datasets.replicas import find_unconfirmed_chunks
 from pinch.tools.datasets.tree import KeyRanges, VersionPiece, VersionTree
 from pinch.tools.iteration import chain_items, map_in_order
 from pinch.tools.process_pool import ProcessPool
@@ -107,15 +106,11 @@ async def find_equal_files(
 async def find_lost_files(pool: ProcessPool, tree: VersionTree, paths: Collection[bytes]) -> set[bytes]:
     """Return some of the files `paths`, unless all their chunks in `tree` have a valid replica."""
     selected_paths = {item for path in paths for item in iterate_ancestors(path)}
-    problems: list[Problem] = []
     root = os.path.commonpath([os.path.dirname(path) for path in paths])
-    report = await verify_replicas(
-        pool.metadata, tree, root, lambda path: path not in selected_paths, problems.append, lambda *_: None
-    )
-    unchecked_count = len(report.unchecked_nodes.keys() - set(pool.metadata.addresses))
-    if unchecked_count >= REPLICA_COUNT:
-        return set(paths)
-    return {item.path for item in problems if item.path and (item.kind == "lost" or unchecked_count)}
+    pieces = tree.iterate_pieces(root, lambda path: path not in selected_paths)
+    chunk_paths = {piece.chunk: piece.path async for piece in pieces if piece.chunk}
+    references = await find_unconfirmed_chunks(pool.metadata, tree.fetcher, chunk_paths)
+    return {chunk_paths[reference] for reference in references}
 
 
 def _iterate_neighbors(version: Version, versions: list[Version]) -> Iterator[tuple[Version, Version]]:

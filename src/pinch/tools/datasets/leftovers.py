@@ -11,6 +11,7 @@ from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from pinch.common.errors import PinchError
 from pinch.common.transport.status import ConflictError
 from pinch.model.manifest import MAX_INLINE_BYTES, join_path
 from pinch.model.protocol import Version
@@ -77,13 +78,36 @@ async def plan_leftovers(
     The selection lacks or excludes `unlisted_paths`, and has files where `obstructing_paths` are directories.
     It has other content than the files and symlinks at `replaced_paths`.
     """
+    name = selection.tree.version.dataset_name
+    paths = unlisted_paths, obstructing_paths, replaced_paths
+    while True:
+        versions: list[Version] = []
+        try:
+            return await _plan_with_versions(pool, selection, versions, *paths, has_version_paths, options)
+        except PinchError:
+            # Only the exported version is registered, so gc may have removed the pages or chunks of another.
+            current_versions = await fetch_versions(pool.metadata, name) if versions else []
+            if {item.number for item in versions} <= {item.number for item in current_versions}:
+                raise
+
+
+async def _plan_with_versions(
+    pool: ProcessPool,
+    selection: Selection,
+    versions: list[Version],
+    unlisted_paths: list[bytes],
+    obstructing_paths: list[bytes],
+    replaced_paths: list[bytes],
+    has_version_paths: bool,
+    options: ExportOptions,
+) -> Leftovers:
+    """`versions` is empty, and receives the dataset's versions if the plan depends on them."""
     tree, label = selection.tree, selection.tree.version.label
     directory, outer_paths = _list_outer_paths(selection)
     inner_paths = unlisted_paths + obstructing_paths
     planner = _Planner(selection, options, OtherPaths())
-    versions: list[Version] = []
     if roots := {path for path in inner_paths + outer_paths if not is_partial_file(path)}:
-        versions = await fetch_versions(pool.metadata, tree.version.dataset_name)
+        versions += await fetch_versions(pool.metadata, tree.version.dataset_name)
         planner.other = await find_other_paths(pool, tree, versions, directory, roots)
     for path in unlisted_paths:
         planner.plan_path(path)
@@ -98,7 +122,7 @@ async def plan_leftovers(
         "move them, or pass --delete",
     )
     if replaced_paths and not options.deletes_extra:
-        versions = versions or await fetch_versions(pool.metadata, tree.version.dataset_name)
+        versions[:] = versions or await fetch_versions(pool.metadata, tree.version.dataset_name)
         replaced = await find_other_paths(pool, tree, versions, directory, set(replaced_paths))
         for path, other_label in replaced.copies.items():
             if replaced.files[path].size > MAX_INLINE_BYTES:
@@ -126,6 +150,8 @@ async def plan_leftovers(
     refuse_paths(planner.edited_paths, f"are edited files of other versions, and {label} lacks them", choice)
     if not await origins.is_history_complete(planner.unknown_paths):
         refuse_paths(planner.unknown_paths, f"may be from an earlier export, and {label} lacks them", choice)
+    deleted_paths = origins.find_deleted_exports(planner.unknown_paths)
+    refuse_paths(deleted_paths, f"are from an export of a deleted version, and {label} lacks them", choice)
     copies = planner.other.copies.keys() - planner.removed_paths
     current_paths = await find_equal_files(pool, tree, directory, await find_entries(tree, copies))
     choice = f"export all of {label}, choose another directory, or pass --keep-extra to mix the versions"

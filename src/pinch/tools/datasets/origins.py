@@ -7,7 +7,7 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Collection
 
 from pinch.common.errors import NotFoundError, UsageError
-from pinch.model.manifest import parse_entry_key
+from pinch.model.manifest import join_path, parse_entry_key
 from pinch.model.protocol import Version
 from pinch.tools.datasets.destination import ExportRecord, load_covering_records, load_record
 from pinch.tools.datasets.directory import FileState, LocalDirectory, Selection, compare_pieces
@@ -78,7 +78,7 @@ class OriginChecker:
     async def find_foreign_files(self, roots: Collection[bytes]) -> list[bytes]:
         """Return the files at and below `roots` whose content is not the version's, and of unknown origin.
 
-        A root that the version lacks is returned if it is in the copy of a deleted version.
+        A path that the version lacks is returned if it is in the copy of a deleted version.
         """
         paths: list[bytes] = []
 
@@ -97,6 +97,8 @@ class OriginChecker:
                         paths.append(root)
                 elif not self._is_record_complete(record, directory):
                     is_complete = False
+                    if directory == root and self._is_of_deleted_version(record, root):
+                        paths += await self._list_extra_paths(root)
                 elif record.number != self._tree.version.number and directory == root:
                     origins += await self._list_copied_symlinks(record.number, root)
 
@@ -113,6 +115,38 @@ class OriginChecker:
                 self._pool, iterate_pieces(), self._directory, False, record_state, lambda _: None
             )
         return sorted(set(paths))
+
+    def find_deleted_exports(self, roots: Collection[bytes]) -> list[bytes]:
+        """Return the paths at and below `roots` that have their own record of a deleted version."""
+        paths, pending_paths = [], list(roots)
+        while pending_paths:
+            if os.path.islink(local_path := self._directory.get_local_path(path := pending_paths.pop())):
+                continue
+            if (record := load_record(local_path)) and self._is_of_deleted_version(record, path):
+                paths.append(path)
+            else:
+                pending_paths += self._list_children(path)
+        return paths
+
+    async def _list_extra_paths(self, root: bytes) -> list[bytes]:
+        """Return the local paths that the version lacks in its directories at and below `root`."""
+        paths: set[bytes] = set()
+        if not self._is_spared(root):
+            paths.add(root)
+            async for key, entry in self._tree.iterate_items(create_entry_ranges(root)):
+                if (path := parse_entry_key(key)) in paths:  # A directory precedes its children.
+                    paths.remove(path)
+                    if stat.S_ISDIR(entry.mode):
+                        paths.update(self._list_children(path))
+        return list(paths)
+
+    def _list_children(self, path: bytes) -> list[bytes]:
+        """Omit spared paths. A file, a symlink and an unreadable directory have no children."""
+        names = []
+        if not os.path.islink(local_path := self._directory.get_local_path(path)):
+            with contextlib.suppress(OSError):
+                names = os.listdir(local_path)
+        return [child for name in names if not self._is_spared(child := join_path(path, name))]
 
     def _is_spared(self, path: bytes) -> bool:
         return is_protected(path) or is_partial_file(path) or self._selection.exclusions.is_excluded(path)

@@ -2,6 +2,7 @@
 
 import gzip
 import lzma
+import math
 import os
 import tarfile
 import zipfile
@@ -10,7 +11,9 @@ import zlib
 from pinch.model.digest import CHUNK_BYTES
 
 ARCHIVE_ERRORS = (tarfile.TarError, zipfile.BadZipFile, gzip.BadGzipFile, lzma.LZMAError, zlib.error)
-MAX_TAR_PADDING_BYTES = 8 << 20  # tar pads an archive to a whole record, by default of 10 KiB.
+# tar pads an archive to a whole record, by default of 10 KiB. Only a power of 2 may be a larger record.
+MAX_UNALIGNED_TAR_RECORD_BYTES = 64 << 10
+MAX_TAR_RECORD_BYTES = 8 << 20
 ZIP_UTF8_FLAG = 0x800
 ZIP_DOS_SYSTEM = 0
 ZIP_UNIX_SYSTEM = 3
@@ -25,9 +28,12 @@ def check_tar_end(archive: tarfile.TarFile) -> None:
     file.seek(offset)
     while (data := file.read(CHUNK_BYTES)) and not data.strip(b"\0"):
         padding_bytes += len(data)
-    if data or not tarfile.BLOCKSIZE <= padding_bytes <= MAX_TAR_PADDING_BYTES:
+    size = offset + padding_bytes
+    record_bytes = max(MAX_UNALIGNED_TAR_RECORD_BYTES, math.gcd(size, MAX_TAR_RECORD_BYTES))
+    if data or not tarfile.BLOCKSIZE <= padding_bytes < record_bytes + 2 * tarfile.BLOCKSIZE:
         raise ValueError(
-            f"the archive is damaged or incomplete: offset {offset} has neither a header nor its end"
+            f"the archive is damaged or incomplete: offset {offset} has neither a header nor its end. "
+            "If it is intact, extract it and publish that directory"
         )
 
 

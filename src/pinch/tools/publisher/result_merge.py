@@ -16,6 +16,7 @@ from pinch.tools.datasets.tree import VersionTree, create_entry_ranges
 from pinch.tools.publisher.numbered_files import get_series_numbers, get_series_template
 from pinch.tools.publisher.save_history import BaseHistory
 from pinch.tools.publisher.source import create_source_error
+from pinch.tools.publisher.table_parts import is_numbered_part
 
 TABLE_MARKER_NAMES = (b"_SUCCESS", b"_metadata", b"_common_metadata")
 ZARR_METADATA_NAMES = (b".zarray", b".zattrs", b".zmetadata", b"zarr.json")
@@ -28,8 +29,13 @@ RANDOM_PART_PATTERN = re.compile(
 
 
 class MergeChecker:
-    def __init__(self, root: bytes, prefix: bytes) -> None:
-        """`root` is the results' directory, and `prefix` is its path in the version."""
+    def __init__(self, root: bytes, prefix: bytes, command: str, started_at: float) -> None:
+        """`root` is the results' directory, and `prefix` is its path in the version.
+
+        `command` and `started_at` are the run's, the former as in its provenance.
+        """
+        self._command = command
+        self._started_at = started_at
         self._root = root
         self._prefix = prefix
         self.overwrites = False
@@ -48,7 +54,7 @@ class MergeChecker:
             self._table_paths.add(directory)
         elif self._is_part(path) and directory not in self.extended_directories:
             self._partition_paths.add(directory)
-        if (template := get_series_template(path)) != path:
+        if (template := get_series_template(path)) != path and (self.overwrites or is_numbered_part(path)):
             self._last_paths[template] = max(
                 self._last_paths.get(template, path), path, key=get_series_numbers
             )
@@ -80,7 +86,10 @@ class MergeChecker:
         await self._check_joint_write(history, directory, common_chunks, other_paths)
 
     async def _check_series(self, history: BaseHistory) -> None:
-        """Refuse an output that has only the first files of a series that one earlier version has written."""
+        """Refuse an output that has only the first files of a series that one earlier version has written.
+
+        Unless they are parts of a table, they are independent results, which only a rerun supersedes.
+        """
         templates = {
             create_entry_key(os.path.join(self._prefix, path)): template
             for template, path in self._last_paths.items()
@@ -97,21 +106,39 @@ class MergeChecker:
                 last_path = self._last_paths[template]
                 paths.sort(key=get_series_numbers)
                 if get_series_numbers(paths[0]) > get_series_numbers(last_path):
-                    await self._check_joint_write(history, directory, [last_path], paths[:1])
+                    command = None if is_numbered_part(last_path) else self._command
+                    await self._check_joint_write(history, directory, [last_path], paths[:1], command)
 
     async def _check_joint_write(
-        self, history: BaseHistory, directory: bytes, own_paths: list[bytes], other_paths: list[bytes]
+        self,
+        history: BaseHistory,
+        directory: bytes,
+        own_paths: list[bytes],
+        other_paths: list[bytes],
+        command: str | None = None,
     ) -> None:
         """The output supersedes the result that had `own_paths`, so none of its `other_paths` may remain."""
-        if own_paths and other_paths:
+        if own_paths and other_paths and not await self._is_repeated_save(history.base, own_paths):
             path = await history.find_joint_write(
                 [os.path.join(self._prefix, item) for item in own_paths],
                 [os.path.join(self._prefix, item) for item in other_paths],
+                command,
             )
             if path:
                 raise self._create_error(
                     history.base, directory, path.removeprefix(self._prefix).lstrip(b"/")
                 )
+
+    async def _is_repeated_save(self, base: VersionTree, paths: list[bytes]) -> bool:
+        """Return whether the run has written all `paths`, and `base` has them with their mtimes."""
+        keys = {create_entry_key(os.path.join(self._prefix, path)): path for path in paths}
+        entries = await base.find_items(keys)
+        return len(entries) == len(keys) and all(
+            self._started_at * 1e9
+            <= entry.mtime_ns
+            == os.lstat(os.path.join(self._root, keys[key])).st_mtime_ns
+            for key, entry in entries.items()
+        )
 
     def _is_part(self, path: bytes) -> bool:
         return path.endswith(b".parquet") and bool(

@@ -53,7 +53,9 @@ class RunOutput(LocalSource):
         self._guarded_modes: list[
             tuple[bytes, int]
         ] = []  # Of directories. A later version's may not be lost.
-        self._merge_checker = MergeChecker(self.root, prefix)
+        self._merge_checker = MergeChecker(
+            self.root, prefix, create_provenance(run, output).command, run.started_at
+        )
 
     def add_removals(self, derivation: Derivation, dataset_name: str) -> Derivation:
         """Add the paths that runs have deleted or rewritten, if they belong to a version of dataset_name.
@@ -111,7 +113,7 @@ class RunOutput(LocalSource):
         origin = history.find_tree(self._output.state.manifest_digest) if self._output else None
         if origin and self._removed_paths:
             await ReplacementChecker(self.root, self._removed_paths, self._is_skipped).check_base(
-                origin, base
+                origin, history
             )
         await check_directory_modes(self.root, self._guarded_modes, origin, base)
         await self._merge_checker.check_base(history)
@@ -137,6 +139,8 @@ class RunOutput(LocalSource):
     def scan_files(self) -> Iterator[SourceFile]:
         ended_at = self._run.started_at + self._run.wall_seconds
         later_runs = [] if self._output else [run for run in iterate_runs() if run.started_at > ended_at]
+        changed_files: dict[str, bytes] = {}  # A file with an old mtime, by the later run with its ctime.
+        copy_run_ids: set[str] = set()  # During these runs, the results were copied or given other modes.
         for file in super().scan_files():
             # `cp -p`, `mv` and `chmod` change only the ctime, and the run may have set any mtime.
             if (
@@ -148,36 +152,42 @@ class RunOutput(LocalSource):
                     "exclude it, or use `pinch publish --base`"
                 )
                 raise create_source_error(self.root, file.path, problem)
-            if run := self._find_later_writer(file, later_runs):
-                problem = (
-                    f"it was changed during the later run {run.run_id}, so it may not be a result of run "
-                    f"{self._run.run_id}: run the analysis again, or use `pinch publish --base`"
-                )
-                raise create_source_error(self.root, file.path, problem)
+            if file.is_directory:
+                if run := self._find_later_remover(file, later_runs):
+                    raise self._create_later_run_error(file.path, run.run_id)
+            elif file.mtime_ns / 1e9 < self._run.started_at - MAX_CLOCK_SKEW_SECONDS:
+                for run in _select_runs_at(file.ctime_ns, later_runs):
+                    changed_files.setdefault(run.run_id, file.path)
+            elif file.mtime_ns / 1e9 <= ended_at:
+                copy_run_ids.update(run.run_id for run in _select_runs_at(file.ctime_ns, later_runs))
             if stat.S_ISREG(file.mode) and not self._is_hidden(file.path):
                 self._merge_checker.add_file(file.path)
             yield file
+        # Outside an output directory, only its ctime shows a file that a later run has copied with `cp -p`.
+        for run_id, path in changed_files.items():
+            if run_id not in copy_run_ids:
+                raise self._create_later_run_error(path, run_id)
 
-    def _find_later_writer(self, file: SourceFile, later_runs: list[RecordedRun]) -> RecordedRun | None:
-        """Outside an output directory, only times show a copy with an old mtime, or a deletion.
+    def _find_later_remover(self, directory: SourceFile, later_runs: list[RecordedRun]) -> RecordedRun | None:
+        """Users delete files too, so a directory's mtime counts only during a run that has not succeeded."""
+        runs = _select_runs_at(directory.mtime_ns, later_runs)
+        run = next((item for item in runs if item.status != "succeeded"), None)
+        if run:  # A new entry explains the mtime, and is checked itself unless it is excluded.
+            with os.scandir(os.path.join(self.root, directory.path)) as entries:
+                if any(entry.stat(follow_symlinks=False).st_ctime > run.started_at for entry in entries):
+                    return None
+        return run
 
-        Copying the results changes every ctime, so that counts only with an mtime from before the run.
-        Users delete files too, so a directory's mtime counts only during a run that has not succeeded.
-        """
-        if file.is_directory:
-            run = _find_run_at(file.mtime_ns, (item for item in later_runs if item.status != "succeeded"))
-            if run:  # A new entry explains the mtime, and is checked itself unless it is excluded.
-                with os.scandir(os.path.join(self.root, file.path)) as entries:
-                    if any(entry.stat(follow_symlinks=False).st_ctime > run.started_at for entry in entries):
-                        return None
-            return run
-        if file.mtime_ns / 1e9 < self._run.started_at - MAX_CLOCK_SKEW_SECONDS:
-            return _find_run_at(file.ctime_ns, later_runs)
-        return None
+    def _create_later_run_error(self, path: bytes, run_id: str) -> Exception:
+        problem = (
+            f"it was changed during the later run {run_id}, so it may not be a result of run "
+            f"{self._run.run_id}: run the analysis again, or use `pinch publish --base`"
+        )
+        return create_source_error(self.root, path, problem)
 
 
-def _find_run_at(time_ns: int, runs: Iterable[RecordedRun]) -> RecordedRun | None:
-    return next((run for run in runs if 0 < time_ns / 1e9 - run.started_at <= run.wall_seconds), None)
+def _select_runs_at(time_ns: int, runs: Iterable[RecordedRun]) -> Iterator[RecordedRun]:
+    return (run for run in runs if 0 < time_ns / 1e9 - run.started_at <= run.wall_seconds)
 
 
 def _describe_change(change: Change) -> str:

@@ -5,20 +5,30 @@ A conflict in the content of one path is detected by `ManifestEditor`.
 
 import os
 import stat
+from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator
+from typing import NamedTuple
 
 from pinch.model.manifest import create_entry_key, join_path
 from pinch.tools.datasets.diff import Change, iterate_changes
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.publisher.bookkeeping import OVERLAY_NAME
 from pinch.tools.publisher.exclusions import iterate_ancestors
+from pinch.tools.publisher.save_history import BaseHistory
 from pinch.tools.publisher.source import create_source_error
+from pinch.tools.publisher.table_parts import can_replace_part, get_part_kind
+
+
+class Replacement(NamedTuple):
+    old_paths: list[bytes]  # Of one kind. Both the run and a later version have removed them.
+    new_path: bytes  # Only that version has added it.
+    directory: bytes
 
 
 class ReplacementChecker:
-    """Refuses a save if the run and a later version have each replaced one path with other files.
+    """Refuses a save if the run and a later version have each replaced one part of a table with other files.
 
-    The files that replace a path are those that are added to its directory, also in new subdirectories.
+    The files that replace it are the parts that are added to its directory, also in new subdirectories.
     """
 
     def __init__(
@@ -29,50 +39,65 @@ class ReplacementChecker:
         self._removed_paths = removed_paths
         self._is_skipped = is_skipped
 
-    async def check_base(self, origin: VersionTree, base: VersionTree) -> None:
-        changes = {
-            change.path: change
-            async for change in iterate_changes(origin, base, b"")
-            if change.kind != "metadata"
-        }
-        for directory, (old_path, new_path) in self._find_replacements(changes).items():
-            if await self._has_own_replacement(base, directory, changes):
+    async def check_base(self, origin: VersionTree, history: BaseHistory) -> None:
+        base = history.base
+        changes = await _find_changes(origin, base)
+        for replacement in self._find_replacements(changes):
+            if await self._has_own_replacement(base, replacement, changes) and (
+                await self._is_replaced_by_other_version(origin, history, replacement.old_paths)
+            ):
+                old_path, new_path = replacement.old_paths[0], replacement.new_path
                 problem = (
                     f"a version between {origin.version.label} and {base.version.label} has also replaced "
                     f"{os.fsdecode(old_path)}, and its {os.fsdecode(new_path)} would become a part of this "
                     f"result: run the analysis again on {base.version.label}. To keep both results, exclude "
                     f"./{os.fsdecode(self._find_removed_root(old_path) or old_path)}"
                 )
-                raise create_source_error(self._root, directory, problem)
+                raise create_source_error(self._root, replacement.directory, problem)
 
-    def _find_replacements(self, changes: dict[bytes, Change]) -> dict[bytes, tuple[bytes, bytes]]:
-        """Return, by directory, a path that both sides have removed, and a file that only the base gained.
-
-        A rewrite counts as a removal, unless both sides have rewritten the path.
-        """
-        old_paths = {
-            _find_common_directory(path, changes): path
-            for path, change in changes.items()
-            if change.old and self._find_removed_root(path) and not (change.new and self._has_path(path))
-        }
-        replacements: dict[bytes, tuple[bytes, bytes]] = {}
+    def _find_replacements(self, changes: dict[bytes, Change]) -> Iterator[Replacement]:
+        """A rewrite counts as a removal, unless both sides have rewritten the path."""
+        old_paths: dict[bytes, dict[tuple[bytes, bool], list[bytes]]] = defaultdict(dict)
+        new_paths: dict[bytes, dict[tuple[bytes, bool], bytes]] = defaultdict(dict)
         for path, change in changes.items():
-            if change.new and not change.old and not stat.S_ISDIR(change.new.mode):
-                directory = _find_common_directory(path, changes)
-                if directory in old_paths and not (self._find_removed_root(path) or self._has_path(path)):
-                    replacements.setdefault(directory, (old_paths[directory], path))
-        return replacements
+            if not any(entry and not stat.S_ISDIR(entry.mode) for entry in (change.old, change.new)):
+                continue
+            directory, kind = _find_common_directory(path, changes), get_part_kind(path)
+            if self._find_removed_root(path):
+                if change.old and not (change.new and self._has_path(path)):
+                    old_paths[directory].setdefault(kind, []).append(path)
+            elif not (change.old or self._has_path(path)):
+                new_paths[directory].setdefault(kind, path)
+        for directory, paths_by_kind in old_paths.items():
+            for paths in paths_by_kind.values():
+                candidates = (
+                    item for item in new_paths[directory].values() if can_replace_part(paths[0], item)
+                )
+                if new_path := next(candidates, None):
+                    yield Replacement(paths, new_path, directory)
+
+    async def _is_replaced_by_other_version(
+        self, origin: VersionTree, history: BaseHistory, old_paths: list[bytes]
+    ) -> bool:
+        """An earlier save of this output may have removed `old_paths`, and another task added its parts."""
+        paths = set(old_paths)
+        async for previous, tree in history.iterate_changing_versions(paths, origin):
+            replacements = self._find_replacements(await _find_changes(previous or origin, tree))
+            if any(not paths.isdisjoint(item.old_paths) for item in replacements):
+                return True
+        return False
 
     async def _has_own_replacement(
-        self, base: VersionTree, directory: bytes, changes: dict[bytes, Change]
+        self, base: VersionTree, replacement: Replacement, changes: dict[bytes, Change]
     ) -> bool:
-        """Return whether the output has a new file in `directory` that no earlier save of it has added."""
+        """Return whether the output has a new part in the directory that no earlier save of it has added."""
+        directory, old_path = replacement.directory, replacement.old_paths[0]
         if not os.path.isdir(os.path.join(self._root, directory)):
             return False
         children = self._list_children(directory)
         entries = await base.find_items(map(create_entry_key, children))
         roots = [path for path in children if path in changes or create_entry_key(path) not in entries]
-        paths = list(self._iterate_files(roots))
+        paths = [path for path in self._iterate_files(roots) if can_replace_part(old_path, path)]
         entries = await base.find_items(map(create_entry_key, paths))
         for path in paths:
             entry, status = entries.get(create_entry_key(path)), os.lstat(os.path.join(self._root, path))
@@ -96,6 +121,11 @@ class ReplacementChecker:
 
     def _has_path(self, path: bytes) -> bool:
         return os.path.lexists(os.path.join(self._root, path))
+
+
+async def _find_changes(old_tree: VersionTree, new_tree: VersionTree) -> dict[bytes, Change]:
+    changes = iterate_changes(old_tree, new_tree, b"")
+    return {change.path: change async for change in changes if change.kind != "metadata"}
 
 
 def _find_common_directory(path: bytes, changes: dict[bytes, Change]) -> bytes:
