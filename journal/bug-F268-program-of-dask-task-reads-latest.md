@@ -11,8 +11,8 @@ if its own environment lacks one of them. `os.environ` cannot hold them, since t
 
 **Cost.** Such a program has an agent and a budget of its own.
 
-**Open.** `multiprocessing` without `fork` and native code start a process with the worker's environment, and take no other. So does a
-thread whose client is ambiguous (F262). Refusing names in every descendant of a worker was rejected: it would stop scripts that use dask
-only to launch independent analyses.
+**Open.** Native code starts a process with the worker's environment. So does a thread whose client is ambiguous (F262). Refusing names in
+every descendant of a worker was rejected: it would stop scripts that use dask only to launch independent analyses.
 
-**Test.** `test_dask_clients.py::test_program_of_a_task_reads_the_version_of_the_client`. Its `spawn` case is an expected failure.
+**Test.** `test_dask_clients.py::test_program_of_a_task_reads_the_version_of_the_client`. Expected failure:
+`test_program_that_native_code_starts_reads_no_other_version`.

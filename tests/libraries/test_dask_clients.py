@@ -365,23 +365,12 @@ def test_scheduler_compares_a_version_that_the_workers_of_its_script_resolve(
         "subprocess.run([sys.executable, '-c', f'import pinch; print(pinch.open({name!r}).version[-1])'], "
         "stdout=open(path, 'w'))",
         "os.system(f'{sys.executable} -m pinch cat {name}/number > {path}')",
-        pytest.param(
-            "open(path, 'w').write(multiprocessing.get_context('spawn').Pool(1).apply("
-            "eval, [f'__import__(\\'pinch\\').open({name!r}).version[-1]']))",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="multiprocessing passes on the worker's environment",
-            ),
-            id="spawn",
-        ),
     ],
 )
 def test_program_of_a_task_reads_the_version_of_the_client(
     cluster, tmp_path, name, scheduler_path, statement
 ):
     code = f"""
-        import multiprocessing
         pinch.open(f"{{name}}@1")
 
         def run_program(path):
@@ -390,6 +379,58 @@ def test_program_of_a_task_reads_the_version_of_the_client(
         client.submit(run_program, sys.argv[3]).result()
     """
     result = run_script(cluster, create_client(code), tmp_path, name, scheduler_path, tmp_path / "output")
+    assert result.returncode == 0, result.stderr
+    assert (tmp_path / "output").read_text().strip() == "1"
+
+
+def test_program_of_a_task_keeps_the_default_dataset_of_its_worker(cluster, tmp_path, name, scheduler_path):
+    code = """
+        def run_program():
+            os.environ["PINCH_VERSION"] = f"{name}@1"  # As in a worker that the run has submitted.
+            code = "import pinch; print(pinch.open().version)"
+            return subprocess.check_output([sys.executable, "-c", code])
+
+        pinch.open(f"{name}@1")
+        pinch.open(sys.argv[3])
+        print(client.submit(run_program).result().decode(), end="")
+    """
+    result = run_script(
+        cluster, create_client(code), tmp_path, name, scheduler_path, publish_first_version(cluster)
+    )
+    assert (result.returncode, result.stdout) == (0, f"{name}@1\n"), result.stderr
+
+
+@pytest.mark.parametrize("earlier_urls", ["[]", "[f'pinch://{name}@2/number']"])
+def test_process_pool_of_a_task_refuses_a_name_as_text(cluster, tmp_path, name, scheduler_path, earlier_urls):
+    """A pool can outlast its task, and the worker may have opened the version of an earlier client."""
+    code = f"""
+        import joblib
+
+        def read_in_pool(url):
+            return joblib.Parallel(2)([joblib.delayed(read_url)(url)])[0]
+
+        client.run(lambda: [read_url(url) for url in {earlier_urls}])
+        pinch.open(f"{{name}}@1")
+        with pytest.raises(pinch.UsageError, match=f"write {{name}}@NUMBER"):
+            client.submit(read_in_pool, url).result()
+        assert {earlier_urls} or client.submit(read_in_pool, f"pinch://{{name}}@1/number").result() == 1
+        client.run(lambda: joblib.externals.loky.get_reusable_executor().shutdown())
+    """
+    result = run_script(cluster, create_client(code), tmp_path, name, scheduler_path)
+    assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="native code passes on the worker's environment"
+)
+def test_program_that_native_code_starts_reads_no_other_version(cluster, tmp_path, name, scheduler_path):
+    code = """
+        import ctypes
+        pinch.open(f"{name}@1")
+        command = f"{sys.executable} -m pinch cat {name}/number > {sys.argv[3]}".encode()
+        client.submit(lambda: ctypes.CDLL(None).system(command)).result()
+    """
+    result = run_script(cluster, create_client(code), tmp_path, name, scheduler_path, tmp_path / "output")
     if result.returncode != 0:
         pytest.fail(result.stderr)
-    assert (tmp_path / "output").read_text().strip() == "1"
+    assert (tmp_path / "output").read_text() != "2"

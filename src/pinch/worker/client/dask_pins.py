@@ -74,6 +74,8 @@ def list_candidate_tasks() -> list[Any]:
     """An actor counts as the task that has created it. None stands for `Client.run` or a plugin."""
     if task := find_current_task():
         return [task]
+    if not has_dask_worker():
+        return []
     worker_module = sys.modules["distributed.worker"]
     if getattr(thread_state := worker_module.thread_state, "actor", False):
         class_name = thread_state.key.rpartition(".")[0]

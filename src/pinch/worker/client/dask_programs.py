@@ -56,6 +56,6 @@ def get_environment_changes() -> dict[str, str | None]:
     return {
         AGENT_ADDRESS_VARIABLE: address,
         PINS_VARIABLE: format_pins(address, client.pins),
-        VERSION_VARIABLE: None,
+        VERSION_VARIABLE: label if (label := os.environ.get(VERSION_VARIABLE)) in client.pins else None,
         MAIN_PID_VARIABLE: None,
     }

@@ -6,9 +6,15 @@ import re
 import sys
 
 from pinch.common.errors import UsageError
+from pinch.common.system.procfs import read_initial_environment
 from pinch.model.names import parse_reference
 from pinch.worker.client import own_record
-from pinch.worker.client.dask_pins import ClientPins, get_current_task_pins, list_candidate_clients
+from pinch.worker.client.dask_pins import (
+    ClientPins,
+    get_current_task_pins,
+    has_dask_worker,
+    list_candidate_clients,
+)
 from pinch.worker.client.process_tree import find_main_pid, get_tree_address, may_serve_clients, read_command
 from pinch.worker.client.submitted_jobs import can_join_agent
 from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE
@@ -25,9 +31,22 @@ _initial_address, _initial_pins = os.environ.get(AGENT_ADDRESS_VARIABLE, ""), re
 
 
 @functools.cache
+def get_initial_run() -> tuple[str, Pins]:
+    """Return the agent's address and the pins with which the dask worker has started.
+
+    The processes of a task's pool inherit what the worker has opened since, for whichever client.
+    """
+    if has_dask_worker():
+        return _initial_address, _initial_pins
+    entries = (os.fsdecode(entry).partition("=") for entry in read_initial_environment(find_main_pid()))
+    environment = {name: value for name, _, value in entries}
+    return environment.get(AGENT_ADDRESS_VARIABLE, ""), read_inherited_pins(environment)
+
+
+@functools.cache
 def is_independent_worker() -> bool:
     is_worker = DASK_WORKER_PATTERN.search(" ".join(read_command(find_main_pid())))
-    return bool(is_worker) and not can_join_agent(_initial_address)
+    return bool(is_worker) and not can_join_agent(get_initial_run()[0])
 
 
 def get_run_address() -> str:
@@ -69,7 +88,9 @@ def add_client_pin(reference: str, pins: Pins) -> Pins:
 
     The worker's own pins are no answer: they may be those of an earlier client.
     """
-    if "distributed.worker" not in sys.modules:
+    if "distributed.worker" not in sys.modules and not (
+        own_record.is_multiprocessing_worker() and is_independent_worker()
+    ):
         return pins
     name, version = parse_reference(reference)
     key = create_pin_key(name, version)
@@ -95,7 +116,9 @@ def find_client_pin(reference: str, key: str, client: ClientPins | None) -> Pin 
     """Return None if the worker's run resolves `reference`. `client` is None unless it has imported pinch."""
     if client and key in client.pins:
         return client.pins[key]
-    if (client and not is_own_run(client.address)) or (is_independent_worker() and key not in _initial_pins):
+    if (client and not is_own_run(client.address)) or (
+        is_independent_worker() and key not in get_initial_run()[1]
+    ):
         raise create_unknown_version_error(reference)
     return None
 
@@ -105,6 +128,6 @@ def create_unknown_version_error(reference: str) -> UsageError:
     return UsageError(
         f"this dask worker does not know which version of {reference} its client reads: write {name}@NUMBER, "
         f"call `pinch.open({reference!r})` in the client before it submits the task, or send the task a "
-        "handle, a store or an fsspec file instead of text. `Client.run` is no task, and a thread that a "
-        "task starts needs all tasks and actors of the worker to agree"
+        "handle, a store or an fsspec file instead of text. `Client.run` and a task's process pool have no "
+        "client, and a thread that a task starts needs all tasks and actors of the worker to agree"
     )

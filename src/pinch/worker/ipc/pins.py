@@ -1,6 +1,7 @@
 """The versions that a run has pinned, in the form in which they reach processes outside its agent's reach."""
 
 import os
+from collections.abc import Mapping
 from typing import NamedTuple
 
 from pinch.model.names import parse_reference
@@ -39,11 +40,11 @@ def parse_pins(text: str) -> tuple[str, Pins]:
     return address, {key: Pin(*fields) for key, *fields in (entry.split(":") for entry in entries)}
 
 
-def read_inherited_pins() -> Pins:
+def read_inherited_pins(environment: Mapping[str, str] = os.environ) -> Pins:
     """Return the pins of the run that $PINCH_AGENT names, or without it $PINCH_VERSION."""
-    address, pins = parse_pins(os.environ.get(PINS_VARIABLE, ""))
-    label = os.environ.get(VERSION_VARIABLE, "")
-    if os.environ.get(AGENT_ADDRESS_VARIABLE, address if label in pins else None) != address:
+    address, pins = parse_pins(environment.get(PINS_VARIABLE, ""))
+    label = environment.get(VERSION_VARIABLE, "")
+    if environment.get(AGENT_ADDRESS_VARIABLE, address if label in pins else None) != address:
         pins = {}
     if label.partition("@")[2].isdigit() and label not in pins:
         pins |= create_pins(label, label)
