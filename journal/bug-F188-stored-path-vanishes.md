@@ -50,7 +50,7 @@ cache and which therefore fail their reader. A run that cannot start a successor
 | An ending run hands its path to a dependent | It covers no cancelled task, and no file that is open in the old mount |
 | Failing every dependent | One cancelled task would fail its array |
 
-**Test.** `tests/integration/test_mount_succession.py`. In the same experiment, with three in ten tasks also cancelled at a random time, all 268
+**Test.** `tests/integration/test_mount_succession.py`. In the same experiment, with three in ten tasks also cancelled at a random time, all 324
 runs that ended by themselves exited with 0 and found every file. A reader of three processes got no error during 106 kills of successors.
 
 **Cost.** A dependent's server has one sleeping thread and four descriptors. A successor and its guard are two further processes in that dependent's
@@ -62,4 +62,5 @@ job, and requests wait for its start. No run takes over the version's path while
   has a test, but no such kernel was run.
 - No run holds the connection of a *temporary* path. After its server's kill, a run that has opened nothing there finds files absent
   (`tests/faults/test_mount_limits.py`). Each run would have to hold the connection of every other.
-- A forced unmount of the path fails its dependents.
+- A forced unmount of the path fails its dependents. An earlier form of this fix mounted it again instead, and in one of 115 runs a read got `ECONNABORTED`
+  with status 0. The cause was not found, and it did not recur.

@@ -8,4 +8,4 @@
 
 **Test.** `integration/test_concurrent_runs.py::test_process_with_an_empty_environment_belongs_to_its_run`.
 
-**Remaining.** An orphan with an empty environment counts as a process outside any run.
+An orphan, and an analysis that clears its own environment, are [F272](bug-F272-cleared-environment-writes-other-run.md).

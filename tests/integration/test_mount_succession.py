@@ -116,6 +116,16 @@ def test_killed_task_passes_on_no_change_that_the_kernel_has_cached(start_task, 
     third.finish()
 
 
+def test_cancelled_task_passes_on_no_page_that_it_has_changed(start_task):
+    first, second = start_task(), start_task()
+    first.evaluate("globals().update(mapping=mmap.mmap(os.open(data / 'signal', os.O_RDWR), 4096))")
+    first.evaluate("mapping.write(b'changed')")
+    kill_task(first)
+    mapping = f"mmap.mmap(os.open('{first.path}/signal', 0), 4096, access=mmap.ACCESS_READ)"
+    assert second.evaluate(f"{mapping}[:7]") == repr(SIGNAL[:7])
+    second.finish()
+
+
 def test_run_starts_beside_a_suspended_server_and_outlives_it(start_task):
     first = start_task()
     suspend_process(server := first.analysis.get_children()[1])

@@ -14,6 +14,28 @@ USER_ID, GROUP_ID = os.getuid(), os.getgid()
 # Node ID 0 lets the kernel cache the absence.
 ABSENT_ENTRY = kernel.ENTRY_OUT.pack(0, 0, LIFETIME_SECONDS, 0) + bytes(kernel.ATTRIBUTES.size)
 UNCACHED_ABSENT_ENTRY = bytes(len(ABSENT_ENTRY))
+CHANGE_FLAG_COUNT = 256 << 10
+
+
+class ChangeFlags:
+    """A byte of shared memory for each node ID, modulo CHANGE_FLAG_COUNT. None is set before `map_flags`."""
+
+    def __init__(self) -> None:
+        self._flags: mmap.mmap | None = None
+
+    def map_flags(self, descriptor: int) -> None:
+        self._flags = mmap.mmap(descriptor, CHANGE_FLAG_COUNT)
+
+    def add(self, node_id: int) -> None:
+        assert self._flags is not None
+        self._flags[node_id % CHANGE_FLAG_COUNT] = 1
+
+    def __contains__(self, node_id: int) -> bool:
+        return self._flags is not None and self._flags[node_id % CHANGE_FLAG_COUNT] == 1
+
+
+# In the server of a version's path: the entries that concurrent runs have changed in their own mounts.
+dependent_changes = ChangeFlags()
 
 
 def get_mode(file: File | Node) -> int:
@@ -56,8 +78,11 @@ def pack_attributes(file: File | Node, version_ctime_ns: int) -> bytes:
 
 
 def get_attribute_lifetime(file: File | Node) -> int:
-    """The server must see another run's `stat` of a file that this mount has created or changed."""
-    return 0 if isinstance(file, Node) and not (file.source and file.is_directory) else LIFETIME_SECONDS
+    """The server must see another run's `stat` of a file that either mount has created or changed."""
+    if isinstance(file, Node):
+        is_cached = file.source and file.is_directory and file.node_id not in dependent_changes
+        return LIFETIME_SECONDS if is_cached else 0
+    return 0 if file.ordinal + 1 in dependent_changes else LIFETIME_SECONDS
 
 
 def pack_attributes_reply(file: File | Node, version_ctime_ns: int) -> bytes:

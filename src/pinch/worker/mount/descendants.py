@@ -5,6 +5,7 @@ import os
 import signal
 import time
 
+from pinch.common.system.linux import create_memory_file
 from pinch.common.system.procfs import read_descriptor_links, read_process_file, read_process_status
 from pinch.worker.ipc.enclosing_run import RUNS_VARIABLE
 from pinch.worker.ipc.memory_access import is_infrastructure
@@ -13,6 +14,7 @@ from pinch.worker.ipc.run_marker import has_run_marker
 from pinch.worker.mount.processes import iterate_pids, read_start_time
 
 EXEC_TIMEOUT_SECONDS, EXEC_POLL_SECONDS = 2, 0.002
+RUN_ENVIRONMENT_NAME = "pinch-run-environment"
 
 
 class Descendants:
@@ -51,9 +53,36 @@ def read_environment(pid: int) -> bytes:
     return environment
 
 
+def publish_run_environment(environment: dict[str, str]) -> None:
+    """Keep the variables that name the run and its mounts in a file of this process, the launcher.
+
+    The analysis may clear its own environment, and the launcher's does not have them.
+    """
+    entries = (
+        f"{name}={value}\0"
+        for name, value in environment.items()
+        if name in (RUNS_VARIABLE, AGENT_ADDRESS_VARIABLE) or name.startswith("PINCH_DATA")
+    )
+    with contextlib.suppress(OSError):  # `ulimit -f` may be 0.
+        os.write(create_memory_file(RUN_ENVIRONMENT_NAME), os.fsencode("".join(entries)))
+
+
+def read_inherited_environment(ancestor_pid: int) -> bytes:
+    """Return the environment of the process, or that of its analysis if it is a launcher."""
+    if is_infrastructure(ancestor_pid):
+        for descriptor, link in read_descriptor_links(ancestor_pid).items():
+            if link.startswith(f"/memfd:{RUN_ENVIRONMENT_NAME} "):
+                return read_process_file(ancestor_pid, f"fd/{descriptor}")
+    return read_environment(ancestor_pid)
+
+
 def read_agent_addresses(pid: int) -> list[str]:
     """Return those of the runs from which the process descends, the outermost first."""
-    variables = dict(entry.partition(b"=")[::2] for entry in read_environment(pid).split(b"\0"))
+    return parse_agent_addresses(read_environment(pid))
+
+
+def parse_agent_addresses(environment: bytes) -> list[str]:
+    variables = dict(entry.partition(b"=")[::2] for entry in environment.split(b"\0"))
     values = (variables.get(name.encode(), b"") for name in (RUNS_VARIABLE, AGENT_ADDRESS_VARIABLE))
     return os.fsdecode(b" ".join(values)).split()
 

@@ -11,29 +11,32 @@ import functools
 import itertools
 import mmap
 import os
+import stat
 import threading
 import time
 from collections.abc import Callable
 from typing import NamedTuple
 
 from pinch.common.errors import PinchError
+from pinch.common.system.threads import try_start_thread
 from pinch.model.manifest import File, join_path
 from pinch.worker.client.reader import AgentClient, VersionReader
 from pinch.worker.ipc.channel import AgentLostError
 from pinch.worker.mount import kernel
-from pinch.worker.mount.attributes import ABSENT_ENTRY, UNCACHED_ABSENT_ENTRY
+from pinch.worker.mount.attributes import ABSENT_ENTRY, UNCACHED_ABSENT_ENTRY, dependent_changes
 from pinch.worker.mount.changes import find_unchanged_file, get_mount_path, is_status_unchanged
 from pinch.worker.mount.kernel import Opcode, Operation, OperationError
+from pinch.worker.mount.name_queries import is_path_absent
 from pinch.worker.mount.operations import Operations
 from pinch.worker.mount.other_runs import OtherRuns, RequestSource
-from pinch.worker.mount.overlay import Overlay
 from pinch.worker.mount.processes import read_start_time, read_status
 from pinch.worker.mount.read_counts import page_source
 from pinch.worker.mount.served_path import ServedPath
 from pinch.worker.mount.threads import LeaderPool
-from pinch.worker.mount.writes import COUNTED_HANDLE, WRITABLE_HANDLE
+from pinch.worker.mount.writes import COUNTED_HANDLE, WRITABLE_HANDLE, WriteOperations
 
 READER_IDLE_SECONDS = 1
+REPORT_TIMEOUT_SECONDS = 2
 
 Reply = bytes | memoryview
 
@@ -51,17 +54,20 @@ class ForeignReaders:
     def __init__(
         self,
         operations: Operations,
-        overlay: Overlay,
+        writes: WriteOperations,
         other_runs: OtherRuns,
         served_path: ServedPath,
         threads: LeaderPool,
         on_wait: Callable[[], None],
+        on_failed_fault: Callable[[int, str], None],
     ) -> None:
-        """Wraps the entries of `operations.table`."""
+        """Wraps the entries of `operations.table`. `on_failed_fault` gets a thread ID and its agent."""
         self.has_shared_changes = False  # Whether a process outside any run has used a changed entry.
         self.has_ended = False  # Whether the mount's run has ended.
         self._get_direct_io_flag = operations.get_direct_io_flag
-        self._overlay = overlay
+        self._overlay = writes.overlay
+        self._writer_counts = writes.writer_counts
+        self._on_failed_fault = on_failed_fault
         self._other_runs = other_runs
         self._served_path = served_path
         self._threads = threads
@@ -76,6 +82,7 @@ class ForeignReaders:
             Opcode.LOOKUP: self._look_up,
             Opcode.GETATTR: self._get_attributes,
             Opcode.ACCESS: self._get_attributes,
+            Opcode.SETATTR: self._set_attributes,
             Opcode.READLINK: self._read_link,
             Opcode.CREATE: self._count_open_file,
             Opcode.OPEN: self._open_file,
@@ -86,6 +93,11 @@ class ForeignReaders:
         for opcode, wrapper in wrappers.items():
             operations.table[opcode] = functools.partial(wrapper, operations.table[opcode])
         operations.table[Opcode.FLUSH] = self._flush_file
+
+    @property
+    def has_open_files(self) -> bool:
+        """Whether a concurrent run has a file open or mapped."""
+        return bool(self._files)
 
     def release_idle_readers(self) -> None:
         """An agent's cache is freed with its last mapping. An open file has its own reference."""
@@ -107,8 +119,10 @@ class ForeignReaders:
                 self._record_outside_use(is_in_version=True)
         elif source.directory:
             path = join_path(get_mount_path(self._overlay, node_id), name)
-            with contextlib.suppress(FileNotFoundError, NotADirectoryError):
-                self._get_own_status(source, path)
+            self._threads.pass_lead()
+            with contextlib.suppress(OSError):
+                self._served_path.record_foreign_run(source.agent_address)
+            if not is_path_absent(source.agent_address, source.directory, path):
                 self._other_runs.fail_run(source)
         return UNCACHED_ABSENT_ENTRY
 
@@ -121,7 +135,39 @@ class ForeignReaders:
             source = self._other_runs.find_source(thread_id)
             if source.directory:
                 self._check_entry(source, node_id)
+        elif node_id in dependent_changes and (source := self._other_runs.find_source(thread_id)).directory:
+            file = self._overlay.manifest.get_file(node_id - 1)
+            if not (file and stat.S_ISDIR(file.entry.mode)):
+                self._check_entry(source, node_id)
+            elif file.path:
+                try:
+                    self._get_own_status(source, file.path)
+                except (FileNotFoundError, NotADirectoryError):
+                    self._other_runs.fail_run(source)
         return operation(node_id, arguments, thread_id)
+
+    def _set_attributes(
+        self, operation: Operation, node_id: int, arguments: memoryview, thread_id: int
+    ) -> Reply:
+        if self._files and kernel.SETATTR_IN.unpack_from(arguments)[0] & kernel.FATTR_SIZE:
+            self._fail_file_users(node_id)
+        return operation(node_id, arguments, thread_id)
+
+    def _fail_file_users(self, node_id: int) -> None:
+        """Their mappings share the file's pages, in which they would see a write without any request."""
+        sources = {item.source for item in list(self._files.values()) if item.file.ordinal + 1 == node_id}
+        if sources:
+            self._threads.pass_lead()
+        for source in sources:  # A suspended run does not answer, and must not block the writer.
+            is_reported = threading.Event()
+
+            def report_failure(source: RequestSource = source, event: threading.Event = is_reported) -> None:
+                self._other_runs.fail_run(source)
+                event.set()
+
+            if not try_start_thread(report_failure):
+                report_failure()
+            is_reported.wait(REPORT_TIMEOUT_SECONDS)
 
     def _read_link(self, operation: Operation, node_id: int, arguments: memoryview, thread_id: int) -> Reply:
         source = self._other_runs.find_source(thread_id)
@@ -147,6 +193,8 @@ class ForeignReaders:
         file = self._check_entry(source, node_id) if source.directory else None
         reply = self._count_open_file(operation, node_id, arguments, thread_id)
         inner_handle, flags = kernel.OPEN_OUT.unpack(reply)
+        if inner_handle == WRITABLE_HANDLE:
+            self._fail_file_users(node_id)
         if source.is_outside and inner_handle == COUNTED_HANDLE:  # The page cache would hide its later reads.
             return kernel.OPEN_OUT.pack(inner_handle, flags | self._get_direct_io_flag())
         if file is None:
@@ -156,6 +204,8 @@ class ForeignReaders:
         except (PinchError, OSError):  # Its run has ended or failed, or this process is at a limit.
             return reply
         self._files[handle := next(self._handles)] = ForeignFile(file, source, reader, inner_handle)
+        if node_id in self._writer_counts:
+            self._other_runs.fail_run(source)
         return kernel.OPEN_OUT.pack(handle, flags & ~kernel.FOPEN_NOFLUSH)
 
     def _open_directory(
@@ -189,6 +239,8 @@ class ForeignReaders:
                 except (AgentLostError, OSError):
                     pass
                 except PinchError:  # Its agent has recorded the failure.
+                    if not flags & kernel.FUSE_READ_LOCKOWNER and thread_id not in self._threads.thread_ids:
+                        self._on_failed_fault(thread_id, source.agent_address)
                     raise OperationError(errno.EIO) from None
         elif (node_id in self._overlay.nodes or self._has_lost_change(node_id)) and (
             self._other_runs.find_source(thread_id).is_outside

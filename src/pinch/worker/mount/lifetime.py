@@ -25,6 +25,7 @@ SAVE_INTERVAL_SECONDS = 1.0
 AGENT_IDLE_SECONDS = 30
 TAKEOVER_DELAY_SECONDS = 0.05
 TRANSFER_DELAY_SECONDS = 1  # For the lookups that have followed a fallback link.
+DRAIN_TIMEOUT_SECONDS = 0.25  # For other runs' lookups that have entered a temporary path before its unmount.
 MAX_UNPRUNED_THREAD_COUNT = 256
 MIN_POLL_SECONDS, READER_POLL_SECONDS = 0.002, 0.1
 
@@ -96,9 +97,8 @@ class MountLifetime:
             server.save_changes()
             if server.foreign_readers:
                 server.foreign_readers.release_idle_readers()
-            if message is None and server.has_lost_reader():
-                print_notice("the failed run is ended: a failed page fault has killed one of its processes")
-                kill_descendants(self._agent_address)
+            if message is None:
+                self._end_failed_runs()
             if message is None and len(server.readers.thread_ids) > MAX_UNPRUNED_THREAD_COUNT:
                 server.readers.list_running()
         pids, is_needed, has_active_writers, exit_time = [], False, False, time.monotonic()
@@ -120,6 +120,7 @@ class MountLifetime:
             self._ignored_pids.add(caller_pid)
             is_needed = not all(map(has_fatal_signal, self._list_readers()))
         was_mounted = self._is_mounted()
+        server.list_root_names()  # It remembers them, for use without an agent.
         is_needed = is_needed or not self._exclude_dependents()
         server.retries_failures = is_needed
         server.close(has_active_writers)
@@ -214,6 +215,7 @@ class MountLifetime:
             if server.late_writes.is_resumed:
                 server.save_changes()
             server.late_writes.release_output()
+            self._end_failed_runs()
             if server.foreign_readers:
                 server.foreign_readers.release_idle_readers()
                 if (
@@ -222,6 +224,12 @@ class MountLifetime:
                     and self._served_path.has_dependents()
                 ):
                     server.invalidate_open_files()  # The server must see a read through a kept mapping.
+
+    def _end_failed_runs(self) -> None:
+        for address in self._server.list_runs_with_lost_reader():
+            if address == self._agent_address:
+                print_notice("the failed run is ended: a failed page fault has killed one of its processes")
+            kill_descendants(address)
 
     def _follow_mount_table(self) -> bool:
         """Return False once no process can reach the mount. After a transfer, only its open files remain."""
@@ -245,7 +253,10 @@ class MountLifetime:
 
     def _remove_mount(self) -> None:
         if self._served_path:
-            self._served_path.remove_mount(self._mount_point)
+            if self._served_path.remove_mount(self._mount_point, self._server.list_root_names()):
+                deadline = time.monotonic() + DRAIN_TIMEOUT_SECONDS
+                while not self._server.is_unmounted and time.monotonic() < deadline:
+                    time.sleep(MIN_POLL_SECONDS)
         else:
             self._mount_point.remove()
 

@@ -11,7 +11,12 @@ from pinch.common.system.procfs import iterate_ancestor_pids
 from pinch.worker.ipc.channel import Channel
 from pinch.worker.ipc.messages import Done, Failure, ReportFailure
 from pinch.worker.ipc.run_marker import has_run_marker
-from pinch.worker.mount.descendants import is_mount_server, read_agent_addresses, read_environment
+from pinch.worker.mount.descendants import (
+    is_mount_server,
+    parse_agent_addresses,
+    read_environment,
+    read_inherited_environment,
+)
 from pinch.worker.mount.path_locks import get_version_path
 from pinch.worker.mount.processes import read_status
 
@@ -91,8 +96,9 @@ class OtherRuns:
         self._pass_lead()  # Reading `environ` can wait for a page fault on this mount.
         pid = int(read_status(thread_id).get("Tgid", thread_id))
         # A process that has started with an empty environment belongs to the run of its ancestors.
-        for member_id in itertools.chain([thread_id], iterate_ancestor_pids(thread_id)):
-            if addresses := read_agent_addresses(member_id):
+        inherited = map(read_inherited_environment, iterate_ancestor_pids(thread_id))
+        for environment in itertools.chain([read_environment(thread_id)], inherited):
+            if addresses := parse_agent_addresses(environment):
                 break
         if (
             self._agent_address in addresses
@@ -106,11 +112,11 @@ class OtherRuns:
             connect_agent(addresses[-1])
         except PinchError:  # Its run has ended.
             return RequestSource(is_outside=True)
-        return RequestSource(False, addresses[-1], self._find_own_directory(member_id))
+        return RequestSource(False, addresses[-1], self._find_own_directory(environment))
 
-    def _find_own_directory(self, thread_id: int) -> str:
+    def _find_own_directory(self, environment: bytes) -> str:
         version_path = get_version_path(self._directory)
-        for entry in read_environment(thread_id).split(b"\0") if version_path else ():
+        for entry in environment.split(b"\0") if version_path else ():
             name, _, path = os.fsdecode(entry).partition("=")
             is_sibling = get_version_path(path) == version_path and path != self._directory
             if name.startswith("PINCH_DATA") and is_sibling and not os.path.islink(path):

@@ -51,8 +51,9 @@ class Overlay:
         self.unsynced_patches: set[Node] = set()
         self.unsynced_directories: set[Node] = set()
         self.retained_files: RetainedFiles | None = None  # Set once the output directory is released.
-        # It gets each file of the version that is changed, and each directory that is moved.
-        self.on_source_change: Callable[[File], None] = lambda file: None
+        # The version's changed, moved and removed entries. A directory's names do not count.
+        self.changed_ordinals: set[int] = set()
+        self.source_change_listeners: list[Callable[[File], None]] = []
         self.lost_change_paths: set[bytes] = set()  # Those of a killed server that had the same connection.
         self._node_ids = itertools.count(FIRST_CREATED_NODE_ID)
 
@@ -145,7 +146,7 @@ class Overlay:
             self._prepare_removal(replaced)
         self.begin_change(node)
         if node.source:
-            self.on_source_change(node.source)
+            self.record_source_change(node.source)
         removed_path = None  # Of the one step on disk that completes the rename.
         if node.is_stored:
             self._save_renames()
@@ -344,7 +345,13 @@ class Overlay:
             self.has_changes = self.has_state = True
         self.has_unsaved_changes |= bool(node and node.source)
         if node and node.source and not node.is_directory:
-            self.on_source_change(node.source)
+            self.record_source_change(node.source)
+
+    def record_source_change(self, file: File) -> None:
+        if file.ordinal not in self.changed_ordinals:
+            self.changed_ordinals.add(file.ordinal)
+            for listener in self.source_change_listeners:
+                listener(file)
 
     def _store_directory(self, directory: Node) -> None:
         if directory.links and not directory.is_stored:
@@ -378,6 +385,8 @@ class Overlay:
         elif node.has_patch or (node.is_stored and stat.S_ISREG(node.mode)):
             self.get_descriptor(node)  # An open file outlives its name.
         self.begin_change(node)
+        if node.source:
+            self.record_source_change(node.source)
 
     def _link_node(self, parent: Node, name: bytes, node: Node) -> None:
         parent.attach_child(name, node)

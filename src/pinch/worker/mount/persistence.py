@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from urllib.parse import quote_from_bytes, unquote_to_bytes
 
 from pinch.common.errors import FormatError
-from pinch.model.manifest import join_path
+from pinch.model.manifest import File, join_path
 from pinch.worker.mount.nodes import ROOT_NODE_ID, Node
 from pinch.worker.mount.output import Change
 from pinch.worker.mount.overlay import Overlay
@@ -167,6 +167,8 @@ def find_directory(overlay: Overlay, path: bytes, creates_missing: bool) -> Node
 
 def restore_change(overlay: Overlay, parent: Node, name: bytes, change: Change) -> None:
     if change.source is None:
+        if isinstance(file := overlay.find_child(parent, name), File):
+            overlay.record_source_change(file)
         parent.children[name] = None
         parent.hidden_names.add(name)
         return
@@ -174,7 +176,7 @@ def restore_change(overlay: Overlay, parent: Node, name: bytes, change: Change) 
     if source is None:
         raise FormatError(f"{overlay.version.label} has no path {change.source}")
     if not stat.S_ISDIR(source.entry.mode) or change.source != change.path:
-        overlay.on_source_change(source)
+        overlay.record_source_change(source)
     node = overlay.get_child(parent, name)
     if node is None:
         node = overlay.add_node(Node.from_file(source))

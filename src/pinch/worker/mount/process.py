@@ -1,7 +1,6 @@
 """One mount and its server process, as the launcher and `pinch mount` see them."""
 
 import contextlib
-import functools
 import mmap
 import os
 import select
@@ -125,6 +124,10 @@ class Mount:
             if not is_read_only and has_single_user_namespace():
                 with contextlib.suppress(OSError):
                     os.stat(self.directory)
+            # Its server tells that of the version's path what an earlier run has changed.
+            if get_version_path(self.directory) not in (None, self.directory) and self._output.has_state:
+                with contextlib.suppress(OSError):
+                    os.statvfs(self.directory)
 
     def request_stop(self, sender_pid: int) -> None:
         """Make a standalone server exit once all readers other than `sender_pid` have exited."""
@@ -243,6 +246,7 @@ class Mount:
         from pinch.worker.mount.guard import MountGuard
         from pinch.worker.mount.kernel import OperationError
         from pinch.worker.mount.lifetime import MountLifetime
+        from pinch.worker.mount.name_queries import NameQueries
         from pinch.worker.mount.served_path import ServedPath
         from pinch.worker.mount.server import FuseServer
         from pinch.worker.mount.standby import Standby
@@ -264,7 +268,7 @@ class Mount:
         served_path = None
         if self._mount_path is None:
             with contextlib.suppress(OSError):  # The mount then has a temporary path.
-                served_path = ServedPath(self.directory)
+                served_path = ServedPath(self.directory, next(iter(descriptors[1:]), None))
 
         # After a failure the mount stays, so that the analysis gets errors and not an empty directory.
         try:
@@ -301,8 +305,12 @@ class Mount:
                     self._agent_address,
                     self._settings,
                     server.is_run_active,
+                    server.overlay,
+                    descriptors[-1],
                 )
-                tasks.append(functools.partial(standby.hold_connection, descriptors[-1]))
+                tasks.append(standby.hold_connection)
+            if version_path:
+                tasks.append(NameQueries(server.overlay, self._agent_address, self.directory).answer_queries)
             if not (server.threads.start_thread() and all(map(try_start_thread, tasks))):
                 print_notice("the mount server cannot start a thread: raise the limit on processes")
                 os._exit(os.EX_OSERR)
@@ -314,7 +322,7 @@ class Mount:
                 lifetime.serve_standalone()
             elif not lifetime.serve_run():  # The analysis may have found no files.
                 os._exit(os.EX_UNAVAILABLE)
-            if served_path:
+            if served_path and not (server.foreign_readers and server.foreign_readers.has_open_files):
                 served_path.remove_records()
             os._exit(0)
         if served_path:

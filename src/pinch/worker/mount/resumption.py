@@ -30,6 +30,7 @@ def record_init(
 def adapt_operations(operations: dict[int, Operation]) -> None:
     """Wrap the entries of `operations`, which must be those of an empty, closed overlay."""
     operations[Opcode.RELEASE] = functools.partial(release_file, operations[Opcode.RELEASE])
+    operations[Opcode.OPEN] = functools.partial(open_file, operations[Opcode.OPEN], set())
     operations[Opcode.OPENDIR] = functools.partial(open_directory, operations[Opcode.OPENDIR])
     for opcode in operations.keys() - {Opcode.FORGET, Opcode.BATCH_FORGET, Opcode.RELEASE}:
         operations[opcode] = functools.partial(check_node, operations[opcode])
@@ -47,6 +48,17 @@ def release_file(operation: Operation, node_id: int, arguments: memoryview, thre
     if 0 < kernel.HANDLE.unpack_from(arguments)[0] <= WRITABLE_HANDLE:
         return b""
     return operation(node_id, arguments, thread_id)
+
+
+def open_file(
+    operation: Operation, opened_node_ids: set[int], node_id: int, arguments: memoryview, thread_id: int
+) -> Reply:
+    """The first open drops the file's pages, which the killed run may have changed through a mapping."""
+    handle, flags = kernel.OPEN_OUT.unpack(operation(node_id, arguments, thread_id))
+    if node_id not in opened_node_ids:
+        opened_node_ids.add(node_id)
+        flags &= ~kernel.FOPEN_KEEP_CACHE
+    return kernel.OPEN_OUT.pack(handle, flags)
 
 
 def open_directory(operation: Operation, node_id: int, arguments: memoryview, thread_id: int) -> Reply:

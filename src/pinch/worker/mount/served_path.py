@@ -7,13 +7,15 @@ import os
 from pinch.worker.mount import mountpoint
 from pinch.worker.mount.path_locks import PathLocks, get_version_path
 from pinch.worker.mount.processes import ProcessTable, read_start_time
+from pinch.worker.mount.temporary_paths import redirect_temporary_path, remove_retired_directories
 
 
 class ServedPath:
-    def __init__(self, directory: str) -> None:
+    def __init__(self, directory: str, covered_descriptor: int | None = None) -> None:
         """Raises OSError if the locks are unusable."""
         self.locks = PathLocks()
         self._directory = directory
+        self._covered_descriptor = covered_descriptor
         self._path: str | None = directory  # None once another mount has replaced this one.
         self._readers_path = f"{self.locks.parent}/.readers-{os.path.basename(directory)}"
         self._record_paths: dict[str, str] = {}  # By agent address.
@@ -76,9 +78,16 @@ class ServedPath:
         self._path = None
         self.locks.set_serving(self._directory, False)
 
-    def remove_mount(self, point: mountpoint.MountPoint) -> None:
-        """Call this after `exclude_dependents`."""
+    def remove_mount(self, point: mountpoint.MountPoint, root_names: list[bytes] | None) -> bool:
+        """Call this after `exclude_dependents`. Return whether a temporary path was redirected."""
         with contextlib.suppress(OSError):
             os.unlink(self._readers_path)
+        remove_retired_directories(self.locks.parent)
+        version_path, covered_descriptor = get_version_path(self._directory), self._covered_descriptor
+        if version_path and not self.is_version_path and covered_descriptor and point.is_mounted():
+            with contextlib.suppress(OSError):
+                redirect_temporary_path(self._directory, version_path, covered_descriptor, root_names or [])
+                return True
         self.locks.set_serving(self._directory, False)
         point.remove()
+        return False

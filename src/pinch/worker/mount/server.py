@@ -21,6 +21,7 @@ from pinch.worker.client.reader import AgentClient, may_wait_for_pages
 from pinch.worker.ipc.launch import AgentHandle
 from pinch.worker.ipc.settings import AgentSettings
 from pinch.worker.mount import kernel
+from pinch.worker.mount.attributes import dependent_changes
 from pinch.worker.mount.fallback_links import MAX_LINK_COUNT
 from pinch.worker.mount.foreign_readers import ForeignReaders, get_process_identity
 from pinch.worker.mount.interrupts import explain_interrupt, explain_wait
@@ -96,7 +97,9 @@ class FuseServer:
         self._version_root_names: list[bytes] | None = None
         self._has_ended = False
         self._failure_deadline = math.inf
-        self._failed_faults: dict[int, float] = {}  # The time of the first, by process ID.
+        self._agent_address = agent_address
+        # The time of the first, and the agent address of its run, by process ID.
+        self._failed_faults: dict[int, tuple[float, str]] = {}
         threads = self.threads = LeaderPool(self._serve_requests)
         self._state = threads.state
         self._directory, self._served_path = directory, served_path
@@ -115,7 +118,13 @@ class FuseServer:
         self._operations = operations.table
         self.late_writes = LateWrites(self._writes, addresses[0], self.close)
         self.foreign_readers = served_path and ForeignReaders(
-            operations, self._overlay, self.other_runs, served_path, threads, self._handle_wait
+            operations,
+            self._writes,
+            self.other_runs,
+            served_path,
+            threads,
+            self._handle_wait,
+            self._record_failed_fault,
         )
         if not self._is_standalone:
             # A WRITE needs an open file, and may come from the kernel.
@@ -127,7 +136,8 @@ class FuseServer:
         self._get_active_statistics = self._operations[Opcode.STATFS]
         self._operations[Opcode.STATFS] = self._get_statistics
         if connection_state:
-            self._overlay.on_source_change = connection_state.record_change
+            self._overlay.source_change_listeners.append(connection_state.record_change)
+            dependent_changes.map_flags(connection_state.descriptor)
             self._operations[Opcode.INIT] = functools.partial(
                 record_init, connection_state, self._operations[Opcode.INIT]
             )
@@ -150,6 +160,10 @@ class FuseServer:
             self._descriptor, self._directory, self._answer_request, self._served_path.fail_dependents
         )
 
+    @property
+    def overlay(self) -> Overlay:
+        return self._overlay
+
     def is_run_active(self) -> bool:
         return not self._has_ended and self.other_runs.has_launcher()
 
@@ -163,13 +177,20 @@ class FuseServer:
             with contextlib.suppress(OperationError), self._writes.lock_overlay():
                 overlay.save_changes(includes_times=True)
 
-    def has_lost_reader(self) -> bool:
-        """Whether the analysis has outlived a process that got SIGBUS. A pool waits forever for its task."""
-        for pid, fault_time in list(self._failed_faults.items()):
+    def list_runs_with_lost_reader(self) -> set[str]:
+        """Return the agent address of each run that has outlived a process that got SIGBUS, once.
+
+        A pool waits forever for that process's task.
+        """
+        addresses = set()
+        for pid, (fault_time, address) in list(self._failed_faults.items()):
             if time.monotonic() > fault_time + RUN_END_TIMEOUT_SECONDS and read_start_time(pid) is None:
-                self._failed_faults.clear()
-                return True
-        return False
+                del self._failed_faults[pid]
+                addresses.add(address)
+        return addresses
+
+    def _record_failed_fault(self, thread_id: int, agent_address: str) -> None:
+        self._failed_faults.setdefault(get_process_identity(thread_id)[0], (time.monotonic(), agent_address))
 
     def list_root_names(self) -> list[bytes] | None:
         """Return the top-level names, or None if they are too many or that would take a request."""
@@ -267,7 +288,7 @@ class FuseServer:
                 ):
                     if opcode != Opcode.READ:
                         self._check_new_reader(thread_id)
-                    self.readers.add_thread(thread_id)
+                    self._add_reader(thread_id)
                 reply, error_number = operation(node_id, buffer[IN_HEADER_BYTES:length], thread_id), 0
             except OperationError as error:
                 error_number = error.error_number
@@ -281,11 +302,19 @@ class FuseServer:
                 if error.errno not in (errno.ENOENT, errno.ENODEV):  # Withdrawn, or unmounted.
                     raise
 
+    def _add_reader(self, thread_id: int) -> None:
+        """While the mount is being removed, only a concurrent run is served, whose failure would be seen."""
+        try:
+            self.readers.add_thread(thread_id)
+        except OperationError:
+            if not self.other_runs.find_source(thread_id).directory:
+                raise
+
     def _check_new_reader(self, thread_id: int) -> None:
         needs_links = self.retries_failures
         if not self._is_standalone:
             source = self.other_runs.find_source(thread_id)
-            needs_links |= source.is_outside
+            needs_links |= source.is_outside or bool(source.directory)
             if source.agent_address and not (source.directory and self.foreign_readers):
                 self.other_runs.fail_run(source)
         if needs_links and self._version_root_names is None:
@@ -347,7 +376,7 @@ class FuseServer:
         if opcode == Opcode.READ and self.other_runs.is_descendant(thread_id):
             flags = kernel.READ_IN.unpack_from(request, IN_HEADER_BYTES)[3]
             if not flags & kernel.FUSE_READ_LOCKOWNER and thread_id not in self.threads.thread_ids:
-                self._failed_faults.setdefault(get_process_identity(thread_id)[0], time.monotonic())
+                self._record_failed_fault(thread_id, self._agent_address)
         return b"", errno.EIO  # The agent has recorded the failure on the run, or is itself lost.
 
     def _answer_without_agent(
@@ -363,7 +392,7 @@ class FuseServer:
             if source.directory and self.foreign_readers:
                 page_source.set(self.foreign_readers.get_reader(source.agent_address))
             if opcode in READER_OPCODES:
-                self.readers.add_thread(thread_id)
+                self._add_reader(thread_id)
             return self._operations[opcode](node_id, request[IN_HEADER_BYTES:], thread_id), 0
         except OperationError as error:
             return b"", error.error_number

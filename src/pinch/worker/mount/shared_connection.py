@@ -16,6 +16,7 @@ from typing import NamedTuple
 from pinch.common.system.linux import create_memory_file
 from pinch.model.manifest import File
 from pinch.worker.mount import mountpoint
+from pinch.worker.mount.attributes import CHANGE_FLAG_COUNT
 from pinch.worker.mount.mountpoint import MountDescriptors, MountPoint
 from pinch.worker.mount.path_locks import POLL_SECONDS, PathLocks, get_socket_path
 
@@ -58,7 +59,10 @@ class SharedConnection(NamedTuple):
 
 
 class ConnectionState:
-    """What a successor must know of the kernel's state: a sequence of NUL-terminated records."""
+    """What a successor must know of the kernel's state.
+
+    The file has the ChangeFlags of the path's dependents, and then NUL-terminated records.
+    """
 
     def __init__(self, descriptor: int) -> None:
         """To add records, `descriptor` must be the result of `acquire_server_lock`."""
@@ -67,8 +71,7 @@ class ConnectionState:
         self.init_arguments: bytes | None = None
         # The version's entries that earlier servers have changed or moved. The kernel may cache the change.
         self.changed_paths: set[bytes] = set()
-        self._recorded_ordinals: set[int] = set()
-        for record in os.pread(descriptor, os.fstat(descriptor).st_size, 0).split(b"\0")[:-1]:
+        for record in os.pread(descriptor, os.fstat(descriptor).st_size, CHANGE_FLAG_COUNT).split(b"\0")[:-1]:
             if record.startswith(DEVICE_RECORD):
                 self.device = record[1:].decode()
             elif record.startswith(INIT_RECORD):
@@ -81,9 +84,7 @@ class ConnectionState:
 
     def record_change(self, file: File) -> None:
         """Call this before the kernel can see the change."""
-        if file.ordinal not in self._recorded_ordinals:
-            os.write(self.descriptor, CHANGE_RECORD + file.path + b"\0")
-            self._recorded_ordinals.add(file.ordinal)
+        os.write(self.descriptor, CHANGE_RECORD + file.path + b"\0")
 
 
 def share_connection(point: MountPoint, descriptors: MountDescriptors) -> SharedConnection:
@@ -95,9 +96,8 @@ def share_connection(point: MountPoint, descriptors: MountDescriptors) -> Shared
             os.unlink(get_socket_path(point.directory))
         listener.bind(get_socket_path(point.directory))
         listener.listen(socket.SOMAXCONN)
-        os.write(
-            state := create_memory_file("pinch-connection"), DEVICE_RECORD + f"{point.device}\0".encode()
-        )
+        state = create_memory_file("pinch-connection")
+        os.pwrite(state, DEVICE_RECORD + f"{point.device}\0".encode(), CHANGE_FLAG_COUNT)
         return SharedConnection(
             descriptors.connection, descriptors.covered_directory, listener.detach(), state
         )

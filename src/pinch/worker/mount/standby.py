@@ -2,8 +2,10 @@
 
 import contextlib
 import os
+import select
 import subprocess
 import sys
+import threading
 from collections.abc import Callable
 
 import msgspec
@@ -11,10 +13,13 @@ import msgspec
 from pinch.common.errors import PinchError, UnavailableError
 from pinch.worker.ipc.messages import Done, Failure, ReportFailure
 from pinch.worker.ipc.settings import AgentSettings
+from pinch.worker.mount import kernel
+from pinch.worker.mount.attributes import ChangeFlags
 from pinch.worker.mount.guard import is_standard_error_a_pipe
 from pinch.worker.mount.messages import Succeed
 from pinch.worker.mount.mountpoint import get_mount_device
 from pinch.worker.mount.other_runs import connect_agent
+from pinch.worker.mount.overlay import Overlay
 from pinch.worker.mount.shared_connection import ConnectionState, SharedConnection, receive_connection
 
 
@@ -28,25 +33,57 @@ class Standby:
         agent_address: str,
         settings: AgentSettings,
         is_run_active: Callable[[], bool],
+        overlay: Overlay,
+        socket_descriptor: int,
     ) -> None:
+        """`socket_descriptor` is the result of `join_connection`. `overlay` is that of this run's mount."""
         self._path = version_path
         self._label = label
         self._agent_address = agent_address
         self._settings = settings
         self._is_run_active = is_run_active
+        self._overlay = overlay
+        self._socket_descriptor: int | None = socket_descriptor  # Until the connection is received.
+        self._shared: SharedConnection | None = None
+        self._flags = ChangeFlags()
+        self._lock = threading.Lock()
+        overlay.source_change_listeners.append(lambda file: self._announce_change(file.ordinal))
+        poller = select.poll()
+        poller.register(socket_descriptor, select.POLLIN)
+        if poller.poll(0):  # Otherwise the path's server is suspended.
+            self._receive_connection()
 
-    def hold_connection(self, socket_descriptor: int) -> None:
-        """`socket_descriptor` is the result of `join_connection`."""
-        shared = receive_connection(socket_descriptor)
+    def hold_connection(self) -> None:
+        self._receive_connection()
         try:
-            if shared is None:
+            if self._shared is None:
                 raise UnavailableError("its server was killed while it was not responding")
-            if self._is_mounted(shared):  # Otherwise it is in another mount namespace.
-                self._replace_servers(shared)
+            if self._is_mounted(self._shared):  # Otherwise it is in another mount namespace.
+                self._replace_servers(self._shared)
         except (PinchError, OSError) as error:
             self._fail_run(error)
-        if shared:
-            shared.close()
+        with self._lock:
+            if self._shared:
+                self._shared.close()
+                self._shared = None
+
+    def _receive_connection(self) -> None:
+        descriptor, self._socket_descriptor = self._socket_descriptor, None
+        if descriptor is not None and (shared := receive_connection(descriptor)):
+            self._flags.map_flags(shared.state)
+            self._shared = shared
+            for ordinal in list(self._overlay.changed_ordinals):
+                self._announce_change(ordinal)
+
+    def _announce_change(self, ordinal: int) -> None:
+        """Make the kernel pass each `stat` of that entry under the version's path to its server."""
+        with self._lock, contextlib.suppress(OSError):  # The kernel has no such inode.
+            if self._shared:
+                self._flags.add(ordinal + 1)
+                arguments = kernel.INVALIDATE_INODE_OUT.pack(ordinal + 1, -1, 0)  # Only its attributes.
+                length = kernel.OUT_HEADER.size + len(arguments)
+                header = kernel.OUT_HEADER.pack(length, kernel.NOTIFY_INVALIDATE_INODE, 0)
+                os.write(self._shared.connection, header + arguments)
 
     def _is_mounted(self, shared: SharedConnection) -> bool:
         return get_mount_device(self._path) == ConnectionState(shared.state).device

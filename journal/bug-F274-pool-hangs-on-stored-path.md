@@ -1,0 +1,11 @@
+# F274: a pool hung after SIGBUS in a mapping under a stored path
+
+**Found by** the tester of the mount's fixes. A variant of F256.
+
+**Cause.** A server watched only its own run's failed page faults.
+
+**Fix.** It records the run of each, and ends that run.
+
+**Test.** `tests/integration/test_stored_paths.py::test_pool_does_not_hang_after_a_failed_page_fault_under_a_stored_path`.
+
+**Remaining.** If that server is killed within the 10 s that it waits, the run is not ended.

@@ -1,0 +1,16 @@
+# F278: files under a temporary path were absent for a moment at its run's end
+
+**Found by** the tester of the mount's fixes. In job arrays without faults, 10 of 54 tasks that only called `stat` missed a file, with status 0.
+
+**Cause.** The server unmounted, removed the directory, created the symlink and exited, in that order.
+
+**Fix.** It first fills the covered directory with a link for each top-level name, then unmounts, and exchanges the directory for the symlink in one step. It
+answers the lookups that had entered the mount for up to 0.25 s. A later run deletes the directory, which a lookup may have entered too.
+
+**Test.** `tests/integration/test_stored_paths.py::test_temporary_path_has_no_gap_at_the_end_of_its_run`. In four overlapping jobs that polled each other's recent paths,
+all 157 runs exited with 0 and found every file.
+
+**Cost.** Up to 10,000 symlinks at the end of a concurrent run, and that wait if something still refers to the mount.
+
+**Remaining.** Between the unmount and the exchange, a tree walk that starts at the top skips the links. There are none if the version has over 10,000
+top-level names, or if the server has not loaded them and no other run has opened a file.
