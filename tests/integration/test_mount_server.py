@@ -58,6 +58,25 @@ def test_reader_finds_its_files_after_a_lazy_unmount_of_an_ended_run(cluster, ve
     wait_until(lambda: not os.path.exists(path))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the top-level names are symlinks into /proc")
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "any('second' in names for _, _, names in os.walk(data))",
+        "(data / 'array/second').resolve().exists()",
+    ],
+    ids=["walk", "resolve"],
+)
+def test_tree_walk_and_real_path_find_a_file_after_a_lazy_unmount(cluster, version, tmp_path, expression):
+    data = tmp_path / "data"
+    with start_mount(cluster, version, tmp_path) as mount, start_standing_worker() as read_file:
+        read_file(data / "first")
+        detach_mount(str(data))
+        mount.wait(TIMEOUT_SECONDS)
+        code = f"import os, pathlib, sys; data = pathlib.Path(sys.argv[1]); sys.exit(not {expression})"
+        assert subprocess.run([sys.executable, "-c", code, data], check=False).returncode == 0
+
+
 def unmount_by_force(directory):
     libc.umount2(os.fsencode(directory), MNT_FORCE | MNT_DETACH)
 
@@ -82,6 +101,13 @@ def test_links_of_a_killed_server_do_not_block_the_next_mount(cluster, version, 
     assert not os.listdir(tmp_path / "data")
 
 
+def is_reading_file(pid, path):
+    """Whether the process is blocked in `read` on a descriptor of `path`."""
+    fields = Path(f"/proc/{pid}/syscall").read_text().split()
+    read_number = Path("/proc/thread-self/syscall").read_text().split()[0]
+    return fields[0] == read_number and os.readlink(f"/proc/{pid}/fd/{int(fields[1], 16)}") == path
+
+
 def test_reader_from_outside_gets_no_error_of_a_failed_run(cluster, version, tmp_path):
     refused_run = f"{shlex.join(PINCH_COMMAND)} run {version.label} --cache-budget 1000TiB true"
     analysis, path = start_shell_run(cluster, version.label, tmp_path / "run", refused_run)
@@ -91,6 +117,7 @@ print(file.read())"""
     command = [sys.executable, "-c", code, f"{path}/array/second"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as reader:
         assert reader.stdout.readline() == "True\n"
+        wait_until(lambda: is_reading_file(reader.pid, f"{path}/array/second"), "the blocked read")
         analysis.finish(69, "\n")
         assert reader.stdout.read() == "2\n"
 
@@ -185,6 +212,26 @@ def test_python_path_in_the_mount_reaches_only_the_analysis(cluster, tmp_path, d
             command, env=environment, cwd=tmp_path, stdout=log, timeout=TIMEOUT_SECONDS, check=True
         )
     wait_until(lambda: (tmp_path / "log").read_text() == "42\n42\n")
+
+
+@pytest.mark.parametrize("directory", ["data", "data/lib"])
+def test_library_path_in_the_mount_reaches_only_the_analysis(cluster, tmp_path, directory):
+    label = cluster.publish_files({"lib/notes": b"", "signal": create_random_bytes(100_000, 5)}).label
+    (tmp_path / "data").mkdir()
+    script = """echo $LD_LIBRARY_PATH $PATH; env | grep PINCH_ORIGINAL
+        (while kill -0 $PPID; do sleep 0.05; done; cat data/signal | wc -c) 2> /dev/null &"""
+    command = [*PINCH_COMMAND, "run", label, "--max-fetch=100%", "--mount-path=data", "sh", "-c", script]
+    library_path = tmp_path / directory
+    program_path = f"{library_path}:/usr/bin:/bin"
+    environment = cluster.environment | {"LD_LIBRARY_PATH": str(library_path), "PATH": program_path}
+    try:
+        with (tmp_path / "log").open("w") as log:
+            subprocess.run(
+                command, env=environment, cwd=tmp_path, stdout=log, timeout=TIMEOUT_SECONDS, check=True
+            )
+        wait_until(lambda: (tmp_path / "log").read_text() == f"{library_path} {program_path}\n100000\n")
+    finally:
+        unmount_by_force(tmp_path / "data")  # Nothing else ends a deadlock.
 
 
 def test_script_without_an_interpreter_line_runs(cluster, version, tmp_path):

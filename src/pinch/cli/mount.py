@@ -19,7 +19,7 @@ from pinch.worker.ipc.enclosing_run import find_enclosing_run
 from pinch.worker.ipc.memory_access import create_memory_scope, mark_as_infrastructure
 from pinch.worker.ipc.messages import OpenedVersion, OpenVersion, Report
 from pinch.worker.ipc.settings import AgentSettings
-from pinch.worker.mount.import_paths import remove_import_paths
+from pinch.worker.mount.import_paths import apply_library_path, remove_import_paths
 from pinch.worker.mount.process import Mount
 from pinch.worker.reports.history import create_run_id, record_run
 from pinch.worker.run.agents import start_agent
@@ -68,7 +68,8 @@ def command(
         memory_scope=create_memory_scope("mount", os.getpid()),
     )
     mark_as_infrastructure()
-    remove_import_paths(directory, [])
+    if remove_import_paths(directory, []):
+        apply_library_path()
     with contextlib.ExitStack() as stack:
         agent, address = start_agent(settings, reference)
         stack.callback(agent.stop)

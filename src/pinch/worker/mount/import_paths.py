@@ -1,17 +1,23 @@
-"""Keeps Pinch's own processes from importing through a mount that they serve, which would deadlock."""
+"""Keeps Pinch's own processes from loading code through a mount that they serve, which would deadlock."""
 
 import contextlib
 import os
+import re
 import sys
 
+from pinch.common.system.procfs import read_process_file
 from pinch.model.names import parse_reference
 from pinch.worker.mount.path_locks import get_parent_directory
 
+# The pattern of each variable's separators.
+SEARCH_PATH_VARIABLES = {"PYTHONPATH": ":", "PATH": ":", "LD_LIBRARY_PATH": "[:;]", "LD_PRELOAD": "[: ]"}
+ORIGINAL_LIBRARY_PATH_VARIABLE = "PINCH_ORIGINAL_LIBRARY_PATH"
+
 
 def remove_import_paths(mount_path: str | None, references: list[str]) -> bool:
-    """Remove entries under `mount_path` or a default path of `references` from sys.path and PYTHONPATH.
+    """Remove entries under `mount_path` or a default path of `references` from this process's search paths.
 
-    Return whether sys.path had any.
+    Those are sys.path and SEARCH_PATH_VARIABLES. Return whether they had any.
     """
     prefixes = tuple(f"{get_parent_directory()}/{parse_reference(item)[0]}@" for item in references)
     if mount_path is not None:
@@ -25,8 +31,31 @@ def remove_import_paths(mount_path: str | None, references: list[str]) -> bool:
     def filter_paths(paths: list[str]) -> list[str]:
         return [path for path in paths if not is_in_mount(path)]
 
-    if value := os.environ.get("PYTHONPATH"):
-        os.environ["PYTHONPATH"] = os.pathsep.join(filter_paths(value.split(os.pathsep)))
     entry_count = len(sys.path)
     sys.path[:] = filter_paths(sys.path)
-    return len(sys.path) < entry_count
+    has_removed_entries = len(sys.path) < entry_count
+    for name, value in get_search_paths().items():
+        paths = re.split(SEARCH_PATH_VARIABLES[name], value)
+        if (kept_paths := filter_paths(paths)) != paths:
+            os.environ[name], has_removed_entries = os.pathsep.join(kept_paths), True
+    return has_removed_entries
+
+
+def get_search_paths() -> dict[str, str]:
+    return {name: os.environ[name] for name in SEARCH_PATH_VARIABLES if name in os.environ}
+
+
+def pop_original_search_paths() -> dict[str, str]:
+    """Return the values with which the user has started the command. Call before `remove_import_paths`."""
+    library_path = os.environ.pop(ORIGINAL_LIBRARY_PATH_VARIABLE, None)
+    return get_search_paths() | ({} if library_path is None else {"LD_LIBRARY_PATH": library_path})
+
+
+def apply_library_path() -> None:
+    """Start the command again if LD_LIBRARY_PATH has changed, since the dynamic loader reads it only once."""
+    entries = os.fsdecode(read_process_file(os.getpid(), "environ")).split("\0")
+    environment = dict(entry.split("=", 1) for entry in entries if "=" in entry)
+    if (original := environment.get("LD_LIBRARY_PATH")) and original != os.environ["LD_LIBRARY_PATH"]:
+        environment[ORIGINAL_LIBRARY_PATH_VARIABLE] = original
+        environment["LD_LIBRARY_PATH"] = os.environ["LD_LIBRARY_PATH"]
+        os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], environment)
