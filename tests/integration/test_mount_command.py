@@ -57,19 +57,38 @@ def get_helpers(command):
         return [psutil.Process(int(pid)) for pid in file.read().split()]
 
 
-@pytest.mark.parametrize(
-    "signal_number", [signal.SIGINT, signal.SIGTERM, None], ids=["int", "term", "umount"]
-)
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM], ids=["int", "term"])
 def test_mount_ends_cleanly(cluster, version, tmp_path, signal_number):
     with start_mount(cluster, version, tmp_path) as process:
-        script = "cat data/data.bin; printf saved > data/result"
-        assert subprocess.check_output(["sh", "-ec", script], cwd=tmp_path) == CONTENT
-        process.send_signal(signal_number) if signal_number else detach_mount(str(tmp_path / "data"))
+        assert (tmp_path / "data/data.bin").read_bytes() == CONTENT
+        (tmp_path / "data/result").write_text("saved")
+        process.send_signal(signal_number)
         assert process.wait(TIMEOUT_SECONDS) == 0
         log = process.stderr.read()
         assert f"output is in {tmp_path}/output" in log
         assert "Discard their results" not in log
     assert os.listdir(tmp_path) == ["output"]
+    assert (tmp_path / "output/result").read_text() == "saved"
+
+
+@pytest.mark.parametrize("has_reader", [True, False])
+def test_lazy_unmount_saves_the_output_and_names_any_reader(cluster, version, tmp_path, has_reader):
+    script = "printf saved > data/result; echo; read line"
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with (
+        start_mount(cluster, version, tmp_path) as process,
+        subprocess.Popen(["sh", "-c", script], cwd=tmp_path, **pipes) as reader,
+    ):
+        reader.stdout.readline()
+        if not has_reader:
+            reader.communicate(timeout=TIMEOUT_SECONDS)
+        detach_mount(str(tmp_path / "data"))
+        assert process.wait(TIMEOUT_SECONDS) == 0
+        log = process.stderr.read()
+        assert f"output is in {tmp_path}/output" in log
+        assert ("Discard their results" in log) == has_reader
+        assert (f"Discard their results: {reader.pid} (" in log) == has_reader
+    wait_until(lambda: os.listdir(tmp_path) == ["output"])
     assert (tmp_path / "output/result").read_text() == "saved"
 
 

@@ -80,9 +80,10 @@ class MountLifetime:
             if time.monotonic() >= next_save_time:
                 server.save_changes()
                 next_save_time = time.monotonic() + SAVE_INTERVAL_SECONDS
-        if not self._is_reachable() and (pids := self._list_readers()):
+        # Tree walks and `realpath` do not follow the fallback links of a lazy unmount.
+        if not self._is_mounted() and (pids := self._list_readers()):
             print_notice(
-                f"{self._mount_point.directory} was unmounted by force, so these processes may find its "
+                f"{self._mount_point.directory} was unmounted while in use, so these processes may find its "
                 f"files absent. Discard their results: {describe_processes(pids)}"
             )
         server.close()
