@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 
+from pinch.tools.publisher.run_output import MAX_CLOCK_SKEW_SECONDS
 from pinch.worker.mount.processes import read_start_time
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
@@ -114,3 +115,20 @@ def test_late_writer_does_not_wait_for_a_run_that_has_written(start_late_writer,
     start_late_writer("echo first > result", "echo late > result")
     wait_script = f"echo > {tmp_path}/resume; until [ -s {tmp_path}/status ]; do sleep 0.05; done"
     assert run_shell(f"echo second > result; {wait_script}; cat result").stdout == "second\n"
+
+
+@pytest.mark.parametrize("selector", ["output", "report.json"])
+@pytest.mark.parametrize("early_script", ["true", "echo early > early"])
+def test_save_includes_late_writes(cluster, label, run_shell, tmp_path, selector, early_script):
+    run_shell("echo earlier > earlier")
+    os.mkfifo(resume := tmp_path / "resume")
+    # The sleep puts the file's times beyond those that `save` attributes to the run itself.
+    background = f"read line < {resume}; sleep {MAX_CLOCK_SKEW_SECONDS + 0.1}; echo late > late"
+    script = f"cd $PINCH_DATA; {early_script}; ({background}) > /dev/null 2>&1 & echo $!"
+    options = ["--output-directory", tmp_path / "output", "--report", tmp_path / "report.json"]
+    pid = int(cluster.run_pinch("run", label, *options, "sh", "-c", script).stdout)
+    resume.write_text("\n")
+    wait_until(lambda: read_start_time(pid) is None and not is_locked(tmp_path / "output"))
+    name = f"{label.partition('@')[0]}-results"
+    saved_label = cluster.run_pinch("save", tmp_path / selector, name).stdout.strip()
+    assert cluster.run_pinch("cat", saved_label, "late").stdout == "late\n"

@@ -21,7 +21,7 @@ from pinch.tools.publisher.result_merge import MergeChecker, iterate_files
 from pinch.tools.publisher.save_conflicts import ReplacementChecker, check_directory_modes
 from pinch.tools.publisher.save_history import BaseHistory
 from pinch.tools.publisher.source import SourceFile, create_source_error
-from pinch.worker.mount.output import FORMAT_VERSION, Change, State
+from pinch.worker.mount.output import FORMAT_VERSION, Change, OutputDirectory, State
 from pinch.worker.mount.snapshot import STATE_DIRECTORY_NAME
 from pinch.worker.reports.history import RecordedRun, find_run, get_history_directory, iterate_runs
 
@@ -138,6 +138,8 @@ class RunOutput(LocalSource):
 
     def scan_files(self) -> Iterator[SourceFile]:
         ended_at = self._run.started_at + self._run.wall_seconds
+        if self._output:
+            ended_at = max(ended_at, self._output.state.late_writes_ended_at)
         later_runs = [] if self._output else [run for run in iterate_runs() if run.started_at > ended_at]
         changed_files: dict[str, bytes] = {}  # A file with an old mtime, by the later run with its ctime.
         copy_run_ids: set[str] = set()  # During these runs, the results were copied or given other modes.
@@ -214,6 +216,7 @@ def find_successful_run(selector: str) -> RecordedRun:
             f"no run in the history {get_history_directory()} has the output directory {selector}: "
             "name the run's ID or its --report file"
         )
+    _add_late_output(run)
     if run.status == "unknown":
         raise UsageError(
             f"cannot save the output of run {run.run_id}: its exit status is unknown. "
@@ -297,4 +300,16 @@ def _has_succeeded_before(run_id: str, run: RecordedRun) -> bool:
 
 def _find_last_writer(output_directory: str) -> RecordedRun | None:
     path = os.path.realpath(output_directory)
-    return next((run for run in iterate_runs() if run.output_directory == path), None)
+    for run in iterate_runs():
+        if run.late_output_directory == path:
+            _add_late_output(run)
+        if run.output_directory == path:
+            return run
+    return None
+
+
+def _add_late_output(run: RecordedRun) -> None:
+    """Set `run.output_directory` if a background process has written there since the run's end."""
+    if run.output_directory is None and (path := run.late_output_directory):
+        is_writer = OutputDirectory(path, None, False, run.run_id).is_last_writer()
+        run.output_directory = path if is_writer else None

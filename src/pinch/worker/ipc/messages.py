@@ -191,6 +191,7 @@ class Report(msgspec.Struct):
     exit_status: int = 0
     failure: str | None = None
     output_directory: str | None = None  # Set if the analysis wrote under the mount.
+    late_output_directory: str | None = None  # Set if a background process may write there after the run.
     missing_chunks: list[MissingChunk] = []
     read_count: int = 0
     miss_count: int = 0

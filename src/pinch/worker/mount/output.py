@@ -57,6 +57,7 @@ class State(msgspec.Struct, omit_defaults=True):
     input_versions: dict[str, str] = {}  # The manifest digest by label, for each dataset of any writer.
     directory_times: dict[str, int] = {}  # The changed mtime_ns of the version's directories, by path.
     pending_step: PendingStep | None = None
+    late_writes_ended_at: float = 0  # Unix time, if a background process has written after its run's end.
 
 
 def describe_overlap(path: str, mount_directory: str) -> str:
@@ -75,6 +76,7 @@ class OutputDirectory:
         self._run_id = run_id
         self.input_versions: dict[str, str] = {}  # As in State, with those of this mount's run.
         self._has_snapshot = False
+        self._is_resumed = False
         self._is_default = path is None
         if path is None:
             parent = os.readlink("/proc/self/cwd")  # os.getcwd fails if the directory is deleted.
@@ -250,7 +252,7 @@ class OutputDirectory:
         except BaseException:
             self.unlock()
             raise
-        self.is_standalone, self._has_snapshot = True, False
+        self.is_standalone, self._is_resumed, self._has_snapshot = True, True, False
         self.input_versions |= state.input_versions if state else {}
 
     def record_write_failure(self) -> None:
@@ -262,6 +264,9 @@ class OutputDirectory:
         """The server's last step. Under a launcher, the run's final record decides about the writes."""
         self.check_own_writes()
         if self.is_standalone and not snapshot.has_unfinished_writes(self.path):
+            if self._is_resumed and self._has_own_state[0] and (state := self.load_state()):
+                state.late_writes_ended_at = time.time()
+                self._write_state(state)
             self.accept_writes()
 
     def accept_writes(self) -> None:

@@ -237,8 +237,11 @@ class Mount:
                 self._is_accepted = not self._agent_connection
             except (OSError, msgspec.DecodeError) as error:
                 report.mark_write_failure(f"cannot use the output directory {self._output.path}: {error}")
+        reported_path = (path or self._output.path).encode(errors="backslashreplace").decode()
         if path or self._output.is_last_writer():
-            report.output_directory = (path or self._output.path).encode(errors="backslashreplace").decode()
+            report.output_directory = reported_path
+        accepts_late_writes = self._is_accepted and self._is_detached and not report.output_directory
+        report.late_output_directory = reported_path if accepts_late_writes else None
 
     def _run_server(self, owner_descriptor: int) -> None:
         from pinch.worker.mount.descendants import kill_descendants
