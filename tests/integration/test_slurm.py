@@ -137,7 +137,8 @@ def test_preempted_job_is_requeued(slurm, script, recordings, tmp_path):
 
 
 @pytest.mark.parametrize(
-    "template", ["{}", "sh -c '{}; true'", "setsid -w {}", "(setsid {} &)", "env -u SLURM_TASK_PID {}"]
+    "template",
+    ["{}", "sh -c '{}; true'", "setsid -w {}", "(setsid {} &)", "env -u SLURM_TASK_PID {}", "srun -n1 {}"],
 )
 def test_shared_agent_exits_with_its_job(slurm, tmp_path, template):
     start_command = template.format("pinch agent serve --detach --cache-budget 100MiB --max-runs 2")
@@ -148,9 +149,28 @@ def test_shared_agent_exits_with_its_job(slurm, tmp_path, template):
         pinch agent status && pinch agent status
     """
     assert slurm.wait_for_job(slurm.submit_job(script, tmp_path, "--mem=1G")) == ("COMPLETED", "0:0")
-    pid = json.loads((tmp_path / "status.json").read_text())["pid"]
+    wait_for_agent_exit(tmp_path / "status.json")
+
+
+def wait_for_agent_exit(status_file):
+    pid = json.loads(status_file.read_text())["pid"]
     try:
         wait_until(lambda: read_start_time(pid) is None)
     except BaseException:
         psutil.Process(pid).terminate()
         raise
+
+
+def test_shared_agent_exits_with_salloc(slurm, tmp_path):
+    script = (
+        "export PINCH_CACHE_DIR=$PWD; pinch agent serve --detach --cache-budget 100MiB && "
+        "pinch agent status --json > status.json && pinch agent status"
+    )
+    slurm.run_command("salloc", "--mem=1G", "bash", "-c", script, cwd=tmp_path)
+    wait_for_agent_exit(tmp_path / "status.json")
+
+
+def test_shared_agent_refuses_to_detach_from_the_only_local_process_of_its_job(slurm, tmp_path):
+    script = "PINCH_CACHE_DIR=$PWD exec pinch agent serve --detach --cache-budget 100MiB 2>&1"
+    output = slurm.run_command("srun", "--mem=1G", "bash", "-c", script, cwd=tmp_path, check=False)
+    assert "`srun pinch agent serve &`" in output

@@ -6,7 +6,7 @@ import socket
 import click
 import msgspec
 
-from pinch.common.errors import UnavailableError
+from pinch.common.errors import UnavailableError, UsageError
 from pinch.model.names import format_size, parse_size
 from pinch.worker.ipc.messages import Done
 from pinch.worker.shared_agent.address import connect_to_shared_agent
@@ -32,8 +32,14 @@ def command() -> None:
 @click.option("--detach", is_flag=True, help="Return when ready, and serve in the background.")
 def serve_runs(cache_budget: str | None, max_runs: int | None, detach: bool) -> None:
     """Start the shared agent. Runs that give no cache budget of their own then use it."""
+    from pinch.worker.shared_agent.job_process import find_job_pid
     from pinch.worker.shared_agent.supervisor import Supervisor
 
+    if detach and find_job_pid() == os.getpid():
+        raise UsageError(
+            "with --detach, the agent would exit at once, because no other process on this node represents "
+            "its batch job: start it in the job's script, or use `srun pinch agent serve &`"
+        )
     supervisor = Supervisor(None if cache_budget is None else parse_size(cache_budget), max_runs)
     if detach and os.fork():
         os._exit(0)
