@@ -24,7 +24,8 @@ A tier of 12 MiB or less is left alone, so with a budget below 18 MiB the total 
 
 **Test.** `integration/test_memory_pressure.py::test_allocation_fits_a_small_worker_without_the_agent_reacting` stops the agent during the allocation.
 
-**Cost.** In 256 MiB with a 128 MiB budget, the tier has 53 MiB instead of 57, and 29 while the prediction process runs. A budget below 45 MiB gets no such process there.
+**Cost.** In 256 MiB with a 128 MiB budget, the tier has 53 MiB instead of 57, and 29 while the prediction process runs. This bound caused [F293](bug-F293-prediction-reserve-causes-refetch-storm.md) and
+[F294](bug-F294-small-share-disables-lookahead.md), so it no longer covers a run that refetches, or a small budget.
 
 `ecog_band_power` on the full-size `sub-03`, in 256 MiB with a 128 MiB budget over the `wan` link, with a step of 4 s. Runs that were killed:
 

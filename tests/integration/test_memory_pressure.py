@@ -118,8 +118,23 @@ def test_default_budgets_of_concurrent_runs_share_the_memory(cluster, tmp_path):
         assert cgroup.get_oom_kill_count() == 0
 
 
-@pytest.mark.parametrize(("budget", "allocated_mib"), [("128MiB", 144), (None, 158), ("16MiB", 186)])
-def test_allocation_fits_a_small_worker_without_the_agent_reacting(cluster, tmp_path, budget, allocated_mib):
+@pytest.mark.parametrize(
+    ("budget", "allocated_mib", "has_prefetch"),
+    [
+        ("128MiB", 144, True),
+        (None, 158, True),
+        ("16MiB", 186, False),
+        pytest.param(
+            *("16MiB", 186, True),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the tier is smaller than the prediction process"
+            ),
+        ),
+    ],
+)
+def test_allocation_fits_a_small_worker_without_the_agent_reacting(
+    cluster, tmp_path, budget, allocated_mib, has_prefetch
+):
     """No allocation is too fast if it fits while the agent is stopped. Each size fitted the first release."""
     version = cluster.publish_files({"data.bin": create_random_bytes(CONTENT_BYTES, 1)})
     code = f"""
@@ -134,11 +149,12 @@ def test_allocation_fits_a_small_worker_without_the_agent_reacting(cluster, tmp_
         print(flush=True)
     """
     options = ["--max-fetch", "100%", *(["--cache-budget", budget] if budget else [])]
+    options += [] if has_prefetch else ["--no-prefetch"]
     with create_memory_cgroup(256 * MIB) as cgroup:
         analysis = Analysis(cluster, version.label, code, tmp_path, options, (), cgroup.build_prefix())
         assert analysis.process.stdout.readline() == "\n"
         agent = analysis.get_children()[0]
-        if budget != "16MiB":
+        if has_prefetch:
             wait_until(lambda: has_prediction_process(agent))
         wait_until(
             lambda: all(child.status() == psutil.STATUS_SLEEPING for child in agent.children()),
@@ -150,5 +166,49 @@ def test_allocation_fits_a_small_worker_without_the_agent_reacting(cluster, tmp_
             analysis.process.stdout.readline()
         finally:
             agent.resume()
-        assert cgroup.get_oom_kill_count() == 0
-        analysis.finish()
+        try:
+            assert cgroup.get_oom_kill_count() == 0
+        finally:
+            analysis.finish()
+
+
+@pytest.mark.parametrize(("budget", "working_set_mib"), [("64MiB", 40), ("48MiB", 30), ("128MiB", 96)])
+def test_working_set_within_the_budget_stays_cached(cluster, tmp_path, budget, working_set_mib):
+    version = cluster.publish_files({"data.bin": create_random_bytes(working_set_mib * MIB, 1)})
+    code = f"""
+        import os, random
+        descriptor = os.open(os.environ["PINCH_DATA"] + "/data.bin", os.O_RDONLY)
+        order, generator = list(range({working_set_mib} * 4)), random.Random(1)
+        for _ in range(20):
+            generator.shuffle(order)
+            for index in order:
+                os.pread(descriptor, 1 << 18, index << 18)
+    """
+    options = ["--cache-budget", budget]
+    with create_memory_cgroup(256 * MIB) as cgroup:
+        outcome = Analysis(
+            cluster, version.label, code, tmp_path, options, (), cgroup.build_prefix()
+        ).finish()
+    # The tier regains the prediction process's memory after some refetches, and then fills it.
+    assert outcome.report["bytes_fetched"] <= (working_set_mib + 48) * MIB
+
+
+@pytest.mark.parametrize(("limit_mib", "budget"), [(900, "32MiB"), (256, "16MiB"), (192, None)])
+def test_prediction_process_starts_beside_a_small_memory_tier(cluster, tmp_path, limit_mib, budget):
+    version = cluster.publish_files({"data.bin": create_random_bytes(CONTENT_BYTES, 1)})
+    code = f"""
+        import os, random
+        descriptor = os.open(os.environ["PINCH_DATA"] + "/data.bin", os.O_RDONLY)
+        for index in random.Random(1).sample(range({CONTENT_BYTES} >> 18), {CONTENT_BYTES} >> 18):
+            os.pread(descriptor, 1 << 18, index << 18)
+        print(flush=True)
+        input()
+    """
+    options = ["--max-fetch", "100%", *(["--cache-budget", budget] if budget else [])]
+    with create_memory_cgroup(limit_mib * MIB) as cgroup:
+        analysis = Analysis(cluster, version.label, code, tmp_path, options, (), cgroup.build_prefix())
+        assert analysis.process.stdout.readline() == "\n"
+        try:
+            wait_until(lambda: has_prediction_process(analysis.get_children()[0]))
+        finally:
+            analysis.finish(0, "\n")

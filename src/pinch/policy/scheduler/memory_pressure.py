@@ -3,15 +3,14 @@
 The input is samples of the *usable* memory: the headroom plus what the memory tier has allocated. The tier
 gets the recent minimum, less a reserve that covers the allocations of the analysis until the agent reacts.
 
-On a small worker, an analysis can allocate all that is left between two samples. There the tier also gives up
-the memory of the prediction processes, so that Pinch's total has a bound that needs no reaction.
+On a small worker, an analysis can allocate all that is left between two samples. There the tier and the
+prediction processes share a quarter of the limit, which needs no reaction, until that causes refetches.
 """
 
 import math
 from collections import deque
 
-from pinch.model.digest import BLOCK_BYTES
-from pinch.policy.scheduler.budget import DISK_SLOT_MARGIN_BYTES, Budget
+from pinch.policy.scheduler.budget import SLOT_OVERHEAD_BYTES, Budget
 
 MIN_RESERVE_BYTES = 16 << 20
 RESERVE_SHARE = 1 / 4  # Of the full tier, since a larger tier takes longer to free.
@@ -25,15 +24,15 @@ USABLE_RECOVERY_SECONDS, FORECAST_RECOVERY_SECONDS = 10, 0.5
 ESSENTIAL_TIER_BYTES = 12 << 20
 SMALL_WORKER_BYTES = 1 << 30
 PROCESS_MARGIN_BYTES = 4 << 20  # What a small worker's tier leaves for the agent and the mount server.
+MAX_REFETCHED_BYTES = 12 << 20  # Beyond this, only the samples bound the tier.
 
 
 def get_max_total_bytes(budget: Budget, limit_bytes: int) -> float:
     """Return what the memory tier and the prediction processes may take together under `limit_bytes`."""
     if limit_bytes >= SMALL_WORKER_BYTES:
         return math.inf
-    margin_bytes = budget.disk_slot_count * DISK_SLOT_MARGIN_BYTES  # The tier has already left this.
-    total_bytes = budget.memory_slot_count * BLOCK_BYTES + margin_bytes - PROCESS_MARGIN_BYTES
-    return max(total_bytes, ESSENTIAL_TIER_BYTES)
+    table_bytes = (budget.memory_slot_count + budget.disk_slot_count) * SLOT_OVERHEAD_BYTES
+    return limit_bytes // 4 - budget.metadata_bytes - table_bytes - PROCESS_MARGIN_BYTES
 
 
 class MemoryPressure:
@@ -49,18 +48,18 @@ class MemoryPressure:
     def allowed_tier_bytes(self) -> int:
         """Usable memory below twice the reserve is shared equally with it."""
         usable = min(self._min_usable, self._min_forecast)
-        allowed = min(
-            max(usable - self._reserve_bytes, usable / 2), self._max_total_bytes - self.prediction_bytes
-        )
-        return int(max(allowed, 0))
+        max_tier_bytes = max(self._max_total_bytes - self.prediction_bytes, ESSENTIAL_TIER_BYTES)
+        return int(min(max(usable - self._reserve_bytes, usable / 2, 0), max_tier_bytes))
 
     @property
     def spare_bytes(self) -> int:
         """What further optional processes may take. If it is negative, the running ones must end."""
         return int(min(self._min_usable, self._min_forecast) - self._reserve_bytes - self._essential_bytes)
 
-    def can_reserve_prediction(self, byte_count: int) -> bool:
-        return self._max_total_bytes - self.prediction_bytes - byte_count >= ESSENTIAL_TIER_BYTES
+    def record_refetches(self, refetched_bytes: int) -> None:
+        """A working set that fits the budget must stay cached. `refetched_bytes` is the run's total."""
+        if refetched_bytes > MAX_REFETCHED_BYTES:
+            self._max_total_bytes = math.inf
 
     def add_sample(self, time: float, usable_bytes: int) -> None:
         samples = self._samples

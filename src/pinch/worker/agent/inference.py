@@ -208,9 +208,7 @@ class InferenceHost:
         """Return whether a process can start, after ending those of idle datasets if that is necessary."""
         while True:
             needed_bytes = PROCESS_BYTES * (1 + sum(host._is_starting for host in _running_hosts))
-            pressure = self._memory.pressure
-            has_room = pressure.spare_bytes >= needed_bytes and pressure.can_reserve_prediction(PROCESS_BYTES)
-            if len(_running_hosts) < MAX_PROCESS_COUNT and has_room:
+            if len(_running_hosts) < MAX_PROCESS_COUNT and self._memory.pressure.spare_bytes >= needed_bytes:
                 return True
             other = min(_running_hosts, key=lambda host: host._last_read_time, default=None)
             if other is None or self._last_read_time - other._last_read_time < IDLE_SECONDS:
@@ -291,7 +289,7 @@ class InferenceHost:
             elif kind == "pages":
                 for chunk in msgspec.convert(arguments[0], list[ChunkReference]):
                     with contextlib.suppress(PageMissingError):
-                        self._session.pages.get_lookahead_data(chunk)
+                        self._session.pages.get_requested_data(chunk)
             else:
                 await send_frame(writer, *await self._answer_request(kind, arguments))
 
@@ -314,7 +312,7 @@ class InferenceHost:
             return self._session.version.root, None
         if kind == "page":
             chunk = msgspec.convert(arguments[0], ChunkReference)
-            return None, await self._query_manifest(self._session.pages.get_lookahead_data, chunk)
+            return None, await self._query_manifest(self._session.pages.get_requested_data, chunk)
         file = await self._find_file(arguments[0])
         if kind == "sibling":
             sibling = file and await self._query_manifest(self._session.manifest.get_file, file.ordinal + 1)

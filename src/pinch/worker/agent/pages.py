@@ -178,12 +178,6 @@ class PageStore:
             self._add_successors(decode_page(data))
         return data
 
-    def get_lookahead_data(self, chunk: ChunkReference) -> bytes:
-        """The prediction process looks up paths in batches and keeps its pages, so it needs no allowance."""
-        if chunk != self._root and chunk not in self._pages:
-            self.request_page(chunk)
-        return self.get_requested_data(chunk)
-
     def request_page(self, chunk: ChunkReference) -> None:
         """Load a page that is no guess, but that no reader waits for."""
         if self._may_prefetch(chunk):
