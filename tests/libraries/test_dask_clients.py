@@ -434,3 +434,24 @@ def test_program_that_native_code_starts_reads_no_other_version(cluster, tmp_pat
     if result.returncode != 0:
         pytest.fail(result.stderr)
     assert (tmp_path / "output").read_text() != "2"
+
+
+def test_scheduler_of_dask_2024_refuses_a_dependency_of_another_version():
+    """Its tasks are tuples, and it passes their dependencies as an argument."""
+    code = """
+        import types, distributed
+
+        distributed.Scheduler._create_taskstate_from_graph = lambda *_, **__: print("created")
+        import pinch
+
+        annotations = {"pinch": "first/study:study@1:"}
+        task = types.SimpleNamespace(annotations=annotations, run_spec=(int,), state="memory")
+        scheduler = types.SimpleNamespace(tasks={"read": task})
+        scheduler.client_send = lambda _, report: print(report["op"])
+        graph = {"dsk": {"sum": (sum, ["read"])}, "dependencies": {"sum": {"read"}}, "keys": {"sum"}}
+        distributed.Scheduler._create_taskstate_from_graph(
+            scheduler, client="second", global_annotations={"pinch": "second/study:study@2:"}, **graph
+        )
+    """
+    result = subprocess.run([sys.executable, "-c", textwrap.dedent(code)], capture_output=True, text=True)
+    assert result.stdout == "task-erred\n", result.stderr

@@ -71,7 +71,9 @@ def wrap_dask_methods() -> None:
     def check_and_create_tasks(scheduler: Any, **arguments: Any) -> Any:
         annotations = arguments.get("global_annotations") or {}
         annotations.pop(IMPORT_ANNOTATION_NAME, None)
-        if error := find_key_conflict(scheduler, arguments["dsk"], annotations.get(ANNOTATION_NAME)):
+        if error := find_key_conflict(
+            scheduler, collect_graph_keys(arguments), annotations.get(ANNOTATION_NAME)
+        ):
             # If this raised, the scheduler would also send the error to the other clients of these keys.
             fields = distributed.core.error_message(error)
             report = {"op": "task-erred", "exception": fields["exception"], "traceback": fields["traceback"]}
@@ -111,14 +113,18 @@ def create_annotation() -> str:
     return format_pins(address, request_run_pins(address))
 
 
-def find_key_conflict(scheduler: Any, graph: dict[object, Any], annotation: str | None) -> UsageError | None:
-    """Return an error if `graph` has or depends on the key of a task that may read another version.
+def collect_graph_keys(arguments: dict[str, Any]) -> set[object]:
+    """Return the keys of a graph's tasks and of their dependencies, which may have been refused earlier."""
+    graph = arguments["dsk"]
+    if "dependencies" in arguments:  # In older releases of dask, a task may be a tuple.
+        return set(graph).union(*arguments["dependencies"].values())
+    return set(graph).union(*(node.dependencies for node in graph.values()))
 
-    A refused key remains that of the other client's task, so a later graph can depend on it.
-    """
+
+def find_key_conflict(scheduler: Any, keys: set[object], annotation: str | None) -> UsageError | None:
+    """Return an error if one of `keys` is that of a task which may read another version."""
     if (client := parse_annotation(annotation)) is None:
         return None
-    keys = set(graph).union(*(getattr(node, "dependencies", ()) for node in graph.values()))
     tasks = [task for key in keys if (task := scheduler.tasks.get(key)) and task.run_spec is not None]
     for other_annotation, is_finished in {(get_annotation(task), task.state == "memory") for task in tasks}:
         other_client = parse_annotation(other_annotation)
