@@ -54,7 +54,7 @@ cache and which therefore fail their reader. A run that cannot start a successor
 runs that ended by themselves exited with 0 and found every file. A reader of three processes got no error during 106 kills of successors.
 
 **Cost.** A dependent's server has one sleeping thread and four descriptors. A successor and its guard are two further processes in that dependent's
-job, and requests wait for its start. No run takes over the version's path while it has dependents. A run waits up to 3 s at its start for a suspended server.
+job, and requests wait for its start. A run waits up to 3 s at its start for a suspended server.
 
 **Remaining.**
 

@@ -8,7 +8,6 @@ for the second run: 3,500 instead of 7,000, with status 0.
 **Fix.** When such a process opens or reads an entry that differs from the version, or looks up a deleted one, the server replaces a token in the
 file of path locks. Each dependent of the path compares the token at its end, and exits with 69. While the mount's run lasts, only paths of the
 version count. Such a process gets direct I/O, so that its reads through a kept descriptor are seen. The pages of a kept mapping are dropped every 0.1 s.
-If it has used no change, the next run [takes the path](bug-F194-standing-worker-keeps-mounts.md) instead.
 
 **Test.** `tests/integration/test_default_paths.py::test_standing_worker_passes_on_no_changes_of_an_ended_run`, and in `test_concurrent_runs.py`
 `test_standing_worker_passes_on_no_changes_of_a_concurrent_run` and `test_standing_worker_passes_on_no_changes_in_an_open_file`.

@@ -5,11 +5,11 @@
 **Cause.** The kernel answered from the other mount's cache.
 
 **Fix.** A run holds the connection of the version's path ([F188](bug-F188-stored-path-vanishes.md)). When it changes an entry, it drops that inode's
-attributes there, and sets a flag in shared memory that keeps them uncached. The server then sees the `stat`, and the run exits with 69.
+attributes there, or a directory's entry, and sets a flag in shared memory that keeps them uncached. The server then sees the `stat`, and the run exits with 69.
 
 **Test.** `tests/integration/test_stored_paths.py::test_stat_under_a_stored_path_misses_no_own_change` and `test_stat_under_a_stored_path_misses_no_earlier_change`.
 
 **Cost.** A run that continues an output directory on a temporary path waits for its server's start. 820a07a gave the answer instead of 69.
 
-**Remaining.** A cached `stat` below a directory that the run has renamed, or under another run's temporary path, is not seen. Nor is the run's own change to a
+**Remaining.** A cached `stat` under another run's temporary path is not seen. Nor is the run's own change to a
 file that it keeps mapped there without a descriptor.

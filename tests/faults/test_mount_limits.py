@@ -58,17 +58,13 @@ def end_run(analysis):
     return analysis.process.returncode
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the worker may hold an array in each run's output"
-)
-def test_standing_worker_that_reads_outputs_keeps_at_most_one_mount(cluster, label, tmp_path):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each mount stays until its readers exit")
+def test_standing_worker_keeps_at_most_one_mount(cluster, label, tmp_path):
     paths = set()
     with start_standing_worker() as read_file:
         for index in range(3):
-            analysis, path = start_shell_run(
-                cluster, label, tmp_path / str(index), "echo 1 > $PINCH_DATA/new"
-            )
-            read_file(f"{path}/new")
+            analysis, path = start_shell_run(cluster, label, tmp_path / str(index))
+            read_file(f"{path}/value")
             end_run(analysis)
             paths.add(path)
         assert sum(map(is_mounted, paths)) <= 1

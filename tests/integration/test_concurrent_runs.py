@@ -103,7 +103,9 @@ def test_stored_path_is_read_with_the_run_s_own_budget(start_interactive, has_en
     [
         ("(data / 'value').write_text('ONE')", "(stored / 'value').read_text()"),
         ("os.pwrite(os.open(data / 'signal', os.O_RDWR), b'x', 9)", "open(stored / 'signal', 'rb').read(1)"),
-        ("os.unlink(data / 'array/0')", "(stored / 'array/0').is_file() and open(stored / 'array/0')"),
+        ("os.unlink(data / 'array/0')", "(stored / 'array/0').is_file()"),
+        ("os.unlink(data / 'array/0')", "open(stored / 'array/0')"),
+        ("os.rename(data / 'array', data / 'moved')", "(stored / 'array/0').is_file()"),
         ("(data / 'array/2').touch()", "(stored / 'array/2').is_file()"),
         ("(data / 'array/2').touch()", "os.listdir(stored / 'array')"),
         ("os.rename(data / 'array', data / 'moved')", "open(stored / 'moved/0')"),
@@ -232,37 +234,22 @@ for _ in sys.stdin: print(os.pread(file, 9, 0), flush=True)"""
         assert "a process outside any run" in second.finish(69).stderr
 
 
-@pytest.mark.parametrize("script", ["true", "echo result > $PINCH_DATA/result"])
-def test_standing_worker_keeps_one_mount_and_never_misses_a_file(cluster, label, tmp_path, script):
-    code = """
-import os, select, sys
-open(sys.argv[1]).close()
-print(flush=True)
-while not select.select([0], [], [], 0.0005)[0]:
-    os.stat(sys.argv[1])
-"""
-    paths, servers = set(), []
-    with start_standing_worker() as read_file, contextlib.ExitStack() as stack:
-        for index in range(3):
-            analysis, path = start_shell_run(cluster, label, tmp_path / str(index), script)
-            servers.append(analysis.get_children()[1])
-            if not index:
-                assert read_file(f"{path}/value") == "one"
-                pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
-                poller = stack.enter_context(
-                    subprocess.Popen([sys.executable, "-c", code, f"{path}/array/0"], **pipes)
-                )
-                poller.stdout.readline()
-            analysis.finish(text="\n")
-            paths.add(path)
-        poller.communicate(b"\n", TIMEOUT_SECONDS)
-        assert paths == {path} and poller.returncode == 0
-        wait_until(lambda: not any(read_start_time(server.pid) for server in servers[:-1]))
+def test_later_run_leaves_a_standing_reader_its_mount(cluster, label, tmp_path):
+    """A replacement would hide files from a tree walk meanwhile, and charge the reader to the later run."""
+    with start_standing_worker() as read_file:
+        first, path = start_shell_run(cluster, label, tmp_path / "first")
+        assert read_file(f"{path}/value") == "one"
+        first.finish(text="\n")
+        device = os.stat(path).st_dev
         assert read_file(f"{path}/other") == "two"
+        second, second_path = start_shell_run(cluster, label, tmp_path / "second")
+        assert second_path != path and os.stat(path).st_dev == device
+        assert read_file(f"{path}/array/1") == "1"
+        second.finish(text="\n")
     wait_until(lambda: not (is_mounted(path) or os.path.exists(path)))
 
 
-def test_mount_is_transferred_and_lazily_unmounted_without_root(cluster, label, on_node, job_directory):
+def test_mount_is_lazily_unmounted_without_root(cluster, label, on_node, job_directory):
     (job_directory / "job.sh").write_text(
         f"""mkfifo requests replies
         {shlex.quote(sys.executable)} -c 'while path := input(): print(open(path).read(), flush=True)' \\
@@ -283,7 +270,8 @@ def test_mount_is_transferred_and_lazily_unmounted_without_root(cluster, label, 
     command = [*on_node, *create_user_prefix(has_user_namespaces=False), "sh", "-e", "job.sh"]
     command[command.index("--wd") : command.index("--wd") + 1] = ["env", "-C", job_directory]
     lines = subprocess.check_output(command, env=environment, text=True, timeout=TIMEOUT_SECONDS).split()
-    assert lines == [lines[0], "one", lines[0], "one", "two"] and "/pinch-mounts-65534/" in lines[0]
+    assert lines == [lines[0], "one", lines[2], "one", "two"] and "/pinch-mounts-65534/" in lines[0]
+    assert lines[2].startswith(f"{lines[0]}.")
 
 
 def test_ended_run_s_mount_starts_no_agent_for_df_or_a_concurrent_run(start_interactive):

@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import os
+import shlex
 import subprocess
 import threading
 
@@ -15,6 +16,8 @@ from pinch.worker.mount.mountpoint import create_mount, is_mounted
 from pinch.worker.mount.processes import read_start_time
 from pinch.worker.mount.resumption import MAX_REQUEST_BYTES, fail_lost_requests
 from tests.integration.test_concurrent_runs import SIGNAL, label, start_interactive  # noqa: F401
+from tests.support.cluster import PINCH_COMMAND
+from tests.support.users import create_user_prefix
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
 
@@ -116,7 +119,8 @@ def test_killed_task_passes_on_no_change_that_the_kernel_has_cached(start_task, 
     third.finish()
 
 
-def test_cancelled_task_passes_on_no_page_that_it_has_changed(start_task):
+def test_cancelled_task_passes_on_no_page_that_it_has_changed(start_task, monkeypatch):
+    monkeypatch.setenv("PINCH_BUFFERED_MOUNT", "1")  # With direct I/O, each new mapping drops the pages.
     first, second = start_task(), start_task()
     first.evaluate("globals().update(mapping=mmap.mmap(os.open(data / 'signal', os.O_RDWR), 4096))")
     first.evaluate("mapping.write(b'changed')")
@@ -124,6 +128,24 @@ def test_cancelled_task_passes_on_no_page_that_it_has_changed(start_task):
     mapping = f"mmap.mmap(os.open('{first.path}/signal', 0), 4096, access=mmap.ACCESS_READ)"
     assert second.evaluate(f"{mapping}[:7]") == repr(SIGNAL[:7])
     second.finish()
+
+
+def test_successor_serves_a_user_without_root(cluster, label, on_node, job_directory):  # noqa: F811
+    run = f"{shlex.join(PINCH_COMMAND)} run {label} -- sh -c"
+    (job_directory / "job.sh").write_text(
+        f"""mkfifo first second resume
+        {run} 'echo $PINCH_DATA $PPID > first; exec sleep 1000' & read path launcher < first
+        {run} 'echo > second; read line < resume; cat $0/value' $path & read line < second
+        pids="$launcher $(cat /proc/$launcher/task/*/children)"
+        kill -STOP $pids; kill -KILL $pids; echo > resume; wait $!"""
+    )
+    job_directory.chmod(0o777)
+    (config := job_directory / "client.toml").write_bytes(cluster.config_file.read_bytes())
+    environment = cluster.environment | {"PINCH_CONFIG": str(config)}
+    environment |= dict.fromkeys(("HOME", "XDG_STATE_HOME", "PINCH_CACHE_DIR", "TMPDIR"), str(job_directory))
+    command = [*on_node, *create_user_prefix(has_user_namespaces=False), "sh", "job.sh"]
+    command[command.index("--wd") : command.index("--wd") + 1] = ["env", "-C", job_directory]
+    assert subprocess.check_output(command, env=environment, text=True, timeout=TIMEOUT_SECONDS) == "one"
 
 
 def test_run_starts_beside_a_suspended_server_and_outlives_it(start_task):

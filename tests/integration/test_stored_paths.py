@@ -41,6 +41,7 @@ def test_mapping_under_a_stored_path_gets_no_write_of_another_run(start_interact
         ("os.unlink(data / 'value')", "(stored / 'value').exists()"),
         ("os.unlink(data / 'value')", "os.access(stored / 'value', os.F_OK)"),
         ("os.truncate(data / 'signal', 5)", "(stored / 'signal').stat()"),
+        ("os.rename(data / 'array', data / 'moved')", "(stored / 'array/0').exists()"),
         ("shutil.rmtree(data / 'array')", "(stored / 'array').is_dir()"),
     ],
 )
@@ -106,6 +107,7 @@ def test_pool_does_not_hang_after_a_failed_page_fault_under_a_stored_path(cluste
     path = f"{first.process.stdout.readline().strip()}/signal"
     second = Analysis(cluster, version, code, tmp_path / "second", options, [path])
     try:
+        second.process.wait(TIMEOUT_SECONDS)
         second.finish(69)
     finally:
         second.process.kill()

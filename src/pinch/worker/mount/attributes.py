@@ -2,6 +2,7 @@
 
 import mmap
 import os
+import stat
 
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.manifest import File
@@ -80,8 +81,7 @@ def pack_attributes(file: File | Node, version_ctime_ns: int) -> bytes:
 def get_attribute_lifetime(file: File | Node) -> int:
     """The server must see another run's `stat` of a file that either mount has created or changed."""
     if isinstance(file, Node):
-        is_cached = file.source and file.is_directory and file.node_id not in dependent_changes
-        return LIFETIME_SECONDS if is_cached else 0
+        return LIFETIME_SECONDS if file.source and file.is_directory else 0
     return 0 if file.ordinal + 1 in dependent_changes else LIFETIME_SECONDS
 
 
@@ -93,9 +93,10 @@ def pack_entry(file: File | Node | None, version_ctime_ns: int) -> bytes:
     if file is None:
         return ABSENT_ENTRY
     node_id = file.node_id if isinstance(file, Node) else file.ordinal + 1
-    return kernel.ENTRY_OUT.pack(
-        node_id, 0, LIFETIME_SECONDS, get_attribute_lifetime(file)
-    ) + pack_attributes(file, version_ctime_ns)
+    entry_lifetime = 0 if node_id in dependent_changes and stat.S_ISDIR(get_mode(file)) else LIFETIME_SECONDS
+    return kernel.ENTRY_OUT.pack(node_id, 0, entry_lifetime, get_attribute_lifetime(file)) + pack_attributes(
+        file, version_ctime_ns
+    )
 
 
 def pack_directory_entry(file: File | Node, name: bytes, next_offset: int) -> bytes:

@@ -141,9 +141,7 @@ class DefaultPaths:
                 else:  # A kill must not leave the previous mount's listener beside the new mount.
                     with contextlib.suppress(FileNotFoundError):
                         os.unlink(get_socket_path(path))
-                point, descriptors = mountpoint.open_mount(
-                    path, is_read_only, label, self._locks.has_server(path)
-                )
+                point, descriptors = mountpoint.open_mount(path, is_read_only, label)
                 cleanup.callback(point.remove)
                 cleanup.callback(descriptors.close)
                 shared = (peer,) if path != version_path else share_connection(point, descriptors)[2:]
@@ -234,7 +232,7 @@ class DefaultPaths:
                 not locks.has_dependents(path)
                 and locks.add_dependent(path)
                 and mountpoint.is_mounted(path)
-                and (mountpoint.is_transferable(path) or mountpoint.is_replaceable(path))
+                and mountpoint.is_replaceable(path)
                 and locks.exclude_dependents(path)
             )
         if is_free:

@@ -76,15 +76,12 @@ class ForeignReaders:
         self._handles = itertools.count(time.monotonic_ns())  # Above those of any earlier server.
         self._file_users: set[tuple[int, int | None]] = set()  # Process IDs and start times.
         self._readers: dict[str, tuple[VersionReader, float]] = {}  # With the time of use, by agent address.
-        self.open_file_count = 0  # Of all processes.
-        self._count_lock = threading.Lock()
         wrappers = {
             Opcode.LOOKUP: self._look_up,
             Opcode.GETATTR: self._get_attributes,
             Opcode.ACCESS: self._get_attributes,
             Opcode.SETATTR: self._set_attributes,
             Opcode.READLINK: self._read_link,
-            Opcode.CREATE: self._count_open_file,
             Opcode.OPEN: self._open_file,
             Opcode.OPENDIR: self._open_directory,
             Opcode.READ: self._read_file,
@@ -105,26 +102,29 @@ class ForeignReaders:
             if time.monotonic() > use_time + READER_IDLE_SECONDS:
                 del self._readers[address]
 
-    def needs_mount(self, has_readers: bool) -> bool:
-        """Whether a new mount on the path would leave a process a stale open file, or take its changes."""
-        return bool(self.open_file_count) or (has_readers and self.has_shared_changes)
-
     def _look_up(self, operation: Operation, node_id: int, arguments: memoryview, thread_id: int) -> Reply:
         """The kernel must not cache an absence: the next process may have the name in its own mount."""
         if (reply := operation(node_id, arguments, thread_id)) is not ABSENT_ENTRY:
+            if kernel.NODE_ID.unpack_from(reply)[0] in dependent_changes:
+                self._check_own_name(node_id, bytes(arguments[:-1]), thread_id, is_absent=False)
             return reply
         source, name = self._other_runs.find_source(thread_id), bytes(arguments[:-1])
         if source.is_outside:
             if (parent := self._overlay.nodes.get(node_id)) and name in parent.hidden_names:
                 self._record_outside_use(is_in_version=True)
-        elif source.directory:
-            path = join_path(get_mount_path(self._overlay, node_id), name)
+        else:
+            self._check_own_name(node_id, name, thread_id, is_absent=True)
+        return UNCACHED_ABSENT_ENTRY
+
+    def _check_own_name(self, parent_id: int, name: bytes, thread_id: int, is_absent: bool) -> None:
+        """Fail a concurrent run if its own mount disagrees with `is_absent`."""
+        if (source := self._other_runs.find_source(thread_id)).directory:
+            path = join_path(get_mount_path(self._overlay, parent_id), name)
             self._threads.pass_lead()
             with contextlib.suppress(OSError):
                 self._served_path.record_foreign_run(source.agent_address)
-            if not is_path_absent(source.agent_address, source.directory, path):
+            if is_path_absent(source.agent_address, source.directory, path) != is_absent:
                 self._other_runs.fail_run(source)
-        return UNCACHED_ABSENT_ENTRY
 
     def _get_attributes(
         self, operation: Operation, node_id: int, arguments: memoryview, thread_id: int
@@ -137,13 +137,8 @@ class ForeignReaders:
                 self._check_entry(source, node_id)
         elif node_id in dependent_changes and (source := self._other_runs.find_source(thread_id)).directory:
             file = self._overlay.manifest.get_file(node_id - 1)
-            if not (file and stat.S_ISDIR(file.entry.mode)):
+            if not (file and stat.S_ISDIR(file.entry.mode)):  # A directory is checked by its lookup.
                 self._check_entry(source, node_id)
-            elif file.path:
-                try:
-                    self._get_own_status(source, file.path)
-                except (FileNotFoundError, NotADirectoryError):
-                    self._other_runs.fail_run(source)
         return operation(node_id, arguments, thread_id)
 
     def _set_attributes(
@@ -177,21 +172,13 @@ class ForeignReaders:
             self._check_outside_use(node_id)
         return operation(node_id, arguments, thread_id)
 
-    def _count_open_file(
-        self, operation: Operation, node_id: int, arguments: memoryview, thread_id: int
-    ) -> Reply:
-        reply = operation(node_id, arguments, thread_id)
-        with self._count_lock:
-            self.open_file_count += 1
-        return reply
-
     def _open_file(self, operation: Operation, node_id: int, arguments: memoryview, thread_id: int) -> Reply:
         source = self._other_runs.find_source(thread_id)
         if source.is_outside:
             self._file_users.add(get_process_identity(thread_id))
             self._check_outside_use(node_id)
         file = self._check_entry(source, node_id) if source.directory else None
-        reply = self._count_open_file(operation, node_id, arguments, thread_id)
+        reply = operation(node_id, arguments, thread_id)
         inner_handle, flags = kernel.OPEN_OUT.unpack(reply)
         if inner_handle == WRITABLE_HANDLE:
             self._fail_file_users(node_id)
@@ -257,8 +244,6 @@ class ForeignReaders:
     def _release_file(
         self, operation: Operation, node_id: int, arguments: memoryview, thread_id: int
     ) -> Reply:
-        with self._count_lock:
-            self.open_file_count = max(self.open_file_count - 1, 0)  # An earlier server may have opened it.
         if (handle := kernel.HANDLE.unpack_from(arguments)[0]) > WRITABLE_HANDLE:
             opened = self._files.pop(handle, None)
             arguments = memoryview(kernel.HANDLE.pack(opened.inner_handle if opened else 0))

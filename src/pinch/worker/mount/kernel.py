@@ -34,7 +34,9 @@ SETATTR_IN = struct.Struct("<I12xQ16xq12xI4xI4xII")
 BATCH_FORGET_IN_BYTES = 8
 FORGET_ONE = struct.Struct("<Q8x")  # node ID
 NOTIFY_INVALIDATE_INODE = 2
+NOTIFY_INVALIDATE_ENTRY = 3
 NOTIFY_RESEND = 7
+INVALIDATE_ENTRY_OUT = struct.Struct("<QII")  # parent's node ID, name length, flags; the name follows
 INVALIDATE_INODE_OUT = struct.Struct("<Qqq")  # node ID, offset, length
 DIRECTORY_ENTRY = struct.Struct("<QQII")  # inode, next offset, name length, type; the padded name follows
 # blocks, free, available, files, free files, block size, name length, fragment size
@@ -52,6 +54,8 @@ FOPEN_DIRECT_IO = 1 << 0
 FOPEN_KEEP_CACHE = 1 << 1
 FOPEN_CACHE_DIR = 1 << 3
 FOPEN_NOFLUSH = 1 << 5
+
+FUSE_EXPIRE_ONLY = 1 << 0  # From Linux 6.2, the entry stays for those who use it.
 
 FUSE_READ_LOCKOWNER = 1 << 1  # Set for direct I/O, and never for the page cache.
 

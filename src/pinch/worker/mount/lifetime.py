@@ -24,7 +24,6 @@ from pinch.worker.mount.server import FuseServer
 SAVE_INTERVAL_SECONDS = 1.0
 AGENT_IDLE_SECONDS = 30
 TAKEOVER_DELAY_SECONDS = 0.05
-TRANSFER_DELAY_SECONDS = 1  # For the lookups that have followed a fallback link.
 DRAIN_TIMEOUT_SECONDS = 0.25  # For other runs' lookups that have entered a temporary path before its unmount.
 MAX_UNPRUNED_THREAD_COUNT = 256
 MIN_POLL_SECONDS, READER_POLL_SECONDS = 0.002, 0.1
@@ -42,8 +41,7 @@ class MountLifetime:
     ) -> None:
         """`served_path` is None unless the mount is on a default path."""
         self._served_path = served_path
-        self._has_saved_readers = False
-        self._replacement_time: float | None = None  # When another mount was first seen on the path.
+        self._is_replaced = False  # Another mount has the path.
         self._server = server
         self._mount_point = mount_point
         self._guard = guard
@@ -180,7 +178,6 @@ class MountLifetime:
             self._owner.send(b"\0", socket.MSG_NOSIGNAL)
         os.chdir("/")
         self._server.readers.watch_changes(self._update_readers)
-        self._server.can_transfer = lambda: self._has_saved_readers and self._guard.links.is_complete
         if not self._is_successor and (pids := self._list_readers()):
             print_notice(
                 f"{self._mount_point.directory} stays mounted, read-only, until these processes exit: "
@@ -192,7 +189,7 @@ class MountLifetime:
     def _update_readers(self, readers: ProcessTable) -> None:
         self._guard.update_readers(readers)
         if self._served_path:
-            self._has_saved_readers = self._served_path.save_readers(
+            self._served_path.save_readers(
                 {pid: entry for pid, entry in readers.items() if pid not in self._ignored_pids}
             )
 
@@ -200,7 +197,7 @@ class MountLifetime:
         """Free the cache when the owner has finished, and whenever the mount has been without a reader."""
         server, poll_seconds = self._server, MIN_POLL_SECONDS
         release_time = time.monotonic() + AGENT_IDLE_SECONDS
-        while self._follow_mount_table() and (self._is_in_transfer() or not is_unused()):
+        while self._follow_mount_table() and not is_unused():
             had_owner = self._has_owner or not server.recovery.is_allowed.is_set()
             message = self._receive_message(poll_seconds)
             poll_seconds = min(1.2 * poll_seconds, READER_POLL_SECONDS)
@@ -233,21 +230,16 @@ class MountLifetime:
             kill_descendants(address)
 
     def _follow_mount_table(self) -> bool:
-        """Return False once no process can reach the mount. After a transfer, only its open files remain."""
-        if self._replacement_time is None:
+        """Return False once no process can reach the mount. A replaced one has only its open files."""
+        if not self._is_replaced:
             if get_mount_device(self._mount_point.directory) in (None, self._mount_point.device):
                 self._guard.update_links()
                 return self._is_reachable()
-            self._replacement_time = time.monotonic()
+            self._is_replaced = True
             if self._served_path:
                 self._served_path.release_path()
-        if not self._is_in_transfer():
             self._guard.release_mount()
         return not self._server.is_unmounted
-
-    def _is_in_transfer(self) -> bool:
-        start_time = self._replacement_time
-        return start_time is not None and time.monotonic() < start_time + TRANSFER_DELAY_SECONDS
 
     def _exclude_dependents(self) -> bool:
         return not self._served_path or self._served_path.exclude_dependents()

@@ -19,8 +19,7 @@ DIRECTORY_PREFIX = "pinch-mount-"
 NAMESPACE_VARIABLE = "PINCH_MOUNT_NAMESPACE"
 FUSE_CONFIG_PATH = "/etc/fuse.conf"
 MNT_DETACH = 2
-# Block sizes in statfs. They mark a mount for `is_replaceable` and for `is_transferable`.
-IDLE_BLOCK_BYTES, TRANSFERABLE_BLOCK_BYTES = 512, 1024
+IDLE_BLOCK_BYTES = 512  # The block size in statfs that marks a mount as replaceable.
 FUSE_REMEDY = (
     "Install fuse3 and make /dev/fuse readable and writable "
     "(in a container: --device /dev/fuse --cap-add SYS_ADMIN)"
@@ -77,13 +76,10 @@ def create_mount(
     return point, descriptor
 
 
-def open_mount(
-    path: str | None, is_read_only: bool, label: str, is_transfer: bool = False
-) -> tuple[MountPoint, MountDescriptors]:
+def open_mount(path: str | None, is_read_only: bool, label: str) -> tuple[MountPoint, MountDescriptors]:
     """Mount on `path`, or on a new private directory.
 
     `label` is the source in the mount table, from which `pinch publish` learns the version.
-    With `is_transfer`, it replaces the mount at `path`, whose fallback links serve the path in between.
     """
     remove_stale_mounts()
     keeps_directory = path is not None and os.path.lexists(path)
@@ -91,9 +87,9 @@ def open_mount(
         directory, descriptor = mount_private_directory(is_read_only, label)
     else:
         try:
-            directory, descriptor = mount_directory(path, is_read_only, label, is_transfer)
+            directory, descriptor = mount_directory(path, is_read_only, label)
         except AdmissionError:  # The previous mount's server may remove the directory, once, meanwhile.
-            directory, descriptor = mount_directory(path, is_read_only, label, is_transfer)
+            directory, descriptor = mount_directory(path, is_read_only, label)
     return MountPoint(directory, get_mount_device(directory), keeps_directory), descriptor
 
 
@@ -117,11 +113,9 @@ def mount_private_directory(is_read_only: bool, label: str) -> tuple[str, MountD
     raise errors[0]
 
 
-def mount_directory(
-    directory: str, is_read_only: bool, label: str, is_transfer: bool = False
-) -> tuple[str, MountDescriptors]:
+def mount_directory(directory: str, is_read_only: bool, label: str) -> tuple[str, MountDescriptors]:
     try:
-        if is_replacement := is_mounted(directory) and (is_transfer or is_replaceable(directory)):
+        if is_replacement := is_mounted(directory) and is_replaceable(directory):
             detach_mount(directory)
         check_unmounted(directory)  # Opening a mount whose server has died would block.
         os.makedirs(directory, 0o700, exist_ok=True)
@@ -270,13 +264,6 @@ def is_mounted(directory: str) -> bool:
 def is_replaceable(directory: str) -> bool:
     """Whether the mount's server has died, or has outlived its command and no process needs it."""
     return is_stale(directory) or os.statvfs(directory).f_bsize == IDLE_BLOCK_BYTES
-
-
-def is_transferable(directory: str) -> bool:
-    """Whether the mount's run has ended, and its readers may continue on a new mount of the version."""
-    with contextlib.suppress(OSError):
-        return os.statvfs(directory).f_bsize == TRANSFERABLE_BLOCK_BYTES
-    return False
 
 
 def is_stale(directory: str) -> bool:

@@ -52,7 +52,7 @@ class Overlay:
         self.unsynced_directories: set[Node] = set()
         self.retained_files: RetainedFiles | None = None  # Set once the output directory is released.
         # The version's changed, moved and removed entries. A directory's names do not count.
-        self.changed_ordinals: set[int] = set()
+        self.changed_sources: dict[int, File] = {}  # By ordinal.
         self.source_change_listeners: list[Callable[[File], None]] = []
         self.lost_change_paths: set[bytes] = set()  # Those of a killed server that had the same connection.
         self._node_ids = itertools.count(FIRST_CREATED_NODE_ID)
@@ -348,8 +348,8 @@ class Overlay:
             self.record_source_change(node.source)
 
     def record_source_change(self, file: File) -> None:
-        if file.ordinal not in self.changed_ordinals:
-            self.changed_ordinals.add(file.ordinal)
+        if file.ordinal not in self.changed_sources:
+            self.changed_sources[file.ordinal] = file
             for listener in self.source_change_listeners:
                 listener(file)
 

@@ -298,8 +298,6 @@ class Mount:
             if not owner.recv(1):  # The launcher was killed.
                 kill_descendants(self._agent_address)
         else:
-            if served_path:  # Those of the mount that this one has replaced.
-                server.readers.add_processes(served_path.load_readers())
             tasks: list[Callable[[], None]] = [shared.serve_copies] if shared else []
             if version_path and not shared:
                 standby = Standby(

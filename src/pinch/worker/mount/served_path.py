@@ -58,15 +58,13 @@ class ServedPath:
                 os.unlink(path)
                 os.rmdir(os.path.dirname(path))
 
-    def save_readers(self, readers: ProcessTable) -> bool:
-        """Leave `readers` to a run that replaces this mount. Return False if that fails."""
+    def save_readers(self, readers: ProcessTable) -> None:
+        """Leave `readers` to a successor."""
         if self._path is not None and self.is_version_path:
             with contextlib.suppress(OSError):
                 with open(f"{self._readers_path}.{os.getpid()}", "w") as file:
                     json.dump(readers, file)
                 os.replace(file.name, self._readers_path)
-                return True
-        return False
 
     def load_readers(self) -> ProcessTable:
         with contextlib.suppress(OSError, ValueError), open(self._readers_path) as file:

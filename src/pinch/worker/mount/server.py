@@ -28,7 +28,7 @@ from pinch.worker.mount.interrupts import explain_interrupt, explain_wait
 from pinch.worker.mount.kernel import Opcode, Operation, OperationError
 from pinch.worker.mount.late_writers import wait_for_writers
 from pinch.worker.mount.late_writes import LateWrites
-from pinch.worker.mount.mountpoint import IDLE_BLOCK_BYTES, TRANSFERABLE_BLOCK_BYTES, libc
+from pinch.worker.mount.mountpoint import IDLE_BLOCK_BYTES, libc
 from pinch.worker.mount.nodes import ROOT_NODE_ID
 from pinch.worker.mount.operations import MAX_WRITE_BYTES, Operations
 from pinch.worker.mount.other_runs import NO_LAUNCHER_PID, OtherRuns, RequestSource
@@ -92,8 +92,6 @@ class FuseServer:
         self.readers = ProcessSet()
         # Whether a process that the analysis has left is running. It may not have read yet.
         self.has_descendants: Callable[[], bool] = lambda: True
-        # Whether a new mount can take the path without a gap, and learn of the readers.
-        self.can_transfer: Callable[[], bool] = lambda: False
         self._version_root_names: list[bytes] | None = None
         self._has_ended = False
         self._failure_deadline = math.inf
@@ -117,15 +115,17 @@ class FuseServer:
         operations = Operations(reader, self._writes, threads, readahead, allows_direct_io)
         self._operations = operations.table
         self.late_writes = LateWrites(self._writes, addresses[0], self.close)
-        self.foreign_readers = served_path and ForeignReaders(
-            operations,
-            self._writes,
-            self.other_runs,
-            served_path,
-            threads,
-            self._handle_wait,
-            self._record_failed_fault,
-        )
+        self.foreign_readers: ForeignReaders | None = None
+        if served_path:
+            self.foreign_readers = ForeignReaders(
+                operations,
+                self._writes,
+                self.other_runs,
+                served_path,
+                threads,
+                self._handle_wait,
+                self._record_failed_fault,
+            )
         if not self._is_standalone:
             # A WRITE needs an open file, and may come from the kernel.
             for opcode in {Opcode.OPEN, *self._writes.table} - {Opcode.WRITE, Opcode.FSYNC, Opcode.FSYNCDIR}:
@@ -417,14 +417,8 @@ class FuseServer:
                 time.sleep(WAIT_INTERVAL_SECONDS)
 
     def _get_statistics(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes | memoryview:
-        if self._writes.is_closed and not self.has_descendants():
-            foreign_readers, has_readers = self.foreign_readers, bool(self.readers.list_running())
-            if foreign_readers and self.can_transfer() and not foreign_readers.needs_mount(has_readers):
-                return kernel.STATFS_OUT.pack(
-                    0, 0, 0, 0, 0, TRANSFERABLE_BLOCK_BYTES, kernel.MAX_NAME_BYTES, 0
-                )
-            if not has_readers:
-                return kernel.STATFS_OUT.pack(0, 0, 0, 0, 0, IDLE_BLOCK_BYTES, kernel.MAX_NAME_BYTES, 0)
+        if self._writes.is_closed and not (self.has_descendants() or self.readers.list_running()):
+            return kernel.STATFS_OUT.pack(0, 0, 0, 0, 0, IDLE_BLOCK_BYTES, kernel.MAX_NAME_BYTES, 0)
         return self._get_active_statistics(node_id, arguments, thread_id)
 
     def _handle_wait(self) -> None:

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import select
+import stat
 import subprocess
 import sys
 import threading
@@ -11,6 +12,7 @@ from collections.abc import Callable
 import msgspec
 
 from pinch.common.errors import PinchError, UnavailableError
+from pinch.model.manifest import File
 from pinch.worker.ipc.messages import Done, Failure, ReportFailure
 from pinch.worker.ipc.settings import AgentSettings
 from pinch.worker.mount import kernel
@@ -47,7 +49,7 @@ class Standby:
         self._shared: SharedConnection | None = None
         self._flags = ChangeFlags()
         self._lock = threading.Lock()
-        overlay.source_change_listeners.append(lambda file: self._announce_change(file.ordinal))
+        overlay.source_change_listeners.append(self._announce_change)
         poller = select.poll()
         poller.register(socket_descriptor, select.POLLIN)
         if poller.poll(0):  # Otherwise the path's server is suspended.
@@ -72,17 +74,25 @@ class Standby:
         if descriptor is not None and (shared := receive_connection(descriptor)):
             self._flags.map_flags(shared.state)
             self._shared = shared
-            for ordinal in list(self._overlay.changed_ordinals):
-                self._announce_change(ordinal)
+            for file in list(self._overlay.changed_sources.values()):
+                self._announce_change(file)
 
-    def _announce_change(self, ordinal: int) -> None:
-        """Make the kernel pass each `stat` of that entry under the version's path to its server."""
-        with self._lock, contextlib.suppress(OSError):  # The kernel has no such inode.
+    def _announce_change(self, file: File) -> None:
+        """Make the kernel pass each use of `file` under the version's path to its server."""
+        if not self._shared:
+            return
+        self._flags.add(node_id := file.ordinal + 1)
+        # The offset -1 drops only the attributes.
+        self._notify_kernel(kernel.NOTIFY_INVALIDATE_INODE, kernel.INVALIDATE_INODE_OUT.pack(node_id, -1, 0))
+        directory, _, name = file.path.rpartition(b"/")
+        if stat.S_ISDIR(file.entry.mode) and (parent := self._overlay.manifest.find_file(directory)):
+            header = kernel.INVALIDATE_ENTRY_OUT.pack(parent.ordinal + 1, len(name), kernel.FUSE_EXPIRE_ONLY)
+            self._notify_kernel(kernel.NOTIFY_INVALIDATE_ENTRY, header + name + b"\0")
+
+    def _notify_kernel(self, code: int, arguments: bytes) -> None:
+        with self._lock, contextlib.suppress(OSError):  # The kernel has not cached it.
             if self._shared:
-                self._flags.add(ordinal + 1)
-                arguments = kernel.INVALIDATE_INODE_OUT.pack(ordinal + 1, -1, 0)  # Only its attributes.
-                length = kernel.OUT_HEADER.size + len(arguments)
-                header = kernel.OUT_HEADER.pack(length, kernel.NOTIFY_INVALIDATE_INODE, 0)
+                header = kernel.OUT_HEADER.pack(kernel.OUT_HEADER.size + len(arguments), code, 0)
                 os.write(self._shared.connection, header + arguments)
 
     def _is_mounted(self, shared: SharedConnection) -> bool:

@@ -6,7 +6,7 @@ import shutil
 import time
 
 from pinch.common.system.linux import exchange_paths
-from pinch.worker.mount.mountpoint import detach_mount, is_mounted
+from pinch.worker.mount.mountpoint import detach_mount
 
 RETIRED_DIRECTORY_NAME = ".retired"
 RETENTION_SECONDS = 10  # A path lookup may have entered a directory of links before its exchange.
@@ -23,10 +23,13 @@ def redirect_temporary_path(
     for name in set(names):
         os.symlink(os.path.join(os.fsencode(version_path), name), name, dir_fd=covered_descriptor)
     os.utime(covered_descriptor)
-    detach_mount(directory)
-    if not is_mounted(directory):
-        os.symlink(os.path.basename(version_path), retired_path := f"{parent}/{os.path.basename(directory)}")
+    os.symlink(os.path.basename(version_path), retired_path := f"{parent}/{os.path.basename(directory)}")
+    try:
+        detach_mount(directory)
         exchange_paths(retired_path, directory)
+    except OSError:
+        os.unlink(retired_path)
+        raise
 
 
 def remove_retired_directories(parent: str) -> None:
