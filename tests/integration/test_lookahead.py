@@ -326,8 +326,8 @@ def test_absent_and_file_backed_pages_are_not_touched(job):
         pointers = np.array([address + 4096 * index for address in addresses for index in range(64)])
         items = [None] * len(pointers)
         items_address = ctypes.c_void_p.from_address(id(items) + 24).value
-        ctypes.memmove(items_address, pointers.ctypes.data, pointers.nbytes)
         import gc; gc.disable(); gc.freeze(); ctypes.pythonapi.Py_IncRef(ctypes.py_object(items))
+        ctypes.memmove(items_address, pointers.ctypes.data, pointers.nbytes)  # A collection would now crash.
         digest = follow(offsets)
         with open("/proc/self/pagemap", "rb", buffering=0) as file:
             entries = b"".join(os.pread(file.fileno(), 8 * 64, address // 512) for address in addresses)
