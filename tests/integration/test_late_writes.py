@@ -132,3 +132,14 @@ def test_save_includes_late_writes(cluster, label, run_shell, tmp_path, selector
     name = f"{label.partition('@')[0]}-results"
     saved_label = cluster.run_pinch("save", tmp_path / selector, name).stdout.strip()
     assert cluster.run_pinch("cat", saved_label, "late").stdout == "late\n"
+
+
+def test_waiting_late_writer_does_not_block_the_run_that_it_waits_for(cluster, label, run_shell, tmp_path):
+    os.mkfifo(resume := tmp_path / "resume")
+    background = f"(read line < {resume}; echo late > late) > /dev/null 2>&1 &"
+    script = f"cd $PINCH_DATA; echo $PINCH_DATA/value > stored_path; {background}"
+    command = [*PINCH_COMMAND, "run", label, "--output-directory", tmp_path / "output", "sh", "-c", script]
+    with (log_path := tmp_path / "log").open("w") as log:
+        subprocess.run(command, env=cluster.environment, stderr=log, timeout=TIMEOUT_SECONDS, check=True)
+    wait_script = f"echo > {resume}; until grep -q 'background process' {log_path}; do sleep 0.05; done"
+    assert run_shell(f"{wait_script}; cat $(cat stored_path)").stdout == "one\n"

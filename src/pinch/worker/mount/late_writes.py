@@ -12,6 +12,7 @@ from pinch.common.system.notices import print_notice
 from pinch.worker.mount.descendants import is_run_member
 from pinch.worker.mount.kernel import OperationError
 from pinch.worker.mount.late_writers import LATE_IDLE_SECONDS
+from pinch.worker.mount.lock_holders import LockHolders
 from pinch.worker.mount.output import LOCK_TIMEOUT_SECONDS
 from pinch.worker.mount.persistence import reopen_overlay
 from pinch.worker.mount.processes import describe_processes, has_fatal_signal, read_start_time
@@ -56,15 +57,17 @@ class LateWrites:
         if not is_run_member(thread_id, self._agent_address):
             raise OperationError(errno.EROFS)
         notice_time = time.monotonic() + LOCK_TIMEOUT_SECONDS
+        path = self._writes.overlay.output.path
+        lock_holders = LockHolders(path)
         while not (self._is_decided.is_set() and self._try_resume_writes()):
             if has_fatal_signal(thread_id):
                 raise OperationError(errno.EINTR)
+            if self._is_decided.is_set() and lock_holders.has_blocked_thread():
+                print_notice(f"a background process cannot write to {path}: the run that uses it is blocked")
+                raise OperationError(errno.EROFS)
             if self._is_decided.is_set() and time.monotonic() >= notice_time:
                 notice_time = math.inf
-                print_notice(
-                    f"a background process waits to write to {self._writes.overlay.output.path}, "
-                    "which another run, mount or save is using"
-                )
+                print_notice(f"a background process waits to write to {path}, which is in use")
             time.sleep(POLL_SECONDS)
 
     def _try_resume_writes(self) -> bool:
