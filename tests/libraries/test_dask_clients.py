@@ -197,7 +197,10 @@ def test_client_that_never_imports_pinch_gets_no_result_of_another_version(
         if first.stdout.readline() != "1\n":
             pytest.fail("the first client did not read version 1")
         code = create_client('print(client.submit(read_url, url, key="same-key").result())\n', "distributed")
-        result = Analysis(cluster, f"{name}@2", code, tmp_path, ["--no-mount"], arguments).finish()
+        try:
+            result = Analysis(cluster, f"{name}@2", code, tmp_path, ["--no-mount"], arguments).finish()
+        except AssertionError as error:  # It must not count as the expected failure.
+            pytest.fail(f"the second client has failed: {error}")
         first.communicate("\n", TIMEOUT_SECONDS)
     assert result.stdout != "1\n"
 
@@ -352,7 +355,7 @@ def test_scheduler_compares_a_version_that_the_workers_of_its_script_resolve(
                 assert not {is_finished} or future.result() == 2
                 while "same-key" not in client.cluster.scheduler.tasks:
                     time.sleep(0.01)
-                subprocess.run([sys.executable, *sys.argv[1:]], timeout=60)
+                subprocess.run([sys.executable, *sys.argv[1:]], timeout={2 * TIMEOUT_SECONDS})
     """
     result = run_script(cluster, code, tmp_path, tmp_path / "guest.py", name, tmp_path / "scheduler.json")
     assert (result.returncode, result.stdout) == (0, "" if expected_error else "2\n"), result.stderr
