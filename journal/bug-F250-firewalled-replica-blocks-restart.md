@@ -6,11 +6,7 @@
 
 **Cause.** The firewalled replica could still call out, and took etcd's one learner slot, but could never receive the snapshot.
 
-**Fix.** A sponsor requests a report from the joining replica before it changes the membership, so such a replica counts as silent.
+**Fix.** A sponsor connects to the joining replica's etcd port before it changes the membership. The first fix probed the API port instead,
+which missed a firewall on etcd's port alone and caused [F300](bug-F300-join-needs-api-port.md).
 
-**Test.** `test_member_that_accepts_no_connection_gets_no_learner` in `tests/faults/test_store_join.py`.
-
-**Remains.** A firewall that drops only the packets to etcd's port passes this check, and had the same effect in one trial. A probe of that port was
-drafted and dropped: the joining replica's etcd is stopped, so the probe depends on a refusal, and a network that answers a closed port with silence
-would prevent every join. `test_member_whose_etcd_port_drops_packets_gets_no_learner` is the expected failure. With a silent third replica, each
-clean restart also left the cluster without a quorum for 34 to 50 s.
+**Test.** `test_member_whose_etcd_port_is_firewalled_gets_no_learner` in `tests/faults/test_store_join.py`.

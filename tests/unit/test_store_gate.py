@@ -47,6 +47,12 @@ def test_complete_log_replaces_the_third_answer(own_index, incarnation, expected
     assert isinstance(action, expected)
 
 
+def test_recovery_without_the_third_waits_until_the_follower_has_read_its_log():
+    follower = MemberReport("b", "", is_stopped=True)
+    action = decide(create_stopped("a", 3, 7), follower, complete_log=CompleteLog("", LogPosition(3, 7)))
+    assert action == Wait("waiting for b to read its log")
+
+
 def test_member_replaces_its_own_learner_but_waits_for_another():
     assert isinstance(decide(create_stopped("a"), create_running("b", "b", learner="a")), Join)
     assert isinstance(decide(create_stopped("a"), create_running("b", "b", learner="c")), Wait)

@@ -24,6 +24,13 @@ async def probe_replica(http: HttpClient, name: str, address: str) -> ReplicaSta
     return decode_message(body, ReplicaStatus)
 
 
+async def list_reachable_replicas(http: HttpClient, addresses: list[str]) -> list[str]:
+    results = await gather_all(capture_error(probe_replica(http, "", address)) for address in addresses)
+    return [
+        item.address for item in results if isinstance(item, ReplicaStatus) and item.phase != "unreachable"
+    ]
+
+
 async def synchronize_clock(clock: ClusterClock, http: HttpClient, peer_addresses: list[str]) -> None:
     """Set `clock` to the median of the replicas' machine clocks."""
 

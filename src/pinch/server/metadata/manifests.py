@@ -16,6 +16,7 @@ from pinch.model.digest import ChunkReference
 from pinch.model.manifest import MAX_LEVEL, MAX_PAGE_BYTES, decode_page
 from pinch.model.messages import CommitRequest, Inventory, InventoryRequest
 from pinch.server.metadata.catalog import Catalog
+from pinch.server.metadata.client import list_reachable_replicas
 from pinch.server.node.settings import Tuning
 from pinch.server.storage.chunk_store import ChunkStore
 from pinch.server.storage.client import ChunkClient, split_into_batches
@@ -96,7 +97,8 @@ class ManifestStore:
         A peer that is silent or has lost its disk counts as dead. `verify_versions` fetches any page that
         only such a peer has from the storage nodes.
         """
-        peers = [ChunkClient(self._http, address) for address in self._peer_addresses]
+        addresses = await list_reachable_replicas(self._http, self._peer_addresses) or self._peer_addresses
+        peers = [ChunkClient(self._http, address) for address in addresses]
         for index in range(CATCH_UP_SLICE_COUNT):
             selection = InventoryRequest(index, CATCH_UP_SLICE_COUNT)
             inventories = await gather_all(capture_error(_list_pages(peer, selection)) for peer in peers)

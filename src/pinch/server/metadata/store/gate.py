@@ -85,6 +85,8 @@ def decide_action(
             and [peer.incarnation for peer in peers] == [complete_log.peer_incarnation]
             and (own.position or EMPTY_POSITION) >= complete_log.committed_position
         ):
+            if peers[0].position is None:  # Until then it reports no term, which fails the only attempt.
+                return Wait(f"waiting for {peers[0].name} to read its log")
             return _create_recovery([own, *peers])
         unit_names = " ".join(f"pinch-{name}" for name in missing_names)
         return Wait(

@@ -1,6 +1,8 @@
 """The requests that supervisors send to each other."""
 
 import asyncio
+import math
+import time
 from typing import TypeVar, cast
 
 import msgspec
@@ -12,6 +14,8 @@ from pinch.server.metadata.store.settings import MemberSettings, PeerCaller
 
 PEER_PATH = "/v1/store/peer"
 REPORT_TIMEOUT_SECONDS = 3.0
+SILENT_PEER_WAIT_SECONDS = 0.25  # For the report of a peer that has not sent its previous one.
+SILENCE_EXPIRY_SECONDS = 10.0  # A serving member requests no reports, so it does not see a peer return.
 CHANGE_TIMEOUT_SECONDS = 12.0
 
 T = TypeVar("T")
@@ -46,6 +50,8 @@ class AddLearner(SponsorRequest):
     request cannot remove a running member."""
     stale_learner_id: int | None = None
     """The learner of a third member whose join has failed, to remove first if it is still a learner."""
+    is_listening: bool = False
+    """The sender accepts connections on its etcd port during this request. Earlier releases do not."""
 
 
 class CommitBarrier(SponsorRequest):
@@ -84,6 +90,14 @@ class PeerClient:
     def __init__(self, settings: MemberSettings, call_peer: PeerCaller) -> None:
         self._names = settings.peer_names
         self._call_peer = call_peer
+        # By name: the monotonic start of the latest GetReport that has ended, and False after silence.
+        self._outcomes = dict.fromkeys(self._names, (-math.inf, True))
+        self._report_tasks: set[asyncio.Task[MemberReport | None]] = set()
+
+    async def close(self) -> None:
+        for task in self._report_tasks:
+            task.cancel()
+        await asyncio.gather(*self._report_tasks, return_exceptions=True)
 
     async def send_request(self, name: str, request: PeerRequest, result_type: type[T]) -> T:
         timeout_seconds = REPORT_TIMEOUT_SECONDS if isinstance(request, GetReport) else CHANGE_TIMEOUT_SECONDS
@@ -103,13 +117,30 @@ class PeerClient:
         return await self.send_request(name, request, cast(type[SummaryResult | None], SummaryResult | None))
 
     async def collect_reports(self, reserve_term: int = 0) -> list[MemberReport]:
-        """Return the reports of the peers that answer, in name order."""
+        """Return the reports of the peers that answer, in name order.
 
-        async def get_report(name: str) -> MemberReport | None:
-            try:
-                report = await self.send_request(name, GetReport(reserve_term), MemberReport)
-            except PinchError:
-                return None
-            return report if report.name == name else None
+        A restart takes many rounds, so only the first waits REPORT_TIMEOUT_SECONDS for a silent peer. Later
+        requests continue in the background, and an answer to any of them restores the full wait.
+        """
 
-        return [report for report in await asyncio.gather(*map(get_report, self._names)) if report]
+        async def wait_for_report(name: str) -> MemberReport | None:
+            requested_at, has_answered = self._outcomes[name]
+            is_silent = not has_answered and time.monotonic() - requested_at < SILENCE_EXPIRY_SECONDS
+            task = asyncio.create_task(self._fetch_report(name, reserve_term))
+            self._report_tasks.add(task)
+            task.add_done_callback(self._report_tasks.discard)
+            await asyncio.wait([task], timeout=SILENT_PEER_WAIT_SECONDS if is_silent else None)
+            return task.result() if task.done() else None
+
+        return [report for report in await asyncio.gather(*map(wait_for_report, self._names)) if report]
+
+    async def _fetch_report(self, name: str, reserve_term: int) -> MemberReport | None:
+        started_at = time.monotonic()
+        try:
+            report = await self.send_request(name, GetReport(reserve_term), MemberReport)
+        except PinchError:
+            report = None
+        # A stopped peer fails at once, and gets the full wait when it has restarted.
+        is_silent = report is None and time.monotonic() - started_at > SILENT_PEER_WAIT_SECONDS
+        self._outcomes[name] = max(self._outcomes[name], (started_at, not is_silent))
+        return report if report and report.name == name else None

@@ -216,7 +216,7 @@ async def _forward_log(stream: asyncio.StreamReader) -> str:
 
 def _get_peer_arguments(settings: MemberSettings) -> list[str]:
     return [
-        f"--listen-peer-urls=https://{_get_listen_address(settings)}",
+        f"--listen-peer-urls=https://{get_listen_address(settings)}",
         f"--peer-trusted-ca-file={settings.ca_certificate_file.absolute()}",
         f"--peer-cert-file={settings.certificate_file.absolute()}",
         f"--peer-key-file={settings.key_file.absolute()}",
@@ -250,7 +250,7 @@ def _get_common_arguments(settings: MemberSettings) -> list[str]:
     ]
 
 
-def _get_listen_address(settings: MemberSettings) -> str:
+def get_listen_address(settings: MemberSettings) -> str:
     host, port = parse_address(settings.peer_addresses[settings.name])
     host = settings.listen_host or host
     try:

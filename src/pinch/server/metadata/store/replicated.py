@@ -82,6 +82,7 @@ class EtcdStore(KeyValueStore):
             return
         self._task.cancel()
         await asyncio.wait([self._task])
+        await self._peers.close()
         await supervisor.close()
         await self._directory.close()
 

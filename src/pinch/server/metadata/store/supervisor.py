@@ -29,6 +29,7 @@ from pinch.server.metadata.store.gate import (
 )
 from pinch.server.metadata.store.gateway import EtcdGateway, Member
 from pinch.server.metadata.store.interface import StoreState
+from pinch.server.metadata.store.peer_port import listen_on_peer_port, probe_peer_port
 from pinch.server.metadata.store.peers import (
     AddLearner,
     CommitBarrier,
@@ -147,7 +148,8 @@ class Supervisor:
             if request.name not in self._settings.peer_names:
                 raise UnavailableError(f"{request.name!r} is not one of {self._settings.peer_names}")
             # A member that accepts no connection would hold etcd's only learner slot, and never catch up.
-            await self._peers.send_request(request.name, GetReport(), MemberReport)
+            if request.is_listening:
+                await probe_peer_port(self._settings.peer_addresses[request.name])
         async with self._membership_lock:  # Raft drops a change, with no error, while another is pending.
             if request.incarnation != self._incarnation:
                 raise UnavailableError("etcd has restarted since the join began")
@@ -260,8 +262,9 @@ class Supervisor:
         self.state = StoreState("joining", detail=f"catching up from {sponsor.name} as a learner")
         name, own_url = self._settings.name, self._settings.get_peer_url(self._settings.name)
         previous_id = next((member.id for member in sponsor.members if own_url in member.peer_urls), None)
-        request = AddLearner(sponsor.incarnation, name, previous_id, stale_learner_id)
-        members = await self._peers.send_request(sponsor.name, request, list[Member])
+        async with listen_on_peer_port(self._settings) as is_listening:
+            request = AddLearner(sponsor.incarnation, name, previous_id, stale_learner_id, is_listening)
+            members = await self._peers.send_request(sponsor.name, request, list[Member])
         member_id = next(member.id for member in members if own_url in member.peer_urls)
         urls = {url for member in members for url in member.peer_urls}
         names = [name for name in self._settings.peer_addresses if self._settings.get_peer_url(name) in urls]
