@@ -13,8 +13,9 @@ cluster's time, or one second after the name's last revocation, and each revocat
 **Tests.** `tests/faults/test_unknown_health.py::test_cache_token_is_issued_after_and_covered_by_revocations_of_its_name`, and in
 `tests/faults/test_wrong_clocks.py` the tests of node tokens.
 
-**Open.** A rotation runs without the cluster, and dates a cache node's token by the administrator's clock. Keeping the earlier time was tried, and
-left a revoked node revoked. The `rotation` case of those tests is the expected failure.
+**Rotations.** A rotation runs without the cluster, and dates a cache node's token by the administrator's clock. Keeping the earlier time was tried, and
+left a revoked node revoked (F261). The token's ID is now a hash of the new public key and the node's name, and `revoke --user` also revokes that
+ID. No revocation from before the rotation has it. The `rotation` case of those tests shows this.
 
 **Cost.** A revoked name can be added again only while the cluster runs. The
 administrator's token in `client.toml` still has its machine's time, since it must be issued without the cluster: `revoke --file` covers it.

@@ -23,4 +23,5 @@ brief's promises come first. Making `revoke` fail until every node confirms woul
 **Test.** `tests/faults/test_revocation_faults.py`. Its last test is the expected failure for the isolated node.
 
 **Cost.** `revoke` takes 3 s instead of 2 with a silent node, and at most 10 s. A storage node listens up to 4 s later while the replicas have no
-quorum. Nodes accept revocations from any storage node, as a restore does.
+quorum. By reading, during an outage each node sends at most 3 requests in 5 s, to random storage nodes, whatever the cluster's size. Each response
+has all revocations, and an idle connection closes after 60 s. Nodes accept revocations from any storage node, as a restore does.

@@ -6,6 +6,6 @@
 
 **Cause.** The rotation kept each token's time of issue, which the revocation covers.
 
-**Fix.** A cache node's token has the time of the rotation again. That reopens the rarer case in [F156](bug-F156-cache-token-issue-time.md).
+**Fix.** A cache node's token has the time of the rotation again. [F156](bug-F156-cache-token-issue-time.md) covers a fast clock by the token's ID.
 
 **Test.** `test_rotation_gives_a_revoked_cache_node_a_valid_token` in `tests/faults/test_wrong_clocks.py`.

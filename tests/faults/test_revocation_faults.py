@@ -84,7 +84,20 @@ def test_cache_node_serves_only_while_it_can_learn_of_revocations(create_cluster
         node.kill()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a partition looks like a total outage")
+def test_storage_node_without_the_endpoint_has_not_confirmed_a_revocation(create_cluster, tmp_path):
+    """Earlier releases lack the endpoint."""
+    cluster = create_cluster(2)
+    (tmp_path / "sitecustomize.py").write_text(
+        "from pinch.server.storage.revocation_endpoints import RevocationEndpoints\n"
+        "RevocationEndpoints.get_routes = lambda self: []\n"
+    )
+    cluster.kill_nodes("storage-0")
+    cluster.start_node("storage-0", ["env", f"PYTHONPATH={tmp_path}"])
+    cluster.wait_until_healthy()
+    assert "have not confirmed: storage-0" in cluster.run_pinch("token", "revoke", "--user=ada").stderr
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a partition looks like a total outage")
 def test_storage_node_that_reaches_no_other_node_refuses_a_revoked_token(create_cluster):
     cluster = create_cluster(2)
     revoked_run, _ = start_runs(cluster)
@@ -92,4 +105,7 @@ def test_storage_node_that_reaches_no_other_node_refuses_a_revoked_token(create_
     cluster.run_pinch("token", "revoke", "--user=ada")
     cluster.kill_nodes("storage-1", "metadata-0")
     cluster.start_node("storage-0")
-    assert wait_until(lambda: get_read_status(cluster, revoked_run, "storage-0"), "a response") != 200
+    status = wait_until(lambda: get_read_status(cluster, revoked_run, "storage-0"), "a response")
+    if status == 200:
+        pytest.fail("storage-0 has served the revoked token")
+    assert status in (401, 503)

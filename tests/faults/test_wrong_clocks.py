@@ -65,13 +65,7 @@ def get_token_status(cluster, name):
     return call_metadata(cluster.config, "GET", "/v1/revocations", token=token)[0]
 
 
-ROTATION_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a rotation has no other clock")
-
-
-@pytest.mark.parametrize(
-    "case",
-    ["running cluster", "stopped cluster", pytest.param("rotation", marks=ROTATION_MARK), "storage node"],
-)
+@pytest.mark.parametrize("case", ["running cluster", "stopped cluster", "rotation", "storage node"])
 def test_revocation_covers_a_node_token_from_a_fast_clock(create_cluster, tmp_path, case):
     cluster = create_cluster(2)
     add_arguments = ["add", cluster.directory, "added", "127.0.0.1:1"]

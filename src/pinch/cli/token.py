@@ -169,7 +169,8 @@ def revoke_tokens(token_ids: tuple[str, ...], users: tuple[str, ...], paths: tup
     if names := result.unconfirmed_names:
         click.echo(
             f"pinch: {len(names)} storage node(s) have not confirmed: {', '.join(names[:10])}. "
-            "Each applies it once it reaches another node. Stop one that workers alone can reach.",
+            "Each applies it once it reaches another node. Stop one that workers alone can reach. "
+            "A node of an earlier release cannot confirm: upgrade it.",
             err=True,
         )
     for user in sorted(set(result.unlisted_subjects) - set(result.storage_node_subjects)):

@@ -98,6 +98,11 @@ def create_token_id() -> str:
     return secrets.token_hex(TOKEN_ID_BYTES)
 
 
+def derive_token_id(public_key: str, node_name: str) -> str:
+    """Return the ID of the unlisted token that the rotation to public_key gives to a cache node."""
+    return blake3(f"{public_key}/{node_name}".encode()).hexdigest(TOKEN_ID_BYTES)
+
+
 def create_claims(role: Role, subject: str, is_cache: bool = False, issued_at: int | None = None) -> Claims:
     """Return the claims of a new token that does not expire. issued_at defaults to this machine's time."""
     issued_at = int(time.time()) if issued_at is None else issued_at

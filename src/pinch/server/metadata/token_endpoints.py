@@ -15,7 +15,7 @@ import msgspec
 from aiohttp import web
 from blake3 import blake3
 
-from pinch.common.errors import AuthorizationError, NotFoundError, UnavailableError, UsageError
+from pinch.common.errors import AuthorizationError, NotFoundError, PinchError, UsageError
 from pinch.common.transport.client import HttpClient, decode_message
 from pinch.common.transport.revocations import (
     RevocationRequest,
@@ -32,6 +32,7 @@ from pinch.common.transport.tokens import (
     TokenSigner,
     TokenVerifier,
     create_token_id,
+    derive_token_id,
     get_node_key,
     get_user_key,
 )
@@ -79,6 +80,7 @@ class TokenEndpoints:
         self._replica_names = {replica.name for replica in settings.replicas}
         # A rotation of the keys invalidates all tokens, so it starts a new list.
         self._token_prefix = TOKEN_PREFIX + (f"{settings.public_key}/" if settings.first_public_key else "")
+        self._rotated_public_key = settings.public_key if settings.first_public_key else None
         self._store = store
         self._catalog = catalog
         self._signer = signer
@@ -211,6 +213,8 @@ class TokenEndpoints:
             revocations[key] = max(now, self._verifier.revocations.get(key, 0) + 1, *issue_times)
             if subject not in members:  # A storage node keeps its own token, which is not listed.
                 revocations[get_node_key(subject)] = revocations[key]
+                if self._rotated_public_key:  # The rotation's clock may have been ahead.
+                    revocations[derive_token_id(self._rotated_public_key, subject)] = now
         # By ID too, for a user with a storage node's name and for nodes that do not know get_node_key.
         revocations |= {
             claims.token_id: now
@@ -237,7 +241,7 @@ class TokenEndpoints:
         return await complete_revocation(result)
 
     async def _push_revocations(self, keys: Collection[str]) -> list[str]:
-        """Send the committed revocations among `keys`, and return the storage nodes that did not answer."""
+        """Send the committed revocations among `keys`, and return the storage nodes that did not confirm."""
         await self._renew_lease()
         committed = self._verifier.revocations
         revocations = {key: committed[key] for key in keys if key in committed}
@@ -248,8 +252,7 @@ class TokenEndpoints:
             request = self._http.send_request(
                 member.address, "POST", "/v1/revocations", revocations, timeout_seconds=PUSH_TIMEOUT_SECONDS
             )
-            # A node of an earlier release lacks the endpoint, and polls.
-            if not isinstance(await capture_error(request), UnavailableError):
+            if not isinstance(await capture_error(request), PinchError):
                 unconfirmed_names.remove(member.name)
 
         with contextlib.suppress(TimeoutError):

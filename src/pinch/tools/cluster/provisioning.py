@@ -28,6 +28,7 @@ from pinch.common.transport.tokens import (
     TokenVerifier,
     create_claims,
     create_signing_key,
+    derive_token_id,
 )
 from pinch.model.ownership import Member
 from pinch.server.node.settings import (
@@ -128,6 +129,7 @@ def rotate_keys(directory: Path) -> list[Path]:
         signing_key=create_signing_key(),
         first_public_key=credentials.first_public_key or TokenSigner(credentials.signing_key).public_key,
     )
+    public_key = TokenSigner(credentials.signing_key).public_key
     node_directories = _map_in_threads(
         lambda node: write_node_directory(
             directory,
@@ -142,6 +144,7 @@ def rotate_keys(directory: Path) -> list[Path]:
             node.cache_bytes,
             # A cache node may have been revoked by name for the leak that this rotation answers.
             None if node.role == "cache" else _read_issue_time(node),
+            derive_token_id(public_key, node.name) if node.role == "cache" else None,
         ),
         nodes,
     )
@@ -187,9 +190,11 @@ def write_node_directory(
     site: str | None = None,
     cache_bytes: int | None = None,
     issued_at: int | None = None,
+    token_id: str | None = None,
 ) -> Path:
     certificate = issue_node_certificate(credentials.authority, parse_address(address)[0], role)
     signer = TokenSigner(credentials.signing_key)
+    claims = create_claims("admin" if role == "metadata" else "node", name, role == "cache", issued_at)
     node_directory = get_node_directory(directory, name)
     settings = NodeSettings(
         format_version=1,
@@ -201,9 +206,7 @@ def write_node_directory(
         public_key=signer.public_key,
         first_public_key=credentials.first_public_key,
         signing_key=credentials.signing_key if role == "metadata" else None,
-        token=signer.sign_claims(
-            create_claims("admin" if role == "metadata" else "node", name, role == "cache", issued_at)
-        ),
+        token=signer.sign_claims(replace(claims, token_id=token_id or claims.token_id)),
         replicas=credentials.replicas,
         tuning=tuning or credentials.tuning,
         site=site,
