@@ -9,5 +9,4 @@ placement groups await repair".
 
 **Test.** `tests/unit/test_cluster_limits.py::test_append_asks_another_replica_than_one_that_is_cut_off`.
 
-**A cut between two storage nodes.** The core tester found that appends wait if one of the two also restarts, since it cannot reconcile. That is
-as promised: a returning node is not counted until it has reconciled, and an append needs two replicas of every group.
+**A cut between two storage nodes**, one of which restarts, is [F302](bug-F302-cut-storage-link-blocks-appends.md).

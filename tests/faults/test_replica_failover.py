@@ -126,7 +126,7 @@ async def test_replica_that_reaches_no_peer_declares_no_node_dead(cluster, error
         raise error("the peer")
 
     async def record_change(change):
-        changes.append(change)
+        changes.append(change(await fetch_placement(metadata)))
 
     async def probe_no_node(placement):
         return {}
@@ -143,6 +143,8 @@ async def test_replica_that_reaches_no_peer_declares_no_node_dead(cluster, error
         monitor.probe_nodes = probe_no_node
         for _ in range(MIN_FAILED_PROBE_COUNT):
             await monitor._check_nodes()
+    dead_names = {member.name for item in changes for member in item.members if not member.is_live}
+    assert dead_names == (set(cluster.storage_names) if has_verdict else set())
     assert bool(changes) == has_verdict
 
 

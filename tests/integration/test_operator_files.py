@@ -55,3 +55,26 @@ def test_join_refuses_a_directory_that_the_user_cannot_enter(cluster, tmp_path, 
     assert [path.name for path in tmp_path.rglob("*")] == ["disk"]
     (tmp_path / "disk").chmod(0o711)
     installation.install_node(*arguments)
+
+
+@pytest.mark.parametrize("data_directory", ["/disks/link", "/disks/link/node"])
+def test_join_refuses_a_symlink_that_the_user_cannot_follow(cluster, tmp_path, monkeypatch, data_directory):
+    monkeypatch.setattr(installation, "check_account", lambda account: None)  # This Python may be in /root.
+    settings = load_node_settings(cluster.directory / "nodes/storage-0")
+    arguments = (settings, Path(data_directory), pwd.getpwuid(NOBODY_ID).pw_name, False, tmp_path)
+    installation.create_public_directory(tmp_path / "disks/private/disk")
+    (tmp_path / "disks/link").symlink_to("private/disk")
+    (tmp_path / "disks/private").chmod(0o700)
+    with pytest.raises(UsageError, match=f"cannot follow the symlink {tmp_path}/disks/link"):
+        installation.install_node(*arguments)
+    (tmp_path / "disks/private").chmod(0o711)
+    installation.install_node(*arguments)
+
+
+@pytest.mark.parametrize("create_link", [os.symlink, os.link])
+def test_monitoring_updates_a_linked_targets_file(cluster, tmp_path, create_link):
+    """A hard link shares the inode, as a bind mount does."""
+    (tmp_path / "linked.json").write_text("[]")
+    create_link(tmp_path / "linked.json", tmp_path / "targets.json")
+    cluster.run_pinch("cluster", "monitoring", tmp_path)
+    assert "storage-0" in (tmp_path / "linked.json").read_text()

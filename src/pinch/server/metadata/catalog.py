@@ -208,9 +208,10 @@ class Catalog:
         while True:
             dataset = await self._read_dataset(name)
             placement_revision, placement = await self._load_placement()
+            if placement_revision == ABSENT:
+                raise ConflictError(NO_PLACEMENT_MESSAGE)
             if not placement.groups:
-                remedy = f"; {NO_PLACEMENT_MESSAGE}" if placement_revision == ABSENT else ""
-                raise ConflictError(f"publishing needs storage nodes in at least 2 failure domains{remedy}")
+                raise ConflictError("publishing needs storage nodes in at least 2 failure domains")
             publishes = dict(dataset.record.publishes)
             evicted = dict(dataset.record.evicted_publishes)
             new_publish = PublishRecord(dataset.record.next_number, subject, time.time())

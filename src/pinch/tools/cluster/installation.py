@@ -59,8 +59,16 @@ def check_parent_directories(account: pwd.struct_passwd, data_directory: Path, r
     """Refuse a data_directory below an existing directory of `root` that the account cannot enter."""
     if account.pw_uid == os.getuid():
         return
-    for parent in reversed(data_directory.relative_to(root).parents[:-1]):
-        if (path := root / parent).is_dir() and not _can_run_command(account, ["test", "-x", "."], path):
+    relative_path = data_directory.relative_to(root)
+    for path in [*(root / parent for parent in reversed(relative_path.parents[:-1])), data_directory]:
+        if not path.is_dir():
+            return
+        if path.is_symlink() and not _can_run_command(account, ["test", "-e", f"./{path.name}"], path.parent):
+            raise UsageError(
+                f"the user {account.pw_name!r} cannot follow the symlink {path} to {path.resolve()}: "
+                "run `chmod a+x` on the directories that lead there"
+            )
+        if path != data_directory and not _can_run_command(account, ["test", "-x", "."], path):
             raise UsageError(f"the user {account.pw_name!r} cannot enter {path}: run `chmod a+x` on it")
 
 

@@ -18,7 +18,7 @@ PRIVATE_FILE_MODE = 0o600
 
 
 async def write_prometheus_files(metadata: MetadataClient, ca_certificate: str, directory: Path) -> int:
-    """Replace targets.json, create the other files if they are missing, and return the number of targets."""
+    """Rewrite targets.json, create the other files if they are missing, and return the number of targets."""
     status = await fetch_status(metadata)
     targets = [
         *(_create_target(item.name, item.address, "metadata") for item in status.metadata_replicas),
@@ -38,9 +38,11 @@ async def write_prometheus_files(metadata: MetadataClient, ca_certificate: str, 
     if not (directory / "token").exists():
         token = await create_token(metadata, TokenRequest("metrics", None, "prometheus", None))
         _install_file(directory / "token", token.encode(), PRIVATE_FILE_MODE)
-    _install_file(
-        directory / "targets.json", msgspec.json.format(msgspec.json.encode(targets)), PUBLIC_FILE_MODE
-    )
+    path, encoded_targets = directory / "targets.json", msgspec.json.format(msgspec.json.encode(targets))
+    if path.exists():  # A link or a bind mount refers to the inode, so that must stay.
+        path.write_bytes(encoded_targets)
+    else:
+        _install_file(path.resolve(), encoded_targets, PUBLIC_FILE_MODE)
     return len(targets)
 
 

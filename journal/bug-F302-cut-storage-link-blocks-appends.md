@@ -1,0 +1,20 @@
+# F302: a cut link between two storage nodes, and a restart of one, block every append
+
+**Found by** the core tester. A variant of F16. **Open.**
+
+**Symptom.** `verify` and a whole publish succeed, but an append exits with 69: "39 placement groups await repair". The status names the
+reconciling node. Nothing is lost.
+
+**Cause.** A restarted node reconciles a group only with the group's other holder. The replicas reach both, so neither is declared dead,
+and the groups stay under-replicated for as long as the link is cut. An append requires two reconciled replicas of every group.
+
+**Decision.** The refusal is what the guarantees state: a returning node is not counted until it has reconciled. The bug is that one cut link
+makes this state permanent, although appends are promised to need only their source.
+
+**Attempt.** Without the check of the groups in `_get_replication`, the audit alone decides, and the tester's script passes. But the append then
+committed with 103 groups under-replicated, against that guarantee. `test_append_waits_for_the_repair_after_a_forced_removal` failed too: during
+an ordinary repair, the user was told to replace or remove intact files. The change was dropped.
+
+**Left to try.** Relay a holder's inventory and chunks through a third node, or move the groups that the two nodes share.
+
+**Test.** `tests/faults/test_cut_storage_link.py` is the expected failure.
