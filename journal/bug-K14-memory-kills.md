@@ -19,13 +19,16 @@ shows that race as an expected failure that is not strict: it failed 3 times of 
 **Reproduced.** After random reads in 256 MiB, an analysis took huge pages at once: 140 to 195 MiB, by the budget. At 585ef15, 21 runs of 21 passed. At 890260b, 3 of 21 were killed, and the kernel
 killed the prediction process in 5 more. Pinch's other processes had grown by 2 to 4 MiB, and the prediction process adds 19.
 
-**Fix.** Below 1 GiB, the memory tier pays for both, so the total is at most that of 585ef15 before the agent reacts. The same allocations then passed 30 times of 30, without any kill.
-A tier of 12 MiB or less is left alone, so with a budget below 18 MiB the total can be up to 3 MiB higher. The expected failure above allocates more than fitted at 585ef15, and remains.
+**Partial fix.** Below 1 GiB, the memory tier paid for both, so the total was at most that of 585ef15 before the agent reacted. The same allocations then passed 30 times of 30, without any kill.
+The expected failure above allocates more than fitted at 585ef15, and remains.
 
 **Test.** `integration/test_memory_pressure.py::test_allocation_fits_a_small_worker_without_the_agent_reacting` stops the agent during the allocation.
 
-**Cost.** In 256 MiB with a 128 MiB budget, the tier has 53 MiB instead of 57, and 29 while the prediction process runs. This bound caused [F293](bug-F293-prediction-reserve-causes-refetch-storm.md) and
-[F294](bug-F294-small-share-disables-lookahead.md), so it no longer covers a run that refetches, or a small budget.
+**Cost.** In 256 MiB with a 128 MiB budget, the tier has 53 MiB instead of 57, and 29 while the prediction process runs.
+
+**Open.** That bound caused [F293](bug-F293-prediction-reserve-causes-refetch-storm.md) and [F294](bug-F294-small-share-disables-lookahead.md). It now applies only to a memory tier near a quarter of
+the limit, and only until the run has refetched 12 MiB. Otherwise the total is up to about 20 MiB above that of 585ef15 until the monitor reacts. The test's 16 MiB case with prefetch
+is an expected failure. The 30 runs above and the table below were not repeated with the narrower bound.
 
 `ecog_band_power` on the full-size `sub-03`, in 256 MiB with a 128 MiB budget over the `wan` link, with a step of 4 s. Runs that were killed:
 

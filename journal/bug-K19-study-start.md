@@ -13,8 +13,8 @@ The bound is on the whole run's reads, so a long run pays for the slow start onc
 **Result.** The four runs fetch 52 MiB. 100 workers with distinct arguments on 36 nodes, on one saturated machine, had no failure, and fetched a median of 35 MB for 32, against 68 MB before.
 The saturation by 1,500 workers needs many machines, and was not measured again.
 
-**Test.** `integration/test_worker_limits.py::test_distinct_runs_of_a_study_fetch_only_their_shards`. It now publishes its own version: with the traces of the module's other tests,
-several alignments each waste a window, and the runs fetched 55 MiB.
+**Test.** `integration/test_worker_limits.py::test_distinct_runs_of_a_study_fetch_only_their_shards`. Its case with traces of earlier commands is **open**, and a strict expected
+failure: several alignments each waste a window, and the runs fetch 55.3 MiB of the 52.8 allowed.
 
 **Cost.** `python -m benchmarks.simulate` (20 ms) stalls 109.4 s in all instead of 103.7. A first run that scans, or a run with another parameter, stalls up to 0.9 s longer, and one trace 1.2 s.
 

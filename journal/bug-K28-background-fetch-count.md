@@ -16,6 +16,6 @@ run never prints. The agent now prints a notice once the traffic exceeds twice t
 
 **Test.** `integration/test_continued_fetch_count.py`; `integration/test_memory_pressure.py::test_default_budgets_of_concurrent_runs_share_the_memory`;
 `integration/test_scratch_faults.py::test_default_budgets_of_concurrent_runs_share_the_disk`, which passed without a change;
-`integration/test_worker_limits.py::test_refetches_beyond_twice_the_limit_are_announced_during_the_run`, which replaces the expected failure.
+`integration/test_worker_limits.py::test_refetches_beyond_twice_the_limit_are_announced_during_the_run`, and beside it `test_max_fetch_bounds_refetches`, an expected failure: the bound on traffic is open.
 
 **Cost.** An update of a bitmap for each read through the mount, and about 100 bytes for each file or 64 MiB that it reads.

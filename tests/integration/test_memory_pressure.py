@@ -9,7 +9,7 @@ import pytest
 from benchmarks.cgroup import create_memory_cgroup
 from tests.support.runs import Analysis
 from tests.support.trees import create_random_bytes
-from tests.support.waiting import wait_until
+from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
 MIB = 1 << 20
 CONTENT_BYTES = 96 * MIB
@@ -39,6 +39,10 @@ CODE = f"""
     buffers.clear()
     print_checksum()
 """
+
+
+class OomKillError(Exception):
+    """Unlike AssertionError, a failed setup cannot raise it."""
 
 
 def has_prediction_process(agent):
@@ -127,7 +131,7 @@ def test_default_budgets_of_concurrent_runs_share_the_memory(cluster, tmp_path):
         pytest.param(
             *("16MiB", 186, True),
             marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the tier is smaller than the prediction process"
+                strict=True, raises=OomKillError, reason="the tier is smaller than the prediction process"
             ),
         ),
     ],
@@ -166,10 +170,10 @@ def test_allocation_fits_a_small_worker_without_the_agent_reacting(
             analysis.process.stdout.readline()
         finally:
             agent.resume()
-        try:
-            assert cgroup.get_oom_kill_count() == 0
-        finally:
-            analysis.finish()
+        if kill_count := cgroup.get_oom_kill_count():
+            analysis.process.communicate(timeout=TIMEOUT_SECONDS)
+            raise OomKillError(f"{kill_count} OOM kills")
+        analysis.finish()
 
 
 @pytest.mark.parametrize(("budget", "working_set_mib"), [("64MiB", 40), ("48MiB", 30), ("128MiB", 96)])

@@ -1,10 +1,13 @@
 """A worker's traffic and memory at their limits."""
 
+import json
+
 import pytest
 
 from benchmarks.cgroup import create_memory_cgroup
 from tests.support.runs import Analysis
 from tests.support.trees import create_random_bytes
+from tests.support.waiting import TIMEOUT_SECONDS
 
 MIB = 1 << 20
 SHARD_BYTES = 12 * MIB
@@ -18,9 +21,26 @@ READ_RANGE = """
 """
 
 
+class ExcessTrafficError(Exception):
+    """Unlike AssertionError, a failed setup cannot raise it."""
+
+
+def check_traffic(fetched_bytes, max_bytes):
+    if fetched_bytes > max_bytes:
+        raise ExcessTrafficError(f"fetched {fetched_bytes} bytes, more than {max_bytes}")
+
+
 @pytest.fixture(scope="module")
 def version(cluster):
     return cluster.publish_files({"data.bin": create_random_bytes(96 * MIB, 1)})
+
+
+@pytest.mark.xfail(strict=True, raises=ExcessTrafficError, reason="a block that is fetched again counts once")
+def test_max_fetch_bounds_refetches(cluster, version, tmp_path):
+    options = ["--cache-budget", "16MiB", "--max-fetch", "50MiB", "--stall-timeout", "5"]
+    analysis = Analysis(cluster, version.label, READ_RANGE, tmp_path, options, [0, 40 * MIB, 8])
+    analysis.process.communicate(timeout=2 * TIMEOUT_SECONDS)  # A fix may fail the run at the limit.
+    check_traffic(json.loads(analysis.report_file.read_text())["bytes_fetched"], (2 * 50 + 30) * MIB)
 
 
 @pytest.mark.parametrize("budget_mib", [16, 64])
@@ -34,8 +54,27 @@ def test_refetches_beyond_twice_the_limit_are_announced_during_the_run(
     assert is_announced == (outcome.report["bytes_fetched"] > (2 * 50 + 30) * MIB) == (budget_mib == 16)
 
 
-def test_distinct_runs_of_a_study_fetch_only_their_shards(cluster, tmp_path):
-    version = cluster.publish_files({"data.bin": create_random_bytes(96 * MIB, 1)})  # It has no traces.
+@pytest.mark.parametrize(
+    "earlier_budgets",
+    [
+        [],
+        pytest.param(
+            ["16MiB", "16MiB", "64MiB"],
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=ExcessTrafficError,
+                reason="the replay of each earlier trace wastes a window",
+            ),
+        ),
+    ],
+    ids=["no_traces", "earlier_traces"],
+)
+def test_distinct_runs_of_a_study_fetch_only_their_shards(cluster, tmp_path, earlier_budgets):
+    version = cluster.publish_files({"data.bin": create_random_bytes(96 * MIB, 1)})
+    for index, budget in enumerate(earlier_budgets):
+        (directory := tmp_path / str(index)).mkdir()
+        options = ["--cache-budget", budget, "--max-fetch", "50MiB"]
+        Analysis(cluster, version.label, READ_RANGE, directory, options, [0, 40 * MIB, 8]).finish()
     # The wait lets the prefetch finish, so that the result does not depend on the machine's load.
     code = READ_RANGE + "    import time; time.sleep(1)"
     options, fetched_bytes = ["--cache-budget", "128MiB", "--max-fetch", "100%"], 0
@@ -43,7 +82,7 @@ def test_distinct_runs_of_a_study_fetch_only_their_shards(cluster, tmp_path):
         arguments = [index * SHARD_BYTES, SHARD_BYTES, 1]
         outcome = Analysis(cluster, version.label, code, tmp_path, options, arguments).finish()
         fetched_bytes += outcome.report["bytes_fetched"]
-    assert fetched_bytes <= 1.1 * 4 * SHARD_BYTES
+    check_traffic(fetched_bytes, 1.1 * 4 * SHARD_BYTES)
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="the allocation races with the memory monitor")
