@@ -1,6 +1,7 @@
 """The mount's readers after a lazy unmount, a failed run and the server's death, and the server's memory."""
 
 import contextlib
+import json
 import mmap
 import os
 import shlex
@@ -232,6 +233,33 @@ def test_library_path_in_the_mount_reaches_only_the_analysis(cluster, tmp_path, 
         wait_until(lambda: (tmp_path / "log").read_text() == f"{library_path} {program_path}\n100000\n")
     finally:
         unmount_by_force(tmp_path / "data")  # Nothing else ends a deadlock.
+
+
+@pytest.mark.parametrize(
+    "library_path, script, expected_status",
+    [
+        ("data/lib", 'PINCH_CONFIG=<(cat $PINCH_CONFIG) "$@" --report=report true', 2),
+        ("data/lib", 'mkfifo pipe; cat pipe > report & "$@" --report=pipe true', 2),
+        ("data/lib", '"$@" --report=/dev/stdout true | cat > report', 0),
+        ("data/lib", '"$@" --report=report true', 0),
+        ("data-2:", 'PINCH_CONFIG=<(cat $PINCH_CONFIG) "$@" --report=report true', 0),
+        ("data-2:", 'mkfifo pipe; cat pipe > report & "$@" --report=pipe true', 0),
+    ],
+)
+def test_restart_for_the_library_path_loses_no_pipe(
+    cluster, version, tmp_path, library_path, script, expected_status
+):
+    command = ["timeout", str(TIMEOUT_SECONDS), *PINCH_COMMAND, "run", version.label, "--mount-path=data"]
+    result = subprocess.run(
+        ["bash", "-c", f"{script}; status=$?; wait; exit $status", "bash", *command],
+        env=cluster.environment | {"LD_LIBRARY_PATH": library_path},
+        cwd=tmp_path,
+        capture_output=True,
+        text=True,
+    )
+    assert result.returncode == expected_status
+    assert ("LD_LIBRARY_PATH" in result.stderr) == bool(expected_status)
+    assert json.loads((tmp_path / "report").read_text()).get("exit_status", 0) == expected_status
 
 
 def test_script_without_an_interpreter_line_runs(cluster, version, tmp_path):

@@ -123,7 +123,15 @@ def command(
             memory_scope=create_memory_scope("launcher", os.getpid()),
         )
         report = launch_run(
-            settings, reference, words, not no_mount, mount_path, output_directory, other_references, run_id
+            settings,
+            reference,
+            words,
+            not no_mount,
+            mount_path,
+            output_directory,
+            other_references,
+            run_id,
+            report_file.name if report_file else None,
         )
     except PinchError as error:
         report = Report(exit_status=error.exit_status, failure=Failure.from_error(error).text)

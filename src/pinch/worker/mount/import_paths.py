@@ -3,8 +3,10 @@
 import contextlib
 import os
 import re
+import stat
 import sys
 
+from pinch.common.errors import UsageError
 from pinch.common.system.procfs import read_process_file
 from pinch.model.names import parse_reference
 from pinch.worker.mount.path_locks import get_parent_directory
@@ -51,11 +53,24 @@ def pop_original_search_paths() -> dict[str, str]:
     return get_search_paths() | ({} if library_path is None else {"LD_LIBRARY_PATH": library_path})
 
 
-def apply_library_path() -> None:
+def check_reopenable(path: str) -> None:
+    """Raise UsageError if `path` is a pipe, whose content or reader a restart would lose."""
+    with contextlib.suppress(OSError):
+        if stat.S_ISFIFO(os.stat(path).st_mode):
+            raise UsageError(
+                f"{path} cannot be a pipe while LD_LIBRARY_PATH has an entry in the mount: "
+                "use a regular file, or set LD_LIBRARY_PATH inside the analysis"
+            )
+
+
+def apply_library_path(report_path: str | None = None) -> None:
     """Start the command again if LD_LIBRARY_PATH has changed, since the dynamic loader reads it only once."""
     entries = os.fsdecode(read_process_file(os.getpid(), "environ")).split("\0")
     environment = dict(entry.split("=", 1) for entry in entries if "=" in entry)
     if (original := environment.get("LD_LIBRARY_PATH")) and original != os.environ["LD_LIBRARY_PATH"]:
+        check_reopenable(os.environ["PINCH_CONFIG"])
+        if report_path:  # An inherited pipe, such as /dev/stdout, stays open and resolves to no file.
+            check_reopenable(os.path.realpath(report_path))
         environment[ORIGINAL_LIBRARY_PATH_VARIABLE] = original
         environment["LD_LIBRARY_PATH"] = os.environ["LD_LIBRARY_PATH"]
         os.execve(sys.executable, [sys.executable, *sys.orig_argv[1:]], environment)
