@@ -10,4 +10,5 @@ holder has written, the write gets `EROFS` at once, as it would afterwards ([F55
 
 **Test.** `integration/test_late_writes.py::test_late_writer_waits_for_a_run_that_only_reads`, and the test after it.
 
-**Cost.** A run that has the directory, writes nothing, and waits for that very write of the earlier run's process, now waits until it is interrupted.
+**Still open** for a run that reads for over 18 s. The wait without a timeout deadlocked ([F308](bug-F308-waiting-late-writer-deadlocks-next-run.md)), and so did a wait that watched
+the run's threads, so [F317](bug-F317-late-writer-deadlocks-standing-worker.md) gave it a timeout. `test_late_write_outlasts_a_long_run_that_only_reads` is the expected failure.

@@ -3,11 +3,13 @@
 import contextlib
 import fcntl
 import os
+import signal
 import subprocess
 
 import pytest
 
 from pinch.tools.publisher.run_output import MAX_CLOCK_SKEW_SECONDS
+from pinch.worker.mount.descendants import add_children
 from pinch.worker.mount.processes import read_start_time
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
@@ -143,3 +145,45 @@ def test_waiting_late_writer_does_not_block_the_run_that_it_waits_for(cluster, l
         subprocess.run(command, env=cluster.environment, stderr=log, timeout=TIMEOUT_SECONDS, check=True)
     wait_script = f"echo > {resume}; until grep -q 'background process' {log_path}; do sleep 0.05; done"
     assert run_shell(f"{wait_script}; cat $(cat stored_path)").stdout == "one\n"
+
+
+def test_late_writes_do_not_deadlock_a_run_that_waits_for_a_standing_worker(
+    cluster, label, run_shell, tmp_path
+):
+    for name in ("resume", "request", "reply"):
+        os.mkfifo(tmp_path / name)
+    # One timeout covers all of these writes. With one for each, the writer would outlast TIMEOUT_SECONDS.
+    writer = f"read line < {tmp_path}/resume; for i in $(seq 100); do touch late; done; touch {tmp_path}/done"
+    script = f"cd $PINCH_DATA; echo $PINCH_DATA/value > stored_path; ({writer}) > /dev/null 2>&1 & echo $!"
+    command = [*PINCH_COMMAND, "run", label, "--output-directory", tmp_path / "output", "sh", "-c", script]
+    with (log_path := tmp_path / "log").open("w") as log, (tmp_path / "pid").open("w") as pid_file:
+        subprocess.run(
+            command, env=cluster.environment, stdout=pid_file, stderr=log, timeout=TIMEOUT_SECONDS, check=True
+        )
+    worker = subprocess.Popen(["sh", "-c", 'read path < request; exec cat "$path" > reply'], cwd=tmp_path)
+    try:
+        result = run_shell(
+            f"path=$(cat stored_path); cd {tmp_path}; echo > resume; "
+            f"until grep -q 'background process' {log_path}; do sleep 0.05; done; "
+            "echo $path > request; cat reply; until [ -e done ]; do sleep 0.05; done"
+        )
+    finally:
+        worker.kill()
+        if not (tmp_path / "done").exists():  # Only the writer's death ends a deadlock.
+            for pid in add_children([int((tmp_path / "pid").read_text())]):
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(pid, signal.SIGKILL)
+        worker.wait()
+    assert result.stdout == "one\n"
+    assert "cannot write" in log_path.read_text()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a late write's wait has a timeout")
+def test_late_write_outlasts_a_long_run_that_only_reads(start_late_writer, run_shell, tmp_path):
+    start_late_writer("echo early > early", f"echo late > late; echo 0 > {tmp_path}/status")
+    wait_script = (
+        f"until [ -s {tmp_path}/status ] || ((SECONDS > {TIMEOUT_SECONDS // 2})); do sleep 0.1; done"
+    )
+    run_shell(f"echo > {tmp_path}/resume; {wait_script}")
+    wait_until(lambda: (tmp_path / "status").exists() and (tmp_path / "status").read_text())
+    assert (tmp_path / "status").read_text() == "0\n"

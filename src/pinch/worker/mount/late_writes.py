@@ -12,13 +12,15 @@ from pinch.common.system.notices import print_notice
 from pinch.worker.mount.descendants import is_run_member
 from pinch.worker.mount.kernel import OperationError
 from pinch.worker.mount.late_writers import LATE_IDLE_SECONDS
-from pinch.worker.mount.lock_holders import LockHolders
 from pinch.worker.mount.output import LOCK_TIMEOUT_SECONDS
 from pinch.worker.mount.persistence import reopen_overlay
 from pinch.worker.mount.processes import describe_processes, has_fatal_signal, read_start_time
 from pinch.worker.mount.writes import WriteOperations
 
 POLL_SECONDS = 0.02
+# The kernel locks the parent directory until a request such as CREATE is answered, and the run that has the
+# output directory may depend on a lookup there. Only a timeout ends every such cycle.
+LOCK_WAIT_TIMEOUT_SECONDS = 18
 
 
 class LateWrites:
@@ -32,6 +34,8 @@ class LateWrites:
         self._is_accepted = False
         self._is_decided = threading.Event()
         self._lock = threading.Lock()
+        # Shared by all writes until one succeeds, so that a writer that retries cannot block lookups again.
+        self._lock_deadline = math.inf
         self._consumer_start_times: dict[int, int | None] = {}
 
     @property
@@ -58,12 +62,11 @@ class LateWrites:
             raise OperationError(errno.EROFS)
         notice_time = time.monotonic() + LOCK_TIMEOUT_SECONDS
         path = self._writes.overlay.output.path
-        lock_holders = LockHolders(path)
         while not (self._is_decided.is_set() and self._try_resume_writes()):
             if has_fatal_signal(thread_id):
                 raise OperationError(errno.EINTR)
-            if self._is_decided.is_set() and lock_holders.has_blocked_thread():
-                print_notice(f"a background process cannot write to {path}: the run that uses it is blocked")
+            if time.monotonic() >= self._lock_deadline:
+                print_notice(f"a background process cannot write to {path}, which is still in use")
                 raise OperationError(errno.EROFS)
             if self._is_decided.is_set() and time.monotonic() >= notice_time:
                 notice_time = math.inf
@@ -79,11 +82,14 @@ class LateWrites:
                 try:
                     reopen_overlay(overlay)
                 except BlockingIOError:
+                    deadline = time.monotonic() + LOCK_WAIT_TIMEOUT_SECONDS
+                    self._lock_deadline = min(self._lock_deadline, deadline)
                     return False
                 except (OSError, msgspec.DecodeError) as error:
                     print_notice(f"a background process cannot write to {overlay.output.path}: {error}")
                     raise OperationError(errno.EROFS) from None
                 self.is_resumed, self._writes.is_closed = True, False
+                self._lock_deadline = math.inf
             self._writes.change_time = time.monotonic()
         return True
 
