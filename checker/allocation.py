@@ -3,7 +3,7 @@
 import contextlib
 import os
 import zlib
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from pathlib import Path
 
 import psutil
@@ -42,13 +42,13 @@ def list_lock_holders(directory: str, offset: int) -> list[int]:
     return [int(fields[-4]) for fields in records if fields[-2] == start and fields[-5] == "READ"]
 
 
-def list_dependent_runs(directory: str | None) -> list[int]:
+def list_dependent_runs(directory: str | None, run_pids: Collection[int]) -> list[int]:
     """Return the launchers of concurrent runs of a version, for which the mount on its default path stays."""
     if directory is None:
         return []
-    with contextlib.suppress(OSError):  # The mount may have replaced one whose server was killed.
-        if os.readlink(version_path := directory.rpartition(".")[0]) == directory:
-            directory = version_path
+    version_path = directory.rpartition(".")[0]  # If `directory` is a temporary path.
+    if any(pid in run_pids for pid in list_lock_holders(version_path, SERVER_LOCK_OFFSET)):
+        directory = version_path  # The run has started a successor for its killed server.
     return list_lock_holders(directory, DEPENDENT_LOCK_OFFSET)
 
 

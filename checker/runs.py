@@ -70,7 +70,7 @@ def wait_for_dependent_runs(observer: RunObserver, mount_point: str | None) -> N
         now = time.monotonic()
         deadlines = {
             pid: deadlines.get(pid, now + HANG_TIMEOUT_SECONDS)
-            for pid in list_dependent_runs(mount_point)
+            for pid in list_dependent_runs(mount_point, observer.processes)
             if pid not in observer.processes
         }
         if not deadlines or now > min(deadlines.values()):

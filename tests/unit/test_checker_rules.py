@@ -74,7 +74,7 @@ def test_step_that_expects_status_69_has_its_output_checked(stdout, stderr, faul
 def test_only_another_run_excuses_a_remaining_mount_until_it_hangs(monkeypatch, holder_pid, expected_seconds):
     clock, sleeps = itertools.count(), []
     monkeypatch.setattr(runs, "time", SimpleNamespace(monotonic=clock.__next__, sleep=sleeps.append))
-    monkeypatch.setattr(runs, "list_dependent_runs", lambda _: [holder_pid])
+    monkeypatch.setattr(runs, "list_dependent_runs", lambda *_: [holder_pid])
     observer = SimpleNamespace(processes={1: None}, list_live_processes=lambda: len(sleeps) < 1000)
     runs.wait_for_dependent_runs(observer, "mount")
     assert len(sleeps) == expected_seconds
