@@ -148,6 +148,22 @@ def test_successor_serves_a_user_without_root(cluster, label, on_node, job_direc
     assert subprocess.check_output(command, env=environment, text=True, timeout=TIMEOUT_SECONDS) == "one"
 
 
+def test_analysis_with_a_mapping_ends_after_the_kill_of_its_server(start_task):
+    """Its page fault makes the successor open the file, for readahead, while that page is locked."""
+    first, second = start_task("--max-fetch", "100%"), start_task("--max-fetch", "100%")
+    first.evaluate(
+        "globals().update(mapping=mmap.mmap(os.open(data / 'signal', 0), 0, access=mmap.ACCESS_READ))"
+    )
+    first.kill_server()
+    print("zlib.crc32(mapping)\n", file=first.analysis.process.stdin, flush=True)
+    try:
+        assert first.analysis.process.wait(TIMEOUT_SECONDS) == 69
+    except subprocess.TimeoutExpired:  # Nothing else ends the deadlock.
+        subprocess.run(["umount", "-fl", first.path], check=False)
+        raise
+    second.finish()
+
+
 def test_run_starts_beside_a_suspended_server_and_outlives_it(start_task):
     first = start_task()
     suspend_process(server := first.analysis.get_children()[1])

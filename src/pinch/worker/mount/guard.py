@@ -104,7 +104,7 @@ def run_guard(
 ) -> None:
     """Wait for the server's death, and then remove the mount once its readers have exited.
 
-    On a version's path, the readers from concurrent runs do not count, since those runs start a successor.
+    On a version's path, other runs' readers do not count: those runs start a successor, or have failed.
     """
     os.chdir("/")
     last_line = b"{}"
@@ -126,7 +126,7 @@ def run_guard(
     while mount_point.is_mounted():
         pids = {*readers.list_running(), *(find_descendants(agent_address) if agent_address else ())}
         if server_lock is not None:
-            pids = {pid for pid in pids if not other_runs.find_source(pid).directory}
+            pids = {pid for pid in pids if not other_runs.find_source(pid).agent_address}
         # Before Linux 6.9, a killed reader cannot exit during a request that the server has read.
         if all(map(has_fatal_signal, pids)):
             break

@@ -27,10 +27,10 @@ def record_init(
     return operation(node_id, arguments, thread_id)
 
 
-def adapt_operations(operations: dict[int, Operation]) -> None:
+def adapt_operations(operations: dict[int, Operation], own_thread_ids: set[int]) -> None:
     """Wrap the entries of `operations`, which must be those of an empty, closed overlay."""
     operations[Opcode.RELEASE] = functools.partial(release_file, operations[Opcode.RELEASE])
-    operations[Opcode.OPEN] = functools.partial(open_file, operations[Opcode.OPEN], set())
+    operations[Opcode.OPEN] = functools.partial(open_file, operations[Opcode.OPEN], set(), own_thread_ids)
     operations[Opcode.OPENDIR] = functools.partial(open_directory, operations[Opcode.OPENDIR])
     for opcode in operations.keys() - {Opcode.FORGET, Opcode.BATCH_FORGET, Opcode.RELEASE}:
         operations[opcode] = functools.partial(check_node, operations[opcode])
@@ -51,11 +51,19 @@ def release_file(operation: Operation, node_id: int, arguments: memoryview, thre
 
 
 def open_file(
-    operation: Operation, opened_node_ids: set[int], node_id: int, arguments: memoryview, thread_id: int
+    operation: Operation,
+    opened_node_ids: set[int],
+    own_thread_ids: set[int],
+    node_id: int,
+    arguments: memoryview,
+    thread_id: int,
 ) -> Reply:
-    """The first open drops the file's pages, which the killed run may have changed through a mapping."""
+    """The first open drops the file's pages, which the killed run may have changed through a mapping.
+
+    The server's own open, for readahead, would wait for the page whose fault it is answering.
+    """
     handle, flags = kernel.OPEN_OUT.unpack(operation(node_id, arguments, thread_id))
-    if node_id not in opened_node_ids:
+    if node_id not in opened_node_ids and thread_id not in own_thread_ids:
         opened_node_ids.add(node_id)
         flags &= ~kernel.FOPEN_KEEP_CACHE
     return kernel.OPEN_OUT.pack(handle, flags)

@@ -150,7 +150,7 @@ class FuseServer:
         self._overlay.lost_change_paths = state.changed_paths
         if state.init_arguments:
             self._operations[Opcode.INIT](ROOT_NODE_ID, memoryview(state.init_arguments), 0)
-        adapt_operations(self._operations)
+        adapt_operations(self._operations, self.threads.thread_ids)
         self.retries_failures = True
         self.close()
         self.list_root_names()  # While it has an agent.
