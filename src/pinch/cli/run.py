@@ -131,7 +131,7 @@ def command(
             output_directory,
             other_references,
             run_id,
-            report_file.name if report_file else None,
+            f"/proc/self/fd/{report_file.fileno()}" if report_file else None,  # Its name can be an int.
         )
     except PinchError as error:
         report = Report(exit_status=error.exit_status, failure=Failure.from_error(error).text)
