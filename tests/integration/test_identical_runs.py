@@ -9,6 +9,7 @@ from unittest.mock import patch
 
 import pytest
 
+from pinch.worker.agent.earlier_runs import expand_pattern
 from tests.support.trees import create_random_bytes, write_tree
 from tests.support.waiting import TIMEOUT_SECONDS
 
@@ -165,3 +166,11 @@ print(sum(len(dataset.open(name).read()) for name in {list(FILES)}))
     store_trace(run_analysis)
     result = run_analysis("50%")
     assert result.returncode != 0 and "an identical earlier run" in result.stderr, result.stderr
+
+
+def test_pattern_is_expanded_only_in_one_named_directory(tmp_path):
+    """The text after a variable, as in `"$PINCH_DATA"/*/*.bin`, looks like an absolute pattern."""
+    root = bytes(write_tree(tmp_path, {"list/subject": b"1"}))
+    assert expand_pattern(root + b"/list/s*") == [root + b"/list/subject"]
+    for pattern in (b"/*", b"/*/*", root + b"/*/subject"):
+        assert expand_pattern(pattern) == [pattern]

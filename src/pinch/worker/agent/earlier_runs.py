@@ -144,9 +144,12 @@ def are_files_unchanged(inputs: RunInputs, unix_time: float) -> bool:
 
 
 def expand_pattern(path: bytes) -> list[bytes]:
+    """Expand wildcards in the last component only, and not in `/`, so that one directory at most is read."""
     import glob  # Most runs have no identical earlier one.
 
-    return list(itertools.islice(glob.iglob(path), MAX_ENTRY_COUNT + 1)) or [path]
+    directory, name = os.path.split(os.path.normpath(path))
+    matches = glob.iglob(os.path.join(glob.escape(directory), name)) if directory.strip(b"/") else []
+    return list(itertools.islice(matches, MAX_ENTRY_COUNT + 1)) or [path]
 
 
 def are_packages_unchanged(inputs: RunInputs, unix_time: float) -> bool:
