@@ -597,3 +597,36 @@ def test_part_is_not_exported_beside_a_nested_file_of_a_deleted_version(cluster,
     if path:
         assert_refused(cluster, tmp_path, "outside this export", *arguments)
     cluster.run_pinch("export", *arguments, *["--keep-extra"] * bool(path))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="these paths' records are not read")
+@pytest.mark.parametrize("is_excluded", [True, False])
+def test_file_of_a_deleted_version_in_another_part_is_refused(cluster, tmp_path, is_excluded):
+    files = dict.fromkeys(["a/0", "b/0"], b"1")
+    version = cluster.publish_files(files)
+    name = version.dataset_name
+    label = cluster.publish_files(files | {"a/new/1": b"2"}, name).label
+    if is_excluded:
+        cluster.run_pinch("export", label, tmp_path)
+    else:
+        cluster.run_pinch("export", version.label, tmp_path)
+        cluster.run_pinch("export", f"{label}/a/new", tmp_path / "a/new")
+    cluster.publish_files(files | {"b/0": b"3"}, name)
+    cluster.run_pinch("delete", label)
+    arguments = [name, tmp_path, "--exclude", "./a"] if is_excluded else [f"{name}/b", tmp_path / "b"]
+    assert_refused(cluster, tmp_path, "outside this export", *arguments, "--overwrite")
+
+
+@pytest.mark.parametrize("path", ["data", "job/data"])
+def test_export_does_not_read_another_runs_mount_in_its_destination(cluster, tmp_path, path):
+    label, atlas_label = (cluster.publish_files({key: b"1"}).label for key in ("sub/raw", "atlas"))
+    (mount_path := tmp_path / "project" / path).mkdir(parents=True)
+    (tmp_path / "link").symlink_to(tmp_path)
+    command = [*PINCH_COMMAND, "run", label, "--mount-path", mount_path, "--", "sh", "-c", "echo; cat"]
+    with subprocess.Popen(
+        command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=cluster.environment
+    ) as process:
+        assert process.stdout.readline() == b"\n"
+        export_command = [*PINCH_COMMAND, "export", atlas_label, "link/project"]
+        cluster.run_pinch("run", label, "--", *export_command, cwd=tmp_path)
+    assert (process.returncode, (tmp_path / "project/atlas").read_bytes()) == (0, b"1")

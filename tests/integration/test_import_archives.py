@@ -48,10 +48,28 @@ def test_tar_that_ends_early_is_refused(cluster, tmp_path, damage_archive):
         import_url(cluster, f"tar://study::{path}")
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it equals a valid archive")
+def test_tar_with_zeros_from_its_last_member_is_refused(cluster, tmp_path):
+    data, path = create_tar(tmp_path, ""), tmp_path / "a.tar"
+    with tarfile.open(fileobj=io.BytesIO(data)) as archive:
+        path.write_bytes(data[: archive.getmembers()[-1].offset_data + 5000].ljust(len(data), b"\0"))
+    with pytest.raises(UsageError, match="damaged or incomplete"):
+        import_url(cluster, f"tar://study::{path}")
+
+
 @pytest.mark.parametrize("blocking_factor", [1, 20, 126, 2048, 8192])
 def test_tar_with_any_usual_record_size_is_imported(cluster, tmp_path, blocking_factor):
     source, path = write_tree(tmp_path / "study", FILES), tmp_path / "a.tar"
     subprocess.run(["tar", "-b", str(blocking_factor), "-cf", path, "-C", source.parent, "study"], check=True)
+    assert import_url(cluster, f"tar://study::{path}") == FILES
+
+
+@pytest.mark.parametrize("suffix", ["gz", "xz", "bz2"])
+def test_compressed_tar_with_an_unaligned_large_record_is_imported(cluster, tmp_path, suffix):
+    source, path = write_tree(tmp_path / "study", FILES), tmp_path / f"a.tar.{suffix}"
+    with tarfile.open(path, f"w:{suffix}") as archive:
+        archive.add(source, "study")
+        archive.fileobj.write(bytes(500_000))
     assert import_url(cluster, f"tar://study::{path}") == FILES
 
 

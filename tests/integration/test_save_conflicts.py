@@ -94,6 +94,42 @@ def test_continued_task_does_not_conflict_with_its_own_save(cluster, tmp_path, s
     }
 
 
+@pytest.mark.parametrize("is_removed_first", [True, False])
+def test_part_that_was_replaced_in_two_versions_conflicts(cluster, tmp_path, is_removed_first):
+    version = cluster.publish_files({PARTS[0]: b"0\n", "raw": b"0\n"})
+    name = version.dataset_name
+    scripts = [f"echo 1 > {PARTS[1]}", f"rm {PARTS[0]}; echo 1 > notes"]
+    for index, script in enumerate(reversed(scripts) if is_removed_first else scripts):
+        save_script(cluster, version, tmp_path / str(index), script)
+    run_shell(cluster, version, tmp_path / "b", f"rm {PARTS[0]}; echo 1 | tee notes {PARTS[2]}")
+    assert_refused(cluster, f"{PARTS[1]} would become", tmp_path / "b", name)
+
+
+def test_two_runs_that_repartition_a_table_conflict(cluster, tmp_path):
+    version = cluster.publish_files({"table/2020/old.parquet": b"0\n"})
+    scripts = [f"rm -r table/2020; {create_write_script(f'table/{key}/new.parquet')}" for key in "ab"]
+    save_script(cluster, version, tmp_path / "a", scripts[0])
+    run_shell(cluster, version, tmp_path / "b", scripts[1])
+    assert_refused(cluster, "table/a/new.parquet would become", tmp_path / "b", version.dataset_name)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the paths equal those of a repartitioned table"
+)
+@pytest.mark.parametrize(
+    ("old_path", "template"),
+    [("cache/old.parquet", "sub-{}/trials.parquet"), ("best.json", "seed={}/metrics.json")],
+)
+def test_tasks_that_clear_a_common_cache_save_their_own_results(cluster, tmp_path, old_path, template):
+    version = cluster.publish_files({old_path: b"0\n", "raw": b"0\n"})
+    for index in range(2):
+        script = f"rm -r {old_path.partition('/')[0]}; {create_write_script(template.format(index))}"
+        run_shell(cluster, version, tmp_path / str(index), script)
+    cluster.run_pinch("save", tmp_path / "0", version.dataset_name)
+    result = cluster.run_pinch("save", tmp_path / "1", version.dataset_name, check=False)
+    assert result.returncode == 0, result.stderr
+
+
 def test_part_that_was_replaced_twice_conflicts(cluster, tmp_path):
     version = cluster.publish_files({PARTS[0]: b"0\n"})
     name = version.dataset_name
@@ -147,6 +183,29 @@ def test_rerun_with_fewer_numbered_files_is_refused(cluster, tmp_path, template)
     cluster.run_pinch("publish", name, "--base", name, "--remove", "results")
     cluster.run_pinch("save", tmp_path / "b", *arguments)
     assert len(cluster.read_files(name)) == 3
+
+
+@pytest.mark.parametrize(
+    ("directory", "template"),
+    [
+        ("table", "day=1/trials-{}.parquet"),
+        ("table", "day=1/data_{}.csv"),
+        ("table.parquet", "chunk-{}.parquet"),
+        pytest.param(
+            "table",
+            "trials-{}.parquet",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the names equal those of independent results"
+            ),
+        ),
+    ],
+)
+def test_rerun_with_fewer_parts_of_a_partition_is_refused(cluster, tmp_path, directory, template):
+    version, name = cluster.publish_files({"raw": b"0\n"}), create_dataset_name()
+    paths, arguments = [template.format(index) for index in range(3)], [name, "--into", directory]
+    save_script(cluster, version, tmp_path / "a", create_write_script(*paths), *arguments)
+    run_shell(cluster, version, tmp_path / "b", create_write_script(*paths[:2], content="2"))
+    assert_refused(cluster, f"{paths[2]} would become", tmp_path / "b", *arguments, "--overwrite")
 
 
 def test_same_command_with_fewer_numbered_files_is_refused(cluster, tmp_path):
@@ -253,3 +312,37 @@ def test_results_are_tidied_during_an_unrelated_run(cluster, tmp_path, script):
         "save", tmp_path / "first.json", name, "--from", tmp_path / "results", check=False
     )
     assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the times equal those of a later `cp -p`")
+def test_results_with_only_old_mtimes_are_given_modes_during_an_unrelated_run(cluster, tmp_path):
+    version, name = cluster.publish_files({"raw": b"0\n"}), create_dataset_name()
+    os.utime(write_tree(tmp_path, {"template": b"0\n"}) / "template", (0, 0))
+    run_shell(cluster, version, tmp_path / "first", f"cd {tmp_path}; mkdir results; cp -p template results")
+    run_shell(cluster, version, tmp_path / "second", f"chmod -R g+w {tmp_path}/results")
+    result = cluster.run_pinch(
+        "save", tmp_path / "first.json", name, "--from", tmp_path / "results", check=False
+    )
+    assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "cp -p --backup ../template a",
+        "cp -p ../template a; ln b link",
+        pytest.param(
+            "cp -p ../template a; chmod -R g+w .",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the times equal those after a user's `chmod -R`"
+            ),
+        ),
+    ],
+)
+def test_later_runs_copy_is_refused_if_it_changes_other_ctimes(cluster, tmp_path, script):
+    version, name = cluster.publish_files({"raw": b"0\n"}), create_dataset_name()
+    results, report = write_tree(tmp_path, {"template": b"0\n"}) / "results", tmp_path / "first.json"
+    os.utime(tmp_path / "template", (0, 0))
+    run_shell(cluster, version, tmp_path / "first", f"mkdir {results}; cd {results}; echo 1 | tee a b c")
+    run_shell(cluster, version, tmp_path / "second", f"cd {results}; {script}; exit 3")
+    assert_refused(cluster, "results/a: it was changed during the later run", report, name, "--from", results)

@@ -20,6 +20,7 @@ from pinch.tools.publisher.bookkeeping import OVERLAY_NAME, is_partial_file
 from pinch.tools.publisher.exclusions import iterate_ancestors
 from pinch.tools.publisher.numbered_files import get_series_template
 from pinch.tools.publisher.path_filter import is_git_repository
+from pinch.worker.mount.mountpoint import list_mounts
 
 
 def is_protected(path: bytes) -> bool:
@@ -117,10 +118,16 @@ class OriginChecker:
         return sorted(set(paths))
 
     def find_deleted_exports(self, roots: Collection[bytes]) -> list[bytes]:
-        """Return the paths at and below `roots` that have their own record of a deleted version."""
+        """Return the paths at and below `roots` that have their own record of a deleted version.
+
+        Pinch's mounts are skipped: they have no records, and reading another run's can fail the caller's run.
+        """
         paths, pending_paths = [], list(roots)
+        directory = LocalDirectory(os.path.realpath(self._directory.path), self._directory.base)
+        mount_paths = set(map(os.fsencode, list_mounts()))
         while pending_paths:
-            if os.path.islink(local_path := self._directory.get_local_path(path := pending_paths.pop())):
+            local_path = directory.get_local_path(path := pending_paths.pop())
+            if local_path in mount_paths or os.path.islink(local_path):
                 continue
             if (record := load_record(local_path)) and self._is_of_deleted_version(record, path):
                 paths.append(path)

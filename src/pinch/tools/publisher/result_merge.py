@@ -54,7 +54,9 @@ class MergeChecker:
             self._table_paths.add(directory)
         elif self._is_part(path) and directory not in self.extended_directories:
             self._partition_paths.add(directory)
-        if (template := get_series_template(path)) != path and (self.overwrites or is_numbered_part(path)):
+        if (template := get_series_template(path)) != path and (
+            self.overwrites or self._is_numbered_part(path)
+        ):
             self._last_paths[template] = max(
                 self._last_paths.get(template, path), path, key=get_series_numbers
             )
@@ -106,7 +108,7 @@ class MergeChecker:
                 last_path = self._last_paths[template]
                 paths.sort(key=get_series_numbers)
                 if get_series_numbers(paths[0]) > get_series_numbers(last_path):
-                    command = None if is_numbered_part(last_path) else self._command
+                    command = None if self._is_numbered_part(last_path) else self._command
                     await self._check_joint_write(history, directory, [last_path], paths[:1], command)
 
     async def _check_joint_write(
@@ -139,6 +141,9 @@ class MergeChecker:
             == os.lstat(os.path.join(self._root, keys[key])).st_mtime_ns
             for key, entry in entries.items()
         )
+
+    def _is_numbered_part(self, path: bytes) -> bool:
+        return is_numbered_part(os.path.join(self._prefix, path))
 
     def _is_part(self, path: bytes) -> bool:
         return path.endswith(b".parquet") and bool(

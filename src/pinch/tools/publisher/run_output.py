@@ -142,7 +142,8 @@ class RunOutput(LocalSource):
             ended_at = max(ended_at, self._output.state.late_writes_ended_at)
         later_runs = [] if self._output else [run for run in iterate_runs() if run.started_at > ended_at]
         changed_files: dict[str, bytes] = {}  # A file with an old mtime, by the later run with its ctime.
-        copy_run_ids: set[str] = set()  # During these runs, the results were copied or given other modes.
+        # During these runs, all files that the saved run wrote were copied or given other modes.
+        copy_run_ids: set[str] | None = None
         for file in super().scan_files():
             # `cp -p`, `mv` and `chmod` change only the ctime, and the run may have set any mtime.
             if (
@@ -161,13 +162,14 @@ class RunOutput(LocalSource):
                 for run in _select_runs_at(file.ctime_ns, later_runs):
                     changed_files.setdefault(run.run_id, file.path)
             elif file.mtime_ns / 1e9 <= ended_at:
-                copy_run_ids.update(run.run_id for run in _select_runs_at(file.ctime_ns, later_runs))
+                run_ids = {run.run_id for run in _select_runs_at(file.ctime_ns, later_runs)}
+                copy_run_ids = run_ids if copy_run_ids is None else copy_run_ids & run_ids
             if stat.S_ISREG(file.mode) and not self._is_hidden(file.path):
                 self._merge_checker.add_file(file.path)
             yield file
         # Outside an output directory, only its ctime shows a file that a later run has copied with `cp -p`.
         for run_id, path in changed_files.items():
-            if run_id not in copy_run_ids:
+            if run_id not in (copy_run_ids or ()):
                 raise self._create_later_run_error(path, run_id)
 
     def _find_later_remover(self, directory: SourceFile, later_runs: list[RecordedRun]) -> RecordedRun | None:

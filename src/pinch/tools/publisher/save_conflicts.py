@@ -79,13 +79,24 @@ class ReplacementChecker:
     async def _is_replaced_by_other_version(
         self, origin: VersionTree, history: BaseHistory, old_paths: list[bytes]
     ) -> bool:
-        """An earlier save of this output may have removed `old_paths`, and another task added its parts."""
+        """Return False only if earlier saves of this output have removed `old_paths`.
+
+        The base's other parts are then those of other tasks.
+        """
         paths = set(old_paths)
         async for previous, tree in history.iterate_changing_versions(paths, origin):
-            replacements = self._find_replacements(await _find_changes(previous or origin, tree))
-            if any(not paths.isdisjoint(item.old_paths) for item in replacements):
+            changes = await _find_changes(previous or origin, tree)
+            if not any(map(self._is_own_write, changes.values())) or any(
+                not paths.isdisjoint(item.old_paths) for item in self._find_replacements(changes)
+            ):
                 return True
         return False
+
+    def _is_own_write(self, change: Change) -> bool:
+        """Return whether `change` writes a file that the output has with the same mtime."""
+        if change.new is None or stat.S_ISDIR(change.new.mode) or not self._has_path(change.path):
+            return False
+        return os.lstat(os.path.join(self._root, change.path)).st_mtime_ns == change.new.mtime_ns
 
     async def _has_own_replacement(
         self, base: VersionTree, replacement: Replacement, changes: dict[bytes, Change]

@@ -9,7 +9,12 @@ TABLE_SUFFIXES = (b".parquet", b".parq", b".pq", b".orc", b".avro", b".arrow", b
 
 
 def is_numbered_part(path: bytes) -> bool:
-    return bool(NUMBERED_PART_PATTERN.fullmatch(os.path.basename(path)))
+    """In a directory KEY=VALUE or NAME.parquet, a table's suffix or DuckDB's prefix is sufficient."""
+    directory, name = os.path.split(path)
+    is_in_table = b"=" in os.path.basename(directory) or directory.endswith(TABLE_SUFFIXES)
+    return bool(NUMBERED_PART_PATTERN.fullmatch(name)) or (
+        is_in_table and (name.endswith(TABLE_SUFFIXES) or name.startswith(b"data_"))
+    )
 
 
 def is_table_part(path: bytes) -> bool:
