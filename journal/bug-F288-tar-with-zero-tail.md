@@ -9,4 +9,4 @@
 **Test.** `tests/integration/test_import_archives.py`: `test_tar_that_ends_early_is_refused` and `test_tar_with_any_usual_record_size_is_imported`.
 
 **Cost and limits.** An archive from `tar -b 1000` may have to be extracted first. Zeros that begin in the last member, or in the last 64 KiB, equal a
-valid archive.
+valid archive. `test_tar_with_zeros_from_its_last_member_is_refused` is the expected failure.
