@@ -458,3 +458,145 @@ def test_scheduler_of_dask_2024_refuses_a_dependency_of_another_version():
     """
     result = subprocess.run([sys.executable, "-c", textwrap.dedent(code)], capture_output=True, text=True)
     assert result.stdout == "task-erred\n", result.stderr
+
+
+def test_program_of_a_task_reads_no_version_of_an_earlier_client(cluster, tmp_path, name, scheduler_path):
+    code = """
+        pinch.open(f"{name}@1")
+        print(client.submit(read_url, url).result())
+    """
+    result = run_script(cluster, create_client(code), tmp_path, name, scheduler_path)
+    assert result.stdout == "1\n", result.stderr
+    code = """
+        command = [sys.executable, "-m", "pinch", "cat", f"{name}/number"]
+        print(int(client.submit(subprocess.check_output, command).result()), read_url(url))
+    """
+    result = run_script(cluster, create_client(code), tmp_path, name, scheduler_path)
+    assert (result.returncode, result.stdout) == (0, "2 2\n"), result.stderr
+
+
+@pytest.mark.parametrize("attribute", ["environ", "environb"])
+def test_program_with_an_earlier_copy_of_the_environment_reads_the_version_of_the_client(
+    cluster, tmp_path, name, scheduler_path, attribute
+):
+    code = f"""
+        def run_program():
+            environment = dict(os.{attribute})
+            command = [sys.executable, "-m", "pinch", "cat", f"{{name}}/number"]
+            return read_url(url), int(subprocess.check_output(command, env=environment))
+
+        pinch.open(f"{{name}}@1")
+        print(*client.submit(run_program).result())
+    """
+    result = run_script(cluster, create_client(code), tmp_path, name, scheduler_path)
+    assert (result.returncode, result.stdout) == (0, "1 1\n"), result.stderr
+
+
+@pytest.mark.parametrize("nanny_option", ["--nanny", "--no-nanny"])
+def test_process_pool_finds_the_run_of_a_worker_with_an_overwritten_initial_environment(
+    cluster, tmp_path, name, nanny_option
+):
+    """Like setproctitle, the worker copies its environment and clears the memory of /proc/PID/environ."""
+    (tmp_path / "start.py").write_text(
+        textwrap.dedent("""
+            import ctypes, os, pathlib, sys, distributed.cli.dask_worker
+
+            if __name__ == "__main__":
+                os.environ.update(os.environ)
+                start, end = map(int, pathlib.Path("/proc/self/stat").read_text().split()[-3:-1])
+                ctypes.memset(start, 0, end - start)
+                sys.argv[1:3] = []
+                distributed.cli.dask_worker.main()
+        """)
+    )
+    code = """
+        import subprocess, sys, distributed, joblib, pinch
+
+        def get_version(name):
+            return pinch.open(name).version
+
+        def get_versions_in_pool(name):
+            try:
+                return get_version(name), *joblib.Parallel(2)([joblib.delayed(get_version)(name)])
+            finally:
+                joblib.externals.loky.get_reusable_executor().shutdown()
+
+        name, start_path, nanny_option = sys.argv[1:]
+        pinch.open(f"{name}@1")
+        options = {"dashboard_address": None, "host": "127.0.0.1", "timeout": 120}
+        with distributed.Client(n_workers=0, **options) as client:
+            command = [sys.executable, start_path, "dask", "worker", client.scheduler.address, nanny_option]
+            command += ["--host=127.0.0.1", "--no-dashboard", "--dashboard-address=127.0.0.1:0"]
+            with subprocess.Popen(["env", "DASK_DISTRIBUTED__WORKER__DAEMON=False", *command]) as worker:
+                try:
+                    print(*client.submit(get_versions_in_pool, name).result())
+                finally:
+                    worker.terminate()
+    """
+    result = run_script(cluster, code, tmp_path, name, tmp_path / "start.py", nanny_option)
+    assert (result.returncode, result.stdout) == (0, f"{name}@1 {name}@1\n"), result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F268: the thread has no known client")
+def test_program_that_a_thread_starts_beside_another_client_reads_no_other_version(
+    cluster, tmp_path, name, scheduler_path
+):
+    code = """
+    from concurrent.futures import ThreadPoolExecutor
+
+    def run_program():
+        command = [sys.executable, "-m", "pinch", "cat", f"{name}/number"]
+        with ThreadPoolExecutor() as pool:
+            return pool.submit(subprocess.run, command, capture_output=True, text=True).result().stdout
+
+    print(client.submit(run_program).result())
+    """
+    code = RUN_BESIDE_TASK.replace("pinch.open(name)", 'pinch.open(f"{name}@1")') + code
+    result = run_script(cluster, create_client(code), tmp_path, name, scheduler_path, "first")
+    if result.returncode != 0:
+        pytest.fail(result.stderr)
+    assert result.stdout != "2\n"
+
+
+def test_scheduler_shares_a_persisted_graph_with_a_client_of_a_further_dataset(cluster, tmp_path, name):
+    """The scheduler has released the graph's intermediate results."""
+    code = """
+        import os, subprocess, sys, dask, distributed, pinch
+
+        if __name__ == "__main__":
+            environment = dict(os.environ)
+            version = dask.delayed(str, pure=True)(pinch.open(sys.argv[1]).version)
+            result = dask.delayed(str.upper, pure=True)(version)
+            if len(sys.argv) == 4:
+                pinch.open(sys.argv[2])
+                with distributed.Client(sys.argv[3], timeout=120):
+                    print(result.compute())
+            else:
+                options = dict(dashboard_address=None, host="127.0.0.1", timeout=120)
+                with distributed.Client(n_workers=1, **options) as client:
+                    distributed.wait(persisted := result.persist())
+                    assert client.cluster.scheduler.tasks[version.key].state == "released"
+                    command = [sys.executable, *sys.argv, client.scheduler.address]
+                    subprocess.run(command, env=environment, check=True)
+    """
+    result = run_script(cluster, code, tmp_path, name, publish_first_version(cluster))
+    assert (result.returncode, result.stdout) == (0, f"{name}@2\n".upper()), result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F326: only the worker's agent has the pin")
+def test_program_of_a_task_reads_no_version_of_an_earlier_clients_program(
+    cluster, tmp_path, name, scheduler_path
+):
+    code = """
+        pinch.open(name)
+        client.submit(read_url, url).result()
+        command = [sys.executable, "-m", "pinch", "cat", f"{sys.argv[3]}/number"]
+        print(int(client.submit(subprocess.check_output, command, pure=False).result()))
+    """
+    other_name = publish_first_version(cluster)
+    first = run_script(cluster, create_client(code), tmp_path, name, scheduler_path, other_name)
+    publish_second_version(cluster, other_name)
+    second = run_script(cluster, create_client(code), tmp_path, name, scheduler_path, other_name)
+    if first.stdout != "1\n" or second.returncode != 0:
+        pytest.fail(first.stderr + second.stderr)
+    assert second.stdout == "2\n"

@@ -201,3 +201,21 @@ def test_forwarding_without_the_cluster_fails_no_run_and_allows_no_read_by_anoth
         cluster.kill_nodes(*cluster.metadata_names)
         result = run_script(cluster, dedent(START_WORKER) + dedent(code), tmp_path, name, saved_objects)
     assert result.returncode == 0, result.stderr
+
+
+def test_dask_worker_reads_a_refused_pickle_for_a_client_of_its_version(cluster, tmp_path, arguments):
+    """A run without the cluster also saves a conflict entry."""
+    code = """
+        import pickle, sys, pinch
+        pinch.open(f"{sys.argv[1]}@2")
+        print(pickle.dumps(pickle.loads(bytes.fromhex(sys.argv[2]))).hex())
+    """
+    saved_objects = run_script(cluster, code, tmp_path, *arguments).stdout
+    code = """
+    pinch.open(f"{name}@1")
+    assert client.submit(lambda item: item.read(), file).result() == b"1"
+    assert client.submit(read_mapper, mapper).result() == b"1"
+    client.close()
+    """
+    result = run_script(cluster, START_WORKER + code, tmp_path, arguments[0], saved_objects)
+    assert result.returncode == 0, result.stderr

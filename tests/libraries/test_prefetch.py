@@ -38,8 +38,15 @@ def test_agent_resolves_the_paths_of_hints(cluster, tmp_path):
     label = cluster.publish_directory(source).label
     code = """
         import time, pinch
+        from unittest import mock
+        from pinch.model.manifest import PageMissingError
+
         dataset = pinch.open()
-        dataset.prefetch(["z/absent", "z", "z/loop", ("z/link", 500_000, 10**30)])
+        # Read-ahead may have cached the page, and the script would then resolve the paths itself.
+        error = PageMissingError(mock.Mock())
+        with mock.patch.object(type(dataset), "get_regular_file", side_effect=error) as lookup:
+            dataset.prefetch(["z/absent", "z", "z/loop", ("z/link", 500_000, 10**30)])
+        assert lookup.call_count == 4
         file, buffer = dataset.get_file("z/large"), memoryview(bytearray(1))
         while not dataset.reader.peek_into(file, 999_999, buffer):
             time.sleep(0.01)

@@ -25,6 +25,7 @@ from pinch.worker.client.task_workers import (
     add_client_pin,
     check_conflicts,
     create_conflict_pins,
+    export_initial_run,
     get_run_address,
 )
 from pinch.worker.ipc.channel import AgentLostError, Channel
@@ -88,6 +89,7 @@ def resolve_reference(reference: str, options: AgentOptions, pins: Pins) -> Vers
     name, version = parse_reference(reference)
     key = create_pin_key(name, version)
     if _attachment.client is None:
+        export_initial_run()
         inherit_submitter_pins()
     if name not in _attachment.readers and (inherited_pin := read_inherited_pins().get(name)):
         open_pin(inherited_pin, options)  # The agent then refuses other versions.

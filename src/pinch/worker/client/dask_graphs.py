@@ -126,7 +126,7 @@ def find_key_conflict(scheduler: Any, keys: set[object], annotation: str | None)
     if (client := parse_annotation(annotation)) is None:
         return None
     tasks = [task for key in keys if (task := scheduler.tasks.get(key)) and task.run_spec is not None]
-    for other_annotation, is_finished in {(get_annotation(task), task.state == "memory") for task in tasks}:
+    for other_annotation, is_finished in {(get_annotation(task), has_finished(task)) for task in tasks}:
         other_client = parse_annotation(other_annotation)
         if other_client and other_client.address == client.address:
             continue
@@ -138,6 +138,11 @@ def find_key_conflict(scheduler: Any, keys: set[object], annotation: str | None)
             if host_pins is not None and not is_finished and reference not in (*other_pins, pin.label):
                 return create_conflict_error(f"a run that has not yet resolved {reference}", pin.label)
     return None
+
+
+def has_finished(task: Any) -> bool:
+    """The scheduler releases intermediate results. `nbytes` is -1 until a task has had a result."""
+    return bool(task.state == "memory" or (task.state == "released" and task.nbytes >= 0))
 
 
 def request_host_pins(task_client: ClientPins | None, new_client: ClientPins) -> Pins | None:

@@ -6,7 +6,6 @@ import re
 import sys
 
 from pinch.common.errors import UsageError
-from pinch.common.system.procfs import read_initial_environment
 from pinch.model.names import parse_reference
 from pinch.worker.client import own_record
 from pinch.worker.client.dask_pins import (
@@ -18,13 +17,16 @@ from pinch.worker.client.dask_pins import (
 from pinch.worker.client.process_tree import find_main_pid, get_tree_address, may_serve_clients, read_command
 from pinch.worker.client.submitted_jobs import can_join_agent
 from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE
-from pinch.worker.ipc.pins import Pin, Pins, create_pin_key, read_inherited_pins
+from pinch.worker.ipc.pins import Pin, Pins, create_pin_key, format_pins, parse_pins, read_inherited_pins
 
 DASK_WORKER_PATTERN = re.compile(r"(^|[ /])(dask[ -](cuda[ -])?|distributed\.cli\.dask_)(worker|spec)( |$)")
 
 # NAME/conflict in a pickle's pins says that a run which pickled it again had not pinned that version of NAME.
 # The entry has that run's own label for NAME, or "", and its address in place of a manifest digest.
 CONFLICT_KEY_SUFFIX = "/conflict"
+
+# PID/ADDRESS/PINS: the main process of a dask worker, and the result of its `get_initial_run`.
+INITIAL_RUN_VARIABLE = "PINCH_DASK_INITIAL_RUN"
 
 # Starting an agent changes both.
 _initial_address, _initial_pins = os.environ.get(AGENT_ADDRESS_VARIABLE, ""), read_inherited_pins()
@@ -36,11 +38,16 @@ def get_initial_run() -> tuple[str, Pins]:
 
     The processes of a task's pool inherit what the worker has opened since, for whichever client.
     """
-    if has_dask_worker():
-        return _initial_address, _initial_pins
-    entries = (os.fsdecode(entry).partition("=") for entry in read_initial_environment(find_main_pid()))
-    environment = {name: value for name, _, value in entries}
-    return environment.get(AGENT_ADDRESS_VARIABLE, ""), read_inherited_pins(environment)
+    main_pid, _, initial_run = os.environ.get(INITIAL_RUN_VARIABLE, "").partition("/")
+    if not has_dask_worker() and main_pid == str(find_main_pid()):
+        return parse_pins(initial_run)
+    return _initial_address, _initial_pins
+
+
+def export_initial_run() -> None:
+    """Call this before the run's variables change. setproctitle overwrites those in /proc/PID/environ."""
+    if "distributed.worker" in sys.modules or own_record.is_multiprocessing_worker():
+        os.environ[INITIAL_RUN_VARIABLE] = f"{find_main_pid()}/{format_pins(*get_initial_run())}"
 
 
 @functools.cache
@@ -74,6 +81,8 @@ def check_conflicts(reference: str, pins: Pins) -> None:
     name = reference.partition("@")[0]
     if (conflict := pins.get(name + CONFLICT_KEY_SUFFIX)) is None or own_record.is_kernel:
         return
+    if (client := get_current_task_pins()) and client.pins.get(name, Pin("")).label == pins[name].label:
+        return  # The entry is from an earlier run than the one that has submitted this task.
     run_label, run_address = conflict
     if not is_own_run(run_address) and any(map(may_serve_clients, {os.getpid(), find_main_pid()})):
         state = f"has pinned {run_label}" if run_label else "has not opened it"
