@@ -14,5 +14,6 @@ if its own environment lacks one of them. `os.environ` cannot hold them, since t
 **Open.** Native code starts a process with the worker's environment. So does a thread whose client is ambiguous (F262). Refusing names in
 every descendant of a worker was rejected: it would stop scripts that use dask only to launch independent analyses.
 
-**Test.** `test_dask_clients.py::test_program_of_a_task_reads_the_version_of_the_client`. Expected failure:
-`test_program_that_native_code_starts_reads_no_other_version`.
+**Test.** `test_dask_clients.py::test_program_of_a_task_reads_the_version_of_the_client`. Expected failures:
+`test_program_that_native_code_starts_reads_no_other_version` and
+`test_program_that_a_thread_starts_beside_another_client_reads_no_other_version`.
