@@ -27,5 +27,7 @@ def test_one_valid_replica_permits_replacing_a_file(tmp_path, fault):
         # The command would exceed the test's timeout if it waited for a paused node.
         cluster.run_pinch("export", second.label, copy, "--overwrite", "--timeout", "3600")
         assert {path: (copy / path).read_bytes() for path in files} == files | available_files
-        result = cluster.run_pinch("export", third.label, copy, "--overwrite", "--timeout", "2", check=False)
+        # The timeout ends the wait for the paused nodes, and applies to requests to the healthy ones too.
+        result = cluster.run_pinch("export", third.label, copy, "--overwrite", "--timeout", "20", check=False)
         assert result.returncode == 1 and "last copy" in result.stderr, result.stderr
+        assert {path: (copy / path).read_bytes() for path in files} == files | available_files

@@ -597,6 +597,7 @@ def test_part_is_not_exported_beside_a_nested_file_of_a_deleted_version(cluster,
     if path:
         assert_refused(cluster, tmp_path, "outside this export", *arguments)
     cluster.run_pinch("export", *arguments, *["--keep-extra"] * bool(path))
+    assert read_files(tmp_path) == files | {"b/0": b"2"} | ({path: b"1"} if path else {})
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="these paths' records are not read")

@@ -1,5 +1,6 @@
 """`pinch save` beside other saves of the same paths."""
 
+import json
 import os
 import shutil
 
@@ -10,6 +11,20 @@ from tests.support.cluster import create_dataset_name
 from tests.support.trees import write_tree
 
 PARTS = [f"table/{index:032x}-0.parquet" for index in range(4)]
+
+
+class LaterRunError(Exception):
+    """`pinch save --from` has attributed a change to a later run."""
+
+
+def save_results(cluster, directory, name, expected_second_status):
+    """Save `directory`/results as those of the run with the report first.json."""
+    assert json.loads((directory / "second.json").read_text())["exit_status"] == expected_second_status
+    arguments = [directory / "first.json", name, "--from", directory / "results"]
+    result = cluster.run_pinch("save", *arguments, check=False)
+    if result.returncode == 2 and "changed during the later run" in result.stderr:
+        raise LaterRunError(result.stderr)
+    assert result.returncode == 0, result.stderr
 
 
 def create_write_script(*paths, content="1"):
@@ -296,7 +311,7 @@ def test_later_runs_change_to_results_outside_the_mount_is_refused(cluster, tmp_
         pytest.param(
             "rm results/scratch; exit 3",
             marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="only its time shows who has deleted a file"
+                strict=True, raises=LaterRunError, reason="only its time shows who has deleted a file"
             ),
         ),
     ],
@@ -308,22 +323,16 @@ def test_results_are_tidied_during_an_unrelated_run(cluster, tmp_path, script):
     first_script = "mkdir results; echo 1 | tee results/a results/scratch; cp -p template results"
     run_shell(cluster, version, tmp_path / "first", f"cd {tmp_path}; {first_script}")
     run_shell(cluster, version, tmp_path / "second", f"cd {tmp_path}; {script}")
-    result = cluster.run_pinch(
-        "save", tmp_path / "first.json", name, "--from", tmp_path / "results", check=False
-    )
-    assert result.returncode == 0, result.stderr
+    save_results(cluster, tmp_path, name, 3 if "exit 3" in script else 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the times equal those of a later `cp -p`")
+@pytest.mark.xfail(strict=True, raises=LaterRunError, reason="the times equal those of a later `cp -p`")
 def test_results_with_only_old_mtimes_are_given_modes_during_an_unrelated_run(cluster, tmp_path):
     version, name = cluster.publish_files({"raw": b"0\n"}), create_dataset_name()
     os.utime(write_tree(tmp_path, {"template": b"0\n"}) / "template", (0, 0))
     run_shell(cluster, version, tmp_path / "first", f"cd {tmp_path}; mkdir results; cp -p template results")
     run_shell(cluster, version, tmp_path / "second", f"chmod -R g+w {tmp_path}/results")
-    result = cluster.run_pinch(
-        "save", tmp_path / "first.json", name, "--from", tmp_path / "results", check=False
-    )
-    assert result.returncode == 0, result.stderr
+    save_results(cluster, tmp_path, name, 0)
 
 
 @pytest.mark.parametrize(
