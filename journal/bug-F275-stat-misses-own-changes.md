@@ -12,4 +12,5 @@ attributes there, or a directory's entry, and sets a flag in shared memory that 
 **Cost.** A run that continues an output directory on a temporary path waits for its server's start. 820a07a gave the answer instead of 69.
 
 **Remaining.** A cached `stat` under another run's temporary path is not seen. Nor is the run's own change to a
-file that it keeps mapped there without a descriptor.
+file that it keeps mapped there without a descriptor. Both give status 0, and have an expected failure in `tests/faults/test_mount_limits.py`. Left to try: when a run
+changes a file, it tells each server that it has used, which fails the run if it has that file open or mapped. A `stat` would need temporary paths to cache no attributes.

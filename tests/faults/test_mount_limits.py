@@ -10,12 +10,15 @@ import pytest
 from pinch.worker.mount.mountpoint import is_mounted
 from pinch.worker.mount.processes import read_start_time
 from tests.faults.test_living_readers import remove_by_force, start_reader
-from tests.integration.test_default_paths import start_shell_run, start_standing_worker
+from tests.integration.test_concurrent_runs import InteractiveRun
+from tests.integration.test_default_paths import start_run, start_shell_run, start_standing_worker  # noqa: F401
 from tests.integration.test_mount_command import start_mount
 from tests.integration.test_mount_server import unmount_by_force
+from tests.integration.test_mount_succession import count_fuse_descriptors, suspend_process
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.runs import Analysis
 from tests.support.trees import create_random_bytes
+from tests.support.users import create_user_prefix
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
 FAILURE_TIMEOUT_SECONDS = 3  # After the reader has been told that its read cannot complete.
@@ -95,6 +98,80 @@ def test_temporary_path_of_a_killed_run_has_no_absent_files(cluster, label, tmp_
     output = third.process.stdout.readline()
     statuses = [end_run(third), end_run(second), end_run(first)]
     assert statuses[0] != 0 or output == "True\n"
+
+
+def start_interactive_runs(cluster, tmp_path, run_count):
+    label = cluster.publish_files({"value": b"one", "signal": b"a" * (1 << 20)}).label
+    return [InteractiveRun(cluster, label, tmp_path / str(index)) for index in range(run_count)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the version's path is told of a change")
+def test_run_sees_its_own_change_in_a_stat_under_a_temporary_path(cluster, tmp_path):
+    first, second, third = start_interactive_runs(cluster, tmp_path, 3)
+    third.evaluate("(data / 'value').write_text('longer')")
+    size = third.evaluate(f"os.stat('{second.path}/value').st_size")
+    statuses = [end_run(run.analysis) for run in (third, second, first)]
+    assert size == "6" or statuses[0] != 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mapped page is read without a request")
+def test_run_sees_its_own_change_in_a_mapping_whose_descriptor_is_closed(cluster, tmp_path):
+    """Python's `mmap` keeps a descriptor, whose close would be checked."""
+    first, second = start_interactive_runs(cluster, tmp_path, 2)
+    code = f"""
+import ctypes
+map_file = ctypes.CDLL(None).mmap
+map_file.restype = ctypes.c_void_p
+map_file.argtypes = [ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_long]
+descriptor = os.open('{first.path}/signal', 0)
+address = map_file(None, 4096, mmap.PROT_READ, mmap.MAP_SHARED, descriptor, 0)
+os.close(descriptor)
+"""
+    second.evaluate(f"exec({code!r})")
+    if (content := second.evaluate("ctypes.string_at(address, 1)")) != "b'a'":
+        pytest.fail(f"the mapping has {content} before the write")
+    second.evaluate("os.pwrite(os.open(data / 'signal', os.O_RDWR), b'x', 0)")
+    content = second.evaluate("ctypes.string_at(address, 1)")
+    statuses = [end_run(run.analysis) for run in (second, first)]
+    assert content == "b'x'" or statuses[0] != 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes the path for another namespace's")
+def test_run_that_starts_after_a_lazy_unmount_finds_a_stored_path(cluster, label, tmp_path):
+    first = InteractiveRun(cluster, label, tmp_path / "first")
+    first.evaluate("os.open(data / 'value', 0)")
+    subprocess.run(["umount", "-l", first.path], check=True)
+    second = InteractiveRun(cluster, label, tmp_path / "second")
+    output = second.evaluate(f"os.path.isfile('{first.path}/value')")
+    statuses = [end_run(run.analysis) for run in (second, first)]
+    assert output == "True" or statuses[0] != 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its symlink leads into a sibling namespace")
+def test_run_in_a_namespace_finds_the_temporary_path_of_a_running_one(label, start_run):  # noqa: F811
+    prefix, script = create_user_prefix(has_user_namespaces=True), "echo {data}; read line"
+    first, _ = start_run(prefix, label, script)
+    second, path = start_run(prefix, label, script)
+    third, _ = start_run(prefix, label, f"{script}; cat {path}/value || true")
+    outputs = [run.communicate("\n", timeout=TIMEOUT_SECONDS)[0] for run in (third, second, first)]
+    assert outputs[0] == "one" or third.returncode != 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a suspended server shares no connection")
+def test_run_outlives_the_kill_of_a_server_that_was_suspended_at_its_start(cluster, label, tmp_path):
+    first = InteractiveRun(cluster, label, tmp_path / "first")
+    suspend_process(first.analysis.get_children()[1])
+    second = InteractiveRun(cluster, label, tmp_path / "second")
+    server_pid = second.analysis.get_children()[1].pid
+    first.kill_server()
+    wait_until(
+        lambda: (
+            second.evaluate("(data / 'value').read_text()") != "'one'"
+            or count_fuse_descriptors(server_pid) == 2
+        )
+    )
+    statuses = [end_run(run.analysis) for run in (second, first)]
+    assert statuses[0] == 0
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the directory belongs to the later run")

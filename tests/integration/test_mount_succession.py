@@ -10,7 +10,7 @@ import threading
 import psutil
 import pytest
 
-from pinch.common.system.procfs import read_process_file, read_thread_state
+from pinch.common.system.procfs import read_process_file, read_process_link, read_thread_state
 from pinch.worker.mount import kernel
 from pinch.worker.mount.mountpoint import create_mount, is_mounted
 from pinch.worker.mount.processes import read_start_time
@@ -177,7 +177,8 @@ def test_run_starts_beside_a_suspended_server_and_outlives_it(start_task):
 
 
 def count_fuse_descriptors(pid):
-    return subprocess.check_output(["ls", "-l", f"/proc/{pid}/fd"], text=True).count("/dev/fuse")
+    names = os.listdir(f"/proc/{pid}/fd")
+    return [read_process_link(pid, f"fd/{name}") for name in names].count("/dev/fuse")
 
 
 def test_guard_leaves_the_mount_to_a_successor(start_task):

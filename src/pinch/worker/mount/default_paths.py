@@ -6,6 +6,7 @@ All of the user's processes can read such a path, since a run may pass it to one
 import contextlib
 import functools
 import os
+import re
 import time
 from collections.abc import Iterator
 
@@ -25,6 +26,7 @@ DIGEST_PREFIX_LENGTH = 12
 NAMESPACE_SUFFIX = ".namespace"
 # The first name is the symlink: `find` and `tar` do not follow one that is their argument.
 NAMESPACE_MOUNT_NAME = "mount/data"
+TEMPORARY_NAMESPACE_PATTERN = re.compile(r"(.+@\d+-[0-9a-f]+)-[0-9a-f]{8}" + re.escape(NAMESPACE_SUFFIX))
 MS_REMOUNT = 32
 LOST_SERVER_SECONDS = 3
 TRANSITION_TIMEOUT_SECONDS = 300  # For another run's start, or its end with the sync of its output.
@@ -38,12 +40,20 @@ def cover_directory(directory: str) -> Iterator[None]:
     mount_file_system("tmpfs", directory, MS_REMOUNT | MS_RDONLY | MS_NOSUID | MS_NODEV)
 
 
+def replace_link(link: str, target: str) -> None:
+    """Atomically make the symlink `link` lead to `target`."""
+    if os.readlink(link) != target:
+        os.symlink(target, temporary_link := f"{link}.{os.urandom(4).hex()}")
+        os.replace(temporary_link, link)
+
+
 class DefaultPaths:
     def __init__(self, agent_address: str) -> None:
         self._agent_address = agent_address
         self._own_paths: set[str] = set()
         self._has_namespace = False
         self._tokens: dict[str, bytes] = {}  # By the path of each mount on which this run depends.
+        self._joined_paths: set[str] = set()  # Those that were mounted in this mount namespace.
 
     @functools.cached_property
     def _locks(self) -> PathLocks:
@@ -87,6 +97,16 @@ class DefaultPaths:
             remove_unless_shared(self._locks, point)
         else:
             point.remove()
+
+    def find_unmount_failure(self) -> str | None:
+        """Call this before `Mount.detach`, while this run's servers hold the joined connections."""
+        for path in self._joined_paths:
+            if not mountpoint.is_mounted(path):
+                return (
+                    f"the analysis may have followed a stored path to {path}, but it was unmounted. "
+                    "Repeat this run"
+                )
+        return None
 
     def find_failure(self) -> str | None:
         """Return why this run's result may contain another run's changes, or the errors of its mount."""
@@ -154,6 +174,8 @@ class DefaultPaths:
         finally:
             self._locks.unlock_dependents(path)
         if path != version_path:
+            if mountpoint.is_mounted(version_path):
+                self._joined_paths.add(version_path)
             print_notice(f"{label} is at {path}, since another run is using {version_path}")
         # An empty directory would pass for the version.
         return point._replace(keeps_directory=False), descriptors._replace(shared=shared)
@@ -173,7 +195,7 @@ class DefaultPaths:
                 )
                 with cover_directory(directory):
                     os.symlink(os.path.dirname(path), link)
-            print_notice(f"{label} is at {path}, which no later run has: another run is using {stable_path}")
+            print_notice(f"{label} is at {path}, since another run is using {stable_path}")
         os.makedirs(directory := os.path.dirname(link := os.path.dirname(path)), 0o700, exist_ok=True)
         with contextlib.suppress(FileNotFoundError):
             os.unlink(link)
@@ -258,6 +280,12 @@ class DefaultPaths:
             if name.endswith(NAMESPACE_SUFFIX) and self._locks.lock_for_cleanup(path):
                 if not (self._locks.has_server(path) or self._locks.has_dependents(path)):
                     with contextlib.suppress(OSError):
-                        os.unlink(link := os.path.dirname(path))
-                        os.rmdir(os.path.dirname(link))
+                        link = os.path.dirname(path)
+                        if match := TEMPORARY_NAMESPACE_PATTERN.fullmatch(
+                            name
+                        ):  # Its run may have stored it.
+                            replace_link(link, f"../{match[1]}{NAMESPACE_SUFFIX}/{os.path.basename(link)}")
+                        else:
+                            os.unlink(link)
+                            os.rmdir(os.path.dirname(link))
                 self._locks.release_path(path)

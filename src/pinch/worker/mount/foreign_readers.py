@@ -22,6 +22,7 @@ from pinch.common.system.threads import try_start_thread
 from pinch.model.manifest import File, join_path
 from pinch.worker.client.reader import AgentClient, VersionReader
 from pinch.worker.ipc.channel import AgentLostError
+from pinch.worker.ipc.messages import RunEndedError
 from pinch.worker.mount import kernel
 from pinch.worker.mount.attributes import ABSENT_ENTRY, UNCACHED_ABSENT_ENTRY, dependent_changes
 from pinch.worker.mount.changes import find_unchanged_file, get_mount_path, is_status_unchanged
@@ -223,7 +224,7 @@ class ForeignReaders:
             else:
                 try:
                     return reader.read(file, offset, size, thread_id)
-                except (AgentLostError, OSError):
+                except (AgentLostError, RunEndedError, OSError):
                     pass
                 except PinchError:  # Its agent has recorded the failure.
                     if not flags & kernel.FUSE_READ_LOCKOWNER and thread_id not in self._threads.thread_ids:

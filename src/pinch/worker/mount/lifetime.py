@@ -113,7 +113,12 @@ class MountLifetime:
             if server.reader.client.arena.failure_flag[0]:  # The launcher kills its descendants.
                 is_needed = not all(map(server.other_runs.is_descendant, self._list_readers()))
             else:
-                is_needed = bool(pids) or server.readers.has_running_member(self._ignored_pids)
+                is_needed = (
+                    bool(pids)
+                    or server.readers.has_running_member(self._ignored_pids)
+                    # A concurrent run may open its first file there during `server.close`.
+                    or bool(self._served_path and self._served_path.is_temporary_path)
+                )
         elif not self._has_owner:  # Their reads may fail, and no exit status could tell.
             kill_descendants(self._agent_address)
             self._ignored_pids.add(caller_pid)

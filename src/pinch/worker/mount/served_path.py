@@ -25,6 +25,10 @@ class ServedPath:
     def is_version_path(self) -> bool:
         return self._directory == get_version_path(self._directory)
 
+    @property
+    def is_temporary_path(self) -> bool:
+        return get_version_path(self._directory) not in (None, self._directory)
+
     def has_dependents(self) -> bool:
         return self._path is not None and self.locks.has_dependents(self._path)
 

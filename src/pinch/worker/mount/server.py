@@ -294,6 +294,11 @@ class FuseServer:
                 error_number = error.error_number
             except (PinchError, OverlayBusyError) as error:
                 reply, error_number = self._retry_request(buffer[:length], client, error)
+            if (
+                error_number == errno.ENOTCONN
+                and (source := self.other_runs.find_source(thread_id)).directory
+            ):
+                self.other_runs.fail_run(source)
         if opcode not in kernel.UNANSWERED_OPCODES:
             header = pack_out_header(OUT_HEADER_BYTES + len(reply), -error_number, unique)
             try:
