@@ -567,5 +567,10 @@ Each used a load script and a checker of its own, on one machine. None showed wr
 | dcf8238 | Seed 71, 400 s, 5 storage nodes | 17, one restore among them | 242 commits, 10,307 reads |
 | dcf8238 | Seed 72, 240 s, 34 storage nodes | 46 overlapping | 103 commits, 4,634 reads |
 | dcf8238 | `checker upgrade --seed 73 --seconds 150 --isolate`, from 820a07a | 7 nodes upgraded | 90,881 operations |
+| 890260b | Seeds 1 to 3 | 102, and 12 restores that a cut or a kill disturbed | About 2,800 commands. It showed F231, F232, F244, F250, F251 and F302 |
+| 890260b | Seed 9101; seed 9102 on over 32 storage nodes | 140 overlapping; 38 | No violation |
+| aa55d5e | Seed 917361, which ended early | 4, one restore among them | 206 commits, 187 trees. It flagged two versions that were collected after the backup, since the load omits that step of the runbook |
+| 171cd54 | Seed 917362, 130 s | 12, of nine kinds | 92 commits, 96 trees |
+| aa55d5e | Two rolling upgrades from 820a07a, one with kills of all replicas | | 95 publishes, 106 reads, of which 8 exited with 69 while no replica ran |
 
 These records cover versions, tags, appends, deletion, collection and plain reads. They do not cover budgets, imports, exports, output directories, access or real power cuts.
