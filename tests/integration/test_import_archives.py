@@ -1,6 +1,7 @@
 """Imports from archives that are damaged, or whose names need decoding."""
 
 import calendar
+import gzip
 import io
 import subprocess
 import tarfile
@@ -64,6 +65,15 @@ def test_tar_with_any_usual_record_size_is_imported(cluster, tmp_path, blocking_
     assert import_url(cluster, f"tar://study::{path}") == FILES
 
 
+def test_tar_that_was_compressed_with_a_zero_tail_is_refused(cluster, tmp_path):
+    data, path = create_tar(tmp_path, ""), tmp_path / "a.tar.gz"
+    with tarfile.open(fileobj=io.BytesIO(data)) as archive:
+        path.write_bytes(gzip.compress(data[: archive.getmembers()[-1].offset] + bytes(500_000)))
+    with pytest.raises(UsageError, match="damaged or incomplete"):
+        import_url(cluster, f"tar://study::{path}")
+
+
+@pytest.mark.xfail(strict=True, raises=UsageError, reason="it equals an archive with a tail of zeros")
 @pytest.mark.parametrize("suffix", ["gz", "xz", "bz2"])
 def test_compressed_tar_with_an_unaligned_large_record_is_imported(cluster, tmp_path, suffix):
     source, path = write_tree(tmp_path / "study", FILES), tmp_path / f"a.tar.{suffix}"

@@ -1,6 +1,5 @@
 """What an import of a tar or zip file needs beyond fsspec's index of it."""
 
-import bz2
 import gzip
 import lzma
 import math
@@ -31,8 +30,6 @@ def check_tar_end(archive: tarfile.TarFile) -> None:
         padding_bytes += len(data)
     size = offset + padding_bytes
     record_bytes = max(MAX_UNALIGNED_TAR_RECORD_BYTES, math.gcd(size, MAX_TAR_RECORD_BYTES))
-    if isinstance(file, gzip.GzipFile | lzma.LZMAFile | bz2.BZ2File):  # The checksum covers the zeros.
-        record_bytes = MAX_TAR_RECORD_BYTES
     if data or not tarfile.BLOCKSIZE <= padding_bytes < record_bytes + 2 * tarfile.BLOCKSIZE:
         raise ValueError(
             f"the archive is damaged or incomplete: offset {offset} has neither a header nor its end. "
