@@ -355,3 +355,34 @@ def test_later_runs_copy_is_refused_if_it_changes_other_ctimes(cluster, tmp_path
     run_shell(cluster, version, tmp_path / "first", f"mkdir {results}; cd {results}; echo 1 | tee a b c")
     run_shell(cluster, version, tmp_path / "second", f"cd {results}; {script}; exit 3")
     assert_refused(cluster, "results/a: it was changed during the later run", report, name, "--from", results)
+
+
+class SaveRefusedError(Exception):
+    """`pinch save` has taken valid work for a conflict."""
+
+
+def save_without_conflict(cluster, *arguments):
+    result = cluster.run_pinch("save", *arguments, check=False)
+    if "would become" in result.stderr:
+        raise SaveRefusedError(result.stderr)
+    assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=SaveRefusedError, reason="it equals a rerun with fewer parts")
+def test_first_numbered_file_of_a_partition_is_corrected(cluster, tmp_path):
+    version, name = cluster.publish_files({"raw": b"0\n"}), create_dataset_name()
+    paths = [f"alpha=0.1/subject{number}.parquet" for number in (1, 2, 3)]
+    save_script(cluster, version, tmp_path / "a", create_write_script(*paths), name)
+    run_shell(cluster, version, tmp_path / "b", create_write_script(paths[0], content="2"))
+    save_without_conflict(cluster, tmp_path / "b", name, "--overwrite")
+
+
+@pytest.mark.xfail(strict=True, raises=SaveRefusedError, reason="no file identifies its earlier save")
+def test_task_is_continued_after_a_save_that_only_removed_a_part(cluster, tmp_path):
+    version = cluster.publish_files(
+        {"table/old.parquet": b"0\n", "table/kept.parquet": b"0\n", "raw": b"0\n"}
+    )
+    save_script(cluster, version, tmp_path / "a", "rm table/old.parquet")
+    save_script(cluster, version, tmp_path / "b", "echo 1 > table/b.parquet")
+    run_shell(cluster, version, tmp_path / "a", "echo 1 > table/a.parquet")
+    save_without_conflict(cluster, tmp_path / "a", version.dataset_name)
