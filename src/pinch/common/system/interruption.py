@@ -12,13 +12,19 @@ def interrupt_on_sigterm() -> None:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
 
 
+def can_replace_interrupt(signal_number: int) -> bool:
+    """Whether the signal raises KeyboardInterrupt in this thread. Only the main thread handles signals."""
+    is_main_thread = threading.current_thread() is threading.main_thread()
+    return is_main_thread and signal.getsignal(signal_number) is signal.default_int_handler
+
+
 @contextlib.contextmanager
 def cancel_on_sigterm() -> Iterator[None]:
     """After `interrupt_on_sigterm`, the first SIGTERM cancels the current task, as SIGINT does in asyncio.
 
     A KeyboardInterrupt would otherwise be raised in whichever task or callback is running.
     """
-    if signal.getsignal(signal.SIGTERM) is not signal.default_int_handler:
+    if not can_replace_interrupt(signal.SIGTERM):
         yield
         return
     task = asyncio.current_task()
@@ -42,12 +48,7 @@ def defer_interrupts() -> Iterator[Callable[[], None]]:
 
     One that is raised in an event loop's callback or finalizer is printed with a traceback, and may be lost.
     """
-    numbers = [
-        number
-        for number in (signal.SIGINT, signal.SIGTERM)
-        if signal.getsignal(number) is signal.default_int_handler
-        and threading.current_thread() is threading.main_thread()
-    ]
+    numbers = list(filter(can_replace_interrupt, (signal.SIGINT, signal.SIGTERM)))
     is_interrupted = False
 
     def record_signal(*_: object) -> None:
