@@ -1,12 +1,18 @@
 """Lookahead finds the sequence of a loop in a real process, and forecasts its reads."""
 
 import hashlib
+import os
 
+import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from pinch.worker.ipc.memory_access import pin_process
+from pinch.worker.lookahead.containers import iterate_containers
 from pinch.worker.lookahead.files import find_name_rule, list_cores
+from pinch.worker.lookahead.memory import ProcessMemory, get_cached_page
+from pinch.worker.lookahead.objects import load_texts
 from pinch.worker.lookahead.steps import find_period
 from tests.support.lookahead import run_loop
 
@@ -139,6 +145,26 @@ def test_loop_is_forecast(name):
     assert outcome.read_count >= 300
     assert outcome.miss_count <= outcome.read_count * (0.2 if is_approximate else 0.1)
     assert is_approximate or outcome.unused_share < 0.4
+
+
+@pytest.fixture
+def own_memory():
+    get_cached_page.cache_clear()
+    with pin_process(os.getpid()) as directory:
+        return ProcessMemory(os.getpid(), directory, lambda: os.open("/proc/self/mem", os.O_RDONLY))
+
+
+def test_list_at_the_end_of_a_segment_is_found(own_memory):
+    rows = list(range(1000, 1100))
+    sequences = iterate_containers(own_memory, range(id(rows) - 1024, id(rows) + 16))
+    assert id(rows) in [sequence.owner_address for sequence in sequences]
+
+
+@pytest.mark.parametrize("neighbor", ["text", ["a", "list", "of", "other", "items", 1], 1 << 40])
+def test_names_are_decoded_beside_objects_of_other_types(own_memory, neighbor):
+    """A batch concatenates the sequences of one segment, so the memory layout decides their neighbors."""
+    objects = [neighbor, ["/", "data", "a.png"], "b.png"]
+    assert load_texts(own_memory, np.array(list(map(id, objects))))[1:] == ["//data/a.png", "b.png"]
 
 
 def test_restarted_loop_costs_one_miss():

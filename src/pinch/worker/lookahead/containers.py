@@ -15,6 +15,7 @@ from pinch.worker.lookahead.objects import OB_ITEM, Kind, get_object_type, get_t
 from pinch.worker.lookahead.raw_arrays import MIN_POSITION, VALUE_RANGES, mark_plausible_values
 from pinch.worker.lookahead.sequences import BATCH_COST, POINTER, Content, Encoding, Run, Sequence
 
+HEADER_WORD_COUNT = 8
 MIN_LENGTH = 6
 MIN_TUPLE_LENGTH = 48  # Most shorter tuples are the names and constants of functions.
 SAMPLE_LENGTH = 32
@@ -28,13 +29,13 @@ INTEGER_CODES, FLOAT_CODES = "hHiIlLqQ", "fd"
 
 
 def iterate_containers(memory: ProcessMemory, segment: range) -> Iterator[Sequence]:
-    words = memory.read_bytes(segment.start, len(segment)).view(np.int64)
+    words = read_segment(memory, segment)
     starts = find_headers(words, MIN_LENGTH)
     third, fourth, fifth, sixth = (words[starts + offset] for offset in range(2, 6))
     is_array = (sixth - fifth == WORD_BYTES * fourth) & (fourth >= 1) & (fourth <= 2)
     for start in starts[is_array].tolist():
         yield from iterate_array_columns(
-            memory, segment.start + start * WORD_BYTES, words[start:][:8].tolist()
+            memory, segment.start + start * WORD_BYTES, words[start:][:HEADER_WORD_COUNT].tolist()
         )
     is_list = (fifth >= third) & (fifth >> 32 == 0)
     starts = starts[(third >> 32 == 0) & find_pointers(fourth) & (is_list | (third >= MIN_TUPLE_LENGTH))]
@@ -50,7 +51,7 @@ def iterate_containers(memory: ProcessMemory, segment: range) -> Iterator[Sequen
 
 def iterate_dictionaries(memory: ProcessMemory, segment: range) -> Iterator[Sequence]:
     """Yield the keys and the values of each large dictionary, in the order of insertion."""
-    words = memory.read_bytes(segment.start, len(segment)).view(np.int64)
+    words = read_segment(memory, segment)
     starts = find_headers(words, MIN_TUPLE_LENGTH)
     for start in starts[(words[starts + 2] >> 32 == 0) & find_pointers(words[starts + 4])].tolist():
         object_type = get_type(memory, int(words[start + 1]))
@@ -71,9 +72,14 @@ def iterate_dictionaries(memory: ProcessMemory, segment: range) -> Iterator[Sequ
                 )
 
 
+def read_segment(memory: ProcessMemory, segment: range) -> Array:
+    """The words of `segment`, and the rest of a header that starts at its end."""
+    return memory.read_bytes(segment.start, len(segment) + HEADER_WORD_COUNT * WORD_BYTES).view(np.int64)
+
+
 def find_headers(words: Array, min_length: int) -> Array:
     """Objects are aligned to two words, and start with a reference count, a type, and a length or pointer."""
-    starts = 2 * np.flatnonzero((words[:-8:2] - 1).view(np.uint64) < MAX_REFERENCE_COUNT)
+    starts = 2 * np.flatnonzero((words[:-HEADER_WORD_COUNT:2] - 1).view(np.uint64) < MAX_REFERENCE_COUNT)
     headers: Array = starts[words[starts + 2] >= min_length]
     return headers
 

@@ -111,38 +111,39 @@ def load_numbers(memory: ProcessMemory, pointers: Array) -> Array:
     return values
 
 
-def load_texts(memory: ProcessMemory, pointers: Array) -> list[str]:
+def load_texts(memory: ProcessMemory, pointers: Array, joins_lists: bool = True) -> list[str]:
     """Return the text of each object, or "" if it is neither a short ASCII string nor a list of them."""
-    type_addresses, lengths, states = memory.load_words(
-        pointers + np.array([[OB_TYPE], [OB_SIZE], [STR_STATE]])
+    type_addresses = memory.load_words(pointers + OB_TYPE)
+    texts = np.full(len(pointers), "", object)
+    for type_address in set(type_addresses.tolist()):
+        object_type, has_type = get_type(memory, type_address), type_addresses == type_address
+        if object_type is not None and object_type.kind is Kind.STR:
+            texts[has_type] = load_strings(memory, pointers[has_type], object_type)
+        elif object_type is not None and object_type.kind is Kind.LIST and joins_lists:
+            texts[has_type] = load_joined_texts(memory, pointers[has_type])
+    return list(texts)
+
+
+def load_strings(memory: ProcessMemory, pointers: Array, string_type: Type) -> list[str]:
+    lengths, states = memory.load_words(pointers + np.array([[OB_SIZE], [STR_STATE]]))
+    is_valid = (
+        (states & COMPACT_ASCII == COMPACT_ASCII) & (lengths > 0) & (lengths < len(string_type.offsets))
     )
-    type_address = int(type_addresses[(lengths > 0).argmax()])
-    object_type = get_type(memory, type_address)
-    if object_type is not None and object_type.kind is Kind.LIST:
-        return load_joined_texts(memory, pointers, lengths * (type_addresses == type_address))
-    if object_type is None or object_type.kind is not Kind.STR:
-        return [""] * len(pointers)
-    is_valid = (type_addresses == type_address) & (states & COMPACT_ASCII == COMPACT_ASCII)
-    lengths = lengths * (is_valid & (lengths > 0) & (lengths < len(object_type.offsets)))
-    offsets = object_type.offsets.start + np.arange(0, lengths.max() + 1, WORD_BYTES)
-    characters = memory.load_words((pointers * (lengths > 0))[:, None] + offsets).tobytes().decode("latin-1")
+    lengths = lengths * is_valid
+    offsets = string_type.offsets.start + np.arange(0, lengths.max() + 1, WORD_BYTES)
+    characters = memory.load_words((pointers * is_valid)[:, None] + offsets).tobytes().decode("latin-1")
     starts = range(0, len(characters), len(offsets) * WORD_BYTES)
     return [
         characters[start : start + length] for start, length in zip(starts, lengths.tolist(), strict=True)
     ]
 
 
-def load_joined_texts(memory: ProcessMemory, lists: Array, lengths: Array) -> list[str]:
+def load_joined_texts(memory: ProcessMemory, lists: Array) -> list[str]:
     """A pathlib path holds a list of its parts. Only the last ones differ between the files of a loop."""
+    lengths, storages = memory.load_words(lists + np.array([[OB_SIZE], [OB_ITEM]]))
     indexes = lengths[:, None] + np.arange(-MAX_PART_COUNT, 0)
-    parts = memory.load_words(
-        (memory.load_words(lists + OB_ITEM)[:, None] + indexes * WORD_BYTES) * (indexes >= 0)
-    )
-    texts = (
-        load_texts(memory, parts.ravel())
-        if is_string(memory, int(parts[lengths.argmax(), -1]))
-        else [""] * parts.size
-    )
+    parts = memory.load_words((storages[:, None] + indexes * WORD_BYTES) * (indexes >= 0))
+    texts = load_texts(memory, parts.ravel(), joins_lists=False)
     return [
         "/".join(filter(None, texts[start : start + MAX_PART_COUNT]))
         for start in range(0, parts.size, MAX_PART_COUNT)
