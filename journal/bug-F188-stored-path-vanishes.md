@@ -60,7 +60,16 @@ job, and requests wait for its start. A run waits up to 3 s at its start for a s
 
 - Before Linux 6.9, the kernel cannot repeat a request. The successor fails each lost one, and with it all dependents, since the caller is unknown. That step
   has a test, but no such kernel was run.
-- No run holds the connection of a *temporary* path. After its server's kill, a run that has opened nothing there finds files absent
-  (`tests/faults/test_mount_limits.py`). Each run would have to hold the connection of every other.
+- No run holds the connection of a *temporary* path. After its server's kill, a run that had not used the path before finds files absent
+  (`tests/faults/test_mount_limits.py::test_temporary_path_of_a_killed_run_has_no_absent_files`).
 - A forced unmount of the path fails its dependents. An earlier form of this fix mounted it again instead, and in one of 115 runs a read got `ECONNABORTED`
   with status 0. The cause was not found, and it did not recur.
+
+## Attempts
+
+Both were built for the killed server of a temporary path, and made its expected failure pass.
+
+| Attempt | Result |
+| --- | --- |
+| A run fails if the server of any temporary path of its version was killed | The kill of one of three tasks gave all three status 69, although none had followed a stored path |
+| Each server copies the connection of every other with `pidfd_getfd`. After a kill, it turns the path into a symlink, and answers the blocked requests with `ESTALE` | A reader that polled the path still missed its file, with status 0, in 3 of 12 kills (12 to 843 of 3,000 calls). While a holder was suspended, the killed run hung instead of exiting with 69. Yama refuses the call without root |

@@ -17,3 +17,13 @@ version count. Such a process gets direct I/O, so that its reads through a kept 
 **Remaining.** While the first run lasts, a worker that reads one of its new files fails nothing (`tests/faults/test_mount_limits.py`). The server gets the same
 requests whichever run it works for, so counting them would fail every run beside one that has a standing cluster read its output, or whose log
 the user follows.
+
+## Attempts
+
+Counting every outside read of a new file made `tests/faults/test_mount_limits.py::test_standing_worker_passes_on_no_new_file_of_a_concurrent_run` pass.
+But `tail` on one run's log then gave an unrelated concurrent run status 69.
+
+## Proof
+
+A worker that reads `PATH/new` for the path's run, which is right, sends the same requests from the same process as one that reads it for a concurrent run. Any rule either serves both or fails the
+concurrent run in both. Requiring that run to have the same name does not separate them, since the tasks of an array write the same names.

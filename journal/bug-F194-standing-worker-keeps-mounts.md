@@ -4,7 +4,9 @@ Found by the runs tester. Eight runs against one dask worker left eight mounts, 
 
 **Cause.** A mount stays until its readers exit, since a reader may hold a Zarr array that takes absent files for fill values.
 
-**Tried and undone.** A new run of the version replaced an ended run's mount, and took over its readers. A mount cannot be exchanged in one step, so a
+## Attempts
+
+A new run of the version replaced an ended run's mount, and took over its readers. A mount cannot be exchanged in one step, so a
 tree walk missed files meanwhile ([F307](bug-F307-takeover-hides-files.md)), and the readers then used the new run's limits
 ([F277](bug-F277-takeover-charges-earlier-reader.md)). Continuing the old connection would close the gap, but a server cannot tell whether such a reader
 works for the new run. The memory is the smaller harm.

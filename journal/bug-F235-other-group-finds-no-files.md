@@ -12,3 +12,13 @@ Otherwise a run is refused if its command or script passes the mount's path to `
 **Remaining.** Without `allow_other`, any other change of group is unnoticed (`faults/test_mount_limits.py`): `fusermount3` refuses the option, and no request
 arrives. Polling the descendants' IDs would miss short processes, and fail those that never use the mount. On other paths, `allow_other` would show other users
 the names and attributes that the kernel has cached.
+
+## Attempts
+
+The launcher polled its descendants' group IDs every 50 ms, in place of relying on the command's text. It missed 10 of 10 runs of `setpriv --regid=1 ls {data}`, which exited with 0, and gave status 69 to
+a run whose other group only slept. The search of the text stays, although it misses a command that is computed or in a second file, and refuses one that never runs.
+
+## Proof
+
+The kernel compares the IDs before it sends any request, so no server can notice. Only `allow_other` lifts that check. `fusermount3` refuses it without `user_allow_other`, and under a `--mount-path` it
+would break the promise that only the user can read a mount. `tests/faults/test_mount_limits.py::test_process_with_another_group_finds_its_files_under_a_mount_path` is the expected failure.

@@ -11,3 +11,17 @@ earlier files to 0, with status 0. A regression of F48's fix.
 
 **Cost.** That run exits with 69, where 820a07a gave the answer. Mounting it on its earlier path would not help the task that had the version's path, and
 would interrupt other runs that follow the symlink there. One `--mount-path` for each output directory gives the answer.
+
+## Attempts
+
+Each was built, and run with a continued output directory beside a run that had the version's path.
+
+| Attempt | Result |
+| --- | --- |
+| The path's server answers the lookup of a name that only the reader's mount has with an uncached symlink into that mount | `cat` gave the file. But `stat` gave "69 symbolic link" for a file of 4 bytes, and `find -type f` nothing, both with status 0. If both runs had the name, as the tasks of an array do, the status was still 69 |
+| The continuing run's analysis gets a mount namespace, with its own mount bound over the version's path | All of those gave the local answer. But `/tmp` propagated no mounts, as in any container, so the analysis found the files under a later run's path absent, with status 0. Without root, it also needs a user namespace, in which `sudo` and `ssh` fail depending on other runs |
+
+Serving the reader's files in place of the symlink would correct `stat`, but not the common case of equal names: the kernel has one directory entry for a name, and replacing it for
+each caller detaches the working directory of the run that owns the path. That was not built.
+
+`tests/faults/test_mount_limits.py::test_continued_run_reads_its_earlier_output_under_a_stored_path` is the expected failure.

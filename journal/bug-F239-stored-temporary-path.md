@@ -9,4 +9,15 @@ to 0, with status 0. A regression of F48's fix.
 
 **Test.** `integration/test_concurrent_runs.py::test_temporary_path_leads_to_the_version_in_a_later_run`.
 
-**Remaining.** The symlink exists only on that machine, until `/tmp` is cleaned, and not for a run in a namespace.
+**Remaining.** The symlink exists only on that machine, until `/tmp` is cleaned. Runs in a namespace do not need it ([F323](bug-F323-namespace-temporary-path-gives-absent-files.md)).
+It cannot be removed by Pinch, so each concurrent run leaves one.
+
+## Attempts
+
+The lookup of an absent path in `/tmp` reaches no process, so the name must exist beforehand, and must therefore be one of a fixed set. That was built: each run created 256 symlinks to the
+version's path, and a concurrent run exchanged the first free one for its mount point. A stored path then worked after its symlink had been deleted.
+
+But a name is then reused. The stored path led into the mount of an unrelated task, and after the kill of that task's server the reader found its file absent, with status 0
+([F188](bug-F188-stored-path-vanishes.md)). Today that path is a symlink to the version's, which survives kills. A cancelled task is commoner than a cleaned `/tmp`, so it was not kept.
+
+`tests/faults/test_mount_limits.py::test_temporary_path_leads_to_the_version_after_tmp_is_cleaned` is the expected failure.

@@ -12,3 +12,13 @@ holder has written, the write gets `EROFS` at once, as it would afterwards ([F55
 
 **Still open** for a run that reads for over 18 s. The wait without a timeout deadlocked ([F308](bug-F308-waiting-late-writer-deadlocks-next-run.md)), and so did a wait that watched
 the run's threads, so [F317](bug-F317-late-writer-deadlocks-standing-worker.md) gave it a timeout. `test_late_write_outlasts_a_long_run_that_only_reads` is the expected failure.
+
+## Attempts
+
+| Attempt | Result |
+| --- | --- |
+| No timeout | The next run deadlocked on a lookup in the writer's directory (F308) |
+| No timeout, unless a descendant of the next run stays in one uninterruptible sleep | It deadlocked through a standing worker (F317) |
+| After 18 s, the write is refused only if any thread of the machine stays in one such sleep for 2 s | F317's test passed. But the expected failure still failed on a busy machine, and a second write was refused after 28 s, although nothing else used the mount: `/proc` does not say which lock a thread waits for. On an idle machine, a run that waits for the writer itself would never end |
+
+The write cannot proceed either, since the run that has the directory may still write, and one of the two would then be lost ([F55](bug-F55-background-writer-cut-off.md)).

@@ -13,6 +13,11 @@ The warning was omitted whenever the links were complete.
 **Remaining.** The wrong answer (`integration/test_mount_server.py::test_tree_walk_and_real_path_find_a_file_after_a_lazy_unmount`). A mount that is already in the
 background prints no warning, as at 820a07a.
 
-**Attempt, by hand.** Mounting the server's `/dev/fuse` descriptor again on the directory restored both the walk and `realpath`. It was not adopted: it needs root, since
-`fusermount3` opens a connection of its own, and it leaves a gap, since a lazy unmount can be noticed only afterwards. Real directories in place of the links would need an
-entry for each file of the version.
+## Attempts
+
+| By hand | Result |
+| --- | --- |
+| Mounting the server's `/dev/fuse` descriptor again on the directory | It restored both the walk and `realpath`. But it needs root, since `fusermount3` opens a connection of its own, and a walk still misses files until the unmount has been noticed |
+| Real directories beneath the mount, with a link for each file, tried on a detached tmpfs | `cat` worked. `find -type f` found nothing, `lstat` gave the link's size, and `realpath` gave `/d/f`. It would also take an inode for each file of the version |
+
+The kernel asks no one before a lazy unmount, and only a copy of the data beneath the mount would behave like it afterwards.

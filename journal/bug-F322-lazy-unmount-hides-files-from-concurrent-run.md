@@ -11,6 +11,11 @@ end of the run's own server, after which a new run may remove a dead mount.
 
 **Cost.** The run fails even if it has followed no stored path, as after a forced unmount.
 
-**Remaining.** A run that starts after the unmount, while the path's run lasts, takes the path for one in another mount namespace, and finds files absent with status 0
-(`tests/faults/test_mount_limits.py::test_run_that_starts_after_a_lazy_unmount_finds_a_stored_path`). Left to try: record the mount namespace in `ConnectionState`,
-and fail a run of the same namespace that finds no mount.
+## A run that starts after the unmount
+
+It took the path for one in another mount namespace, and found files absent with status 0.
+
+**Fix.** A server sends the ID of its mount namespace with the connection. A run of that namespace which finds neither a mount nor fallback links mounts the version there again.
+Launchers compare the device of the mount that they have joined, so the runs that were there during the unmount still fail.
+
+**Test.** `test_run_that_starts_after_a_lazy_unmount_finds_a_stored_path`, in the same file.

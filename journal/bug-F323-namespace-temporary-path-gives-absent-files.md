@@ -4,12 +4,16 @@
 
 **Cause.** A temporary path in a namespace was removed after its run, and not redirected.
 
-**Fix.** Each starting run replaces the stale symlink of such a path with one to the version's, which leads to that run's own mount.
+**Fix.** The temporary paths of a version are 256 fixed names in its directory. In its own namespace, each run covers that directory with symlinks to its own mount, so it also reads the
+paths of runs that start after it. Outside, each starting run turns the stale symlink of an ended run into one to the version's path.
 
-**Test.** `tests/integration/test_stored_path_lifetime.py::test_namespace_s_temporary_path_leads_to_the_version_in_later_runs`.
+**Test.** `tests/integration/test_stored_path_lifetime.py::test_runs_in_namespaces_find_each_other_s_paths` and `test_namespace_s_temporary_path_leads_to_the_version_in_later_runs`.
 
-**Cost.** Each such run leaves a directory with one symlink in `/tmp/pinch-mounts-UID`, which each later start examines.
+**Cost.** Each run in a namespace creates 256 symlinks in a tmpfs. A version leaves at most 256 in `/tmp/pinch-mounts-UID`.
 
-**Remaining.** Runs that overlap the storing run still cannot read its path, and exit with 0
-(`tests/faults/test_mount_limits.py::test_run_in_a_namespace_finds_the_temporary_path_of_a_running_one`). Left to try: put a version's temporary paths in one directory,
-with a fixed number of names, so that each run can cover all of them with symlinks to its own mount.
+## Proof
+
+A run that is nested in a run of the same version, or that finds all 256 names taken, has a unique path. Other runs can read it only if they start after it has ended.
+The nested run cannot take a fixed name: in the enclosing namespace, each of them must lead to the enclosing run's mount, and its analysis may use either path.
+A name that is unknown at a run's start cannot be covered, and the kernel refuses `/proc/PID/root` of a sibling user namespace without a request.
+`tests/faults/test_mount_limits.py::test_run_in_a_namespace_finds_the_path_of_another_run_s_nested_run` is the expected failure.

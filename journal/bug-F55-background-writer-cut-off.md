@@ -27,3 +27,13 @@ open file or a change. Other processes still get `EROFS`.
 
 **Remaining.** After another run has written the directory, the write gets `EROFS`: the mount's tree is no longer the directory's. Locking the
 directory for as long as any descendant lives would refuse every run after one that leaves a daemon (`tests/faults/test_mount_limits.py`).
+
+## Attempts
+
+Keeping the directory locked while any process of the run lives was built. After `pinch run ... sh -c 'echo a > a; sleep 8 &'`, the next run was refused with status 2, although nothing would write.
+
+## Proof
+
+When the second run starts, a process that will write later cannot be told from one that never will, so that run must either be refused for both or admitted for both. Once it has written, the two mounts have
+different trees, and the first run's status has been returned. Merging the late write would put a result that was computed from the first tree into the second, under the second run's name.
+The writer gets `EROFS`. `tests/faults/test_mount_limits.py::test_idle_background_writer_keeps_its_file_after_a_later_run` is the expected failure.

@@ -4,6 +4,8 @@ A documented limit of `pinch mount`, of a run's background processes and of note
 
 **Cause.** It is deliberate. No launcher's status can report a failure there, so the read may end only in a way that nothing swallows.
 
+## Attempts
+
 | Way to end the read | Result |
 | --- | --- |
 | An errno | zarr 2 returns fill values, and `np.fromfile` a wrong array ([mount-lifetime.md](mount-lifetime.md)) |

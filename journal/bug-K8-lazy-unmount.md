@@ -9,7 +9,7 @@ all of them for an absent chunk ([mount-lifetime.md](mount-lifetime.md)).
 `/proc/SERVER/fd/N/./NAME`. N is the descriptor that keeps the mount busy, so a detached mount stays reachable, without a gap and without root.
 `pinch mount` then exits, and the server stays for the readers. A new mount there is refused meanwhile. It removes the links of a killed server.
 
-| Earlier attempt, by hand | Result |
+| Rejected, by hand | Result |
 | --- | --- |
 | As root, bind the mount onto itself | A reader keeps its files after one lazy unmount |
 | Remove the upper mount when the last reader exits | A shell that has entered the directory meanwhile loses its working directory: `pwd` fails |
@@ -21,6 +21,11 @@ all of them for an absent chunk ([mount-lifetime.md](mount-lifetime.md)).
 **Cost.** One `symlink` and one `unlink` for each top-level name whenever the mount gets its first reader. A mount with over 10,000 gets no links.
 After the unmount, top-level entries are symlinks, which `os.walk` does not enter from the root.
 
-**Remaining.** `umount -f` as root, and the death of all processes that hold `/dev/fuse` (the server, the guard and `pinch mount`), abort the connection.
+## Proof
+
+`umount -f` as root, and the death of all processes that hold `/dev/fuse` (the server, the guard and `pinch mount`), abort the connection.
 The kernel then fails each request by itself, the dead mount hides the links, and in the second case no process of Pinch is left to stop a reader. A further
 guard could be killed with them. `tests/faults/test_mount_limits.py::test_reader_finds_its_files_after_a_forced_unmount` is expected to fail.
+
+No request reaches a process after an abort, and a reader's next system call may follow it at once, so neither a new mount nor a kill can come in time.
+The remainder after a lazy unmount is [F283](bug-F283-tree-walk-after-lazy-unmount.md).

@@ -24,3 +24,11 @@ agent serves it.
 instead of naming the chunk, and Pinch never interrupts an analysis. So 10 s after the first such request, they get `EIO`
 (`test_failed_run_ends_although_it_waits_for_a_reader_from_outside`, and an expected failure in `tests/faults/test_mount_limits.py`). If the run's mount
 server is killed, they get `ENOTCONN` from the kernel.
+
+## Attempts
+
+Instead of `EIO` after 10 s, the server killed the failed analysis, and the outside reader waited for a new agent. That made
+`tests/faults/test_mount_limits.py::test_reader_from_outside_reads_while_a_failed_run_lasts` pass. But when an outside `cksum` had met `--max-fetch`, it was still blocked
+after 45 s, with the run long ended, as it would be on a lost chunk. A standing cluster would lose a thread for each such task, although its error goes only to a run that exits with 69. It was not kept.
+
+The third way to end the request, killing the reader, is in [K31](bug-K31-read-waits-forever.md).

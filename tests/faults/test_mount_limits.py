@@ -18,7 +18,7 @@ from tests.integration.test_mount_succession import count_fuse_descriptors, susp
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.runs import Analysis
 from tests.support.trees import create_random_bytes
-from tests.support.users import create_user_prefix
+from tests.support.users import USER_ID, create_user_prefix
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
 FAILURE_TIMEOUT_SECONDS = 3  # After the reader has been told that its read cannot complete.
@@ -100,80 +100,6 @@ def test_temporary_path_of_a_killed_run_has_no_absent_files(cluster, label, tmp_
     assert statuses[0] != 0 or output == "True\n"
 
 
-def start_interactive_runs(cluster, tmp_path, run_count):
-    label = cluster.publish_files({"value": b"one", "signal": b"a" * (1 << 20)}).label
-    return [InteractiveRun(cluster, label, tmp_path / str(index)) for index in range(run_count)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the version's path is told of a change")
-def test_run_sees_its_own_change_in_a_stat_under_a_temporary_path(cluster, tmp_path):
-    first, second, third = start_interactive_runs(cluster, tmp_path, 3)
-    third.evaluate("(data / 'value').write_text('longer')")
-    size = third.evaluate(f"os.stat('{second.path}/value').st_size")
-    statuses = [end_run(run.analysis) for run in (third, second, first)]
-    assert size == "6" or statuses[0] != 0
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a mapped page is read without a request")
-def test_run_sees_its_own_change_in_a_mapping_whose_descriptor_is_closed(cluster, tmp_path):
-    """Python's `mmap` keeps a descriptor, whose close would be checked."""
-    first, second = start_interactive_runs(cluster, tmp_path, 2)
-    code = f"""
-import ctypes
-map_file = ctypes.CDLL(None).mmap
-map_file.restype = ctypes.c_void_p
-map_file.argtypes = [ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_long]
-descriptor = os.open('{first.path}/signal', 0)
-address = map_file(None, 4096, mmap.PROT_READ, mmap.MAP_SHARED, descriptor, 0)
-os.close(descriptor)
-"""
-    second.evaluate(f"exec({code!r})")
-    if (content := second.evaluate("ctypes.string_at(address, 1)")) != "b'a'":
-        pytest.fail(f"the mapping has {content} before the write")
-    second.evaluate("os.pwrite(os.open(data / 'signal', os.O_RDWR), b'x', 0)")
-    content = second.evaluate("ctypes.string_at(address, 1)")
-    statuses = [end_run(run.analysis) for run in (second, first)]
-    assert content == "b'x'" or statuses[0] != 0
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes the path for another namespace's")
-def test_run_that_starts_after_a_lazy_unmount_finds_a_stored_path(cluster, label, tmp_path):
-    first = InteractiveRun(cluster, label, tmp_path / "first")
-    first.evaluate("os.open(data / 'value', 0)")
-    subprocess.run(["umount", "-l", first.path], check=True)
-    second = InteractiveRun(cluster, label, tmp_path / "second")
-    output = second.evaluate(f"os.path.isfile('{first.path}/value')")
-    statuses = [end_run(run.analysis) for run in (second, first)]
-    assert output == "True" or statuses[0] != 0
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its symlink leads into a sibling namespace")
-def test_run_in_a_namespace_finds_the_temporary_path_of_a_running_one(label, start_run):  # noqa: F811
-    prefix, script = create_user_prefix(has_user_namespaces=True), "echo {data}; read line"
-    first, _ = start_run(prefix, label, script)
-    second, path = start_run(prefix, label, script)
-    third, _ = start_run(prefix, label, f"{script}; cat {path}/value || true")
-    outputs = [run.communicate("\n", timeout=TIMEOUT_SECONDS)[0] for run in (third, second, first)]
-    assert outputs[0] == "one" or third.returncode != 0
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a suspended server shares no connection")
-def test_run_outlives_the_kill_of_a_server_that_was_suspended_at_its_start(cluster, label, tmp_path):
-    first = InteractiveRun(cluster, label, tmp_path / "first")
-    suspend_process(first.analysis.get_children()[1])
-    second = InteractiveRun(cluster, label, tmp_path / "second")
-    server_pid = second.analysis.get_children()[1].pid
-    first.kill_server()
-    wait_until(
-        lambda: (
-            second.evaluate("(data / 'value').read_text()") != "'one'"
-            or count_fuse_descriptors(server_pid) == 2
-        )
-    )
-    statuses = [end_run(run.analysis) for run in (second, first)]
-    assert statuses[0] == 0
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the directory belongs to the later run")
 def test_idle_background_writer_keeps_its_file_after_a_later_run(cluster, label, tmp_path):
     os.mkfifo(resume := tmp_path / "resume")
@@ -210,3 +136,89 @@ def test_analysis_inherits_an_ignored_sigpipe(cluster, label):
     assert not subprocess.run(
         ["sh", "-c", f"trap '' PIPE; {run}"], env=cluster.environment, check=False
     ).returncode
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a suspended process has the connection")
+def test_run_that_may_not_trace_outlives_the_kill_of_a_suspended_server(
+    cluster, label, tmp_path, monkeypatch
+):
+    """An invalid system call number stands for Yama or a seccomp filter."""
+    first = InteractiveRun(cluster, label, tmp_path / "first")
+    suspend_process(first.analysis.get_children()[1])
+    code = "import runpy; from pinch.common.system import linux; linux._SYS_PIDFD_GETFD = -1; "
+    code += "runpy.run_module('pinch', run_name='__main__')"
+    monkeypatch.setattr("tests.support.runs.PINCH_COMMAND", [sys.executable, "-c", code])
+    second = InteractiveRun(cluster, label, tmp_path / "second")
+    server_pid = second.analysis.get_children()[1].pid
+    first.kill_server()
+    wait_until(
+        lambda: (
+            second.evaluate("(data / 'value').read_text()") != "'one'"
+            or count_fuse_descriptors(server_pid) == 2
+        )
+    )
+    statuses = [end_run(run.analysis) for run in (second, first)]
+    assert statuses[0] == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lookup of that path reaches no mount")
+def test_temporary_path_leads_to_the_version_after_tmp_is_cleaned(cluster, label, tmp_path):
+    first, second = (InteractiveRun(cluster, label, tmp_path / name) for name in ("first", "second"))
+    for run in (second, first):
+        end_run(run.analysis)
+    wait_until(lambda: os.path.islink(second.path))
+    os.unlink(second.path)
+    result = cluster.run_pinch("run", label, "sh", "-c", f"cat {second.path}/value; true", check=False)
+    assert result.returncode != 0 or result.stdout == "one"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the path shows the concurrent run's output")
+def test_continued_run_reads_its_earlier_output_under_a_stored_path(cluster, label, tmp_path):
+    run = ["run", label, "--output-directory", tmp_path / "output", "sh", "-c"]
+    cluster.run_pinch(*run, "echo early > {data}/result; echo {data}/result > {data}/stored_path")
+    other = InteractiveRun(cluster, label, tmp_path / "other")
+    result = cluster.run_pinch(*run, "cat $(cat {data}/stored_path)", check=False)
+    end_run(other.analysis)
+    assert (result.returncode, result.stdout) == (0, "early\n")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="realpath reads /proc/PID/root as /")
+def test_real_path_of_a_namespace_s_mount_is_found_from_outside(label, on_node, start_run):  # noqa: F811
+    process, path = start_run(create_user_prefix(has_user_namespaces=True), label, "echo {data}; read line")
+    as_user = ["setpriv", f"--reuid={USER_ID}", f"--regid={USER_ID}", "--clear-groups"]
+    command = [*on_node, *as_user, "env", "-C", "/", "realpath", "-e", f"{path}/value"]
+    status = subprocess.run(command, timeout=TIMEOUT_SECONDS, check=False).returncode
+    process.communicate("\n", timeout=TIMEOUT_SECONDS)
+    assert status == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="neither mapping causes a request")
+def test_mapping_under_a_stored_path_shows_an_own_write_to_a_mapping(cluster, tmp_path):
+    """Python's `mmap` keeps a descriptor, whose close would be checked."""
+    label = cluster.publish_files({"signal": b"a" * (1 << 20)}).label
+    first, second = (InteractiveRun(cluster, label, tmp_path / name) for name in ("first", "second"))
+    code = f"""
+import ctypes
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_void_p
+descriptor = os.open('{first.path}/signal', 0)
+address = libc.mmap(None, ctypes.c_size_t(4096), 1, mmap.MAP_SHARED, descriptor, ctypes.c_long(0))
+os.close(descriptor)
+mapping = mmap.mmap(os.open(data / 'signal', os.O_RDWR), 4096)
+mapping[:1] = b'x'
+content = ctypes.string_at(address, 1)
+libc.munmap(ctypes.c_void_p(address), ctypes.c_size_t(4096))
+"""
+    second.evaluate(f"exec({code!r})")
+    content = second.evaluate("content")
+    statuses = [end_run(run.analysis) for run in (second, first)]
+    assert content == "b'x'" or statuses[0] != 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its symlink leads into a sibling namespace")
+def test_run_in_a_namespace_finds_the_path_of_another_run_s_nested_run(label, start_run):  # noqa: F811
+    prefix, script = create_user_prefix(has_user_namespaces=True), "echo $PINCH_DATA; read line"
+    first, path = start_run(prefix, label, shlex.join([*PINCH_COMMAND, "run", label, "sh", "-c", script]))
+    second, _ = start_run(prefix, label, f"{script}; cat {path}/value || true")
+    outputs = [run.communicate("\n", timeout=TIMEOUT_SECONDS)[0] for run in (second, first)]
+    assert outputs[0] == "one" or second.returncode != 0

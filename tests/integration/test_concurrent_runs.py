@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shlex
 import subprocess
 import sys
@@ -271,7 +272,7 @@ def test_mount_is_lazily_unmounted_without_root(cluster, label, on_node, job_dir
     command[command.index("--wd") : command.index("--wd") + 1] = ["env", "-C", job_directory]
     lines = subprocess.check_output(command, env=environment, text=True, timeout=TIMEOUT_SECONDS).split()
     assert lines == [lines[0], "one", lines[2], "one", "two"] and "/pinch-mounts-65534/" in lines[0]
-    assert lines[2].startswith(f"{lines[0]}.")
+    assert lines[2].startswith(f"{lines[0]}-")
 
 
 def test_ended_run_s_mount_starts_no_agent_for_df_or_a_concurrent_run(start_interactive):
@@ -314,3 +315,33 @@ def test_find_lists_a_namespace_s_mount_from_outside(label, on_node, start_run):
     )
     finish_run(process)
     assert output == f"{path}/value\n"
+
+
+def test_nested_run_s_remaining_server_keeps_no_log_open_in_the_outer_mount(
+    cluster, label, start_interactive, tmp_path
+):
+    outer_label = cluster.publish_files({"notes": b""}).label
+    nested = f"{shlex.join(PINCH_COMMAND)} run {label} -- sh -c 'echo; read line' 2> $PINCH_DATA/log"
+    outer = Analysis(
+        cluster,
+        outer_label,
+        f"import os; os.system({nested!r})",
+        tmp_path,
+        ["--output-directory", tmp_path / "output"],
+        [],
+    )
+    outer.process.stdout.readline()
+    other = start_interactive()
+    outer.finish(0, "\n")
+    assert label in (tmp_path / "output/log").read_text()
+    other.finish()
+
+
+@pytest.mark.parametrize("has_namespace", [False, True])
+def test_path_adds_only_letters_digits_and_hyphens_to_the_name(label, start_run, has_namespace):  # noqa: F811
+    """Perl expands `@1` in a string, and analyses cut a path at its first dot to name a result."""
+    prefix = create_user_prefix(has_user_namespaces=True) if has_namespace else []
+    runs = [start_run(prefix, label, "echo {data}; read line") for _ in range(2)]
+    for run, _ in runs:
+        finish_run(run)
+    assert [path for _, path in runs if not re.fullmatch("[a-z0-9/-]+", path)] == []

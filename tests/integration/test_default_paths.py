@@ -72,7 +72,7 @@ def test_path_names_one_version_for_every_process(cluster, tmp_path, on_node, st
     assert not any(map(os.path.exists, paths))
     process, path = start_run(prefix, first, READ_TWICE)
     assert finish_run(process) == ["one", "value"]
-    assert path == paths[0] and f"/{first}-" in path
+    assert path == paths[0] and f"/{first.replace('@', '-v')}-" in path
 
 
 @pytest.mark.parametrize("is_root", [True, False])
@@ -130,7 +130,7 @@ def test_path_names_the_version_without_user_namespaces(cluster, tmp_path, start
         process, path = start_run(create_user_prefix(has_user_namespaces=False), label, READ_TWICE)
         assert finish_run(process) == ["one", "value"]
         paths.add(path)
-    assert paths == {path} and f"/{label}-" in path
+    assert paths == {path} and f"/{label.replace('@', '-v')}-" in path
 
 
 def test_occupied_visible_path_is_not_shared(cluster, tmp_path, start_run):

@@ -5,6 +5,7 @@ import fcntl
 import os
 import signal
 import subprocess
+import sys
 
 import pytest
 
@@ -13,6 +14,17 @@ from pinch.worker.mount.descendants import add_children
 from pinch.worker.mount.processes import read_start_time
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
+
+
+def create_pinch_command(lock_timeout_seconds):
+    """The forked mount server inherits the value, so no result depends on how long the next run takes."""
+    code = f"""
+import runpy
+from pinch.worker.mount import late_writes
+late_writes.LOCK_WAIT_TIMEOUT_SECONDS = float("{lock_timeout_seconds}")
+runpy.run_module("pinch", run_name="__main__")
+"""
+    return [sys.executable, "-c", code]
 
 
 @pytest.fixture
@@ -98,25 +110,55 @@ def test_pipe_consumer_that_is_still_computing_keeps_the_output_directory(run_sh
     assert run_shell(f"cat early {target}").stdout == "0\n1\n"
 
 
+@pytest.fixture
+def start_writer_without_timeout(cluster, label, tmp_path):
+    """Return a function that returns the background process's ID. It logs to `log` and `error`."""
+
+    def start_run(early_script):
+        os.mkfifo(resume := tmp_path / "resume")
+        writer = f"read line < {resume}; (echo late > late) 2> {tmp_path}/error; echo $? > {tmp_path}/status"
+        script = f"cd $PINCH_DATA; {early_script}; ({writer}) & echo $!"
+        options = ["--output-directory", tmp_path / "output"]
+        command = [
+            *create_pinch_command(lock_timeout_seconds="inf"),
+            "run",
+            label,
+            *options,
+            "sh",
+            "-c",
+            script,
+        ]
+        with (tmp_path / "log").open("w") as log, (tmp_path / "pid").open("w") as pid_file:
+            streams = {"stdout": pid_file, "stderr": log}
+            subprocess.run(command, env=cluster.environment, timeout=TIMEOUT_SECONDS, check=True, **streams)
+        return int((tmp_path / "pid").read_text())
+
+    return start_run
+
+
 @pytest.mark.parametrize("early_script", ["true", "echo early > early"])
-def test_late_writer_waits_for_a_run_that_only_reads(cluster, label, run_shell, tmp_path, early_script):
-    os.mkfifo(resume := tmp_path / "resume")
-    script = f"cd $PINCH_DATA; {early_script}; (read line < {resume}; echo late > late) & echo $!"
-    command = [*PINCH_COMMAND, "run", label, "--output-directory", tmp_path / "output", "sh", "-c", script]
-    with (log_path := tmp_path / "log").open("w") as log, (tmp_path / "pid").open("w") as pid_file:
-        subprocess.run(
-            command, env=cluster.environment, stdout=pid_file, stderr=log, timeout=TIMEOUT_SECONDS, check=True
-        )
-    run_shell(f"echo > {resume}; until grep -q 'background process' {log_path}; do sleep 0.05; done")
-    pid = int((tmp_path / "pid").read_text())
+def test_late_writer_waits_for_a_run_that_only_reads(
+    start_writer_without_timeout, run_shell, tmp_path, early_script
+):
+    pid = start_writer_without_timeout(early_script)
+    wait_script = f"until grep -q 'background process waits to write' {tmp_path}/log; do sleep 0.05; done"
+    run_shell(f"echo > {tmp_path}/resume; {wait_script}; [ ! -e {tmp_path}/status ]")
     wait_until(lambda: read_start_time(pid) is None and not is_locked(tmp_path / "output"))
+    assert (tmp_path / "status").read_text() == "0\n"
     assert run_shell("cat late").stdout == "late\n"
 
 
-def test_late_writer_does_not_wait_for_a_run_that_has_written(start_late_writer, run_shell, tmp_path):
-    start_late_writer("echo first > result", "echo late > result")
+def test_late_writer_does_not_wait_for_a_run_that_has_written(
+    start_writer_without_timeout, run_shell, tmp_path
+):
+    """A writer that waited would never end, since the second run waits for its status."""
+    start_writer_without_timeout("echo first > late")
     wait_script = f"echo > {tmp_path}/resume; until [ -s {tmp_path}/status ]; do sleep 0.05; done"
-    assert run_shell(f"echo second > result; {wait_script}; cat result").stdout == "second\n"
+    assert run_shell(f"echo second > late; {wait_script}; cat late").stdout == "second\n"
+    assert (tmp_path / "status").read_text() != "0\n"
+    assert "Read-only file system" in (tmp_path / "error").read_text()
+    assert "another run or mount is writing there" in (tmp_path / "log").read_text()
+    assert (tmp_path / "output/late").read_text() == "second\n"
 
 
 @pytest.mark.parametrize("selector", ["output", "report.json"])
@@ -187,3 +229,89 @@ def test_late_write_outlasts_a_long_run_that_only_reads(start_late_writer, run_s
     run_shell(f"echo > {tmp_path}/resume; {wait_script}")
     wait_until(lambda: (tmp_path / "status").exists() and (tmp_path / "status").read_text())
     assert (tmp_path / "status").read_text() == "0\n"
+
+
+OPEN_FILE_WRITER = """
+import mmap, os, signal, sys
+directory, method, ending = sys.argv[1:]
+os.chdir(os.environ["PINCH_DATA"])
+descriptor = os.open("large" if method == "patch" else "result", os.O_RDWR | os.O_CREAT)
+os.write(descriptor, b"early")
+mapping = mmap.mmap(descriptor, 5)
+if pid := os.fork():
+    print(pid, flush=True)
+    os.kill(os.getpid(), signal.SIGTERM) if ending == "signal" else os._exit(int(ending))
+os.closerange(0, 3)
+open(f"{directory}/resume").read()
+if method == "write":
+    os.pwrite(descriptor, b"later", 0)
+else:
+    mapping[:] = b"later"
+mapping.close()
+os.close(descriptor)
+open(f"{directory}/written", "w").close()
+if os.path.exists(f"{directory}/pause"):
+    open(f"{directory}/pause").read()
+open("marker", "w").close()
+"""
+
+
+@pytest.fixture
+def start_open_file_writer(cluster, label, tmp_path):
+    def start_run(method, ending, pinch_command=PINCH_COMMAND):
+        os.mkfifo(tmp_path / "resume")
+        analysis = [sys.executable, "-c", OPEN_FILE_WRITER, tmp_path, method, ending]
+        command = [*pinch_command, "run", label, "--output-directory", tmp_path / "output", "--", *analysis]
+        result = subprocess.run(
+            command, env=cluster.environment, capture_output=True, timeout=TIMEOUT_SECONDS, check=False
+        )
+        assert result.returncode == (143 if ending == "signal" else int(ending)), result.stderr
+        return int(result.stdout)
+
+    return start_run
+
+
+@pytest.mark.parametrize(
+    "method, ending", [("write", "signal"), ("mapping", "signal"), ("patch", "signal"), ("mapping", "1")]
+)
+def test_file_that_is_open_at_the_run_s_end_keeps_its_later_writes(
+    start_open_file_writer, run_shell, tmp_path, method, ending
+):
+    pid = start_open_file_writer(method, ending)
+    (tmp_path / "resume").write_text("")
+    wait_until(lambda: read_start_time(pid) is None and not is_locked(tmp_path / "output"))
+    name = "large" if method == "patch" else "result"
+    assert run_shell(f"head -c 5 {name}; ls marker").stdout == "latermarker\n"
+
+
+def test_no_late_write_follows_a_refused_write_to_a_mapping(start_open_file_writer, run_shell, tmp_path):
+    """The writer sees no error, so its marker would vouch for data that is absent."""
+    os.mkfifo(tmp_path / "pause")
+    pid = start_open_file_writer("mapping", "signal", create_pinch_command(lock_timeout_seconds="0"))
+    run_shell(f"echo > {tmp_path}/resume; until [ -e {tmp_path}/written ]; do sleep 0.05; done")
+    wait_until(lambda: not is_locked(tmp_path / "output"))
+    (tmp_path / "pause").write_text("")
+    wait_until(lambda: read_start_time(pid) is None and not is_locked(tmp_path / "output"))
+    assert run_shell("cat result; [ ! -e marker ]").stdout == "early"
+
+
+def test_failed_run_kills_a_writer_whose_mapping_is_dirty(cluster, label, tmp_path):
+    """The writer's exit waits for its writeback, which must not wait for the launcher."""
+    code = """
+import mmap, os, shlex, sys
+descriptor = os.open(os.environ["PINCH_DATA"] + "/large", os.O_RDWR)
+mapping = mmap.mmap(descriptor, 5)
+mapping[0] = 0
+if not os.fork():
+    os.closerange(0, 3)
+    while True:
+        mapping[0] = 1
+os.system(shlex.join(sys.argv[1:]))
+"""
+    refused_run = [*PINCH_COMMAND, "run", label, "--cache-budget", "1000TiB", "true"]
+    options = ["--output-directory", tmp_path / "output", "--", sys.executable, "-c", code, *refused_run]
+    command = [*create_pinch_command(lock_timeout_seconds="inf"), "run", label, *options]
+    assert (
+        subprocess.run(command, env=cluster.environment, timeout=TIMEOUT_SECONDS, check=False).returncode
+        == 69
+    )

@@ -4,6 +4,7 @@ import fcntl
 import json
 import os
 import pty
+import shlex
 import signal
 import subprocess
 import sys
@@ -87,3 +88,15 @@ def test_unwritable_standard_error_changes_no_status(
     assert (
         result.returncode == json.loads((tmp_path / "report").read_text())["exit_status"] == expected_status
     )
+
+
+def test_interrupt_ends_the_shell_script_that_has_started_the_run(cluster):
+    label = cluster.publish_files({"value": b"1"}).label
+    run = shlex.join([*PINCH_COMMAND, "run", label, "--", "sh", "-c", "echo started; exec cat"])
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    command = ["bash", "-c", f"{run}; echo continued"]
+    with subprocess.Popen(command, env=cluster.environment, start_new_session=True, **pipes) as script:
+        assert script.stdout.readline() == b"started\n"
+        os.killpg(script.pid, signal.SIGINT)
+        assert script.wait(TIMEOUT_SECONDS) == -signal.SIGINT
+        assert script.stdout.read() == b""

@@ -1,9 +1,12 @@
 """An output directory records its last writer and the versions from which its results come."""
 
 import json
+import subprocess
 import sys
 
 import pytest
+
+from tests.support.cluster import PINCH_COMMAND
 
 
 def run_command(cluster, label, directory, *arguments):
@@ -51,3 +54,27 @@ def test_resumed_run_cannot_use_another_version_of_an_input(cluster, tmp_path, f
     assert not (tmp_path / "output/mixed").exists()
     assert write_result(second_access, old, "second").returncode == 0
     assert read_state(tmp_path)["input_versions"].keys() == {main, old}
+
+
+@pytest.mark.parametrize("has_history", [True, False])
+def test_directory_of_an_earlier_release_is_not_continued_with_another_input(cluster, tmp_path, has_history):
+    label, first = cluster.publish_files({"value": b"0"}).label, cluster.publish_files({"value": b"1"}).label
+    (source := tmp_path / "source").mkdir()
+    (source / "value").write_text("2")
+    second = cluster.run_pinch("publish", source, first.partition("@")[0]).stdout.strip()
+
+    def run_job(input_label, history_name="state"):
+        options = ["--with", input_label, "--output-directory", tmp_path / "output"]
+        command = [*PINCH_COMMAND, "run", label, *options, "touch", "{data}/part"]
+        environment = cluster.environment | {"XDG_STATE_HOME": str(tmp_path / history_name)}
+        return subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
+
+    assert run_job(first).returncode == 0
+    state = json.loads((state_path := tmp_path / "output/.pinch-overlay/changes.json").read_text())
+    del state["writer_run_id"], state["input_versions"]
+    state_path.write_text(json.dumps(state))
+    if has_history:
+        result = run_job(second)
+        assert result.returncode == 2 and f"holds results from {first}" in result.stderr
+    result = run_job(first, "state" if has_history else "other")
+    assert result.returncode == 0 and ("Check that they agree" in result.stderr) != has_history

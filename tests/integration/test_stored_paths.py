@@ -10,7 +10,9 @@ from pathlib import Path
 
 import pytest
 
-from tests.integration.test_concurrent_runs import label, start_interactive  # noqa: F401
+from pinch.worker.mount.mountpoint import is_mounted
+from pinch.worker.mount.processes import read_start_time
+from tests.integration.test_concurrent_runs import InteractiveRun, label, start_interactive  # noqa: F401
 from tests.support.runs import Analysis
 from tests.support.trees import create_random_bytes
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
@@ -41,20 +43,71 @@ def test_mapping_under_a_stored_path_gets_no_write_of_another_run(start_interact
         ("os.unlink(data / 'value')", "(stored / 'value').exists()"),
         ("os.unlink(data / 'value')", "os.access(stored / 'value', os.F_OK)"),
         ("os.truncate(data / 'signal', 5)", "(stored / 'signal').stat()"),
+        ("os.truncate(data / 'array/0', 5)", "(stored / 'array/0').stat()"),
         ("os.rename(data / 'array', data / 'moved')", "(stored / 'array/0').exists()"),
         ("shutil.rmtree(data / 'array')", "(stored / 'array').is_dir()"),
     ],
 )
-def test_stat_under_a_stored_path_misses_no_own_change(start_interactive, change, access):
-    first, second, third = start_interactive(), start_interactive(), start_interactive()
-    access = access.replace("stored", f"Path({first.path!r})")
-    first.evaluate(access)  # It fills the kernel's caches.
-    second.evaluate(change)
-    for run in (first, third, second):
+@pytest.mark.parametrize("owner_index, writer_index", [(0, 1), (1, 0), (1, 2)])
+def test_stat_under_a_stored_path_misses_no_own_change(
+    start_interactive, change, access, owner_index, writer_index
+):
+    runs = [start_interactive() for _ in range(3)]
+    access = access.replace("stored", f"Path({runs[owner_index].path!r})")
+    writer = runs.pop(writer_index)
+    for run in (*runs, writer):  # They fill the kernel's caches.
+        run.evaluate(f"list(os.walk('{run.path}')), {access}")
+    writer.evaluate(change)
+    for run in (*runs, writer):
         run.evaluate(access)
-    assert "the mount of another run" in second.finish(69).stderr
-    third.finish()
+    assert "the mount of another run" in writer.finish(69).stderr
+    for run in reversed(runs):
+        run.finish()
+
+
+@pytest.mark.parametrize("path, status", [("array/0", 69), ("array", 69), ("other/0", 0), ("other", 0)])
+def test_relative_stat_under_a_temporary_path_misses_no_renamed_subdirectory(cluster, tmp_path, path, status):
+    version = cluster.publish_files({"store/array/0": b"0", "store/other/0": b"0"}).label
+    first, second = (InteractiveRun(cluster, version, tmp_path / name) for name in ("first", "second"))
+    second.evaluate(
+        "list(os.walk(data)), (data / 'store/array/new').touch()"
+    )  # It fills the kernel's caches.
+    assert first.evaluate(f"os.chdir('{second.path}/store') or os.path.exists('{path}')") == "True"
+    first.evaluate(f"os.rename(data / 'store/array', data / 'store/moved'), os.path.exists('{path}')")
+    first.finish(status)
+    second.finish()
+
+
+@pytest.mark.parametrize("owner_index", [0, 1])
+def test_own_change_fails_a_run_that_maps_the_file_under_a_stored_path(start_interactive, owner_index):
+    runs = [start_interactive(), start_interactive()]
+    owner = runs.pop(owner_index)
+    runs[0].evaluate(MAP_AND_CLOSE.format(path=owner.path).replace("\n", "\\n"))
+    runs[0].evaluate("os.pwrite(os.open(data / 'signal', os.O_RDWR), b'x', 0)")
+    assert "the mount of another run" in runs[0].finish(69).stderr
+    owner.finish()
+
+
+@pytest.mark.parametrize("is_written", [False, True])
+def test_read_under_a_stored_path_misses_no_own_write_to_a_mapping(start_interactive, is_written):
+    first, second = start_interactive(), start_interactive()
+    second.evaluate(MAP_FOR_WRITING)
+    second.evaluate("mapping.write(b'changed')" if is_written else "mapping.read(7)")
+    second.evaluate(f"open('{first.path}/signal', 'rb').read(7)")
+    second.finish(69 if is_written else 0)
     first.finish()
+
+
+@pytest.mark.parametrize("owner_index", [0, 1])
+def test_run_changes_files_that_it_no_longer_uses_under_a_stored_path(start_interactive, owner_index):
+    runs = [start_interactive(), start_interactive()]
+    owner = runs.pop(owner_index)
+    for name in ("value", "signal", "array/0"):
+        content = f"Path('{owner.path}/{name}').read_bytes()[:1]"
+        assert runs[0].evaluate(f"(data / '{name}').write_bytes({content})") == "1"
+    assert runs[0].evaluate(f"Path('{owner.path}/array/1').read_text()") == "'1'"
+    runs[0].finish()
+    owner.finish()
 
 
 @pytest.mark.parametrize("script", ["echo 22 >> {data}/value", "rm {data}/value"])
@@ -114,26 +167,28 @@ def test_pool_does_not_hang_after_a_failed_page_fault_under_a_stored_path(cluste
         first.finish(text="\n")
 
 
-def test_temporary_path_has_no_gap_at_the_end_of_its_run(start_interactive, tmp_path):
-    """The second run's server is traced, and stops for a while after each step that changes the path."""
+@pytest.mark.parametrize("call, is_link", [("umount2", False), ("renameat2", True)])
+def test_temporary_path_has_no_gap_at_the_end_of_its_run(start_interactive, call, is_link):
+    """The second run's server stops after one step that changes the path, until its tracer is killed."""
     first, second, third = start_interactive(), start_interactive(), start_interactive()
-    assert third.evaluate(f"os.path.isfile('{second.path}/array/0')") == "True"
-    calls = "/^(umount2|rmdir|renameat2)$"
-    command = ["strace", "-o", os.devnull, "-e", f"trace={calls}", "-e", f"inject={calls}:delay_exit=300000"]
+    access = f"os.path.isfile('{second.path}/array/0'), Path('{second.path}/value').read_text()"
+    assert third.evaluate(f"os.path.isfile('{second.path}/array/0')") == "True"  # An open keeps the mount.
+    command = ["strace", "-e", f"trace={call}", "-e", f"inject={call}:delay_exit=3600s"]
     server_pid = second.analysis.get_children()[1].pid
     with subprocess.Popen([*command, "-p", str(server_pid)], stderr=subprocess.PIPE) as tracer:
-        tracer.stderr.readline()
-        checks = (
-            f"(os.path.isfile('{second.path}/array/0') for _ in iter(Path('{tmp_path}/end').exists, True))"
-        )
-        print(
-            f"Path('{tmp_path}/start').touch() or all{checks}", file=third.analysis.process.stdin, flush=True
-        )
-        wait_until((tmp_path / "start").exists)
-        second.finish()
-    (tmp_path / "end").touch()
-    assert third.analysis.process.stdout.readline() == "True\n"
+        try:
+            assert b"attached" in tracer.stderr.readline()
+            print(file=second.analysis.process.stdin, flush=True)
+            assert tracer.stderr.readline().endswith(b"= 0 (DELAYED)\n")
+            assert not is_mounted(second.path) and os.path.islink(second.path) == is_link
+            assert third.evaluate(access) == "(True, 'one')"
+            assert os.path.islink(second.path) == is_link
+        finally:
+            tracer.kill()
+    second.analysis.finish(0)
+    wait_until(lambda: read_start_time(server_pid) is None)
     assert Path(second.path).readlink() == Path(Path(first.path).name)
+    assert third.evaluate(access) == "(True, 'one')"
     third.finish()
     first.finish()
 

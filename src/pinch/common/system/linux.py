@@ -15,7 +15,8 @@ TCP_NOTSENT_LOWAT = 25
 _AT_FDCWD, _RENAME_EXCHANGE = -100, 2
 _MFD_CLOEXEC = 1
 _PR_SET_PDEATHSIG = 1
-_SYS_PIDFD_OPEN = 434  # The same on every architecture that Python supports, except MIPS.
+# The same on every architecture that Python supports, except MIPS.
+_SYS_PIDFD_OPEN, _SYS_PIDFD_GETFD = 434, 438
 
 
 def create_memory_file(name: str) -> int:
@@ -28,6 +29,11 @@ def open_pidfd(pid: int) -> int:
     if hasattr(os, "pidfd_open"):
         return os.pidfd_open(pid)
     return _call_libc("syscall", _SYS_PIDFD_OPEN, pid, 0)
+
+
+def copy_descriptor(pidfd: int, descriptor: int) -> int:
+    """Duplicate another process's `descriptor`. It needs Linux 5.6, and permission to trace that process."""
+    return _call_libc("syscall", _SYS_PIDFD_GETFD, pidfd, descriptor, 0)
 
 
 def set_parent_death_signal(signal_number: int) -> None:

@@ -18,15 +18,18 @@ from pinch.model.protocol import Version
 from pinch.worker.mount import mountpoint
 from pinch.worker.mount.mountpoint import NAMESPACE_VARIABLE, MountDescriptors, MountPoint
 from pinch.worker.mount.namespace import enter_mount_namespace, succeeds_in_fork
-from pinch.worker.mount.path_locks import POLL_SECONDS, PathLocks, get_socket_path
+from pinch.worker.mount.path_locks import NUMBER_PREFIX, POLL_SECONDS, PathLocks, get_socket_path
 from pinch.worker.mount.processes import read_start_time
 from pinch.worker.mount.shared_connection import join_connection, remove_unless_shared, share_connection
 
 DIGEST_PREFIX_LENGTH = 12
-NAMESPACE_SUFFIX = ".namespace"
+NAMESPACE_SUFFIX = "-namespace"
 # The first name is the symlink: `find` and `tar` do not follow one that is their argument.
-NAMESPACE_MOUNT_NAME = "mount/data"
-TEMPORARY_NAMESPACE_PATTERN = re.compile(r"(.+@\d+-[0-9a-f]+)-[0-9a-f]{8}" + re.escape(NAMESPACE_SUFFIX))
+VERSION_LINK_NAME, MOUNT_NAME = "mount", "data"
+NAMESPACE_MOUNT_NAME = f"{VERSION_LINK_NAME}/{MOUNT_NAME}"
+# They are fixed, so that a run can redirect the temporary paths of runs that start after it.
+TEMPORARY_LINK_NAMES = tuple(map(str, range(1, 257)))
+TEMPORARY_NAMESPACE_PATTERN = re.compile(r"(.+-v\d+-[0-9a-f]{12})-[0-9a-f]{8}" + re.escape(NAMESPACE_SUFFIX))
 MS_REMOUNT = 32
 LOST_SERVER_SECONDS = 3
 TRANSITION_TIMEOUT_SECONDS = 300  # For another run's start, or its end with the sync of its output.
@@ -41,10 +44,22 @@ def cover_directory(directory: str) -> Iterator[None]:
 
 
 def replace_link(link: str, target: str) -> None:
-    """Atomically make the symlink `link` lead to `target`."""
-    if os.readlink(link) != target:
+    """Atomically create the symlink `link`, or make it lead to `target`."""
+    if not os.path.islink(link) or os.readlink(link) != target:
         os.symlink(target, temporary_link := f"{link}.{os.urandom(4).hex()}")
         os.replace(temporary_link, link)
+
+
+def iterate_temporary_paths(version_directory: str, is_nested: bool) -> Iterator[str]:
+    """Yield candidates for a run in a namespace: those in `version_directory`, and then unique ones.
+
+    A random order seldom gives a stored path to another run, whose changes an outside worker would see.
+    """
+    for name in () if is_nested else sorted(TEMPORARY_LINK_NAMES, key=lambda _: os.urandom(4)):
+        yield f"{version_directory}/{name}/{MOUNT_NAME}"
+    prefix = version_directory.removesuffix(NAMESPACE_SUFFIX)
+    while True:
+        yield f"{prefix}-{os.urandom(4).hex()}{NAMESPACE_SUFFIX}/{NAMESPACE_MOUNT_NAME}"
 
 
 class DefaultPaths:
@@ -53,7 +68,7 @@ class DefaultPaths:
         self._own_paths: set[str] = set()
         self._has_namespace = False
         self._tokens: dict[str, bytes] = {}  # By the path of each mount on which this run depends.
-        self._joined_paths: set[str] = set()  # Those that were mounted in this mount namespace.
+        self._joined_devices: dict[str, str] = {}  # Of those that were mounted in this mount namespace.
 
     @functools.cached_property
     def _locks(self) -> PathLocks:
@@ -77,7 +92,7 @@ class DefaultPaths:
     def create_mount(
         self, version: Version, is_read_only: bool, server_pid: int
     ) -> tuple[MountPoint, MountDescriptors]:
-        name = f"{version.label}-{version.manifest_digest[:DIGEST_PREFIX_LENGTH]}"
+        name = f"{version.label.replace('@', NUMBER_PREFIX)}-{version.manifest_digest[:DIGEST_PREFIX_LENGTH]}"
         if self._has_namespace:
             try:
                 return self._mount_in_namespace(version.label, name, is_read_only, server_pid)
@@ -100,8 +115,8 @@ class DefaultPaths:
 
     def find_unmount_failure(self) -> str | None:
         """Call this before `Mount.detach`, while this run's servers hold the joined connections."""
-        for path in self._joined_paths:
-            if not mountpoint.is_mounted(path):
+        for path, device in self._joined_devices.items():
+            if mountpoint.get_mount_device(path) != device:
                 return (
                     f"the analysis may have followed a stored path to {path}, but it was unmounted. "
                     "Repeat this run"
@@ -150,7 +165,7 @@ class DefaultPaths:
     ) -> tuple[MountPoint, MountDescriptors]:
         path = version_path
         if not self._reserve_or_retain_path(path):
-            while os.path.lexists(path := f"{version_path}.{os.urandom(4).hex()}") or not self._reserve_path(
+            while os.path.lexists(path := f"{version_path}-{os.urandom(4).hex()}") or not self._reserve_path(
                 path
             ):
                 pass
@@ -174,8 +189,8 @@ class DefaultPaths:
         finally:
             self._locks.unlock_dependents(path)
         if path != version_path:
-            if mountpoint.is_mounted(version_path):
-                self._joined_paths.add(version_path)
+            if device := mountpoint.get_mount_device(version_path):
+                self._joined_devices[version_path] = device
             print_notice(f"{label} is at {path}, since another run is using {version_path}")
         # An empty directory would pass for the version.
         return point._replace(keeps_directory=False), descriptors._replace(shared=shared)
@@ -184,24 +199,24 @@ class DefaultPaths:
         self, label: str, name: str, is_read_only: bool, server_pid: int
     ) -> tuple[MountPoint, MountDescriptors]:
         """Outside the namespace, the parent is a symlink that leads into it. Inside, a tmpfs covers that."""
-        prefix, suffix = f"{self._locks.parent}/{name}", f"{NAMESPACE_SUFFIX}/{NAMESPACE_MOUNT_NAME}"
-        path = stable_path = prefix + suffix
-        if not self._reserve_or_retain_path(path):
-            while not self._reserve_path(path := f"{prefix}-{os.urandom(4).hex()}{suffix}"):
-                pass
-            if not mountpoint.is_mounted(stable_path):  # Its symlink does not lead into a sibling namespace.
-                os.makedirs(
-                    directory := os.path.dirname(link := os.path.dirname(stable_path)), 0o700, exist_ok=True
-                )
-                with cover_directory(directory):
-                    os.symlink(os.path.dirname(path), link)
+        version_directory = f"{self._locks.parent}/{name}{NAMESPACE_SUFFIX}"
+        path = stable_path = f"{version_directory}/{NAMESPACE_MOUNT_NAME}"
+        is_nested = os.path.ismount(version_directory)  # The enclosing run's paths must keep their content.
+        if is_nested or not self._reserve_or_retain_path(path):
+            path = next(filter(self._reserve_path, iterate_temporary_paths(version_directory, is_nested)))
             print_notice(f"{label} is at {path}, since another run is using {stable_path}")
         os.makedirs(directory := os.path.dirname(link := os.path.dirname(path)), 0o700, exist_ok=True)
-        with contextlib.suppress(FileNotFoundError):
-            os.unlink(link)
-        os.symlink(f"/proc/{server_pid}/root{link}", link)
-        with cover_directory(directory):
+        replace_link(link, f"/proc/{server_pid}/root{link}")
+        with contextlib.ExitStack() as covers:
+            covers.enter_context(cover_directory(directory))
             os.makedirs(path, 0o700)
+            if not is_nested:  # Outside, the other runs' symlinks lead into sibling namespaces.
+                if directory != version_directory:
+                    os.makedirs(version_directory, 0o700, exist_ok=True)
+                    covers.enter_context(cover_directory(version_directory))
+                target = os.path.relpath(link, version_directory)
+                for link_name in {VERSION_LINK_NAME, *TEMPORARY_LINK_NAMES} - {target}:
+                    os.symlink(target, f"{version_directory}/{link_name}")
         descriptor = mountpoint.mount_directly(path, is_read_only, label)
         point = MountPoint(path, mountpoint.get_mount_device(path), keeps_directory=True)
         return point, MountDescriptors(descriptor)
@@ -275,17 +290,26 @@ class DefaultPaths:
                 self._locks.release_path(path)
 
     def _remove_stale_links(self) -> None:
+        """An ended run may have stored its temporary path, which therefore leads to the version's."""
         for name in os.listdir(self._locks.parent):
-            path = f"{self._locks.parent}/{name}/{NAMESPACE_MOUNT_NAME}"
-            if name.endswith(NAMESPACE_SUFFIX) and self._locks.lock_for_cleanup(path):
-                if not (self._locks.has_server(path) or self._locks.has_dependents(path)):
-                    with contextlib.suppress(OSError):
-                        link = os.path.dirname(path)
-                        if match := TEMPORARY_NAMESPACE_PATTERN.fullmatch(
-                            name
-                        ):  # Its run may have stored it.
-                            replace_link(link, f"../{match[1]}{NAMESPACE_SUFFIX}/{os.path.basename(link)}")
-                        else:
-                            os.unlink(link)
-                            os.rmdir(os.path.dirname(link))
-                self._locks.release_path(path)
+            directory = f"{self._locks.parent}/{name}"
+            if match := TEMPORARY_NAMESPACE_PATTERN.fullmatch(name):
+                target = f"../{match[1]}{NAMESPACE_SUFFIX}/{VERSION_LINK_NAME}"
+                self._replace_stale_link(f"{directory}/{VERSION_LINK_NAME}", target)
+            elif name.endswith(NAMESPACE_SUFFIX):
+                with contextlib.suppress(OSError):  # Another run has removed it.
+                    for link_name in filter(str.isdigit, os.listdir(directory)):
+                        self._replace_stale_link(f"{directory}/{link_name}", VERSION_LINK_NAME)
+                self._replace_stale_link(f"{directory}/{VERSION_LINK_NAME}", None)
+
+    def _replace_stale_link(self, link: str, target: str | None) -> None:
+        """Without `target`, remove `link`, and its directory if that is then empty."""
+        if self._locks.lock_for_cleanup(path := f"{link}/{MOUNT_NAME}"):
+            if not (self._locks.has_server(path) or self._locks.has_dependents(path)):
+                with contextlib.suppress(OSError):
+                    if target:
+                        replace_link(link, target)
+                    else:
+                        os.unlink(link)
+                        os.rmdir(os.path.dirname(link))
+            self._locks.release_path(path)

@@ -27,9 +27,10 @@ from pinch.worker.mount import kernel
 from pinch.worker.mount.attributes import ABSENT_ENTRY, UNCACHED_ABSENT_ENTRY, dependent_changes
 from pinch.worker.mount.changes import find_unchanged_file, get_mount_path, is_status_unchanged
 from pinch.worker.mount.kernel import Opcode, Operation, OperationError
-from pinch.worker.mount.name_queries import is_path_absent
+from pinch.worker.mount.name_queries import is_path_absent, request_writeback
 from pinch.worker.mount.operations import Operations
 from pinch.worker.mount.other_runs import OtherRuns, RequestSource
+from pinch.worker.mount.own_changes import AttributeCache, OpenFileLocks
 from pinch.worker.mount.processes import read_start_time, read_status
 from pinch.worker.mount.read_counts import page_source
 from pinch.worker.mount.served_path import ServedPath
@@ -54,6 +55,7 @@ class ForeignFile(NamedTuple):
 class ForeignReaders:
     def __init__(
         self,
+        connection: int,
         operations: Operations,
         writes: WriteOperations,
         other_runs: OtherRuns,
@@ -77,6 +79,11 @@ class ForeignReaders:
         self._handles = itertools.count(time.monotonic_ns())  # Above those of any earlier server.
         self._file_users: set[tuple[int, int | None]] = set()  # Process IDs and start times.
         self._readers: dict[str, tuple[VersionReader, float]] = {}  # With the time of use, by agent address.
+        self._open_locks = OpenFileLocks(served_path.locks, other_runs.get_own_source())
+        self._overlay.source_change_listeners.append(self._open_locks.check_own_change)
+        self._attribute_cache: AttributeCache | None = None
+        if served_path.is_temporary_path:
+            self._attribute_cache = AttributeCache(connection, self._overlay.manifest.root.item_count)
         wrappers = {
             Opcode.LOOKUP: self._look_up,
             Opcode.GETATTR: self._get_attributes,
@@ -105,6 +112,9 @@ class ForeignReaders:
 
     def _look_up(self, operation: Operation, node_id: int, arguments: memoryview, thread_id: int) -> Reply:
         """The kernel must not cache an absence: the next process may have the name in its own mount."""
+        if self._attribute_cache and self._other_runs.find_source(thread_id).directory:
+            self._threads.pass_lead()
+            self._attribute_cache.disable_caching()
         if (reply := operation(node_id, arguments, thread_id)) is not ABSENT_ENTRY:
             if kernel.NODE_ID.unpack_from(reply)[0] in dependent_changes:
                 self._check_own_name(node_id, bytes(arguments[:-1]), thread_id, is_absent=False)
@@ -121,11 +131,21 @@ class ForeignReaders:
         """Fail a concurrent run if its own mount disagrees with `is_absent`."""
         if (source := self._other_runs.find_source(thread_id)).directory:
             path = join_path(get_mount_path(self._overlay, parent_id), name)
-            self._threads.pass_lead()
-            with contextlib.suppress(OSError):
-                self._served_path.record_foreign_run(source.agent_address)
-            if is_path_absent(source.agent_address, source.directory, path) != is_absent:
-                self._other_runs.fail_run(source)
+            self._check_own_path(source, path, is_absent)
+
+    def _check_own_path(self, source: RequestSource, path: bytes, is_absent: bool) -> None:
+        self._prepare_query(source)
+        if is_path_absent(source.agent_address, source.directory, path) != is_absent:
+            self._other_runs.fail_run(source)
+
+    def _prepare_query(self, source: RequestSource) -> None:
+        self._threads.pass_lead()
+        with contextlib.suppress(OSError):
+            self._served_path.record_foreign_run(source.agent_address)
+
+    def _add_file(self, handle: int, opened: ForeignFile) -> None:
+        if self._files.setdefault(handle, opened) is opened:
+            self._open_locks.count_open_file(opened.source, opened.file, 1)
 
     def _get_attributes(
         self, operation: Operation, node_id: int, arguments: memoryview, thread_id: int
@@ -138,8 +158,10 @@ class ForeignReaders:
                 self._check_entry(source, node_id)
         elif node_id in dependent_changes and (source := self._other_runs.find_source(thread_id)).directory:
             file = self._overlay.manifest.get_file(node_id - 1)
-            if not (file and stat.S_ISDIR(file.entry.mode)):  # A directory is checked by its lookup.
+            if not (file and stat.S_ISDIR(file.entry.mode)):
                 self._check_entry(source, node_id)
+            elif file.path:
+                self._check_own_path(source, get_mount_path(self._overlay, node_id), is_absent=False)
         return operation(node_id, arguments, thread_id)
 
     def _set_attributes(
@@ -191,7 +213,7 @@ class ForeignReaders:
             reader = self.get_reader(source.agent_address)
         except (PinchError, OSError):  # Its run has ended or failed, or this process is at a limit.
             return reply
-        self._files[handle := next(self._handles)] = ForeignFile(file, source, reader, inner_handle)
+        self._add_file(handle := next(self._handles), ForeignFile(file, source, reader, inner_handle))
         if node_id in self._writer_counts:
             self._other_runs.fail_run(source)
         return kernel.OPEN_OUT.pack(handle, flags & ~kernel.FOPEN_NOFLUSH)
@@ -239,6 +261,8 @@ class ForeignReaders:
     def _flush_file(self, node_id: int, arguments: memoryview, thread_id: int) -> Reply:
         """Either mount may have changed the file since it was opened."""
         if opened := self._find_file(kernel.HANDLE.unpack_from(arguments)[0], node_id, thread_id):
+            self._prepare_query(opened.source)
+            request_writeback(opened.source.agent_address, opened.source.directory, node_id)
             self._check_entry(opened.source, node_id)
         return b""
 
@@ -246,7 +270,8 @@ class ForeignReaders:
         self, operation: Operation, node_id: int, arguments: memoryview, thread_id: int
     ) -> Reply:
         if (handle := kernel.HANDLE.unpack_from(arguments)[0]) > WRITABLE_HANDLE:
-            opened = self._files.pop(handle, None)
+            if opened := self._files.pop(handle, None):
+                self._open_locks.count_open_file(opened.source, opened.file, -1)
             arguments = memoryview(kernel.HANDLE.pack(opened.inner_handle if opened else 0))
         return operation(node_id, arguments, thread_id)
 
@@ -257,7 +282,7 @@ class ForeignReaders:
             try:
                 page_source.set(reader := self.get_reader(source.agent_address))
                 if file := self._check_entry(source, node_id):
-                    self._files[handle] = ForeignFile(file, source, reader, 0)
+                    self._add_file(handle, ForeignFile(file, source, reader, 0))
             except (PinchError, OSError):  # Its run has ended or failed.
                 pass
             finally:

@@ -18,7 +18,7 @@ from collections.abc import Callable
 
 from pinch.worker.mount import kernel
 from pinch.worker.mount.fallback_links import FallbackLinks
-from pinch.worker.mount.mountpoint import MountPoint
+from pinch.worker.mount.mountpoint import MountPoint, list_mounts
 from pinch.worker.mount.processes import ProcessSet, ProcessTable, describe_processes, has_fatal_signal
 
 POLL_SECONDS = 0.1
@@ -88,15 +88,20 @@ class MountGuard:
         return subprocess.Popen(
             [sys.executable, "-P", "-m", __name__, arguments],
             stdin=subprocess.PIPE,
-            stderr=subprocess.DEVNULL if is_standard_error_a_pipe() else None,
+            stderr=subprocess.DEVNULL if is_standard_error_awaited() else None,
             pass_fds=[item for item in (self._descriptor, self._server_lock) if item is not None],
             start_new_session=True,
         )
 
 
-def is_standard_error_a_pipe() -> bool:
-    """A caller may wait for the end of a pipe, so a background process must not keep one open."""
-    return stat.S_IFMT(os.fstat(2).st_mode) in (stat.S_IFIFO, stat.S_IFSOCK)
+def is_standard_error_awaited() -> bool:
+    """Whether a background process must close standard error.
+
+    A caller may wait for the end of a pipe, and an enclosing run waits for the writers of its mount.
+    """
+    status = os.fstat(2)
+    is_in_mount = f"{os.major(status.st_dev)}:{os.minor(status.st_dev)}" in list_mounts().values()
+    return is_in_mount or stat.S_IFMT(status.st_mode) in (stat.S_IFIFO, stat.S_IFSOCK)
 
 
 def run_guard(

@@ -9,7 +9,7 @@ import sys
 from pinch.common.errors import UsageError
 from pinch.common.system.procfs import read_process_file
 from pinch.model.names import parse_reference
-from pinch.worker.mount.path_locks import get_parent_directory
+from pinch.worker.mount.path_locks import NUMBER_PREFIX, get_parent_directory
 
 # The pattern of each variable's separators.
 SEARCH_PATH_VARIABLES = {"PYTHONPATH": ":", "PATH": ":", "LD_LIBRARY_PATH": "[:;]", "LD_PRELOAD": "[: ]"}
@@ -21,7 +21,9 @@ def remove_import_paths(mount_path: str | None, references: list[str]) -> bool:
 
     Those are sys.path and SEARCH_PATH_VARIABLES. Return whether they had any.
     """
-    prefixes = tuple(f"{get_parent_directory()}/{parse_reference(item)[0]}@" for item in references)
+    prefixes = tuple(
+        f"{get_parent_directory()}/{parse_reference(item)[0]}{NUMBER_PREFIX}" for item in references
+    )
     if mount_path is not None:
         prefixes += (os.path.join(os.path.realpath(mount_path), ""),)
 

@@ -69,6 +69,15 @@ FATTR_MTIME_NOW = 1 << 8
 Operation = Callable[[int, memoryview, int], bytes | memoryview]  # node ID, arguments, thread ID
 
 
+def pack_notification(code: int, arguments: bytes) -> bytes:
+    return OUT_HEADER.pack(OUT_HEADER.size + len(arguments), code, 0) + arguments
+
+
+def pack_attribute_invalidation(node_id: int) -> bytes:
+    """The offset -1 keeps the cached pages."""
+    return pack_notification(NOTIFY_INVALIDATE_INODE, INVALIDATE_INODE_OUT.pack(node_id, -1, 0))
+
+
 class OperationError(Exception):
     """The reply to a request is this errno."""
 

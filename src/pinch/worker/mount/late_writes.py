@@ -32,6 +32,7 @@ class LateWrites:
         self._agent_address = agent_address
         self._close_output = close_output
         self._is_accepted = False
+        self._has_refused_data = False
         self._is_decided = threading.Event()
         self._lock = threading.Lock()
         # Shared by all writes until one succeeds, so that a writer that retries cannot block lookups again.
@@ -60,12 +61,27 @@ class LateWrites:
         """Return once the overlay is writable for `thread_id`, or raise OperationError."""
         if not is_run_member(thread_id, self._agent_address):
             raise OperationError(errno.EROFS)
+        self._wait_for_output(thread_id, math.inf)
+
+    def resume_open_file(self, thread_id: int) -> None:
+        """Like `resume_writes`, for a WRITE request. If it is refused, so is every later change.
+
+        A writer through a mapping sees no error, and may go on to record its result as complete. It holds
+        its address space's lock, which the launcher's decision may need, so that wait has a timeout too.
+        """
+        try:
+            self._wait_for_output(thread_id, time.monotonic() + LOCK_WAIT_TIMEOUT_SECONDS)
+        except OperationError:
+            self._has_refused_data = True
+            raise
+
+    def _wait_for_output(self, thread_id: int, deadline: float) -> None:
         notice_time = time.monotonic() + LOCK_TIMEOUT_SECONDS
         path = self._writes.overlay.output.path
         while not (self._is_decided.is_set() and self._try_resume_writes()):
             if has_fatal_signal(thread_id):
                 raise OperationError(errno.EINTR)
-            if time.monotonic() >= self._lock_deadline:
+            if time.monotonic() >= min(deadline, self._lock_deadline) or self._has_refused_data:
                 print_notice(f"a background process cannot write to {path}, which is still in use")
                 raise OperationError(errno.EROFS)
             if self._is_decided.is_set() and time.monotonic() >= notice_time:
@@ -76,7 +92,7 @@ class LateWrites:
     def _try_resume_writes(self) -> bool:
         """Return False if another process has locked the output directory, without writing there."""
         with self._lock, self._writes.lock_overlay() as overlay:
-            if not self._is_accepted:
+            if not self._is_accepted or self._has_refused_data:
                 raise OperationError(errno.EROFS)
             if not self.is_resumed:
                 try:

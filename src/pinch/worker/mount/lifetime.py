@@ -14,8 +14,8 @@ from pinch.common.system.notices import print_notice
 from pinch.common.system.procfs import read_process_status
 from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES
 from pinch.worker.mount.descendants import Descendants, kill_descendants
-from pinch.worker.mount.guard import MountGuard, is_standard_error_a_pipe
-from pinch.worker.mount.messages import Accept, Detach, Stop
+from pinch.worker.mount.guard import MountGuard, is_standard_error_awaited
+from pinch.worker.mount.messages import Accept, Detach, Reject, Stop
 from pinch.worker.mount.mountpoint import MountPoint, get_mount_device, is_mounted
 from pinch.worker.mount.processes import ProcessTable, describe_processes, has_fatal_signal
 from pinch.worker.mount.served_path import ServedPath
@@ -27,6 +27,8 @@ TAKEOVER_DELAY_SECONDS = 0.05
 DRAIN_TIMEOUT_SECONDS = 0.25  # For other runs' lookups that have entered a temporary path before its unmount.
 MAX_UNPRUNED_THREAD_COUNT = 256
 MIN_POLL_SECONDS, READER_POLL_SECONDS = 0.002, 0.1
+
+OwnerMessage = Stop | Detach | Accept | Reject
 
 
 class MountLifetime:
@@ -42,6 +44,7 @@ class MountLifetime:
         """`served_path` is None unless the mount is on a default path."""
         self._served_path = served_path
         self._is_replaced = False  # Another mount has the path.
+        self._is_drained = False
         self._server = server
         self._mount_point = mount_point
         self._guard = guard
@@ -113,18 +116,15 @@ class MountLifetime:
             if server.reader.client.arena.failure_flag[0]:  # The launcher kills its descendants.
                 is_needed = not all(map(server.other_runs.is_descendant, self._list_readers()))
             else:
-                is_needed = (
-                    bool(pids)
-                    or server.readers.has_running_member(self._ignored_pids)
-                    # A concurrent run may open its first file there during `server.close`.
-                    or bool(self._served_path and self._served_path.is_temporary_path)
-                )
+                is_needed = bool(pids) or server.readers.has_running_member(self._ignored_pids)
         elif not self._has_owner:  # Their reads may fail, and no exit status could tell.
             kill_descendants(self._agent_address)
             self._ignored_pids.add(caller_pid)
             is_needed = not all(map(has_fatal_signal, self._list_readers()))
         was_mounted = self._is_mounted()
         server.list_root_names()  # It remembers them, for use without an agent.
+        # A concurrent run may open its first file under a temporary path at any time until the unmount.
+        is_needed = is_needed or bool(self._served_path and self._served_path.is_temporary_path)
         is_needed = is_needed or not self._exclude_dependents()
         server.retries_failures = is_needed
         server.close(has_active_writers)
@@ -188,7 +188,7 @@ class MountLifetime:
                 f"{self._mount_point.directory} stays mounted, read-only, until these processes exit: "
                 f"{describe_processes(pids)}"
             )
-        if is_standard_error_a_pipe():
+        if is_standard_error_awaited():
             os.dup2(1, 2)  # Standard output is /dev/null.
 
     def _update_readers(self, readers: ProcessTable) -> None:
@@ -208,7 +208,7 @@ class MountLifetime:
             poll_seconds = min(1.2 * poll_seconds, READER_POLL_SECONDS)
             if server.readers.thread_ids or self._list_readers():
                 release_time = time.monotonic() + AGENT_IDLE_SECONDS
-            if isinstance(message, Accept) or not self._has_owner:
+            if isinstance(message, Accept | Reject) or not self._has_owner:
                 server.late_writes.record_decision(isinstance(message, Accept))
             if not self._has_owner and (had_owner or time.monotonic() > release_time):
                 release_time = time.monotonic() + AGENT_IDLE_SECONDS
@@ -223,6 +223,7 @@ class MountLifetime:
                 server.foreign_readers.release_idle_readers()
                 if (
                     server.foreign_readers.has_shared_changes
+                    and not self._has_owner  # Writeback waits for its decision.
                     and self._served_path
                     and self._served_path.has_dependents()
                 ):
@@ -252,11 +253,30 @@ class MountLifetime:
     def _remove_mount(self) -> None:
         if self._served_path:
             if self._served_path.remove_mount(self._mount_point, self._server.list_root_names()):
-                deadline = time.monotonic() + DRAIN_TIMEOUT_SECONDS
-                while not self._server.is_unmounted and time.monotonic() < deadline:
-                    time.sleep(MIN_POLL_SECONDS)
+                self._drain_mount()
         else:
             self._mount_point.remove()
+
+    def _drain_mount(self) -> None:
+        """Serve a redirected temporary path until the concurrent runs have closed their files in it."""
+        server, deadline = self._server, time.monotonic() + DRAIN_TIMEOUT_SECONDS
+        while not server.is_unmounted and time.monotonic() < deadline:
+            time.sleep(MIN_POLL_SECONDS)
+        if not server.is_unmounted and self._has_foreign_files():
+            self._is_replaced = True
+            self._detach_from_owner()
+            self._serve_in_background(lambda: not self._has_foreign_files())
+        self._is_drained = True
+
+    def has_abandoned_files(self) -> bool:
+        """Whether this process's exit may fail a concurrent run's reads of a file that it has open.
+
+        The last close in a detached mount ends the connection, so the server may get no RELEASE for it.
+        """
+        return not self._is_drained and self._has_foreign_files()
+
+    def _has_foreign_files(self) -> bool:
+        return bool(self._server.foreign_readers and self._server.foreign_readers.has_open_files)
 
     def _is_reachable(self) -> bool:
         return self._is_mounted() or (self._guard.links.is_complete and not self._server.is_unmounted)
@@ -268,12 +288,12 @@ class MountLifetime:
         # The connection stays open while another mount namespace has a copy of the mount.
         return not self._server.is_unmounted and self._mount_point.is_mounted()
 
-    def _receive_message(self, timeout_seconds: float) -> Stop | Detach | Accept | None:
+    def _receive_message(self, timeout_seconds: float) -> OwnerMessage | None:
         if not self._poller.poll(timeout_seconds * 1000):
             return None
         with contextlib.suppress(ConnectionError):
             if packet := self._owner.recv(MAX_MESSAGE_BYTES):
-                message: Stop | Detach | Accept = msgspec.msgpack.decode(packet, type=Stop | Detach | Accept)
+                message: OwnerMessage = msgspec.msgpack.decode(packet, type=OwnerMessage)
                 return message
         self._has_owner = False
         self._poller.unregister(self._owner)

@@ -43,3 +43,7 @@ class Detach(Message):
 
 class Accept(Message):
     """The run's writes are kept, so its descendants may continue them."""
+
+
+class Reject(Message):
+    """The run's writes are not kept, so later ones fail."""

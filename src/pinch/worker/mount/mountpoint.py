@@ -13,7 +13,7 @@ from pinch.common.errors import AdmissionError, UsageError
 from pinch.common.system.linux import MS_NODEV, MS_NOSUID, MS_RDONLY, mount_file_system
 from pinch.common.system.procfs import has_single_user_namespace
 from pinch.worker.mount.fallback_links import parse_link, remove_dangling_links
-from pinch.worker.mount.path_locks import get_socket_path, get_version_path
+from pinch.worker.mount.path_locks import get_readers_path, get_socket_path, get_version_path
 
 DIRECTORY_PREFIX = "pinch-mount-"
 NAMESPACE_VARIABLE = "PINCH_MOUNT_NAMESPACE"
@@ -237,6 +237,7 @@ def remove_mount(directory: str, keeps_directory: bool = False) -> None:
             os.rmdir(directory)
             if (version_path := get_version_path(directory)) == directory:
                 os.unlink(get_socket_path(directory))
+                os.unlink(get_readers_path(directory))  # A killed server leaves it.
             elif version_path:
                 os.symlink(os.path.basename(version_path), directory)
 

@@ -1,4 +1,4 @@
-"""Lets a mount server ask another whether its mount has a path.
+"""Lets a mount server ask another whether its mount has a path, and to write back a file's dirty pages.
 
 An `lstat` there would deadlock two servers that each hold the kernel's lock for a lookup of that path.
 """
@@ -9,6 +9,7 @@ import socket
 import stat
 import time
 import zlib
+from collections.abc import Callable
 
 from pinch.common.errors import PinchError
 from pinch.model.manifest import File, join_path
@@ -18,6 +19,7 @@ from pinch.worker.mount.nodes import ROOT_NODE_ID, Node
 from pinch.worker.mount.overlay import Overlay
 
 ABSENT_REPLY, PRESENT_REPLY = b"0", b"1"
+WRITEBACK_PREFIX = b"\0"  # No path contains it.
 MAX_PATH_BYTES = 64 << 10
 RETRY_SECONDS = 0.005
 
@@ -27,8 +29,11 @@ def get_query_address(agent_address: str, directory: str) -> str:
 
 
 class NameQueries:
-    def __init__(self, overlay: Overlay, agent_address: str, directory: str) -> None:
-        """Create it before the mount answers its first request."""
+    def __init__(
+        self, overlay: Overlay, agent_address: str, directory: str, write_back: Callable[[int], None]
+    ) -> None:
+        """Create it before the mount answers its first request. `write_back` gets a node ID."""
+        self._write_back = write_back
         self._overlay = overlay
         self._listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
         self._listener.settimeout(None)
@@ -41,11 +46,15 @@ class NameQueries:
             try:
                 with self._listener.accept()[0] as peer, contextlib.suppress(PinchError):
                     if is_same_user(peer):
-                        peer.send(
-                            PRESENT_REPLY if self._has_path(peer.recv(MAX_PATH_BYTES)) else ABSENT_REPLY
-                        )
+                        peer.send(self._answer_query(peer.recv(MAX_PATH_BYTES)))
             except OSError:  # The peer has exited, or no descriptor is free.
                 time.sleep(RETRY_SECONDS)
+
+    def _answer_query(self, query: bytes) -> bytes:
+        if query.startswith(WRITEBACK_PREFIX):
+            self._write_back(int(query.removeprefix(WRITEBACK_PREFIX)))
+            return WRITEBACK_PREFIX
+        return PRESENT_REPLY if self._has_path(query) else ABSENT_REPLY
 
     def _has_path(self, path: bytes) -> bool:
         """A path below a symlink counts as present."""
@@ -62,13 +71,23 @@ class NameQueries:
 
 
 def is_path_absent(agent_address: str, directory: str, path: bytes) -> bool:
-    """Ask the server of that run's mount on `directory`. Return False if it gives no answer."""
+    """Return False if the server gives no answer."""
+    return send_query(agent_address, directory, path) == ABSENT_REPLY
+
+
+def request_writeback(agent_address: str, directory: str, node_id: int) -> None:
+    """Return once that mount's server has received the file's dirty pages, so that `stat` shows a change."""
+    send_query(agent_address, directory, b"%b%d" % (WRITEBACK_PREFIX, node_id))
+
+
+def send_query(agent_address: str, directory: str, query: bytes) -> bytes:
+    """Ask the server of that run's mount on `directory`. The reply is empty if it gives none."""
     with contextlib.suppress(OSError), socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as peer:
         peer.settimeout(None)
         if peer.connect_ex(address := get_query_address(agent_address, directory)):
             os.statvfs(directory)  # It blocks until the server has started, and takes no lock.
             peer.connect(address)
         if is_same_user(peer):
-            peer.send(path)
-            return peer.recv(1) == ABSENT_REPLY
-    return False
+            peer.send(query)
+            return peer.recv(1)
+    return b""

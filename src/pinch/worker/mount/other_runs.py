@@ -54,6 +54,10 @@ class OtherRuns:
         self._sources: dict[int, RequestSource] = {}
         self._expiry_time = 0.0
 
+    def get_own_source(self) -> RequestSource:
+        """Return what the server of a concurrent run finds for a process of this mount's run."""
+        return RequestSource(False, self._agent_address, self._directory)
+
     def has_launcher(self) -> bool:
         return os.getppid() == self._launcher_pid
 
@@ -84,11 +88,7 @@ class OtherRuns:
             f"the analysis used a file under {self._directory}, the mount of another run, {reason}. "
             "Use the path under $PINCH_DATA, or start this run after the other has ended"
         )
-        try:
-            connect_agent(source.agent_address).call(ReportFailure(Failure.from_error(error)), Done)
-        except PinchError:
-            return False
-        return True
+        return report_failure(source.agent_address, error)
 
     def _identify_source(self, thread_id: int) -> RequestSource:
         if not thread_id or has_run_marker(thread_id, self._agent_address) or self.is_descendant(thread_id):
@@ -122,6 +122,15 @@ class OtherRuns:
             if name.startswith("PINCH_DATA") and is_sibling and not os.path.islink(path):
                 return path
         return ""
+
+
+def report_failure(agent_address: str, error: PinchError) -> bool:
+    """Return False if the run has ended, or has lost its agent."""
+    try:
+        connect_agent(agent_address).call(ReportFailure(Failure.from_error(error)), Done)
+    except PinchError:
+        return False
+    return True
 
 
 def connect_agent(address: str) -> Channel:

@@ -64,6 +64,18 @@ def describe_overlap(path: str, mount_directory: str) -> str:
     return f"neither the output directory {path} nor the mount point {mount_directory} may contain the other"
 
 
+def find_recorded_inputs(path: str, manifest_digest: str) -> dict[str, str]:
+    """Return the history's `input_versions` for a directory of an earlier release, whose state has none."""
+    from pinch.worker.reports.history import iterate_runs
+
+    inputs: dict[str, tuple[str, str]] = {}  # By dataset. The latest run counts.
+    for run in iterate_runs():
+        if (run.output_directory, run.manifest_digest, run.failure) == (path, manifest_digest, None):
+            for label, digest in run.input_versions.items():
+                inputs.setdefault(label.partition("@")[0], (label, digest))
+    return dict(inputs.values())
+
+
 class OutputDirectory:
     def __init__(
         self, path: str | None, mount_directory: str | None, is_standalone: bool, run_id: str = ""
@@ -77,6 +89,7 @@ class OutputDirectory:
         self.input_versions: dict[str, str] = {}  # As in State, with those of this mount's run.
         self._has_snapshot = False
         self._is_resumed = False
+        self._has_unknown_inputs = False
         self._is_default = path is None
         if path is None:
             parent = os.readlink("/proc/self/cwd")  # os.getcwd fails if the directory is deleted.
@@ -132,11 +145,20 @@ class OutputDirectory:
                 f"the output directory {self.path} holds changes to {state.version}, "
                 f"whose content differs from that of {version.label}"
             )
-        else:
+        elif state.writer_run_id:
             self.input_versions = state.input_versions
+        else:
+            self.input_versions = find_recorded_inputs(self.path, state.manifest_digest)
+            self._has_unknown_inputs = not self.input_versions
 
     def add_inputs(self, input_versions: dict[str, str]) -> None:
         """Raise UsageError if an earlier writer has read other content of a dataset in `input_versions`."""
+        if self._has_unknown_inputs and len(input_versions) > 1:
+            self._has_unknown_inputs = False
+            print_notice(
+                f"neither {self.path} nor this machine's history records the versions that its earlier "
+                f"writer has read. Check that they agree with {', '.join(input_versions)}"
+            )
         earlier_labels = {label.partition("@")[0]: label for label in self.input_versions}
         for label, digest in input_versions.items():
             earlier_label = earlier_labels.get(label.partition("@")[0])

@@ -10,6 +10,9 @@ import zlib
 from collections.abc import Iterator
 
 SERVER_OFFSET, DEPENDENT_OFFSET, JOIN_OFFSET = 1 << 32, 2 << 32, 3 << 32
+OPEN_FILE_OFFSET = 4 << 32
+# A path has neither "@", which Perl expands in strings, nor a dot, at which analyses cut file names.
+NUMBER_PREFIX = "-v"
 FLOCK = struct.Struct("hhqqi4x")  # Type, whence, start, length and process ID.
 TOKEN_BYTES, TOKEN_COUNT = 8, 1 << 16
 CLEANUP_TIMEOUT_SECONDS, POLL_SECONDS = 2, 0.005
@@ -22,14 +25,20 @@ def get_parent_directory() -> str:
 
 def get_version_path(path: str) -> str | None:
     """Return the version's path if `path` is that one, or the temporary path of a concurrent run."""
-    match = re.fullmatch(r"(.*/pinch-mounts-\d+/[^/]+@\d+-[0-9a-f]+)(\.[0-9a-f]{8})?", path)
+    match = re.fullmatch(r"(.*/pinch-mounts-\d+/[^/]+-v\d+-[0-9a-f]{12})(-[0-9a-f]{8})?", path)
     return match[1] if match and os.path.dirname(path) == get_parent_directory() else None
 
 
 def get_socket_path(version_path: str) -> str:
     """Return where the server of `version_path` listens. A dataset's name may not fit a socket's path."""
     parent, name = os.path.split(version_path)
-    return f"{parent}/.socket-{zlib.crc32(os.fsencode(name)):08x}-{name.rpartition('@')[2]}"
+    return f"{parent}/.socket-{zlib.crc32(os.fsencode(name)):08x}-{name.rpartition(NUMBER_PREFIX)[2]}"
+
+
+def get_readers_path(version_path: str) -> str:
+    """Return the file in which the server of `version_path` leaves its readers to a successor."""
+    parent, name = os.path.split(version_path)
+    return f"{parent}/.readers-{name}"
 
 
 def compute_token_offset(path: str) -> int:
@@ -107,6 +116,13 @@ class PathLocks:
     def unlock_dependents(self, path: str) -> None:
         self._set_lock(path, fcntl.LOCK_UN, DEPENDENT_OFFSET)
 
+    def set_file_open(self, key: str, is_open: bool) -> None:
+        """`key` names a run and a file that it uses in this server's mount."""
+        self._set_lock(key, fcntl.LOCK_SH if is_open else fcntl.LOCK_UN, OPEN_FILE_OFFSET)
+
+    def is_file_open(self, key: str) -> bool:
+        return self._is_locked(key, OPEN_FILE_OFFSET)
+
     def replace_token(self, path: str) -> None:
         """Tell the dependents of `path` that another run's changes may have been read on their behalf."""
         os.pwrite(self._descriptor, os.urandom(TOKEN_BYTES), compute_token_offset(path))
@@ -114,9 +130,17 @@ class PathLocks:
     def read_token(self, path: str) -> bytes:
         return os.pread(self._descriptor, TOKEN_BYTES, compute_token_offset(path)).ljust(TOKEN_BYTES, b"\0")
 
+    def find_server_pid(self, path: str) -> int | None:
+        return self._find_holder_pid(path, SERVER_OFFSET)
+
     def _is_locked(self, path: str, offset: int) -> bool:
+        return self._find_holder_pid(path, offset) is not None
+
+    def _find_holder_pid(self, path: str, offset: int) -> int | None:
+        """Return 0 for a holder in another PID namespace."""
         request = FLOCK.pack(fcntl.F_WRLCK, os.SEEK_SET, offset + zlib.crc32(os.fsencode(path)), 1, 0)
-        return bool(FLOCK.unpack(fcntl.fcntl(self._descriptor, fcntl.F_GETLK, request))[0] != fcntl.F_UNLCK)
+        kind, *_, pid = FLOCK.unpack(fcntl.fcntl(self._descriptor, fcntl.F_GETLK, request))
+        return None if kind == fcntl.F_UNLCK else int(pid)
 
     def _set_lock(self, path: str, operation: int, offset: int = 0) -> bool:
         with contextlib.suppress(BlockingIOError):

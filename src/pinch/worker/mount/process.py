@@ -22,7 +22,7 @@ from pinch.worker.ipc.launch import AgentHandle
 from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES, Report, encode_packet
 from pinch.worker.ipc.settings import AgentSettings
 from pinch.worker.mount.default_paths import DefaultPaths
-from pinch.worker.mount.messages import Accept, Detach, Serve, Stop
+from pinch.worker.mount.messages import Accept, Detach, Reject, Serve, Stop
 from pinch.worker.mount.mountpoint import MountPoint, open_mount
 from pinch.worker.mount.output import OutputDirectory
 from pinch.worker.mount.path_locks import get_version_path
@@ -237,6 +237,8 @@ class Mount:
                 self._is_accepted = not self._agent_connection
             except (OSError, msgspec.DecodeError) as error:
                 report.mark_write_failure(f"cannot use the output directory {self._output.path}: {error}")
+        if self._is_detached and not self._is_accepted:  # A killed orphan's exit waits for its writeback.
+            self.server.send(encode_packet(Reject()))
         reported_path = (path or self._output.path).encode(errors="backslashreplace").decode()
         if path or self._output.is_last_writer():
             report.output_directory = reported_path
@@ -268,6 +270,8 @@ class Mount:
         version_path = get_version_path(self.directory) if self._mount_path is None else None
         shared = SharedConnection(*descriptors) if version_path == self.directory else None
         state = ConnectionState(shared.acquire_server_lock()) if shared else None
+        if shared:
+            shared.publish_descriptors()
         served_path = None
         if self._mount_path is None:
             with contextlib.suppress(OSError):  # The mount then has a temporary path.
@@ -311,7 +315,10 @@ class Mount:
                 )
                 tasks.append(standby.hold_connection)
             if version_path:
-                tasks.append(NameQueries(server.overlay, self._agent_address, self.directory).answer_queries)
+                queries = NameQueries(
+                    server.overlay, self._agent_address, self.directory, server.write_back_file
+                )
+                tasks.append(queries.answer_queries)
             if not (server.threads.start_thread() and all(map(try_start_thread, tasks))):
                 print_notice("the mount server cannot start a thread: raise the limit on processes")
                 os._exit(os.EX_OSERR)
@@ -323,7 +330,7 @@ class Mount:
                 lifetime.serve_standalone()
             elif not lifetime.serve_run():  # The analysis may have found no files.
                 os._exit(os.EX_UNAVAILABLE)
-            if served_path and not (server.foreign_readers and server.foreign_readers.has_open_files):
+            if served_path and not lifetime.has_abandoned_files():
                 served_path.remove_records()
             os._exit(0)
         if served_path:

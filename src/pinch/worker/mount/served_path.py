@@ -5,7 +5,7 @@ import json
 import os
 
 from pinch.worker.mount import mountpoint
-from pinch.worker.mount.path_locks import PathLocks, get_version_path
+from pinch.worker.mount.path_locks import PathLocks, get_readers_path, get_version_path
 from pinch.worker.mount.processes import ProcessTable, read_start_time
 from pinch.worker.mount.temporary_paths import redirect_temporary_path, remove_retired_directories
 
@@ -17,7 +17,7 @@ class ServedPath:
         self._directory = directory
         self._covered_descriptor = covered_descriptor
         self._path: str | None = directory  # None once another mount has replaced this one.
-        self._readers_path = f"{self.locks.parent}/.readers-{os.path.basename(directory)}"
+        self._readers_path = get_readers_path(directory)
         self._record_paths: dict[str, str] = {}  # By agent address.
         self.locks.set_serving(directory, True)
 

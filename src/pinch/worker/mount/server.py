@@ -118,6 +118,7 @@ class FuseServer:
         self.foreign_readers: ForeignReaders | None = None
         if served_path:
             self.foreign_readers = ForeignReaders(
+                descriptor,
                 operations,
                 self._writes,
                 self.other_runs,
@@ -132,6 +133,9 @@ class FuseServer:
                 self._operations[opcode] = functools.partial(
                     self._check_writer, opcode, self._operations[opcode]
                 )
+            self._operations[Opcode.WRITE] = functools.partial(
+                self._write_file, self._operations[Opcode.WRITE]
+            )
         self._requests = RequestReader(descriptor, operations.prepare_reply)
         self._get_active_statistics = self._operations[Opcode.STATFS]
         self._operations[Opcode.STATFS] = self._get_statistics
@@ -219,11 +223,16 @@ class FuseServer:
         """Make the kernel write back a mapping's dirty pages, and request the overlay's open files again."""
         for node in list(self._overlay.nodes.values()):
             if node.open_count:
-                with contextlib.suppress(OSError):
-                    arguments = kernel.INVALIDATE_INODE_OUT.pack(node.node_id, 0, 0)
-                    length = OUT_HEADER_BYTES + len(arguments)
-                    header = pack_out_header(length, kernel.NOTIFY_INVALIDATE_INODE, 0)
-                    os.write(self._descriptor, header + arguments)
+                self._invalidate_pages(node.node_id)
+
+    def write_back_file(self, node_id: int) -> None:
+        if node_id in self._writes.writer_counts:
+            self._invalidate_pages(node_id)
+
+    def _invalidate_pages(self, node_id: int) -> None:
+        with contextlib.suppress(OSError):
+            arguments = kernel.INVALIDATE_INODE_OUT.pack(node_id, 0, 0)
+            os.write(self._descriptor, kernel.pack_notification(kernel.NOTIFY_INVALIDATE_INODE, arguments))
 
     def close(self, has_active_writers: bool = False) -> None:
         """Save what has been written. Later writes fail with EROFS, unless `late_writes` resumes them.
@@ -343,6 +352,19 @@ class FuseServer:
                     raise
         self.threads.pass_lead()
         self.late_writes.resume_writes(thread_id)
+        return operation(node_id, arguments, thread_id)
+
+    def _write_file(
+        self, operation: Operation, node_id: int, arguments: memoryview, thread_id: int
+    ) -> bytes | memoryview:
+        """A file that was open for writing at the run's end continues the run's output."""
+        try:
+            return operation(node_id, arguments, thread_id)
+        except OperationError as error:
+            if error.error_number != errno.EROFS or not self._writes.is_closed:
+                raise
+        self.threads.pass_lead()
+        self.late_writes.resume_open_file(thread_id)
         return operation(node_id, arguments, thread_id)
 
     def _retry_request(

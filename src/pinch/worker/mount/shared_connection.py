@@ -8,12 +8,14 @@ copies, requests block after a server's death until a successor serves the same 
 import contextlib
 import fcntl
 import os
+import re
 import select
 import socket
 import time
 from typing import NamedTuple
 
-from pinch.common.system.linux import create_memory_file
+from pinch.common.system.linux import copy_descriptor, create_memory_file, open_pidfd
+from pinch.common.system.procfs import read_descriptor_links, read_process_link
 from pinch.model.manifest import File
 from pinch.worker.mount import mountpoint
 from pinch.worker.mount.attributes import CHANGE_FLAG_COUNT
@@ -21,6 +23,8 @@ from pinch.worker.mount.mountpoint import MountDescriptors, MountPoint
 from pinch.worker.mount.path_locks import POLL_SECONDS, PathLocks, get_socket_path
 
 JOIN_TIMEOUT_SECONDS = 3  # The server's job may be suspended.
+DESCRIPTOR_LIST_NAME = "pinch-shared-descriptors"
+MAX_NAMESPACE_BYTES = 64
 DEVICE_RECORD, INIT_RECORD, CHANGE_RECORD = b"D", b"I", b"C"
 
 
@@ -43,13 +47,17 @@ class SharedConnection(NamedTuple):
         fcntl.flock(descriptor, fcntl.LOCK_EX)
         return descriptor
 
+    def publish_descriptors(self) -> None:
+        """Put their numbers into the name of a file, so that a run can copy them from a suspended server."""
+        create_memory_file(" ".join([DESCRIPTOR_LIST_NAME, *map(str, self)]))
+
     def serve_copies(self) -> None:
-        """Send the descriptors to each concurrent run. Never returns."""
+        """Send the descriptors, and the ID of this mount namespace, to each concurrent run. Never returns."""
         listener = socket.socket(fileno=self.listener)
         while True:
             try:
                 with listener.accept()[0] as peer:
-                    socket.send_fds(peer, [b"\0"], self)
+                    socket.send_fds(peer, [b"\0", read_namespace_id()], self)
             except OSError:  # The peer has exited, or no descriptor is free.
                 time.sleep(POLL_SECONDS)
 
@@ -106,27 +114,64 @@ def share_connection(point: MountPoint, descriptors: MountDescriptors) -> Shared
 def join_connection(locks: PathLocks, path: str, label: str) -> int:
     """Return a socket for `receive_connection`. Its queue keeps the connection of `path` open.
 
-    If no process holds that connection, a new mount replaces it. The caller must be a dependent of `path`.
+    If no process holds that connection, or if it was unmounted and has left nothing at `path`, a new mount
+    replaces it. The caller must be a dependent of `path`.
     """
+    is_in_same_namespace = False
     while True:
         with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as peer:
             peer.settimeout(None)
             with locks.lock_joins(path):
+                if is_in_same_namespace and has_no_content(path):
+                    return replace_mount(path, label)
                 try:
                     peer.connect(get_socket_path(path))
                 except (ConnectionRefusedError, FileNotFoundError):
                     return replace_mount(path, label)
+                is_joined_mount_absent = has_no_content(path)
             poller = select.poll()
             poller.register(peer, select.POLLIN)
             with contextlib.suppress(ConnectionError):  # The last holder has exited meanwhile.
-                if not poller.poll(JOIN_TIMEOUT_SECONDS * 1000) or peer.recv(1, socket.MSG_PEEK):
-                    return peer.detach()
+                if not poller.poll(JOIN_TIMEOUT_SECONDS * 1000):
+                    shared = copy_connection(locks.find_server_pid(path))
+                    return queue_connection(shared) if shared else peer.detach()
+                if message := peer.recv(MAX_NAMESPACE_BYTES, socket.MSG_PEEK):
+                    is_in_same_namespace = message[1:] == read_namespace_id()
+                    if not (is_in_same_namespace and is_joined_mount_absent):
+                        return peer.detach()
+
+
+def read_namespace_id() -> bytes:
+    return os.fsencode(read_process_link(os.getpid(), "ns/mnt"))
+
+
+def has_no_content(path: str) -> bool:
+    """Whether `path` has neither a mount nor the fallback links of one that was unmounted lazily."""
+    return not (mountpoint.is_mounted(path) or (os.path.isdir(path) and os.listdir(path)))
+
+
+def copy_connection(server_pid: int | None) -> SharedConnection | None:
+    """Take the descriptors from a server that does not respond. Return None if the kernel refuses that."""
+    with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
+        stack.callback(os.close, pidfd := open_pidfd(server_pid or 0))
+        for link in read_descriptor_links(server_pid or 0).values():
+            if match := re.match(rf"/memfd:{DESCRIPTOR_LIST_NAME}((?: \d+)+)", link):
+                copies = []
+                for number in match[1].split():
+                    copies.append(copy_descriptor(pidfd, int(number)))
+                    stack.callback(os.close, copies[-1])
+                return SharedConnection(*map(os.dup, copies))
+    return None
 
 
 def replace_mount(path: str, label: str) -> int:
     """Mount on `path`, without a server. Return a socket for `receive_connection`."""
     point, descriptors = mountpoint.open_mount(path, False, label)
-    shared = share_connection(point, descriptors)
+    return queue_connection(share_connection(point, descriptors))
+
+
+def queue_connection(shared: SharedConnection) -> int:
+    """Move `shared` into the queue of a new socket for `receive_connection`, and return that socket."""
     receiver, sender = socket.socketpair(socket.AF_UNIX, socket.SOCK_SEQPACKET)
     with sender, contextlib.closing(shared):
         socket.send_fds(sender, [b"\0"], shared)

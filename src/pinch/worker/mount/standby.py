@@ -13,14 +13,13 @@ import msgspec
 
 from pinch.common.errors import PinchError, UnavailableError
 from pinch.model.manifest import File
-from pinch.worker.ipc.messages import Done, Failure, ReportFailure
 from pinch.worker.ipc.settings import AgentSettings
 from pinch.worker.mount import kernel
 from pinch.worker.mount.attributes import ChangeFlags
-from pinch.worker.mount.guard import is_standard_error_a_pipe
+from pinch.worker.mount.guard import is_standard_error_awaited
 from pinch.worker.mount.messages import Succeed
 from pinch.worker.mount.mountpoint import get_mount_device
-from pinch.worker.mount.other_runs import connect_agent
+from pinch.worker.mount.other_runs import report_failure
 from pinch.worker.mount.overlay import Overlay
 from pinch.worker.mount.shared_connection import ConnectionState, SharedConnection, receive_connection
 
@@ -82,18 +81,18 @@ class Standby:
         if not self._shared:
             return
         self._flags.add(node_id := file.ordinal + 1)
-        # The offset -1 drops only the attributes.
-        self._notify_kernel(kernel.NOTIFY_INVALIDATE_INODE, kernel.INVALIDATE_INODE_OUT.pack(node_id, -1, 0))
+        self._notify_kernel(kernel.pack_attribute_invalidation(node_id))
         directory, _, name = file.path.rpartition(b"/")
         if stat.S_ISDIR(file.entry.mode) and (parent := self._overlay.manifest.find_file(directory)):
             header = kernel.INVALIDATE_ENTRY_OUT.pack(parent.ordinal + 1, len(name), kernel.FUSE_EXPIRE_ONLY)
-            self._notify_kernel(kernel.NOTIFY_INVALIDATE_ENTRY, header + name + b"\0")
+            self._notify_kernel(
+                kernel.pack_notification(kernel.NOTIFY_INVALIDATE_ENTRY, header + name + b"\0")
+            )
 
-    def _notify_kernel(self, code: int, arguments: bytes) -> None:
+    def _notify_kernel(self, notification: bytes) -> None:
         with self._lock, contextlib.suppress(OSError):  # The kernel has not cached it.
             if self._shared:
-                header = kernel.OUT_HEADER.pack(kernel.OUT_HEADER.size + len(arguments), code, 0)
-                os.write(self._shared.connection, header + arguments)
+                os.write(self._shared.connection, notification)
 
     def _is_mounted(self, shared: SharedConnection) -> bool:
         return get_mount_device(self._path) == ConnectionState(shared.state).device
@@ -117,7 +116,7 @@ class Standby:
         process = subprocess.Popen(
             [sys.executable, "-P", "-m", "pinch.worker.mount.successor"],
             stdin=subprocess.PIPE,
-            stderr=subprocess.DEVNULL if is_standard_error_a_pipe() else None,
+            stderr=subprocess.DEVNULL if is_standard_error_awaited() else None,
             pass_fds=[*shared, lock],
             start_new_session=True,
         )
@@ -134,6 +133,5 @@ class Standby:
             f"cannot keep {self._path} readable, where the analysis may follow a stored path: {cause}. "
             "Repeat this run"
         )
-        with contextlib.suppress(PinchError):  # The run has ended, or has lost its agent.
-            if self._is_run_active():
-                connect_agent(self._agent_address).call(ReportFailure(Failure.from_error(error)), Done)
+        if self._is_run_active():
+            report_failure(self._agent_address, error)

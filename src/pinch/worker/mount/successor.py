@@ -32,6 +32,7 @@ def run_successor(message: Succeed) -> int:
     """Return the exit status."""
     os.chdir("/")
     directory, shared = os.fsdecode(message.directory), SharedConnection(*message.descriptors)
+    shared.publish_descriptors()
     state, served_path = ConnectionState(message.lock_descriptor), ServedPath(directory)
     try:
         server = FuseServer(

@@ -1,0 +1,11 @@
+# F352: Ctrl-C did not stop a shell script that called `pinch run`
+
+**Found by** the tester of the clients. A loop over subjects went on after Ctrl-C, merged the truncated result, and exited with 0. Also at 820a07a.
+
+**Cause.** The launcher exited with 130. A shell ends its script only if the child has died by SIGINT.
+
+**Fix.** With status 130, the launcher ends by SIGINT if its parent is a shell, which still reports 130. Other parents get the documented status.
+
+**Test.** `tests/integration/test_launcher_transparency.py::test_interrupt_ends_the_shell_script_that_has_started_the_run`.
+
+**Cost.** A script also stops if the analysis answers Ctrl-C by exiting with 130. It still continues if a program such as `timeout` is between it and the launcher.
