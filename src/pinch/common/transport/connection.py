@@ -7,6 +7,7 @@ over 256 KiB for every connection.
 
 import asyncio
 import contextlib
+import functools
 import socket
 import ssl
 import sys
@@ -22,7 +23,7 @@ from pinch.common.errors import UsageError
 from pinch.common.system.executor import FallbackExecutor
 from pinch.common.transport.addresses import parse_address
 from pinch.common.transport.sockets import open_socket, wait_for_socket
-from pinch.common.transport.tls import requires_tls
+from pinch.common.transport.tls import create_pinning_context, requires_tls
 
 MAX_HEAD_BYTES = 16 << 10
 MAX_PART_BYTES = 64 << 10
@@ -35,6 +36,7 @@ WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 
 # A TLS handshake takes 3 ms of CPU time, without the interpreter lock.
 _handshake_threads = FallbackExecutor(3)
+_get_pinning_context = functools.cache(create_pinning_context)
 
 
 class ResponseHandler(Protocol):
@@ -161,7 +163,9 @@ class Connection:
             self.connect_seconds = get_round_trip_seconds(self._socket)
             self.local_host = self._socket.getsockname()[0]
             if not get_socket and (fingerprint or requires_tls(host)):
-                self._socket = tls_context.wrap_socket(
+                # A certificate with a known fingerprint is self-signed, so the cluster's CA would reject it.
+                context = _get_pinning_context() if fingerprint else tls_context
+                self._socket = context.wrap_socket(
                     self._socket, server_hostname=host, do_handshake_on_connect=False
                 )
                 await self._complete_handshake(self._socket, fingerprint)

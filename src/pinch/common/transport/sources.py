@@ -6,7 +6,6 @@ from dataclasses import dataclass
 
 from pinch.common.transport.connection import Connection
 from pinch.common.transport.retries import draw_backoff_seconds
-from pinch.common.transport.tls import create_pinning_context
 
 MAX_IDLE_CONNECTION_COUNT = 96
 MAX_SOURCE_COUNT = 4096
@@ -44,7 +43,6 @@ class Source:
 class SourcePool:
     def __init__(self, tls_context: ssl.SSLContext) -> None:
         self._tls_context = tls_context
-        self._peer_tls_context: ssl.SSLContext | None = None
         self._sources: dict[tuple[str, bytes], Source] = {}
         self._connections: dict[Source, Connection] = {}  # Least recently used first.
 
@@ -64,11 +62,7 @@ class SourcePool:
         self._connections.pop(source, None)
         if source.connection is None or source.connection.is_closed:
             self._close_idle_connections()
-            if source.fingerprint:
-                self._peer_tls_context = context = self._peer_tls_context or create_pinning_context()
-            else:
-                context = self._tls_context
-            source.connection = Connection(source.address, context, source.fingerprint)
+            source.connection = Connection(source.address, self._tls_context, source.fingerprint)
         self._connections[source] = source.connection
         return source.connection
 
