@@ -78,3 +78,10 @@ def test_monitoring_updates_a_linked_targets_file(cluster, tmp_path, create_link
     create_link(tmp_path / "linked.json", tmp_path / "targets.json")
     cluster.run_pinch("cluster", "monitoring", tmp_path)
     assert "storage-0" in (tmp_path / "linked.json").read_text()
+
+
+def test_runbook_upgrades_a_worker_outside_the_environment_of_its_jobs():
+    """A job imports lazily, so it would mix two releases."""
+    runbooks = (REPOSITORY_DIRECTORY / "docs/runbooks.md").read_text()
+    section = runbooks.partition("## Upgrade one node at a time")[2].partition("\n## ")[0]
+    assert re.search(r"venv (/opt/pinch-VERSION) && \1/bin/pip install .*\nln -sf \1/bin/pinch ", section)
