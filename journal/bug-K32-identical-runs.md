@@ -17,3 +17,26 @@ for 300 s before it failed.
 
 **Open: a file whose path is computed,** or a client inside an installed package. At admission, a run whose unseen input has changed looks exactly like one whose input has not, so
 no rule can refuse the second, as the manual promises, and admit the first. The refusal loses nothing, and names the option that avoids it. The same test shows it as an expected failure.
+
+## Proof
+
+The manual promises to refuse an identical run and to admit one with another input. Take two histories that differ only in a file whose path the analysis computes, or in a server's answer.
+To tell them apart at admission, Pinch would have to do one of these:
+
+| Way | Why it is impossible |
+| --- | --- |
+| Run the analysis to see what it reads | The brief forbids running user code speculatively. Admitting every run was built, and withdrew the refusal (above) |
+| Record what the earlier run opened | `ptrace` breaks the promise never to trace the analysis, fanotify needs root, and `LD_PRELOAD` changes its environment and misses static programs. None sees a server's next answer |
+| Admit after a change to any file of the machine | Some log always changes, so no run would be refused |
+
+The error is on the safe side: status 75 before anything runs, with the option that admits the run.
+
+## The trace of a run that exceeded its limit
+
+**Found by** `test_max_fetch_fails_the_run_and_refuses_its_repeat` on a busy machine. A run's last upload had 1.5 s, so a slow replica lost the trace, and the repeat was admitted.
+
+**Fix.** A run that exceeded its limit waits up to 20 s, as admission does. Other traces affect only speed, and keep 1.5 s. That test also gave its fetches only 0.5 s, and now gives them 10 s.
+
+**Test.** `integration/test_fetch_limit.py::test_repeat_is_refused_after_a_slow_upload_of_the_trace`.
+
+**Cost.** Such a run, which has failed anyway, ends up to 20 s later while the replicas are silent.

@@ -2,12 +2,15 @@
 
 import os
 import signal
+import subprocess
 import time
 
 import pytest
 
+from pinch.worker.agent.metadata_client import FINAL_TIMEOUT_SECONDS
 from tests.support.runs import Analysis
 from tests.support.trees import create_random_bytes, create_random_files
+from tests.support.waiting import TIMEOUT_SECONDS
 
 MIB = 1 << 20
 
@@ -87,3 +90,22 @@ def test_suspension_of_the_launcher_alone_does_not_count_towards_a_stall(cluster
     finally:
         os.killpg(analysis.process.pid, signal.SIGCONT)
     assert analysis.finish().stdout == f"{4 << 20}\n"
+
+
+def test_repeat_is_refused_after_a_slow_upload_of_the_trace(create_cluster, tmp_path, monkeypatch):
+    cluster = create_cluster()
+    version = cluster.publish_files({"data.bin": create_random_bytes(4 * MIB, 1)})
+    (directory := tmp_path / "work").mkdir()
+    monkeypatch.chdir(directory)
+    code = "import os; open(os.environ['PINCH_DATA'] + '/data.bin', 'rb').read()"
+    options = ["--max-fetch", "1MiB"]
+    analysis = Analysis(cluster, version.label, code, directory, options)
+    assert "pinch limit" in analysis.process.stderr.readline()
+    cluster.pause_node(cluster.metadata_names[0])
+    analysis.process.terminate()
+    with pytest.raises(subprocess.TimeoutExpired):  # Other runs end after FINAL_TIMEOUT_SECONDS.
+        analysis.process.wait(3 * FINAL_TIMEOUT_SECONDS)
+    cluster.resume_node(cluster.metadata_names[0])
+    analysis.process.communicate(timeout=TIMEOUT_SECONDS)
+    repeat = Analysis(cluster, version.label, code, directory, [*options, "--stall-timeout", "1"])
+    assert "identical earlier run" in repeat.finish(75).stderr

@@ -129,8 +129,9 @@ def test_max_fetch_fails_the_run_and_refuses_its_repeat(cluster, version, tmp_pa
             while file.read(100_000):
                 pass
     """
-    options = ["--cache-budget", "8MiB", "--stall-timeout", "0.5"]
-    outcome = Analysis(cluster, version.label, code, tmp_path, options).finish(69)
+    options = ["--cache-budget", "8MiB"]
+    # The timeout also applies to the fetches before the limit, which a busy machine delays.
+    outcome = Analysis(cluster, version.label, code, tmp_path, [*options, "--stall-timeout", "10"]).finish(69)
     assert "--max-fetch" in outcome.stderr
     assert outcome.report["missing_chunks"][0]["path"] == "large.bin"
     assert outcome.report["distinct_bytes_fetched"] <= version.size // 2 + 8 * MIB

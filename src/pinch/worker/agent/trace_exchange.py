@@ -21,6 +21,7 @@ if TYPE_CHECKING:
 MAX_FILE_KEY_COUNT = 32
 SEARCH_FILE_COUNTS = (1, 4, 16)
 TIMEOUT_SECONDS = 10
+EXCEEDED_LIMIT_TIMEOUT_SECONDS = 20  # As for admission, which refuses the repeat of such a run by its trace.
 LIVE_HEDGE_DELAY_SECONDS = 3  # Else one slow second makes every run connect to another replica.
 MAX_PENDING_UPLOAD_COUNT = 8
 
@@ -75,10 +76,13 @@ class TraceExchange:
     async def upload_last_segment(self, is_complete: bool) -> None:
         segment = self.library.open_segment
         uploads = [self._live.upload_last_segments()]
+        is_exceeded = self._session.distinct_bytes > self._session.max_fetch_bytes
+        timeout_seconds = EXCEEDED_LIMIT_TIMEOUT_SECONDS if is_exceeded else FINAL_TIMEOUT_SECONDS
         if self._session.distinct_bytes and not self._is_truncated:
-            uploads.append(self._upload(segment.encode() if len(segment) else None, is_complete))
+            data = segment.encode() if len(segment) else None
+            uploads.append(self._upload(data, is_complete, max(timeout_seconds, TIMEOUT_SECONDS)))
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(FINAL_TIMEOUT_SECONDS):
+            async with asyncio.timeout(timeout_seconds):
                 await asyncio.gather(*uploads)
 
     async def _send_live_request(self, request: LiveRequest) -> LiveReply:
@@ -111,7 +115,9 @@ class TraceExchange:
             if not self._is_truncated:
                 self._services.start_prediction_task(self._upload(data, is_complete=False))
 
-    async def _upload(self, segment: bytes | None, is_complete: bool) -> None:
+    async def _upload(
+        self, segment: bytes | None, is_complete: bool, timeout_seconds: float = TIMEOUT_SECONDS
+    ) -> None:
         self._pending_upload_count += 1
         async with self._upload_lock:
             session, run_id = self._session, self.library.run_id
@@ -134,7 +140,7 @@ class TraceExchange:
                         session.capability,
                         TraceUpload(summary, segment),
                         bool,
-                        TIMEOUT_SECONDS,
+                        timeout_seconds,
                     )
             self._stored_segment_count = count
         self._pending_upload_count -= 1
