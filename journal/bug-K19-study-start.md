@@ -13,11 +13,21 @@ The bound is on the whole run's reads, so a long run pays for the slow start onc
 **Result.** The four runs fetch 52 MiB. 100 workers with distinct arguments on 36 nodes, on one saturated machine, had no failure, and fetched a median of 35 MB for 32, against 68 MB before.
 The saturation by 1,500 workers needs many machines, and was not measured again.
 
-**Test.** `integration/test_worker_limits.py::test_distinct_runs_of_a_study_fetch_only_their_shards`. Its case with traces of earlier commands is **open**, and a strict expected
-failure: several alignments each waste a window, and the runs fetch 55.3 MiB of the 52.8 allowed.
+**Test.** `integration/test_worker_limits.py::test_distinct_runs_of_a_study_fetch_only_their_shards`.
 
 **Cost.** `python -m benchmarks.simulate` (20 ms) stalls 109.4 s in all instead of 103.7. A first run that scans, or a run with another parameter, stalls up to 0.9 s longer, and one trace 1.2 s.
 
-**Open: shards of whole files.** A loop over 12 MiB of files in listing order still fetches 2.3 to 2.8 times that (simulated). The same bound on `replay.loop` and `shift` gave 1.08, but broke
-three tests of `unit/test_predictors.py`: a third of a listing stalled 2.0 s of the 1.3 allowed, a grid missed more, and another seed's trace cost more bytes. The bound on `replay.loop` alone broke them too.
-`unit/test_prefetch_waste.py::test_shard_of_whole_files_fetches_little_more_than_it_needs` is an expected failure.
+## Other traces, whole files and strides
+
+**Cause.** With traces of earlier commands, a scan aligned with them three times on weak evidence, and each plan prefetched 16 blocks from 8 MiB further on. Loops over files, chunk grids
+and strides had no bound, and fetched 1.8 to 3.6 times a shard of 12 MiB (simulated).
+
+**Fix.** A weak alignment with another command's trace is followed without prefetch until it is right. Loops, grids and strides of unknown length get the bound of a twelfth.
+A plan whose reader skips over a fifth of its entries is exempt: with the bound, a third of a listing stalled 2.0 s instead of 0.3, which had ended an earlier attempt.
+
+**Result.** Simulated shards of scans, files and Zarr chunks fetch 1.08 times their size at 2 and at 20 ms. A strided one fetches 1.33 times, since its first chunk is fetched whole.
+
+**Test.** The case `earlier_traces` of the test above, and the tests of shards in `unit/test_prefetch_waste.py`. Both had been strict expected failures.
+`test_a_loop_over_chunk_files_continues_in_the_next_row` allowed 15 misses in 60 rows. The slow start takes 29 in the first 20, so it now allows 2 in the other 40.
+
+**Cost.** `python -m benchmarks.simulate` stalls 110.3 s instead of 109.4. A first run over files stalls about 0.3 s longer at 20 ms.

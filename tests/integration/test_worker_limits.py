@@ -56,17 +56,7 @@ def test_refetches_beyond_twice_the_limit_are_announced_during_the_run(
 
 @pytest.mark.parametrize(
     "earlier_budgets",
-    [
-        [],
-        pytest.param(
-            ["16MiB", "16MiB", "64MiB"],
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=ExcessTrafficError,
-                reason="the replay of each earlier trace wastes a window",
-            ),
-        ),
-    ],
+    [[], ["16MiB", "16MiB", "64MiB"]],
     ids=["no_traces", "earlier_traces"],
 )
 def test_distinct_runs_of_a_study_fetch_only_their_shards(cluster, tmp_path, earlier_budgets):

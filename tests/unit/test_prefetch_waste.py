@@ -61,11 +61,27 @@ def test_repeated_sparse_passes_stream_through_the_file_only_once(round_trip_sec
     assert measure_traffic_ratio({b"data.bin": 200 * MIB}, [reads], budget, round_trip_seconds) < 4
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a loop over files continues into the next shard"
+@pytest.mark.parametrize("round_trip_seconds", [0.002, 0.02])
+@pytest.mark.parametrize(
+    "create_path",
+    [
+        lambda index: b"chunks/%04d.bin" % index,
+        lambda index: b"array/%d.%d" % divmod(index, 4),
+        lambda index: b"array/c/%d/%d" % divmod(index, 4),
+        lambda index: b"sub-%03d/%b.bin" % (index // 2, [b"eeg", b"meg"][index % 2]),
+    ],
+    ids=["series", "zarr2", "zarr3", "subjects"],
 )
-def test_shard_of_whole_files_fetches_little_more_than_it_needs():
-    paths = [b"chunks/%04d.bin" % index for index in range(200)]
+def test_shard_of_whole_files_fetches_little_more_than_it_needs(create_path, round_trip_seconds):
+    paths = list(map(create_path, range(200)))
     reads = [Read(path, 0, MIB, 0.0005) for path in paths[50:62]]
     budget = divide_budget(128 * MIB, 64 * MIB)
-    assert measure_traffic_ratio(dict.fromkeys(paths, MIB), [reads], budget, 0.002) < 1.1
+    assert measure_traffic_ratio(dict.fromkeys(paths, MIB), [reads], budget, round_trip_seconds) < 1.1
+
+
+@pytest.mark.parametrize("round_trip_seconds", [0.002, 0.02])
+def test_shard_of_strided_reads_fetches_little_more_than_it_needs(round_trip_seconds):
+    """The first chunk is fetched whole, before the stride is known."""
+    reads = [Read(b"data.bin", (100 + index) * MIB, MIB // 4, 0.001) for index in range(48)]
+    budget = divide_budget(128 * MIB, 64 * MIB)
+    assert measure_traffic_ratio({b"data.bin": 1024 * MIB}, [reads], budget, round_trip_seconds) < 1.4

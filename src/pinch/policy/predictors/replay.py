@@ -140,6 +140,8 @@ class ReplayPredictor:
             index = position.access_index
             start = index + 1 if score >= MIN_CONFIDENT_SCORE else find_end_of_run(segment, index)
             blocks, is_certain = BLOCKS_PER_AGREEING_READ * max(score - 1, 0), score >= HISTORY_LENGTH - 1
+            if score < MIN_CONFIDENT_SCORE and position.run_id not in self._same_command_run_ids:
+                blocks = 0  # What follows this scan in that trace may be another run's shard.
             yield self._predict_accesses(position._replace(access_index=start), None, blocks, is_certain, 0)
 
     def _find_occurrences(self, access: Access) -> Iterator[tuple[Segment, Position]]:

@@ -193,6 +193,7 @@ class ShiftPredictor:
             blocks,
             key,
             is_confident=is_confident,
+            is_open_ended=rounds.visit_count is None,
             min_reorder_count=2 * lag + 1,  # In a scan, an inexact distance moves blocks between rounds.
             min_window_blocks=blocks,
             waste_penalty=CREDIT_PER_USED_BLOCK if rounds.file_shift else 1,
@@ -247,6 +248,7 @@ class ShiftPredictor:
             self._iterate_cells(directory, name, shift),
             blocks,
             key=(Priority.SHIFT, shift.axis),
+            is_open_ended=True,
             is_confident=shift.score >= MIN_CONFIDENT_COUNT,
             min_window_blocks=blocks,
             waste_penalty=1,

@@ -120,6 +120,7 @@ def predict_reads(
             is_persistent=source != "replay.iteration" and loop[0] < MAX_PERSISTENT_DEPTH,
             min_reorder_count=12,
             min_window_blocks=STRUCTURE_BLOCKS,
+            is_open_ended=source == "replay.loop",
             waste_penalty=1,
             # Popular chunks keep confirming another subject's order.
             max_waste_ratio=1 if source == "replay.subject" else math.inf,

@@ -12,6 +12,7 @@ PENDING, PINNED, RETIRED = range(3)
 NO_POSITION = -1
 PROVEN_BLOCKS = 32
 TRUSTED_ACCURACY = 0.8
+SPARSE_WASTE_RATIO = 0.25
 PACE_WINDOW_SECONDS = 0.25
 CREDIT_PER_USED_BLOCK = 3
 MAX_EMPTY_EXTENT_COUNT = 256
@@ -114,6 +115,11 @@ class Plan:
     @property
     def is_proven(self) -> bool:
         return self.confirmed_count >= PROVEN_BLOCKS and self.accuracy > 0.9
+
+    @property
+    def is_sparse(self) -> bool:
+        """Whether the reader skips so many entries that the window must be longer than its own reads."""
+        return self.wasted_count > SPARSE_WASTE_RATIO * self.confirmed_count
 
     @property
     def mean_match_blocks(self) -> float:

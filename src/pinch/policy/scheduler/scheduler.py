@@ -444,7 +444,7 @@ class Scheduler:
             share = self._budget.memory_slot_count / sum(other.is_trusted for other in self.plans)
             room = max(room, min(spare_count, share - plan.pinned_count))
         credit = plan.credit
-        if plan.prediction.is_open_ended:
+        if plan.prediction.is_open_ended and not plan.is_sparse:
             credit = min(credit, max(OPEN_ENDED_WINDOW_SHARE * self._block_clock, MIN_OPEN_ENDED_BLOCKS))
         room = min(room, credit - plan.pinned_count)
         # Waiting for a batch lets adjacent blocks share a request.
