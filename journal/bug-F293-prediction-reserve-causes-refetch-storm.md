@@ -10,3 +10,6 @@ Ending the process instead would take lookahead from every run whose epochs exce
 **Test.** `integration/test_memory_pressure.py::test_working_set_within_the_budget_stays_cached`, and the script `prediction_reserve_causes_refetch_storm`.
 
 **Cost.** Such a run refetches about 20 to 35 MiB once. After that, a very fast allocation races with the monitor, as it did before K14's bound.
+
+**Replaced** by the last fix of K14: the process now ends, but only when its memory causes most fetches. The cache counts those, and each step of the agent checks the count.
+The test's bound therefore depends on no timer. A working set under 42 MiB starts no process, and is fetched once.

@@ -10,3 +10,5 @@
 
 **Cost.** With a small budget, the process adds to the tier again, as at 820a07a. A 16 MiB budget cannot hold a process of 19 MiB, so the allocation of 186 MiB that fitted beside it at 585ef15
 must wait for the monitor. That case of `test_allocation_fits_a_small_worker_without_the_agent_reacting` is an expected failure, and passes with `--no-prefetch`.
+
+**Narrowed** by the last fix of K14: this holds from 512 MiB. Below that, fitting the worker outranks lookahead, and the 16 MiB case passes.

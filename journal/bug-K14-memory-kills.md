@@ -26,9 +26,8 @@ The expected failure above allocates more than fitted at 585ef15, and remains.
 
 **Cost.** In 256 MiB with a 128 MiB budget, the tier has 53 MiB instead of 57, and 29 while the prediction process runs.
 
-**Open.** That bound caused [F293](bug-F293-prediction-reserve-causes-refetch-storm.md) and [F294](bug-F294-small-share-disables-lookahead.md). It now applies only to a memory tier near a quarter of
-the limit, and only until the run has refetched 12 MiB. Otherwise the total is up to about 20 MiB above that of 585ef15 until the monitor reacts. The test's 16 MiB case with prefetch
-is an expected failure. The 30 runs above and the table below were not repeated with the narrower bound.
+That bound caused [F293](bug-F293-prediction-reserve-causes-refetch-storm.md) and [F294](bug-F294-small-share-disables-lookahead.md). Their fixes let the process add
+20 MiB again, with a small budget, after refetches, and before the tier had filled.
 
 `ecog_band_power` on the full-size `sub-03`, in 256 MiB with a 128 MiB budget over the `wan` link, with a step of 4 s. Runs that were killed:
 
@@ -36,3 +35,44 @@ is an expected failure. The 30 runs above and the table below were not repeated 
 | --- | --- | --- | --- | --- |
 | 2 s | 0 of 4 | 0 of 4 | 0 of 4 | 0 of 4 |
 | 2.5 s | 2 of 4 | 2 of 4 | 0 of 4 | 0 of 4 |
+
+## The tier pays for the prediction process
+
+**Fix.** Below 512 MiB, the tier and the prediction processes together take at most what the tier alone would have allocated: its size, or the distinct bytes read if that is less,
+minus 6 MiB for the growth of the other processes (`MemoryShare`). A process counts with its measured memory, and at least 24 MiB. It starts only if the tier keeps 12 MiB, and ends below 7.
+The cache remembers the blocks that a tier of full size would still hold. Once their refetches outnumber the other fetches by 4 MiB, the process ends until the run has read 42 MiB of new data.
+So epochs that far exceed the cache keep lookahead, and a working set within the budget stays cached.
+
+The cgroup's anonymous, shared and kernel memory after random reads through the mount in 256 MiB, in MiB, one run each:
+
+| Budget, data read | 585ef15 | Before | Now |
+| --- | --- | --- | --- |
+| 16 MiB, 96 MiB | 53.5 | 74.3 | 51.8 |
+| 32 MiB, 96 MiB | 68.2 | | 66.5 |
+| 64 MiB, 96 MiB | 97.0 | | 88.0 |
+| 128 MiB, 96 MiB | 93.9 | 88.7 | 87.2 |
+| Default, 96 MiB | 85.1 | 82.4 | 78.1 |
+| Default, 20 MiB | 59.0, or 86.7 if it prefetched | | 63.4 to 66.8 |
+| Default, 0.25 MiB | 36.3 | 40.5 | 40.5 |
+
+**Test.** `test_allocation_fits_a_small_worker_without_the_agent_reacting`, five of whose cases had an OOM kill before this fix.
+
+**Cost.** Below 512 MiB, lookahead and index inference start only after 42 MiB of reads, and never with a budget under 48 MiB or a default budget in less than 228 MiB.
+The tier is 6 MiB smaller, so a budget of 16 MiB caches 8.3 MiB instead of 14.3. The process's start drops up to 30 MiB of blocks.
+
+`test_cache_and_prediction_process_yield_to_the_analysis` once required Pinch and the idle analysis to hold 90 MiB. This bound keeps them below that through the mount, so the test requires 80 MiB and
+allocates 190 MiB instead of 180, which is the same sum.
+
+## Attempts
+
+**Open: 4 to 6 MiB.** While the tier holds less than its size, or has only its minimum of 7 MiB, it cannot pay for the growth of the launcher, the agent, the mount server and the library: 4.2 MiB through
+the mount and 5.8 through handles. That is the code of 75 more imports. The test's case with 1 MiB of reads is a strict expected failure.
+
+| Built and measured, after one read | Mount | Handles |
+| --- | --- | --- |
+| 585ef15 | 36.3 | 41.6 |
+| Unchanged | 40.5 | 47.4 |
+| `gc.collect` and `malloc_trim` in each process after its start | 40.7 | 47.6 |
+| Without the imports of `hmac`, `secrets` and `shutil`, which load OpenSSL's digests and two compressors | 39.9 | 46.0 |
+
+Neither closes the gap, and neither was kept. An analysis that allocates more than ever fitted, faster than the tier shrinks, can be delayed only by the kernel, which needs write access to the cgroup.

@@ -13,7 +13,7 @@ from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
 MIB = 1 << 20
 CONTENT_BYTES = 96 * MIB
-# The local peak is about 185 MiB. With a full memory tier or the prediction process, 256 MiB do not suffice.
+# The local peak is about 195 MiB. With a full memory tier or the prediction process, 256 MiB do not suffice.
 CODE = f"""
     import os, random, sys, time, zlib
     if sys.argv[1] == "mount":
@@ -32,7 +32,7 @@ CODE = f"""
 
     print_checksum()
     buffers = []
-    for _ in range(90):
+    for _ in range(95):
         buffers.append(b"x" * (2 << 20))
         time.sleep(0.02)
     print_checksum()
@@ -51,6 +51,13 @@ def has_prediction_process(agent):
             if child.status() != psutil.STATUS_ZOMBIE:
                 return True
     return False
+
+
+def are_children_idle(agent):
+    try:
+        return all(child.status() == psutil.STATUS_SLEEPING for child in agent.children())
+    except psutil.NoSuchProcess:
+        return False
 
 
 @pytest.mark.parametrize(("interface", "budget"), [("mount", "128MiB"), ("handles", "64MiB")])
@@ -123,29 +130,40 @@ def test_default_budgets_of_concurrent_runs_share_the_memory(cluster, tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("budget", "allocated_mib", "has_prefetch"),
+    ("budget", "read_mib", "epoch_count", "has_process", "allocated_mib"),
     [
-        ("128MiB", 144, True),
-        (None, 158, True),
-        ("16MiB", 186, False),
+        ("128MiB", 96, 1, True, 144),
+        (None, 96, 1, True, 158),
+        ("16MiB", 96, 1, False, 186),
+        ("32MiB", 96, 1, False, 176),
+        (None, 20, 1, False, 184),
+        ("64MiB", 96, 4, None, 146),
+        ("64MiB", 48, 4, None, 156),
         pytest.param(
-            *("16MiB", 186, True),
+            *(None, 1, 1, False, 215),
             marks=pytest.mark.xfail(
-                strict=True, raises=OomKillError, reason="the tier is smaller than the prediction process"
+                strict=True, raises=OomKillError, reason="an empty tier cannot pay for the larger processes"
             ),
         ),
     ],
 )
 def test_allocation_fits_a_small_worker_without_the_agent_reacting(
-    cluster, tmp_path, budget, allocated_mib, has_prefetch
+    cluster, tmp_path, budget, read_mib, epoch_count, has_process, allocated_mib
 ):
-    """No allocation is too fast if it fits while the agent is stopped. Each size fitted the first release."""
-    version = cluster.publish_files({"data.bin": create_random_bytes(CONTENT_BYTES, 1)})
+    """No allocation is too fast if it fits while the agent is stopped. Each size fitted the first release.
+
+    With `has_process` None, the prediction process may run or not.
+    """
+    version = cluster.publish_files({"data.bin": create_random_bytes(read_mib * MIB, 1)})
     code = f"""
         import mmap, os, random
         descriptor = os.open(os.environ["PINCH_DATA"] + "/data.bin", os.O_RDONLY)
-        for index in random.Random(1).sample(range({CONTENT_BYTES} >> 18), {CONTENT_BYTES} >> 18):
-            os.pread(descriptor, 1 << 18, index << 18)
+        generator = random.Random(1)
+        order = generator.sample(range({read_mib} * 4), {read_mib} * 4)
+        for _ in range({epoch_count}):
+            for index in order:
+                os.pread(descriptor, 1 << 18, index << 18)
+            generator.shuffle(order)
         print(flush=True)
         input()
         with mmap.mmap(-1, {allocated_mib} << 20, mmap.MAP_PRIVATE | mmap.MAP_POPULATE):
@@ -153,30 +171,29 @@ def test_allocation_fits_a_small_worker_without_the_agent_reacting(
         print(flush=True)
     """
     options = ["--max-fetch", "100%", *(["--cache-budget", budget] if budget else [])]
-    options += [] if has_prefetch else ["--no-prefetch"]
     with create_memory_cgroup(256 * MIB) as cgroup:
         analysis = Analysis(cluster, version.label, code, tmp_path, options, (), cgroup.build_prefix())
         assert analysis.process.stdout.readline() == "\n"
         agent = analysis.get_children()[0]
-        if has_prefetch:
+        if has_process:
             wait_until(lambda: has_prediction_process(agent))
-        wait_until(
-            lambda: all(child.status() == psutil.STATUS_SLEEPING for child in agent.children()),
-            "the end of the prediction process's imports",
-        )
+        wait_until(lambda: are_children_idle(agent), "the end of the prediction process's imports")
         agent.suspend()
         try:
             print(file=analysis.process.stdin, flush=True)
             analysis.process.stdout.readline()
         finally:
-            agent.resume()
+            with contextlib.suppress(psutil.NoSuchProcess):  # The OOM killer has chosen it.
+                agent.resume()
         if kill_count := cgroup.get_oom_kill_count():
             analysis.process.communicate(timeout=TIMEOUT_SECONDS)
             raise OomKillError(f"{kill_count} OOM kills")
         analysis.finish()
 
 
-@pytest.mark.parametrize(("budget", "working_set_mib"), [("64MiB", 40), ("48MiB", 30), ("128MiB", 96)])
+@pytest.mark.parametrize(
+    ("budget", "working_set_mib"), [("64MiB", 40), ("64MiB", 48), ("48MiB", 30), ("128MiB", 96)]
+)
 def test_working_set_within_the_budget_stays_cached(cluster, tmp_path, budget, working_set_mib):
     version = cluster.publish_files({"data.bin": create_random_bytes(working_set_mib * MIB, 1)})
     code = f"""
@@ -193,11 +210,11 @@ def test_working_set_within_the_budget_stays_cached(cluster, tmp_path, budget, w
         outcome = Analysis(
             cluster, version.label, code, tmp_path, options, (), cgroup.build_prefix()
         ).finish()
-    # The tier regains the prediction process's memory after some refetches, and then fills it.
+    # The prediction process displaces up to 30 MiB, which the tier regains after 4 MiB of refetches.
     assert outcome.report["bytes_fetched"] <= (working_set_mib + 48) * MIB
 
 
-@pytest.mark.parametrize(("limit_mib", "budget"), [(900, "32MiB"), (256, "16MiB"), (192, None)])
+@pytest.mark.parametrize(("limit_mib", "budget"), [(900, "32MiB"), (512, "16MiB"), (244, None)])
 def test_prediction_process_starts_beside_a_small_memory_tier(cluster, tmp_path, limit_mib, budget):
     version = cluster.publish_files({"data.bin": create_random_bytes(CONTENT_BYTES, 1)})
     code = f"""

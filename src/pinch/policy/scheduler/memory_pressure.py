@@ -3,14 +3,15 @@
 The input is samples of the *usable* memory: the headroom plus what the memory tier has allocated. The tier
 gets the recent minimum, less a reserve that covers the allocations of the analysis until the agent reacts.
 
-On a small worker, an analysis can allocate all that is left between two samples. There the tier and the
-prediction processes share a quarter of the limit, which needs no reaction, until that causes refetches.
+On a small worker, an analysis can allocate all that is left between two samples. There `MemoryShare` also
+bounds the tier and the prediction processes together, which needs no reaction.
 """
 
 import math
 from collections import deque
 
-from pinch.policy.scheduler.budget import SLOT_OVERHEAD_BYTES, Budget
+from pinch.model.digest import BLOCK_BYTES
+from pinch.policy.scheduler.budget import DISK_SLOT_MARGIN_BYTES, SLOT_OVERHEAD_BYTES, Budget
 
 MIN_RESERVE_BYTES = 16 << 20
 RESERVE_SHARE = 1 / 4  # Of the full tier, since a larger tier takes longer to free.
@@ -22,23 +23,61 @@ TREND_SECONDS = 0.02
 USABLE_RECOVERY_SECONDS, FORECAST_RECOVERY_SECONDS = 10, 0.5
 # Below this size, the prediction and fetch processes end before the memory tier shrinks further.
 ESSENTIAL_TIER_BYTES = 12 << 20
-SMALL_WORKER_BYTES = 1 << 30
-PROCESS_MARGIN_BYTES = 4 << 20  # What a small worker's tier leaves for the agent and the mount server.
-MAX_REFETCHED_BYTES = 12 << 20  # Beyond this, only the samples bound the tier.
+MIN_TIER_BYTES = 7 << 20  # `MemoryShare` leaves the tier this much.
+SMALL_WORKER_BYTES, TINY_WORKER_BYTES = 1 << 30, 512 << 20
+PROCESS_MARGIN_BYTES = 6 << 20  # What the tier leaves for the launcher, the agent and the mount server.
+MAX_AVOIDABLE_FETCH_BYTES = 4 << 20  # Beyond this `Cache.avoidable_fetch_count`, prediction is suspended.
 
 
-def get_max_total_bytes(budget: Budget, limit_bytes: int) -> float:
-    """Return what the memory tier and the prediction processes may take together under `limit_bytes`."""
-    if limit_bytes >= SMALL_WORKER_BYTES:
-        return math.inf
-    table_bytes = (budget.memory_slot_count + budget.disk_slot_count) * SLOT_OVERHEAD_BYTES
-    return limit_bytes // 4 - budget.metadata_bytes - table_bytes - PROCESS_MARGIN_BYTES
+class MemoryShare:
+    """The memory of the tier and the prediction processes together (journal/bug-K14-memory-kills.md).
+
+    Below SMALL_WORKER_BYTES it is a quarter of the limit. Below TINY_WORKER_BYTES it is what the tier would
+    have allocated alone, so prediction never takes memory from the analysis.
+    """
+
+    def __init__(self, budget: Budget, limit_bytes: int) -> None:
+        self.read_bytes = 0  # The distinct bytes that the run has read.
+        self.prediction_bytes = 0  # Of the running prediction processes.
+        self.is_bounded = limit_bytes < SMALL_WORKER_BYTES
+        self._is_tiny = limit_bytes < TINY_WORKER_BYTES
+        table_bytes = (budget.memory_slot_count + budget.disk_slot_count) * SLOT_OVERHEAD_BYTES
+        self._total_bytes = limit_bytes // 4 - budget.metadata_bytes - table_bytes
+        if self._is_tiny:
+            margin_bytes = budget.disk_slot_count * DISK_SLOT_MARGIN_BYTES
+            self._total_bytes = budget.memory_slot_count * BLOCK_BYTES + margin_bytes
+        self._suspension_read_bytes = 0 if self._is_tiny else -math.inf
+
+    @property
+    def max_tier_bytes(self) -> float:
+        return max(self._get_max_tier_bytes(self.prediction_bytes), MIN_TIER_BYTES)
+
+    @property
+    def is_exceeded(self) -> bool:
+        """Whether the prediction processes have grown so much that they must end."""
+        return self.prediction_bytes > 0 and self._get_max_tier_bytes(self.prediction_bytes) < MIN_TIER_BYTES
+
+    def has_room(self, process_bytes: int) -> bool:
+        """Whether another prediction process may start."""
+        new_bytes = self.read_bytes - self._suspension_read_bytes - PROCESS_MARGIN_BYTES - process_bytes
+        tier_bytes = self._get_max_tier_bytes(self.prediction_bytes + process_bytes)
+        return min(new_bytes, tier_bytes) >= ESSENTIAL_TIER_BYTES
+
+    def suspend_prediction(self) -> None:
+        """Start no process until the run has read more new data than that process would displace."""
+        self._suspension_read_bytes = self.read_bytes
+
+    def _get_max_tier_bytes(self, prediction_bytes: int) -> float:
+        if not self.is_bounded:
+            return math.inf
+        total_bytes = self._total_bytes
+        if self._is_tiny and prediction_bytes:
+            total_bytes = min(total_bytes, self.read_bytes)
+        return total_bytes - PROCESS_MARGIN_BYTES - prediction_bytes
 
 
 class MemoryPressure:
-    def __init__(self, tier_bytes: int, max_total_bytes: float = math.inf) -> None:
-        self.prediction_bytes = 0  # Reserved by the running prediction processes.
-        self._max_total_bytes = max_total_bytes
+    def __init__(self, tier_bytes: int) -> None:
         self._essential_bytes = min(ESSENTIAL_TIER_BYTES, tier_bytes)
         self._reserve_bytes = max(MIN_RESERVE_BYTES, RESERVE_SHARE * tier_bytes)
         self._samples: deque[tuple[float, int]] = deque()  # Time and usable bytes.
@@ -48,18 +87,12 @@ class MemoryPressure:
     def allowed_tier_bytes(self) -> int:
         """Usable memory below twice the reserve is shared equally with it."""
         usable = min(self._min_usable, self._min_forecast)
-        max_tier_bytes = max(self._max_total_bytes - self.prediction_bytes, ESSENTIAL_TIER_BYTES)
-        return int(min(max(usable - self._reserve_bytes, usable / 2, 0), max_tier_bytes))
+        return int(max(usable - self._reserve_bytes, usable / 2, 0))
 
     @property
     def spare_bytes(self) -> int:
         """What further optional processes may take. If it is negative, the running ones must end."""
         return int(min(self._min_usable, self._min_forecast) - self._reserve_bytes - self._essential_bytes)
-
-    def record_refetches(self, refetched_bytes: int) -> None:
-        """A working set that fits the budget must stay cached. `refetched_bytes` is the run's total."""
-        if refetched_bytes > MAX_REFETCHED_BYTES:
-            self._max_total_bytes = math.inf
 
     def add_sample(self, time: float, usable_bytes: int) -> None:
         samples = self._samples

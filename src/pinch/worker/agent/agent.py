@@ -178,6 +178,7 @@ class Agent:
 
     def _step(self) -> None:
         self._is_step_scheduled = False
+        self._memory.check_refetches()
         self._driver.step(self._reads.reply)
 
     def _consume_logs(self) -> bool:
@@ -195,7 +196,7 @@ class Agent:
         self._reads.check_misses()
         self._page_requests.retry_blocked_requests()
         self._traffic_notice.check_traffic()
-        self._memory.pressure.record_refetches(self._driver.refetched_bytes)
+        self._memory.share.read_bytes = sum(session.read_blocks.size for session in self._sessions)
         # Slow down gradually, so that a reader with pauses is still followed closely.
         self._poll_seconds = (
             self._reads.poll_seconds if is_active else min(self._poll_seconds * 1.02, MAX_POLL_SECONDS)

@@ -108,7 +108,6 @@ class Driver:
         self.services = services
         self.arena = arena
         self.shared_cache = shared_cache
-        self.refetched_bytes = 0  # The size of the slots whose blocks were fetched before.
         self._sessions = sessions
         self._disk = disk
         self._guarded_sessions: list[Session] = []
@@ -188,7 +187,6 @@ class Driver:
             )
             return
         file, _, chunk = receiver.location
-        self.refetched_bytes += BLOCK_BYTES * sum(key in session.fetched_blocks for key in keys)
         session.fetched_blocks.add_blocks(keys, file.entry.size)
         if session.fetched_blocks.size > session.max_fetch_bytes:
             self._update_guard()

@@ -41,11 +41,10 @@ from pinch.policy.predictors.base import Priority
 from pinch.policy.predictors.index import MAX_INDEX_FILE_COUNT
 from pinch.policy.scheduler.plan import Plan, Prediction
 from pinch.worker.agent.lookahead_access import LookaheadAccess
-from pinch.worker.agent.memory_monitor import MemoryMonitor
+from pinch.worker.agent.memory_monitor import PREDICTION_PROCESS_BYTES, MemoryMonitor
 from pinch.worker.agent.session import Services, Session
 from pinch.worker.ipc.arena import ArenaWriter
 
-PROCESS_BYTES = 24 << 20
 MEMORY_CHECK_SECONDS = 0.05
 DATA_SHARE = 1 / 8  # Of the worker's memory, which a process may allocate beyond its imports.
 MIN_DATA_BYTES, MAX_DATA_BYTES = 32 << 20, 1 << 30
@@ -207,8 +206,12 @@ class InferenceHost:
     async def _reserve_memory(self) -> bool:
         """Return whether a process can start, after ending those of idle datasets if that is necessary."""
         while True:
-            needed_bytes = PROCESS_BYTES * (1 + sum(host._is_starting for host in _running_hosts))
-            if len(_running_hosts) < MAX_PROCESS_COUNT and self._memory.pressure.spare_bytes >= needed_bytes:
+            needed_bytes = PREDICTION_PROCESS_BYTES * (1 + sum(host._is_starting for host in _running_hosts))
+            if (
+                len(_running_hosts) < MAX_PROCESS_COUNT
+                and self._memory.pressure.spare_bytes >= needed_bytes
+                and self._memory.share.has_room(PREDICTION_PROCESS_BYTES)
+            ):
                 return True
             other = min(_running_hosts, key=lambda host: host._last_read_time, default=None)
             if other is None or self._last_read_time - other._last_read_time < IDLE_SECONDS:
@@ -227,7 +230,7 @@ class InferenceHost:
         self._process_count += 1
         self._is_starting = True
         _running_hosts.add(self)
-        self._memory.pressure.prediction_bytes += PROCESS_BYTES
+        self._memory.add_prediction_process(process_id, self._kill_process)
         sender = self._services.start_prediction_task(self._send_reads(own_reads_end))
         try:
             # Under memory pressure the kernel kills this process before the analysis.
@@ -245,7 +248,7 @@ class InferenceHost:
                 await asyncio.to_thread(os.waitpid, process_id, 0)
             finally:
                 _running_hosts.remove(self)
-                self._memory.pressure.prediction_bytes -= PROCESS_BYTES
+                self._memory.remove_prediction_process(process_id)
 
     def _clear_announcement(self) -> None:
         self._has_reads.clear()

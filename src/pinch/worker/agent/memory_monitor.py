@@ -4,19 +4,30 @@ No OOM kill is acceptable: cgroup v2 may kill the whole group, and batch systems
 """
 
 import asyncio
+import mmap
 import time
 from collections.abc import Callable
 
 from pinch.common.system.memory_headroom import HeadroomGauge
 from pinch.model.digest import BLOCK_BYTES
 from pinch.policy.scheduler.budget import Budget
-from pinch.policy.scheduler.memory_pressure import MemoryPressure, get_max_total_bytes
+from pinch.policy.scheduler.memory_pressure import MAX_AVOIDABLE_FETCH_BYTES, MemoryPressure, MemoryShare
 from pinch.policy.scheduler.scheduler import Scheduler
 from pinch.worker.ipc.arena import ArenaWriter
 
 RELEASE_BATCH_SLOTS = 2048  # A larger batch has more adjacent slots, but its first memory is free later.
 MIN_GROWTH_SLOTS = 16
 EXHAUSTED_SAMPLE_SECONDS = 0.05  # With nothing left to free, a sample can only show more headroom.
+PREDICTION_PROCESS_BYTES = 24 << 20  # After its imports.
+
+
+def measure_prediction_bytes(process_id: int) -> int:
+    try:
+        with open(f"/proc/{process_id}/statm", "rb", buffering=0) as file:
+            resident_count, shared_count = map(int, file.read(256).split()[1:3])
+    except OSError:  # The agent has no descriptor left, or /proc hides the process.
+        return PREDICTION_PROCESS_BYTES
+    return max((resident_count - shared_count) * mmap.PAGESIZE, PREDICTION_PROCESS_BYTES)
 
 
 class MemoryMonitor:
@@ -24,15 +35,50 @@ class MemoryMonitor:
         self, budget: Budget, scheduler: Scheduler, arena: ArenaWriter, on_resize: Callable[[], None]
     ) -> None:
         self._gauge = HeadroomGauge()
-        self.pressure = MemoryPressure(
-            arena.slot_count * BLOCK_BYTES, get_max_total_bytes(budget, self._gauge.limit_bytes)
-        )
+        self.pressure = MemoryPressure(arena.slot_count * BLOCK_BYTES)
+        self.share = MemoryShare(budget, self._gauge.limit_bytes)
+        self._prediction_processes: dict[int, Callable[[], None]] = {}  # By process ID, what kills each.
         self.shortage_callbacks: list[Callable[[], None]] = []  # Each ends optional processes.
         self._scheduler = scheduler
         self._arena = arena
         self._on_resize = on_resize
         self._loop = asyncio.get_running_loop()
         self._sample_memory()
+
+    def add_prediction_process(self, process_id: int, kill_process: Callable[[], None]) -> None:
+        self._prediction_processes[process_id] = kill_process
+        self.share.prediction_bytes += PREDICTION_PROCESS_BYTES
+
+    def remove_prediction_process(self, process_id: int) -> None:
+        self._prediction_processes.pop(process_id, None)
+
+    def check_refetches(self) -> None:
+        """End the prediction processes once the memory that the tier leaves to them doubles the traffic."""
+        cache = self._scheduler.cache
+        if self.share.is_bounded and cache.avoidable_fetch_count * BLOCK_BYTES > MAX_AVOIDABLE_FETCH_BYTES:
+            cache.avoidable_fetch_count = 0
+            self._suspend_prediction()
+            self._resize_tier()
+
+    def _suspend_prediction(self) -> None:
+        self.share.suspend_prediction()
+        self.share.prediction_bytes = 0
+        while self._prediction_processes:
+            self._prediction_processes.popitem()[1]()
+
+    def _resize_tier(self) -> None:
+        cache, min_count, max_count = (
+            self._scheduler.cache,
+            self._scheduler.min_slot_count,
+            self._arena.slot_count,
+        )
+        tier_bytes = int(min(self.pressure.allowed_tier_bytes, self.share.max_tier_bytes))
+        slot_count = min(max(tier_bytes // BLOCK_BYTES, min_count), max_count)
+        if slot_count < cache.slot_count or cache.slot_count < slot_count >= min(
+            cache.slot_count + MIN_GROWTH_SLOTS, max_count
+        ):
+            self._scheduler.resize_memory(slot_count)
+            self._on_resize()
 
     def _release_slots(self) -> None:
         while slots := self._scheduler.retire_slots(RELEASE_BATCH_SLOTS):
@@ -45,14 +91,13 @@ class MemoryMonitor:
         if pressure.spare_bytes < 0:
             for callback in self.shortage_callbacks:
                 callback()
-        min_count, max_count = self._scheduler.min_slot_count, self._arena.slot_count
-        slot_count = min(max(pressure.allowed_tier_bytes // BLOCK_BYTES, min_count), max_count)
-        if slot_count < cache.slot_count or cache.slot_count < slot_count >= min(
-            cache.slot_count + MIN_GROWTH_SLOTS, max_count
-        ):
-            self._scheduler.resize_memory(slot_count)
-            self._on_resize()
+        min_count = self._scheduler.min_slot_count
+        if self.share.is_bounded:
+            self.share.prediction_bytes = sum(map(measure_prediction_bytes, self._prediction_processes))
+            if self.share.is_exceeded:
+                self._suspend_prediction()
+        self._resize_tier()
         self._release_slots()
-        is_exhausted = slot_count == min_count and not cache.excess_count and pressure.spare_bytes < 0
+        is_exhausted = cache.slot_count == min_count and not cache.excess_count and pressure.spare_bytes < 0
         delay = EXHAUSTED_SAMPLE_SECONDS if is_exhausted else pressure.get_sample_delay(headroom_bytes)
         self._loop.call_later(delay, self._sample_memory)
