@@ -17,6 +17,12 @@ refused graphs without a shared key too. Adding the pins to every token was reje
 **Test.** `test_travelling_pins.py`: `test_dask_keys_of_xarray_differ_between_versions` and
 `test_dask_scheduler_shares_no_key_between_versions`; `test_dask_clients.py::test_scheduler_reuses_no_result_of_another_version`.
 
-**Open.** A client that has not opened the dataset has no pin to compare, and one that never imports `pinch` runs no code that could send
-the launcher's. Only `DASK_*` variables could make it, and they would change the environment of every analysis and replace its own dask
-settings. Expected failure: `test_dask_clients.py::test_client_that_never_imports_pinch_gets_no_result_of_another_version`.
+A client without a pin for the dataset had nothing to compare, and got the result. Now a worker records in a task's metadata each name or tag that the
+task resolves, and all of its client's if the task starts a process. The scheduler refuses to reuse that task for another run that lacks the pin, also
+one that never imports `pinch`. For an unfinished task, all pins of its client count. A dependency is not checked in this way, so a collection
+that was published on the scheduler stays usable.
+
+**Cost.** Two programs that submit the same task at once are refused if the first has opened a dataset that the second has not.
+
+**Test.** `test_dask_clients.py`: `test_client_that_never_imports_pinch_gets_no_result_of_another_version` and
+`test_client_without_a_pin_shares_only_results_that_resolved_no_name`. F205 has what remains for a client without `pinch`.

@@ -14,5 +14,7 @@ it and finalizes as usual.
 
 **Test.** `test_script_finalization.py`.
 
-**Open.** A crash in a finalizer follows the record, and no Python code runs after it. Only the parent process gets the status. Recording
-`unknown` for every script would make `save` refuse them all. Expected failure: `test_crash_in_a_finalizer_fails_the_run`.
+A crash in a finalizer follows the record, and no Python code runs after it, so it still counted as a success. The script now creates an empty file
+beside its report, and registers `on_exit(fputc, stream)`. The C library writes the real status there after all finalizers, handlers and destructors.
+A success whose file stays empty is listed as `unknown`, which `save` refuses. musl has no `on_exit`, so there the report alone counts, as it does
+for a copy of the report. Test: `test_crash_after_the_exit_handlers_is_not_recorded_as_a_success`.

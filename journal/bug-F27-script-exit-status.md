@@ -10,5 +10,4 @@ otherwise the last `sys.exit` gives the status. Any other ending, such as `raise
 
 **Test.** `tests/integration/test_save.py`: `test_script_without_a_launcher_is_saved_only_after_status_0`.
 
-**Cost and limits.** A script that catches `sys.exit(0)` and then raises `SystemExit` with another status, within one
-top-level statement, still counts as succeeded.
+**Cost and limits.** This inference had errors in both directions (F332, F333). The real status now replaces it (F248).

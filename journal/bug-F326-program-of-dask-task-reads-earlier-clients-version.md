@@ -10,11 +10,8 @@
 
 **Cost.** More programs have an agent and a budget of their own.
 
-**Open.** A pin that an earlier program made is in the worker's agent and not in its environment. If both clients have the same pins, the
-later one's program gets that version of a dataset that neither client has opened. Two fixes were considered, and neither was tried:
+A pin that an earlier program had made was in the worker's agent and not in its environment, so the agent's pins are compared too. That adds one request
+to the start of a program that would share the agent. The start of the agent itself is exempt.
 
-- Compare the agent's pins (`request_run_pins`). The wrapper of `Popen` also runs while the worker starts its agent, so this could block.
-- Give every program on a standing worker an agent of its own. Concurrent programs would then never share a budget.
-
-**Test.** `test_dask_clients.py::test_program_of_a_task_reads_no_version_of_an_earlier_client`. Expected failure:
+**Test.** `test_dask_clients.py`: `test_program_of_a_task_reads_no_version_of_an_earlier_client` and
 `test_program_of_a_task_reads_no_version_of_an_earlier_clients_program`.

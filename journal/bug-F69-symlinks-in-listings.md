@@ -10,7 +10,6 @@ DuckDB do not use that class, and follow links.
 
 **Fix.** `find` and `glob` follow links for those callers (`client/callers.py`). Following them for everyone was the first plan, but
 dask and `fsspec.open_files` do use `LocalFileSystem`: a `latest` link would then have doubled rows that the local path gives once. The
-cost is a check of the caller's frame, so an unknown library gets fsspec's local behavior. DuckDB is no test dependency: four patterns
-were compared by hand.
+cost is a check of the caller's frame, so an unknown library gets fsspec's local behavior. F340 has DuckDB's patterns.
 
 **Test.** `test_urls.py::test_listings_equal_those_of_the_local_path`.

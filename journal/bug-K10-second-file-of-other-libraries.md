@@ -6,21 +6,27 @@
 
 **Cause.** A handle's name is in a directory that cannot exist, and the handle does not see the library's lookup there.
 
-**Fix.** Once a handle's `name` has been read, `os.stat` is wrapped, which `os.path.exists`, `isfile` and pathlib call. A lookup beside the
-name of a file that the version has fails the run with status 2, while a named handle of that version exists. A handle's own name, a
-directory and an absent path get the usual answer.
+**Fix.** Once a handle's `name` has been read, `open`, `os.open`, `stat`, `lstat`, `listdir` and `scandir` are wrapped, and so are `Path.open`,
+`glob` and `rglob`. A lookup beside the name of a file that the version has fails the run with status 2, while a named handle of that version
+exists. So does a listing of a directory with such an entry. A handle's own name, a directory's `stat` and an absent path get the usual answer.
+`io.open` is not wrapped, since pickle finds the original `open` under that name.
 
 **Cost.** `os.stat` then takes 2.1 µs instead of 1.7. A process that holds such a handle is also refused if it checks the name of another
-process's handle.
+process's handle, or searches the directory for an optional file that the version lacks.
 
-**Open.** A direct `open`, a listing, native code, and a lookup after the last handle has gone.
+**Open.** Native code, `io.open` or a function that was imported by name earlier, and a lookup after the last handle has gone.
+
+## Attempts
 
 | Attempt | Result |
 | --- | --- |
-| An audit hook that fails the run at any access below `/proc/pinch` | Tried: it sees `open`, but `os.path.exists` and `isfile` raise no event, nor does native code. A library that falls back asks in just those ways. As an addition for `open`, it made `copy.deepcopy` 2.2 times as slow, and cannot be removed |
-| Refuse also without a live handle | Rejected: a worker could not check the stored name of an object that another process had read |
-| Fail when a file of the working directory is opened whose name the version has beside a handle | Rejected: a script that reads its own `config.json` makes the same calls |
-| Refuse to give a name | Rejected: h5py, tifffile and MNE read it for every file |
-| A name below the mount | Rejected: there is no mount without a launcher, and under one it has the run's changes, which handles never show |
+| An audit hook that fails the run at any access below `/proc/pinch` | It sees every `open`, but `os.path.exists` and `isfile` raise no event, nor does native code. It made `copy.deepcopy` 2.2 times as slow, and cannot be removed |
+| Keep a handle of each version, so that a lookup is refused also without a live one | The expected failure was refused. So was a script that had read one handle's name and later called `os.path.exists` on the name that a pool's worker had returned, which is right today |
+
+## Proof
+
+Native code asks the kernel, which reports a lookup below an absent directory to no unprivileged process. The other ways to change its answer conflict
+with ordinary use: h5py, tifffile and MNE read the name of every file, a script that reads its own `config.json` opens the working directory's file as
+the library does, and a name below a mount needs FUSE, which handles must not. No fix is left to try.
 
 **Test.** `test_linked_files.py::test_unknown_library_takes_no_file_from_the_working_directory`. Its last two cases are expected failures.

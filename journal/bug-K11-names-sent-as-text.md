@@ -16,6 +16,11 @@ busy machine. Asking in the submitting thread took 5 to 6 ms, since each system 
 
 **Test.** `test_dask_clients.py`, and `test_travelling_pins.py::test_independent_dask_worker_reads_the_version_of_its_client_or_refuses`.
 
-**Open.** A worker of another task system that gets a name as text makes the same calls as a script that has read that name from its
-input, and nothing of its client reaches it. Expected failure:
-`test_travelling_pins.py::test_name_that_reaches_another_task_system_as_text_mixes_no_versions`.
+**Open.** A worker of another task system that gets a name as text reads the latest version. So does a dask worker of release 0.1, until it is
+upgraded. Expected failure: `test_travelling_pins.py::test_name_that_reaches_another_task_system_as_text_mixes_no_versions`.
+
+## Proof
+
+Such a worker gets the same bytes, in the same environment, from a client of version 1 and from one of version 2, so no answer is right for both. It
+makes the same calls as a script that has read the name from its input, for which the latest version is promised, so it cannot refuse either. The
+client cannot add its pin: the text is the user's own string, in a transport that Pinch does not know. No fix is left to try.

@@ -18,9 +18,21 @@ would make every `fork` warn.
 **Open.** The handler needs the main thread to have imported `pinch`, and to execute Python before the exit. A refusal at admission sends no
 signal, since it can be withdrawn and the filter cannot.
 
-A task worker without a socket makes the same system calls as a script that writes its own result. Tried: exiting at a failure if the
-parent holds the pipes of both standard input and output. The expected failure then passed, but a script that another program drives
-through `Popen` exited without running its `except` and `finally` clauses. That is the commoner case, so the change was dropped.
+A task worker without a socket also keeps its status 0.
 
-**Expected failure.** A worker that takes tasks through pipes:
-`tests/faults/test_known_issues.py::test_task_worker_without_a_socket_returns_no_result_after_a_failure`.
+## Attempts
+
+| Case | What was built | What broke |
+| --- | --- | --- |
+| A worker that takes tasks through pipes | Exit at a failure if the parent holds the pipes of both standard input and output | The expected failure passed, but a script that another program drives through `Popen` exited without running its `except` and `finally` clauses, which is commoner |
+| A refusal, then an exit from native code | Install the seccomp filter at a refusal too | `test_refusal_is_no_failure_once_other_options_are_admitted` died of `SIGSYS`, since a filter cannot be removed |
+| The same | `__cxa_atexit(raise, SIGNAL)` at the refusal, and `SIG_IGN` at its withdrawal | It covered `exit` but not `_exit`. A script that forked between the refusal and the admitted open saw its child's `sys.exit(0)` end by that signal |
+
+## Proof
+
+A worker without a socket makes the same system calls as a script that reads its input and prints its own result, so no rule can end one and
+spare the other. Only a seccomp filter or the parent can change the status of a native `_exit`. The filter is permanent, a refusal is not, and the
+parent runs no code of Pinch. No fix is left to try.
+
+**Expected failures.** `tests/faults/test_known_issues.py::test_task_worker_without_a_socket_returns_no_result_after_a_failure`, and
+`test_unreported_failures.py::test_native_exit_hides_no_refusal`.

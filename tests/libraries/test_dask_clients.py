@@ -1,5 +1,6 @@
 """Runs of different versions share a dask cluster. Each gets its own version, or an error."""
 
+import re
 import subprocess
 import sys
 import textwrap
@@ -28,7 +29,7 @@ HOST_CLUSTER = """
     if __name__ == "__main__":
         pinch.open(sys.argv[1])
         options = {"dashboard_address": "127.0.0.1:0", "protocol": "tcp", "host": "127.0.0.1"}
-        options["scheduler_kwargs"] = {"scheduler_file": sys.argv[2]}
+        options["scheduler_kwargs"] = {"scheduler_file": sys.argv[2], "dashboard": False}
         with distributed.LocalCluster(n_workers=1, processes=sys.argv[3] == "True", **options):
             print("ready", flush=True)
             sys.stdin.read()
@@ -39,6 +40,16 @@ def create_client(code, modules="distributed, pinch"):
     return textwrap.dedent(PREAMBLE.format(modules=modules)) + textwrap.dedent(code) + "client.close()\n"
 
 
+def find_usage_error(stderr, text):
+    """A traceback's source lines can also contain `text`, so only the exception's line counts."""
+    return re.search(rf"^pinch\.common\.errors\.UsageError: .*{re.escape(text)}", stderr, re.MULTILINE)
+
+
+def check_refusal(result, text):
+    assert (result.returncode, result.stdout) == (1, ""), result.stderr
+    assert find_usage_error(result.stderr, text), result.stderr
+
+
 @pytest.fixture
 def name(cluster):
     publish_second_version(cluster, name := publish_first_version(cluster))
@@ -46,7 +57,12 @@ def name(cluster):
 
 
 @pytest.fixture
-def scheduler_path(cluster, tmp_path):
+def worker_variables():
+    return {}
+
+
+@pytest.fixture
+def scheduler_path(cluster, tmp_path, worker_variables):
     """The scheduler and its worker belong to no run."""
     path = tmp_path / "scheduler.json"
     options = [
@@ -58,7 +74,9 @@ def scheduler_path(cluster, tmp_path):
     ]
     processes = [
         subprocess.Popen(
-            [sys.executable, "-m", "dask", *words, *options], env=cluster.environment, cwd=tmp_path
+            [sys.executable, "-m", "dask", *words, *options],
+            env=cluster.environment | worker_variables,
+            cwd=tmp_path,
         )
         for words in (["scheduler", "--port=0"], ["worker", "--no-nanny", "--nthreads=2"])
     ]
@@ -87,9 +105,9 @@ def test_standing_worker_reads_the_version_of_each_client_or_refuses(
     result = Analysis(cluster, f"{name}@1", code, tmp_path, ["--no-mount"], arguments).finish()
     assert (result.exit_status, result.stdout) == (0, "1 1\n"), result.stderr
     result = Analysis(cluster, f"{name}@2", code, tmp_path, ["--no-mount"], arguments).finish(1)
-    assert result.stdout == "" and f"has pinned {name}@1" in result.stderr, result.stderr
+    assert result.stdout == "" and find_usage_error(result.stderr, f"has pinned {name}@1"), result.stderr
     result = run_script(cluster, code, tmp_path, *arguments)
-    assert result.stdout == "" and f"write {name}@NUMBER" in result.stderr, result.stderr
+    check_refusal(result, f"write {name}@NUMBER")
 
 
 def test_standing_worker_reads_no_other_version_by_number(cluster, tmp_path, name, scheduler_path):
@@ -130,13 +148,14 @@ def test_scheduler_reuses_no_result_of_another_version(cluster, tmp_path, name, 
         future = {expression}  # The scheduler keeps the result while this exists.
         print(future.result(), flush=True)
         for version in sys.argv[4:]:
-            subprocess.run([sys.executable, *sys.argv[:3], version], env=environment)
+            exit_status = subprocess.call([sys.executable, *sys.argv[:3], version], env=environment)
+            assert exit_status == int(version == "2")
             assert client.submit(lambda value: value + 1, future, pure=False).result() == 2
             assert future.result() == 1
     """
     result = run_script(cluster, create_client(code), tmp_path, name, scheduler_path, "1", "1", "2")
     assert (result.returncode, result.stdout) == (0, "1\n1\n"), result.stderr
-    assert f"has tasks of {name}@1" in result.stderr
+    assert find_usage_error(result.stderr, f"has tasks of {name}@1"), result.stderr
 
 
 @pytest.mark.parametrize("has_processes", [True, False])
@@ -157,10 +176,18 @@ def test_cluster_of_another_script_reads_the_version_of_the_client_or_refuses(
             run_script(cluster, create_client(code), tmp_path, name, path, *references)
             for references in ([f"{name}@1"], [f"{name}@2"], [])
         )
+        without_import = run_script(cluster, create_client(code, "distributed"), tmp_path, name, path)
+        code = """
+            print(client.submit(read_url, f"pinch://{name}@1/number").result(), "pinch" in sys.modules)
+        """
+        by_number = run_script(cluster, create_client(code, "distributed"), tmp_path, name, path)
         host.communicate(timeout=TIMEOUT_SECONDS)
-    assert first.stdout == "1\n", first.stderr
-    assert second.stdout == "" and f"has pinned {name}@1" in second.stderr, second.stderr
-    assert unpinned.stdout == "" and f"write {name}@NUMBER" in unpinned.stderr, unpinned.stderr
+    assert host.returncode == 0
+    assert (first.returncode, first.stdout) == (0, "1\n"), first.stderr
+    check_refusal(second, f"has pinned {name}@1")
+    check_refusal(unpinned, f"write {name}@NUMBER")
+    check_refusal(without_import, f"write {name}@NUMBER")
+    assert (by_number.returncode, by_number.stdout) == (0, "1 False\n"), by_number.stderr
 
 
 @pytest.mark.parametrize("has_processes", [True, False])
@@ -170,7 +197,7 @@ def test_own_cluster_resolves_a_name_that_the_script_has_not_opened(cluster, tmp
 
         if __name__ == "__main__":
             options = {"dashboard_address": "127.0.0.1:0", "host": "127.0.0.1", "protocol": "tcp"}
-            options["timeout"] = 120
+            options |= {"timeout": 120, "scheduler_kwargs": {"dashboard": False}}
             with distributed.Client(n_workers=1, processes=sys.argv[2] == "True", **options) as client:
                 print(client.submit(lambda name: pinch.open(name).version, sys.argv[1]).result())
     """
@@ -178,12 +205,18 @@ def test_own_cluster_resolves_a_name_that_the_script_has_not_opened(cluster, tmp
     assert (result.returncode, result.stdout) == (0, f"{name}@2\n"), result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no code of Pinch runs in the client")
+@pytest.mark.parametrize(
+    "function",
+    [
+        "read_url",
+        "lambda url: int(subprocess.check_output([sys.executable, '-m', 'pinch', 'cat', url[8:]]))",
+    ],
+)
 def test_client_that_never_imports_pinch_gets_no_result_of_another_version(
-    cluster, tmp_path, name, scheduler_path
+    cluster, tmp_path, name, scheduler_path, function
 ):
-    first_code = """
-        future = client.submit(read_url, url, key="same-key")
+    first_code = f"""
+        future = client.submit({function}, url, key="same-key")
         print(future.result(), flush=True)
         input()
     """
@@ -194,15 +227,12 @@ def test_client_that_never_imports_pinch_gets_no_result_of_another_version(
     with subprocess.Popen(
         [sys.executable, script_path, *arguments], env=environment, text=True, **pipes
     ) as first:
-        if first.stdout.readline() != "1\n":
-            pytest.fail("the first client did not read version 1")
+        assert first.stdout.readline() == "1\n"
         code = create_client('print(client.submit(read_url, url, key="same-key").result())\n', "distributed")
-        try:
-            result = Analysis(cluster, f"{name}@2", code, tmp_path, ["--no-mount"], arguments).finish()
-        except AssertionError as error:  # It must not count as the expected failure.
-            pytest.fail(f"the second client has failed: {error}")
+        result = Analysis(cluster, f"{name}@2", code, tmp_path, ["--no-mount"], arguments).finish(1)
         first.communicate("\n", TIMEOUT_SECONDS)
-    assert result.stdout != "1\n"
+    assert first.returncode == 0
+    assert result.stdout == "" and find_usage_error(result.stderr, f"has not resolved {name}"), result.stderr
 
 
 def test_function_with_a_url_as_text_gets_no_result_of_another_version(cluster, tmp_path):
@@ -237,9 +267,8 @@ def test_function_with_a_url_as_text_gets_no_result_of_another_version(cluster, 
     result = run_script(cluster, code, tmp_path, name)
     lines = result.stdout.splitlines()
     assert lines and lines[0].endswith(" 1"), result.stderr
-    assert result.returncode == 1 and len(lines) == 1 and f"has tasks of {name}@1" in result.stderr, (
-        result.stderr
-    )
+    assert (result.returncode, len(lines)) == (1, 1), result.stderr
+    assert find_usage_error(result.stderr, f"has tasks of {name}@1"), result.stderr
 
 
 # The second client starts while a task of the first is running.
@@ -349,17 +378,19 @@ def test_scheduler_compares_a_version_that_the_workers_of_its_script_resolve(
 
         if __name__ == "__main__":
             options = dict(dashboard_address="127.0.0.1:0", host="127.0.0.1", timeout=120)
-            options["scheduler_kwargs"] = dict(scheduler_file=sys.argv[3])
+            options["scheduler_kwargs"] = dict(scheduler_file=sys.argv[3], dashboard=False)
             with distributed.Client(n_workers={int(is_finished)}, **options) as client:
                 future = client.submit(read_url, f"pinch://{{sys.argv[2]}}/number", key="same-key")
                 assert not {is_finished} or future.result() == 2
                 while "same-key" not in client.cluster.scheduler.tasks:
                     time.sleep(0.01)
-                subprocess.run([sys.executable, *sys.argv[1:]], timeout={2 * TIMEOUT_SECONDS})
+                exit_status = subprocess.call([sys.executable, *sys.argv[1:]], timeout={2 * TIMEOUT_SECONDS})
+                assert exit_status == {int(bool(expected_error))}
     """
     result = run_script(cluster, code, tmp_path, tmp_path / "guest.py", name, tmp_path / "scheduler.json")
     assert (result.returncode, result.stdout) == (0, "" if expected_error else "2\n"), result.stderr
-    assert expected_error.format(name=name) in result.stderr
+    has_error = bool(find_usage_error(result.stderr, expected_error.format(name=name)))
+    assert has_error == bool(expected_error), result.stderr
 
 
 @pytest.mark.parametrize(
@@ -416,27 +447,44 @@ def test_process_pool_of_a_task_refuses_a_name_as_text(cluster, tmp_path, name, 
         pinch.open(f"{{name}}@1")
         with pytest.raises(pinch.UsageError, match=f"write {{name}}@NUMBER"):
             client.submit(read_in_pool, url).result()
-        assert {earlier_urls} or client.submit(read_in_pool, f"pinch://{{name}}@1/number").result() == 1
+        future = client.submit(read_in_pool, f"pinch://{{name}}@1/number")
+        if not {earlier_urls}:
+            assert future.result() == 1
+        else:
+            with pytest.raises(pinch.UsageError, match=f"has pinned {{name}}@2"):
+                future.result()
         client.run(lambda: joblib.externals.loky.get_reusable_executor().shutdown())
     """
     result = run_script(cluster, create_client(code), tmp_path, name, scheduler_path)
     assert result.returncode == 0, result.stderr
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="native code passes on the worker's environment"
+@pytest.mark.parametrize(
+    "words",
+    [
+        "-m pinch cat {name}/number",
+        "-c \"import pinch; print(pinch.open('{name}').version[-1])\"",
+        "-m pinch run --no-mount {name} -- {python} -m pinch cat {name}/number",
+    ],
 )
-def test_program_that_native_code_starts_reads_no_other_version(cluster, tmp_path, name, scheduler_path):
+def test_program_that_native_code_starts_reads_the_version_of_the_client(
+    cluster, tmp_path, name, scheduler_path, words
+):
+    """`Client.run` has no client, and must not get the pins of a task that has ended."""
     code = """
         import ctypes
+
+        def run_program(command):
+            assert ctypes.CDLL(None).system(command.encode()) == 0
+
         pinch.open(f"{name}@1")
-        command = f"{sys.executable} -m pinch cat {name}/number > {sys.argv[3]}".encode()
-        client.submit(lambda: ctypes.CDLL(None).system(command)).result()
+        client.submit(run_program, sys.argv[3]).result()
+        client.run(run_program, sys.argv[3])
     """
-    result = run_script(cluster, create_client(code), tmp_path, name, scheduler_path, tmp_path / "output")
-    if result.returncode != 0:
-        pytest.fail(result.stderr)
-    assert (tmp_path / "output").read_text() != "2"
+    command = f"{sys.executable} {words.format(name=name, python=sys.executable)} >> {tmp_path / 'output'}"
+    result = run_script(cluster, create_client(code), tmp_path, name, scheduler_path, command)
+    assert result.returncode == 0, result.stderr
+    assert (tmp_path / "output").read_text().replace("\n", "") == "12"
 
 
 def test_scheduler_of_dask_2024_refuses_a_dependency_of_another_version():
@@ -457,7 +505,7 @@ def test_scheduler_of_dask_2024_refuses_a_dependency_of_another_version():
         )
     """
     result = subprocess.run([sys.executable, "-c", textwrap.dedent(code)], capture_output=True, text=True)
-    assert result.stdout == "task-erred\n", result.stderr
+    assert (result.returncode, result.stdout) == (0, "task-erred\n"), result.stderr
 
 
 def test_program_of_a_task_reads_no_version_of_an_earlier_client(cluster, tmp_path, name, scheduler_path):
@@ -466,7 +514,7 @@ def test_program_of_a_task_reads_no_version_of_an_earlier_client(cluster, tmp_pa
         print(client.submit(read_url, url).result())
     """
     result = run_script(cluster, create_client(code), tmp_path, name, scheduler_path)
-    assert result.stdout == "1\n", result.stderr
+    assert (result.returncode, result.stdout) == (0, "1\n"), result.stderr
     code = """
         command = [sys.executable, "-m", "pinch", "cat", f"{name}/number"]
         print(int(client.submit(subprocess.check_output, command).result()), read_url(url))
@@ -537,9 +585,9 @@ def test_process_pool_finds_the_run_of_a_worker_with_an_overwritten_initial_envi
     assert (result.returncode, result.stdout) == (0, f"{name}@1 {name}@1\n"), result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F268: the thread has no known client")
+@pytest.mark.parametrize(("other_version", "expected_output"), [(None, "2 b''"), (2, "2 b''"), (1, "0 b'1'")])
 def test_program_that_a_thread_starts_beside_another_client_reads_no_other_version(
-    cluster, tmp_path, name, scheduler_path
+    cluster, tmp_path, name, scheduler_path, other_version, expected_output
 ):
     code = """
     from concurrent.futures import ThreadPoolExecutor
@@ -547,15 +595,17 @@ def test_program_that_a_thread_starts_beside_another_client_reads_no_other_versi
     def run_program():
         command = [sys.executable, "-m", "pinch", "cat", f"{name}/number"]
         with ThreadPoolExecutor() as pool:
-            return pool.submit(subprocess.run, command, capture_output=True, text=True).result().stdout
+            assert pool.submit(subprocess.check_output, ["echo", "text"]).result() == b"text\\n"
+            return pool.submit(subprocess.run, command, capture_output=True).result()
 
-    print(client.submit(run_program).result())
+    result = client.submit(run_program).result()
+    assert result.returncode == 0 or f"write {name}@NUMBER" in result.stderr.decode(), result
+    print(result.returncode, result.stdout, end="")
     """
     code = RUN_BESIDE_TASK.replace("pinch.open(name)", 'pinch.open(f"{name}@1")') + code
-    result = run_script(cluster, create_client(code), tmp_path, name, scheduler_path, "first")
-    if result.returncode != 0:
-        pytest.fail(result.stderr)
-    assert result.stdout != "2\n"
+    references = [f"{name}@{other_version}"] if other_version else []
+    result = run_script(cluster, create_client(code), tmp_path, name, scheduler_path, "first", *references)
+    assert (result.returncode, result.stdout) == (0, expected_output), result.stderr
 
 
 def test_scheduler_shares_a_persisted_graph_with_a_client_of_a_further_dataset(cluster, tmp_path, name):
@@ -583,7 +633,6 @@ def test_scheduler_shares_a_persisted_graph_with_a_client_of_a_further_dataset(c
     assert (result.returncode, result.stdout) == (0, f"{name}@2\n".upper()), result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F326: only the worker's agent has the pin")
 def test_program_of_a_task_reads_no_version_of_an_earlier_clients_program(
     cluster, tmp_path, name, scheduler_path
 ):
@@ -597,6 +646,75 @@ def test_program_of_a_task_reads_no_version_of_an_earlier_clients_program(
     first = run_script(cluster, create_client(code), tmp_path, name, scheduler_path, other_name)
     publish_second_version(cluster, other_name)
     second = run_script(cluster, create_client(code), tmp_path, name, scheduler_path, other_name)
-    if first.stdout != "1\n" or second.returncode != 0:
-        pytest.fail(first.stderr + second.stderr)
-    assert second.stdout == "2\n"
+    assert (first.returncode, first.stdout) == (0, "1\n"), first.stderr
+    assert (second.returncode, second.stdout) == (0, "2\n"), second.stderr
+
+
+def test_client_without_a_pin_shares_only_results_that_resolved_no_name(
+    cluster, tmp_path, name, scheduler_path
+):
+    """It may also use a result that the other client has published on the scheduler."""
+    code = """
+        import dask, dask.bag
+        environment = dict(os.environ)
+        released = distributed.Event("released")
+
+        def read_later(url):
+            released.wait()
+            return read_url(url)
+
+        def submit_tasks():
+            total = dask.delayed(sum, pure=True)([dask.delayed(read_url, pure=True)(url)])
+            futures = [client.submit(abs, -5), client.submit(read_url, f"pinch://{name}@1/number")]
+            return [*futures, client.compute(total), client.submit(read_later, url, key="pending")]
+
+        if len(sys.argv) == 3:
+            pinch.open(f"{name}@1")
+            *finished_futures, pending_future = submit_tasks()
+            assert client.gather(finished_futures) == [5, 1, 1]
+            client.publish_dataset(numbers=dask.bag.from_sequence([url]).map(read_url).persist())
+            subprocess.run([sys.executable, *sys.argv, "second"], env=environment, check=True)
+            released.set()
+            print(pending_future.result())
+        else:
+            futures = submit_tasks()
+            for future in futures[2:]:
+                with pytest.raises(pinch.UsageError, match=f"has not resolved {name}"):
+                    future.result(timeout=120)
+            print(*client.gather(futures[:2]), client.get_dataset("numbers").sum().compute(), flush=True)
+    """
+    result = run_script(cluster, create_client(code), tmp_path, name, scheduler_path)
+    assert (result.returncode, result.stdout) == (0, "5 1 1\n1\n"), result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="F205: only the worker runs code of Pinch")
+def test_client_reads_no_version_of_a_host_if_neither_imports_pinch(cluster, tmp_path, name):
+    path, directories = tmp_path / "scheduler.json", [tmp_path / "host", tmp_path / "client"]
+    for directory in directories:
+        directory.mkdir()
+    host_code = HOST_CLUSTER.replace(", pinch", "").replace("pinch.open(sys.argv[1])", "")
+    host = Analysis(cluster, f"{name}@1", host_code, directories[0], ["--no-mount"], [name, path, "True"])
+    host.process.stdout.readline()
+    code = create_client("print(client.submit(read_url, url).result())\n", "distributed")
+    client = Analysis(cluster, f"{name}@2", code, directories[1], ["--no-mount"], [name, path]).process
+    stdout, stderr = client.communicate(timeout=2 * TIMEOUT_SECONDS)
+    host.process.communicate(timeout=TIMEOUT_SECONDS)
+    if not stdout and not find_usage_error(stderr, name):
+        pytest.fail(f"the client neither read nor was refused: {stderr}")
+    assert stdout != "1\n"
+
+
+class TestWorkerWithBrokenInstallation:
+    @pytest.fixture(params=["import absent_dependency", "raise OSError('incompatible library')"])
+    def worker_variables(self, request, tmp_path):
+        (tmp_path / "broken").mkdir()
+        (tmp_path / "broken" / "pinch.py").write_text(request.param)
+        return {"PYTHONPATH": str(tmp_path / "broken")}
+
+    def test_task_that_reads_no_dataset_runs(self, cluster, tmp_path, name, scheduler_path):
+        code = """
+            pinch.open(name)
+            print(client.submit(abs, -5).result(timeout=60))
+        """
+        result = run_script(cluster, create_client(code), tmp_path, name, scheduler_path)
+        assert (result.returncode, result.stdout) == (0, "5\n"), result.stderr

@@ -219,3 +219,38 @@ def test_dask_worker_reads_a_refused_pickle_for_a_client_of_its_version(cluster,
     """
     result = run_script(cluster, START_WORKER + code, tmp_path, arguments[0], saved_objects)
     assert result.returncode == 0, result.stderr
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "pass",
+        pytest.param(
+            "listener = socket.create_server(('127.0.0.1', 0))",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="F328: a sender with a socket may be a worker"
+            ),
+        ),
+    ],
+)
+def test_other_worker_reads_a_refused_pickle_from_a_run_of_its_version(
+    cluster, tmp_path, arguments, statement
+):
+    code = """
+        import pickle, sys, pinch
+        pinch.open(f"{sys.argv[1]}@2")
+        print(pickle.dumps(pickle.loads(bytes.fromhex(sys.argv[2]))).hex())
+    """
+    saved_objects = run_script(cluster, code, tmp_path, *arguments).stdout
+    sender_code = code.replace("@2", "@1").replace("pinch\n", f"pinch, socket; {statement}\n", 1)
+    sender = run_script(cluster, sender_code, tmp_path, arguments[0], saved_objects)
+    code = """
+        import pickle, socket, sys
+        listener = socket.create_server(("127.0.0.1", 0))
+        file, mapper, _ = pickle.loads(bytes.fromhex(sys.argv[1]))
+        print(file.read(), mapper["number"])
+    """
+    result = run_script(cluster, code, tmp_path, sender.stdout)
+    if sender.returncode or (result.returncode and "the run that pickled it" not in result.stderr):
+        pytest.fail(sender.stderr + result.stderr)
+    assert (result.returncode, result.stdout) == (0, "b'1' b'1'\n"), result.stderr

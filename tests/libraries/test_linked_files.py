@@ -195,9 +195,16 @@ def test_mne_reads_no_part_from_outside_the_version(cluster, tmp_path, path, spl
     [
         'path = path if os.path.exists(path) else "gain.txt"',
         'path = path if pathlib.Path(path).is_file() else "gain.txt"',
+        'path = (glob.glob(os.path.dirname(path) + "/*.txt") or ["gain.txt"])[0]',
+        'path = (glob.glob(path) or ["gain.txt"])[0]',
+        'path = next(pathlib.Path(path).parent.glob("*.txt"), "gain.txt")',
+        'path = path if call_or_none(os.listdir, os.path.dirname(path)) else "gain.txt"',
+        'path = path if call_or_none(open, path) else "gain.txt"',
+        'path = path if call_or_none(os.open, path, os.O_RDONLY) else "gain.txt"',
+        'path = path if call_or_none(pathlib.Path(path).read_text) else "gain.txt"',
         pytest.param(
-            'path = (glob.glob(os.path.dirname(path) + "/*.txt") or ["gain.txt"])[0]',
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only os.stat is observed"),
+            'path = path if ctypes.CDLL(None).access(path.encode(), os.R_OK) == 0 else "gain.txt"',
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="native code is not observed"),
         ),
         pytest.param(
             'del file; path = path if os.path.exists(path) else "gain.txt"',
@@ -209,7 +216,12 @@ def test_unknown_library_takes_no_file_from_the_working_directory(cluster, tmp_p
     label = cluster.publish_files({"signal.bin": b"", "gain.txt": b"published"}).label
     (tmp_path / "gain.txt").write_text("unrelated")
     code = f"""
-        import glob, os, pathlib, sys, pinch
+        import contextlib, ctypes, glob, os, pathlib, sys, pinch
+
+        def call_or_none(function, *arguments):
+            with contextlib.suppress(OSError):
+                return function(*arguments)
+
         os.chdir(os.path.dirname(__file__))
         file = pinch.open(sys.argv[1]).open("signal.bin")
         path = os.path.join(os.path.dirname(file.name), "gain.txt")
@@ -219,7 +231,8 @@ def test_unknown_library_takes_no_file_from_the_working_directory(cluster, tmp_p
     result = run_script(cluster, code, tmp_path, label)
     if result.returncode not in (0, 2):
         pytest.fail(f"the script neither succeeded nor was refused: {result}")
-    assert result.returncode == 2 and "cannot find gain.txt" in result.stderr
+    assert (result.returncode, result.stdout) == (2, "")
+    assert "cannot find gain.txt" in result.stderr or "cannot list ." in result.stderr
 
 
 def test_lookup_beside_the_filename_of_h5py_is_refused(cluster, tmp_path):
@@ -240,13 +253,21 @@ def test_lookup_beside_the_filename_of_h5py_is_refused(cluster, tmp_path):
 def test_lookups_that_a_local_copy_would_not_answer_otherwise_fail_no_run(cluster, tmp_path):
     label = cluster.publish_files({"directory/signal.bin": b"", "directory/gain.txt": b"1"}).label
     code = """
-        import os, pickle, shutil, sys, pinch
+        import glob, os, pathlib, pickle, shutil, sys, pinch
+        original_open = open
         files = [pinch.open(sys.argv[1]).open(f"directory/{name}") for name in ("signal.bin", "gain.txt")]
         names = [files[0].name, repr(files.pop())]
         assert not any(map(os.path.exists, [*names, names[0] + ".json", os.path.dirname(names[0])]))
         assert os.stat in os.supports_dir_fd and type("Holder", (), {"stat": os.stat})().stat(path="/")
         assert pickle.loads(pickle.dumps(os.stat))("/") == os.stat("/", follow_symlinks=False)
         shutil.copy2(__file__, __file__ + ".copy")
+        assert not glob.glob(os.path.dirname(names[0]) + "/*")  # Both files have had a handle.
+        for function in (open, original_open, pathlib.Path(__file__).open):
+            arguments = [__file__] * (function in (open, original_open))
+            pickle.loads(pickle.dumps(function))(*arguments).close()
+        os.makedirs(__file__ + ".tree/directory")
+        assert len(list(os.fwalk(__file__ + ".tree"))) == 2
+        shutil.rmtree(__file__ + ".tree")
     """
     result = run_script(cluster, code, tmp_path, label)
     assert result.returncode == 0, result.stderr

@@ -10,10 +10,12 @@ import pytest
 from tests.support.runs import write_script
 from tests.support.waiting import TIMEOUT_SECONDS
 
+FINALIZER = "class Finalizer:\n    __del__ = staticmethod({})\nfinalizer = Finalizer()"
 
-def run_and_get_record(cluster, directory, code, stdout):
+
+def run_and_get_record(cluster, directory, code, stdout, preamble="import os, pinch\npinch.open(LABEL)"):
     label = cluster.publish_files({"number": b"1"}).label
-    script = write_script(directory, f"import os, pinch\npinch.open({label!r})\n{code}")
+    script = write_script(directory, f"LABEL = {label!r}\n{preamble}\n{code}")
     environment = {key: value for key, value in cluster.environment.items() if key != "PYTHONUNBUFFERED"}
     result = subprocess.run(
         [sys.executable, script],
@@ -48,10 +50,34 @@ def test_script_without_standard_output_succeeds(cluster, tmp_path, code):
     assert (result.returncode, run["status"]) == (0, "succeeded"), result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a process's parent gets its exit status")
-def test_crash_in_a_finalizer_fails_the_run(cluster, tmp_path):
-    code = "class Finalizer:\n    __del__ = staticmethod(os.abort)\nfinalizer = Finalizer()"
+@pytest.mark.parametrize(
+    ("code", "exit_status"),
+    [
+        (FINALIZER.format("os.abort"), -signal.SIGABRT),
+        (FINALIZER.format("lambda exit=os._exit: exit(3)"), 3),
+        (FINALIZER.format("lambda exit=os._exit, open=open, path=__file__: [open(path), exit(3)]"), 3),
+        ("import ctypes; libc = ctypes.CDLL(None); libc.on_exit(libc.abort, None)", -signal.SIGABRT),
+    ],
+)
+def test_crash_after_the_exit_handlers_is_not_recorded_as_a_success(cluster, tmp_path, code, exit_status):
     result, run = run_and_get_record(cluster, tmp_path, code, subprocess.DEVNULL)
-    if result.returncode != -signal.SIGABRT:
-        pytest.fail(f"the script did not crash: {result}")
-    assert run["status"] != "succeeded"
+    assert (result.returncode, run["status"]) == (exit_status, "unknown"), result.stderr
+    result = cluster.run_pinch("save", run["run_id"], "results", "--from", tmp_path, check=False)
+    assert result.returncode == 2 and "exit status is unknown" in result.stderr, result.stderr
+
+
+@pytest.mark.parametrize(
+    ("code", "exit_status"),
+    [
+        ("def main():\n read()\n try: sys.exit(0)\n except SystemExit: pass\n exit(3)\nmain()", 3),
+        ("sys.exit(read())", 0),
+        ("read(); raise SystemExit(0)", 0),
+        ("read(); raise SystemExit(256 + 7)", 7),
+    ],
+)
+def test_history_has_the_real_exit_status(cluster, tmp_path, code, exit_status):
+    """fsspec imports pinch during `read`, after `sys.exit(read())` has looked up `sys.exit`."""
+    preamble = "import sys, fsspec\ndef read(): fsspec.open(f'pinch://{LABEL}/number').open().read()"
+    result, run = run_and_get_record(cluster, tmp_path, code, subprocess.DEVNULL, preamble)
+    assert (result.returncode, run["exit_status"]) == (exit_status, exit_status), result.stderr
+    assert run["status"] == ("failed" if exit_status else "succeeded")

@@ -135,6 +135,30 @@ def test_pickles_of_the_previous_release_open(cluster, tmp_path):
     assert result.stdout == "b'1'\n" * 2, result.stderr
 
 
+def test_pickled_file_system_has_the_classes_and_the_state_of_the_previous_release(cluster, tmp_path):
+    """An exception in unpickling ends a dask worker."""
+    version = cluster.publish_files({"number": b"1"})
+    code = """
+        import io, pickle, sys, fsspec
+
+        class PreviousFileSystem(fsspec.AbstractFileSystem):
+            def __setstate__(self, state):
+                print(state)
+
+        class PreviousUnpickler(pickle.Unpickler):
+            def find_class(self, module, name):
+                if name == "PinchFileSystem":
+                    return PreviousFileSystem
+                assert not module.startswith("pinch"), (module, name)
+                return super().find_class(module, name)
+
+        PreviousUnpickler(io.BytesIO(pickle.dumps(fsspec.open(f"pinch://{sys.argv[1]}/number")))).load()
+    """
+    result = run_script(cluster, code, tmp_path, version.dataset_name)
+    expected_state = {version.label: version.manifest_digest}
+    assert (result.returncode, result.stdout) == (0, f"{expected_state}\n"), result.stderr
+
+
 @pytest.mark.parametrize("has_launcher", [True, False])
 def test_submitted_job_reads_the_versions_of_its_run(cluster, tmp_path, has_launcher):
     name, other_name = publish_first_version(cluster), publish_first_version(cluster)

@@ -265,6 +265,18 @@ def test_native_exit_hides_no_failure(cluster, name, tmp_path, call, statement):
     assert (result.returncode, result.stdout) == (-signal.SIGSYS, "0\n"), result.stderr
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K7: a refusal installs no seccomp filter")
+@pytest.mark.parametrize("function_name", ["_exit", "exit"])
+def test_native_exit_hides_no_refusal(cluster, name, tmp_path, function_name):
+    body = "import ctypes; print(count_bytes({'cache_budget': '1kB'}), flush=True)"
+    result = run_script(
+        cluster, create_script(f"{body}; ctypes.CDLL(None).{function_name}(0)"), tmp_path, name
+    )
+    if result.stdout != "0\n":
+        pytest.fail(f"the open was not refused: {result}")
+    assert result.returncode != 0
+
+
 def test_bypassing_the_exit_handler_without_a_failure_succeeds(cluster, name, tmp_path):
     result = run_script(cluster, create_script("count_bytes({}); os._exit(0)"), tmp_path, name)
     assert result.returncode == 0, result.stderr

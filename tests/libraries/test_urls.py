@@ -161,3 +161,32 @@ def test_error_of_a_signal_handler_is_never_an_absent_path(cluster, tmp_path):
     label = cluster.publish_directory(tmp_path / "source").label
     command = [sys.executable, write_script(tmp_path, INTERRUPTED_CALLS), label]
     run_command(cluster, command, tmp_path, zarr_version=2)
+
+
+@pytest.mark.pinned
+def test_duckdb_gets_the_files_of_the_local_path(cluster, tmp_path):
+    source = tmp_path / "source"
+    for index, path in enumerate(["flat/0.parquet", "hive/day=1/0.parquet", "pilot/day=2/0.parquet"]):
+        (source / path).parent.mkdir(parents=True)
+        pd.DataFrame({"trial": [1 << index]}).to_parquet(source / path)
+    for path in ("flat/1.parquet", "hive/day=2"):
+        (source / path).symlink_to(LINKS[path])
+    code = """
+        import concurrent.futures, sys, duckdb, fsspec
+
+        root = sys.argv[1]
+        filesystem, prefix = fsspec.url_to_fs(root)
+        duckdb.register_filesystem(fsspec.filesystem("pinch"))
+        for pattern in "flat flat/ flat/** hive hive/*/* hive/*/./* hive/** hive/**/*.parquet */**".split():
+            query = f"select sum(trial) from read_parquet('{root}/{pattern}', hive_partitioning = false)"
+            print(pattern, duckdb.sql(query).fetchall())
+        for pattern in "* */* ** hive/*/**/*.parquet hive/**/day=2/* **/[!0].parq?et absent/*".split():
+            paths = duckdb.sql(f"from glob('{root}/{pattern}')").fetchall()
+            print(pattern, sorted(path.removeprefix(root) for path, in paths))
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            print(len(pool.submit(filesystem.glob, f"{prefix}/*").result()))
+    """
+    roots = source, f"pinch://{cluster.publish_directory(source).label}"
+    script = write_script(tmp_path, code)
+    expected, actual = (run_command(cluster, [sys.executable, script, root], tmp_path) for root in roots)
+    assert actual.stdout == expected.stdout and expected.stdout.startswith("flat [(")

@@ -56,7 +56,9 @@ def guard_abrupt_exit(name: str) -> None:
     function = getattr(os, name)
 
     def call_function(*args: object, **kwargs: object) -> None:
-        if own_record.creator_pid == os.getpid() and has_record_entries():
+        # After the exit handler, the record's descriptor may be another file's, and imports may fail.
+        is_running = own_record.exiting_thread_id is None
+        if is_running and own_record.creator_pid == os.getpid() and has_record_entries():
             from pinch.worker.client.failures import protect_abrupt_exit
 
             protect_abrupt_exit()

@@ -22,11 +22,13 @@ from pinch.worker.client.reader import AgentClient, VersionReader
 from pinch.worker.client.received_pins import add_received_pin, find_received_pin
 from pinch.worker.client.submitted_jobs import is_submitted_job
 from pinch.worker.client.task_workers import (
+    CONFLICT_KEY_SUFFIX,
     add_client_pin,
     check_conflicts,
     create_conflict_pins,
     export_initial_run,
     get_run_address,
+    remove_resolved_conflicts,
 )
 from pinch.worker.ipc.channel import AgentLostError, Channel
 from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE, LIST_PINS_PROTOCOL_VERSION, ListPins, PinList
@@ -34,10 +36,12 @@ from pinch.worker.ipc.pins import (
     PINS_VARIABLE,
     Pin,
     Pins,
+    apply_task_pins,
     create_pin_key,
     create_pins,
     format_pins,
     read_inherited_pins,
+    read_task_pins,
 )
 
 OPEN_RETRY_SECONDS = 3
@@ -74,6 +78,9 @@ def get_reader(
     `pins` are those of a pickle. The result agrees with them, or UsageError is raised.
     """
     check_conflicts(reference, pins or {})
+    # A pool can outlast the task that has started it.
+    if not pins and not own_record.is_multiprocessing_worker():
+        reference = apply_task_pins(reference, read_task_pins())
     pins = add_client_pin(reference, pins or {})
     with _attachment.lock:
         reader = None if pins else _attachment.readers.get(reference)
@@ -222,20 +229,20 @@ def restore_reader(label: str, manifest_digest: str, conflicts: Pins | None = No
 
 
 def forward_pins(pins: Pins, dataset_names: Iterable[str], open_version: Callable[[str], object]) -> Pins:
-    """Return the conflict entries to add to the `pins` of an unpickled object that is pickled again.
+    """Return the `pins` of an unpickled object that is pickled again, with this run's conflict entries.
 
     A worker with another agent may read the new pickle, so the run first opens the versions of the object's
     `dataset_names`. Its agent then refuses other versions to all its processes.
     """
     if is_dask_service():  # The client's run has done so.
-        return {}
+        return pins
     run_pins = get_run_pins()
     if new_names := sorted(pins.keys() & set(dataset_names) - run_pins.keys()):
         new_pins = {
             name: pins[name] for name in new_names if try_open_version(pins[name].label, open_version)
         }
         run_pins = new_pins | get_run_pins()
-    return create_conflict_pins(pins, run_pins)
+    return remove_resolved_conflicts(pins, run_pins) | create_conflict_pins(pins, run_pins)
 
 
 def try_open_version(label: str, open_version: Callable[[str], object]) -> bool:
@@ -257,8 +264,8 @@ def reduce_reader(reader: VersionReader) -> tuple[Any, ...]:
     if isinstance(reader, DeferredReader):
         pins = create_pins(reader.label, reader.label, reader.manifest_digest) | reader.conflicts
         name = reader.label.partition("@")[0]
-        conflicts = reader.conflicts | forward_pins(pins, [name], lambda label: get_reader(label, pins=pins))
-        if conflicts:
+        new_pins = forward_pins(pins, [name], lambda label: get_reader(label, pins=pins))
+        if conflicts := {key: pin for key, pin in new_pins.items() if key.endswith(CONFLICT_KEY_SUFFIX)}:
             return restore_reader, (reader.label, reader.manifest_digest, conflicts)
     return restore_reader, (reader.label, reader.manifest_digest)
 

@@ -5,6 +5,7 @@ Each case is compared with the real library in tests/libraries/test_urls.py.
 
 import dis
 import functools
+import os
 import sys
 import traceback
 from collections.abc import Callable
@@ -16,6 +17,8 @@ from pinch.common.system.os_errors import is_from_signal_handler
 
 # For a local path these follow symlinks, instead of using fsspec's LocalFileSystem, which does not.
 SYMLINK_FOLLOWING_PACKAGES = ("pyarrow", "xarray")
+MAX_NATIVE_FRAME_COUNT = 32
+MAPPER_ERROR_TYPES = FileNotFoundError, IsADirectoryError, NotADirectoryError
 
 Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
@@ -35,8 +38,10 @@ def follows_local_symlinks(caller: FrameType | None) -> bool:
 
 def is_duckdb_glob(caller: FrameType | None) -> bool:
     """DuckDB is native code, so `caller` is absent, or is in a call whose expression does not name `glob`."""
-    if "duckdb" not in sys.modules or caller is None:
-        return "duckdb" in sys.modules
+    if "duckdb" not in sys.modules or not has_duckdb_native_frame():
+        return False
+    if caller is None:
+        return True
     instructions = [item for item in dis.get_instructions(caller.f_code) if item.offset <= caller.f_lasti]
     start_line = instructions[-1].positions and instructions[-1].positions.lineno
     return not any(
@@ -45,8 +50,26 @@ def is_duckdb_glob(caller: FrameType | None) -> bool:
     )
 
 
+def has_duckdb_native_frame() -> bool:
+    """An indirect call from Python, as through an executor, does not name `glob` either."""
+    import ctypes
+
+    libc = ctypes.CDLL(None)
+    if not hasattr(libc, "backtrace"):  # musl.
+        return False
+    addresses = (ctypes.c_void_p * MAX_NATIVE_FRAME_COUNT)()
+    symbol = (ctypes.c_char_p * 4)()  # Dl_info, which starts with the library's path.
+    return any(
+        libc.dladdr(ctypes.c_void_p(address), symbol) and b"duckdb" in os.path.basename(symbol[0] or b"")
+        for address in addresses[: libc.backtrace(addresses, len(addresses))]
+    )
+
+
 def protect_handler_errors(method: Callable[Parameters, Result]) -> Callable[Parameters, Result]:
-    """zarr 2's FSStore takes any OSError, such as a signal handler's TimeoutError, for an absent key."""
+    """zarr 2's FSStore takes any OSError, such as a signal handler's TimeoutError, for an absent key.
+
+    fsspec's mapper does so for MAPPER_ERROR_TYPES.
+    """
 
     @functools.wraps(method)
     def call_method(*args: Parameters.args, **kwargs: Parameters.kwargs) -> Result:
@@ -54,12 +77,15 @@ def protect_handler_errors(method: Callable[Parameters, Result]) -> Callable[Par
             return method(*args, **kwargs)
         except OSError as error:
             if is_from_signal_handler(error) and any(
-                get_module_name(frame) == "zarr.storage"
-                and frame.f_code.co_qualname in ("FSStore.__getitem__", "FSStore.listdir")
+                (
+                    get_module_name(frame) == "zarr.storage"
+                    and frame.f_code.co_qualname in ("FSStore.__getitem__", "FSStore.listdir")
+                )
+                or (get_module_name(frame) == "fsspec.mapping" and isinstance(error, MAPPER_ERROR_TYPES))
                 for frame, _ in traceback.walk_stack(sys._getframe())
             ):
                 raise PinchError(
-                    f"a signal handler raised {error!r} during a read, which zarr 2 would take for an "
+                    f"a signal handler raised {error!r} during a read, which the caller would take for an "
                     "absent key. The read can be repeated"
                 ) from error
             raise

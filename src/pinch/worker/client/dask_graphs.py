@@ -5,7 +5,7 @@ URL is the same for every version.
 """
 
 import functools
-import pydoc
+from collections.abc import Iterable
 from typing import Any
 
 from pinch.common.errors import UsageError
@@ -15,21 +15,25 @@ from pinch.worker.client.dask_pins import (
     context_task,
     find_current_task,
     get_annotation,
+    get_resolved_references,
     list_candidate_clients,
     list_instances,
+    list_mutable_references,
     parse_annotation,
 )
-from pinch.worker.client.dask_programs import wrap_process_creation
+from pinch.worker.client.dask_programs import task_environment, wrap_process_creation
 from pinch.worker.ipc.pins import Pins, format_pins
 
 IMPORT_ANNOTATION_NAME = "pinch-import"
+# An exception while dask unpickles a message ends the worker. A task that needs pinch raises it again.
+IMPORT_SOURCE = "try:\n    import pinch\nexcept Exception:\n    pass"
 
 
 class PinchImport:
     """Unpickles as None. That imports pinch if the scheduler or worker has it, and so installs the hooks."""
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return pydoc.locate, ("pinch.no_such_attribute",)
+        return exec, (IMPORT_SOURCE, {})
 
 
 def wrap_dask_methods() -> None:
@@ -56,9 +60,11 @@ def wrap_dask_methods() -> None:
 
     @functools.wraps(execute_task)
     async def execute_task_in_context(worker: Any, key: object, **arguments: Any) -> Any:
-        context_task.set(worker.state.tasks.get(key))  # Each call has an asyncio task, and so a context.
+        task = worker.state.tasks.get(key)
+        context_task.set(task)  # Each call has an asyncio task, and so a context.
         wrap_process_creation()
-        return await execute_task(worker, key, **arguments)
+        with task_environment.add_task(worker, task):
+            return await execute_task(worker, key, **arguments)
 
     @functools.wraps(send_message)
     def send_message_with_pins(client: Any, message: dict[str, Any]) -> Any:
@@ -71,9 +77,13 @@ def wrap_dask_methods() -> None:
     def check_and_create_tasks(scheduler: Any, **arguments: Any) -> Any:
         annotations = arguments.get("global_annotations") or {}
         annotations.pop(IMPORT_ANNOTATION_NAME, None)
-        if error := find_key_conflict(
-            scheduler, collect_graph_keys(arguments), annotations.get(ANNOTATION_NAME)
-        ):
+        if ANNOTATION_NAME not in annotations and is_client_of_other_script(scheduler, arguments["client"]):
+            # The workers then resolve no name for it, as for any other run that has no pin.
+            annotations[ANNOTATION_NAME] = format_pins(arguments["client"].replace("/", "-"), {})
+            arguments["global_annotations"] = annotations
+        annotation = annotations.get(ANNOTATION_NAME)
+        error = find_key_conflict(scheduler, collect_graph_keys(arguments), annotation)
+        if error := error or find_unpinned_reuse(scheduler, arguments["dsk"], annotation):
             # If this raised, the scheduler would also send the error to the other clients of these keys.
             fields = distributed.core.error_message(error)
             report = {"op": "task-erred", "exception": fields["exception"], "traceback": fields["traceback"]}
@@ -113,6 +123,15 @@ def create_annotation() -> str:
     return format_pins(address, request_run_pins(address))
 
 
+def is_client_of_other_script(scheduler: Any, client_id: str) -> bool:
+    """Whether this process has started the cluster of `scheduler`, and the client is in another process."""
+    return (
+        any(cluster.scheduler is scheduler for cluster in list_instances("SpecCluster"))
+        and not client_id.startswith("Client-worker-")
+        and all(client.id != client_id for client in list_instances("Client"))
+    )
+
+
 def collect_graph_keys(arguments: dict[str, Any]) -> set[object]:
     """Return the keys of a graph's tasks and of their dependencies, which may have been refused earlier."""
     graph = arguments["dsk"]
@@ -137,6 +156,29 @@ def find_key_conflict(scheduler: Any, keys: set[object], annotation: str | None)
                 return create_conflict_error(other_pins[reference].label, pin.label)
             if host_pins is not None and not is_finished and reference not in (*other_pins, pin.label):
                 return create_conflict_error(f"a run that has not yet resolved {reference}", pin.label)
+    return None
+
+
+def find_unpinned_reuse(scheduler: Any, keys: Iterable[object], annotation: str | None) -> UsageError | None:
+    """Return an error if another run's task among `keys` resolves a name for which the client has no pin.
+
+    `keys` excludes dependencies: a client that refers to another's future has chosen that result.
+    """
+    client = parse_annotation(annotation)
+    for task in filter(None, map(scheduler.tasks.get, keys)):
+        other_client = parse_annotation(get_annotation(task))
+        if task.run_spec is None or (other_client and other_client.address) == (client and client.address):
+            continue
+        references = get_resolved_references(task)
+        if other_client and not has_finished(task):
+            references += list_mutable_references(other_client.pins)
+        for reference in references:
+            if client is None or reference not in client.pins:
+                return UsageError(
+                    f"this client has not resolved {reference}, and the dask scheduler would reuse the "
+                    f"result of another run's task {task.key!r}, which may read another version: call "
+                    f"`pinch.open({reference!r})` before submitting it"
+                )
     return None
 
 

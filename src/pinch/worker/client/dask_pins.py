@@ -3,12 +3,14 @@
 import functools
 import sys
 import threading
+from collections.abc import Iterable
 from contextvars import ContextVar
 from typing import Any, NamedTuple
 
 from pinch.worker.ipc.pins import Pins, parse_pins
 
 ANNOTATION_NAME = "pinch"
+REFERENCE_KEY_PREFIX = "pinch://"  # In a task's metadata.
 RUNNING_STATES = ("executing", "long-running", "cancelled", "resumed")
 
 # Zarr's I/O threads copy their caller's context. It is unset in a task that started before `import pinch`.
@@ -60,9 +62,33 @@ def get_current_task_pins() -> ClientPins | None:
     return parse_annotation(get_annotation(task)) if (task := find_current_task()) else None
 
 
+def list_mutable_references(pins: Pins) -> list[str]:
+    """Return the names and tags among the keys of `pins`."""
+    return [reference for reference, pin in pins.items() if reference != pin.label]
+
+
+def record_resolved_references(references: Iterable[str]) -> None:
+    """Record that the current task's result depends on the versions of these names or tags.
+
+    dask sends a task's metadata to the scheduler with its result.
+    """
+    entries = dict.fromkeys((REFERENCE_KEY_PREFIX + reference for reference in references), True)
+    for task in filter(None, list_candidate_tasks()):
+        task.metadata.update(entries)
+
+
+def get_resolved_references(task: Any) -> list[str]:
+    keys = (key for key in task.metadata or () if isinstance(key, str))
+    return [key.removeprefix(REFERENCE_KEY_PREFIX) for key in keys if key.startswith(REFERENCE_KEY_PREFIX)]
+
+
 def list_candidate_clients() -> list[ClientPins | None]:
     """Return an entry for each run for which this thread may work. None stands for an unknown client."""
-    annotations = {task and get_annotation(task) for task in list_candidate_tasks()} or {None}
+    return list_clients(list_candidate_tasks())
+
+
+def list_clients(tasks: Iterable[Any]) -> list[ClientPins | None]:
+    annotations = {task and get_annotation(task) for task in tasks} or {None}
     clients: dict[str, ClientPins] = {}
     for address, pins in filter(None, map(parse_annotation, annotations)):
         # A run's later tasks have more pins.

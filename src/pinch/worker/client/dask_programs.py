@@ -1,17 +1,95 @@
 """A program that a dask task starts gets the pins of the task's client, as a submitted job does."""
 
+import contextlib
 import functools
 import os
 import shlex
 import subprocess
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any
 
-from pinch.worker.client.dask_pins import list_candidate_clients
+from pinch.worker.client.dask_pins import (
+    RUNNING_STATES,
+    ClientPins,
+    list_actor_tasks,
+    list_candidate_clients,
+    list_clients,
+    list_mutable_references,
+    record_resolved_references,
+)
 from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE
-from pinch.worker.ipc.pins import PINS_VARIABLE, VERSION_VARIABLE, format_pins, read_inherited_pins
+from pinch.worker.ipc.pins import (
+    PINS_VARIABLE,
+    TASK_PINS_VARIABLE,
+    VERSION_VARIABLE,
+    Pin,
+    Pins,
+    format_pins,
+    read_inherited_pins,
+)
 
 POPEN_ENV_INDEX = 10
+AGENT_MODULE = "pinch.worker.agent.process"
+
+
+class TaskEnvironment:
+    """Keeps TASK_PINS_VARIABLE in the C environment, for programs whose task is unknown.
+
+    `os.environ` lacks it, so it has no effect on the worker itself or on its forks.
+    """
+
+    def __init__(self) -> None:
+        self.value = ""
+        self._tasks: dict[object, Any] = {}
+        self._earlier_tasks: list[Any] | None = None  # Those that were running when pinch was imported.
+
+    @contextlib.contextmanager
+    def add_task(self, worker: Any, task: Any) -> Iterator[None]:
+        if self._earlier_tasks is None:
+            self._earlier_tasks = [item for item in worker.state.all_running_tasks if item is not task]
+        self._tasks[token := object()] = task
+        try:
+            self._update_variable(worker)
+            yield
+        finally:
+            del self._tasks[token]
+            self._update_variable(worker)
+
+    def _update_variable(self, worker: Any) -> None:
+        self._earlier_tasks = [task for task in self._earlier_tasks or () if task.state in RUNNING_STATES]
+        tasks = [*self._tasks.values(), *self._earlier_tasks, *list_actor_tasks(worker)]
+        pins = find_common_pins(list_clients(tasks)) if self._tasks or worker.state.actors else {}
+        value = format_pins(os.environ.get(VERSION_VARIABLE, ""), pins) if pins else ""
+        if value != self.value:
+            os.putenv(TASK_PINS_VARIABLE, value)  # Unlike `unsetenv`, this moves no other variable.
+            self.value = value
+
+
+task_environment = TaskEnvironment()
+
+
+@functools.lru_cache(64)
+def is_other_run(address: str) -> bool:
+    from pinch.worker.client.task_workers import is_own_run
+
+    return not is_own_run(address)
+
+
+def find_common_pins(clients: list[ClientPins | None]) -> Pins:
+    """Return a pin for each name or tag of a client of another run. Its label is empty unless all agree."""
+    pins: Pins = {}
+    for client in clients:
+        if client and client.pins and is_other_run(client.address):
+            for reference in list_mutable_references(client.pins):
+                labels = {other and other.pins.get(reference, Pin("")).label for other in clients}
+                pins[reference] = Pin(client.pins[reference].label if len(labels) == 1 else "")
+    return pins
+
+
+def record_client_references() -> None:
+    """The worker cannot observe which of its client's datasets another process reads."""
+    for client in filter(None, list_candidate_clients()):
+        record_resolved_references(list_mutable_references(client.pins))
 
 
 @functools.cache
@@ -22,7 +100,9 @@ def wrap_process_creation() -> None:
 
     @functools.wraps(initialize_popen)
     def initialize_popen_with_pins(process: Any, *arguments: Any, **options: Any) -> None:
-        if len(arguments) <= POPEN_ENV_INDEX:
+        is_agent = bool(arguments) and isinstance(arguments[0], list) and AGENT_MODULE in arguments[0]
+        if len(arguments) <= POPEN_ENV_INDEX and not is_agent:
+            record_client_references()
             entries = os.environ.copy() if options.get("env") is None else options["env"]
             environment = {os.fsdecode(name): os.fsdecode(value) for name, value in entries.items()}
             if changes := get_environment_changes(environment):
@@ -31,6 +111,7 @@ def wrap_process_creation() -> None:
         initialize_popen(process, *arguments, **options)
 
     def run_shell_with_pins(command: Any) -> int:
+        record_client_references()
         prefix = "".join(
             f"unset {name}; " if value is None else f"export {name}={shlex.quote(value)}; "
             for name, value in get_environment_changes(os.environ).items()
@@ -39,13 +120,20 @@ def wrap_process_creation() -> None:
 
     run_shell_with_pins.__module__, run_shell_with_pins.__qualname__ = "os", "system"  # For pickle.
     popen_type.__init__, os.system = initialize_popen_with_pins, run_shell_with_pins
+    os.register_at_fork(before=record_client_references)
 
 
 def get_environment_changes(environment: Mapping[str, str]) -> dict[str, str | None]:
     """Return the changes that give a program's `environment` the client's pins. None unsets a variable."""
     clients = list_candidate_clients()
-    if len(clients) != 1 or (client := clients[0]) is None:
-        return {}
+    changes = get_client_changes(environment, clients[0]) if len(clients) == 1 and clients[0] else {}
+    if task_environment.value:
+        changes[TASK_PINS_VARIABLE] = None if len(clients) == 1 else task_environment.value
+    return changes
+
+
+def get_client_changes(environment: Mapping[str, str], client: ClientPins) -> dict[str, str | None]:
+    from pinch.worker.client.attachment import request_run_pins
     from pinch.worker.client.failures import MAIN_PID_VARIABLE
     from pinch.worker.client.process_tree import SCRIPT_ADDRESS_PREFIX
     from pinch.worker.client.task_workers import get_initial_run, is_own_run
@@ -56,9 +144,12 @@ def get_environment_changes(environment: Mapping[str, str]) -> dict[str, str | N
     if environment.get(AGENT_ADDRESS_VARIABLE, "") not in worker_addresses or is_own_run(client.address):
         return {}  # The caller has chosen the program's run, or the worker is part of the client's.
     pins = read_inherited_pins(environment)
-    # Any further pin may be that of an earlier client.
-    if client.pins.items() <= pins.items() and pins.keys() <= client.pins.keys() | initial_pins.keys():
-        return {}
+    if client.pins.items() <= pins.items():
+        if agent_address := environment.get(AGENT_ADDRESS_VARIABLE):  # It has the pins of earlier programs.
+            pins |= request_run_pins(agent_address)
+        # Any further pin may be that of an earlier client.
+        if pins.keys() <= client.pins.keys() | initial_pins.keys():
+            return {}
     # No agent has this address, so the program starts its own. The worker's may have other versions.
     address = f"{SCRIPT_ADDRESS_PREFIX}{os.urandom(16).hex()}"
     return {

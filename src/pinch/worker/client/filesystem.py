@@ -28,6 +28,7 @@ from pinch.worker.client.callers import (
 from pinch.worker.client.dask_keys import add_version_to_xarray_keys
 from pinch.worker.client.dask_pins import has_dask_worker
 from pinch.worker.client.dataset import Dataset, convert_to_seconds, parse_options
+from pinch.worker.client.duckdb_glob import expand_duckdb_pattern
 from pinch.worker.client.file import LazyFile
 from pinch.worker.client.paths import create_os_error, is_path_error
 from pinch.worker.client.reader import VersionReader
@@ -36,6 +37,7 @@ from pinch.worker.ipc.pins import Pin, Pins, create_pins
 
 # A path up to the end of its last component with a wildcard.
 WILDCARD_PREFIX_PATTERN = re.compile(r".*[*?\[][^/]*", re.DOTALL)
+PICKLE_OPTIONS = ("dataset_names", "pins")
 REDUNDANT_COMPONENT_PATTERN = re.compile(r"/\.?(?=/)")
 
 
@@ -56,6 +58,7 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
         max_fetch: int | str | None = None,
         stall_timeout: float | None = None,
         dataset_names: Iterable[str] = (),
+        pins: dict[str, tuple[str, str]] | None = None,
         **kwargs: Any,
     ) -> None:
         super().__init__(**kwargs)
@@ -66,7 +69,8 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
         }
         self._dataset_names = set(dataset_names)  # Those that it was created for.
         self._datasets: dict[str, Dataset] = {}
-        self._pins: Pins | None = None  # Set if it was unpickled.
+        # Set if it was unpickled. They apply only to this instance, since a pickle can outlast its run.
+        self._pins: Pins | None = None if pins is None else {key: Pin(*pin) for key, pin in pins.items()}
 
     @property
     def storage_options(self) -> dict[str, Any]:
@@ -75,7 +79,7 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
     @storage_options.setter
     def storage_options(self, options: dict[str, Any]) -> None:
         """Libraries pass these along with other URLs, and fsspec refuses an option that a URL sets too."""
-        self._storage_options = {key: value for key, value in options.items() if key != "dataset_names"}
+        self._storage_options = {key: value for key, value in options.items() if key not in PICKLE_OPTIONS}
 
     @staticmethod
     def _get_kwargs_from_urls(path: str) -> dict[str, Any]:
@@ -103,24 +107,21 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
         # A dask scheduler pickles again what it has never read.
         pins = get_run_pins() if self._pins is None or self._datasets else {}
         if self._pins:
-            pins = pins | self._pins | forward_pins(self._pins, names, self._get_reader)
+            pins = pins | forward_pins(self._pins, names, self._get_reader)
         # A shared instance would have the pins of whichever task was unpickled last.
         options = self.storage_options | {"skip_instance_cache": True, "dataset_names": sorted(names)}
-        return make_instance, (type(self), self.storage_args, options), pins
+        # A worker of release 0.1 has no class Pin. It ignores the option, and opens the state's versions.
+        options["pins"] = {key: tuple(pin) for key, pin in pins.items()}
+        state = dict(pins[name] for name in sorted(names) if name in pins and pins[name].manifest_digest)
+        return make_instance, (type(self), self.storage_args, options), state
 
-    def __setstate__(self, state: dict[str, Pin | str]) -> None:
-        """The pins apply only to this instance, since a pickle can outlast its run.
-
-        A pickle of an earlier release has the manifest digest of each label.
-        """
-        pins: Pins = {}
-        for key, value in state.items():
-            if isinstance(value, str):
-                pins |= create_pins(key, key, value)
-                self._dataset_names.add(key.partition("@")[0])
-            else:
-                pins[key] = value
-        self._pins, self._datasets = pins, {}
+    def __setstate__(self, state: dict[str, str]) -> None:
+        """A pickle of release 0.1 has only this state: the manifest digest of each label."""
+        if self._pins is None:
+            self._pins, self._datasets = {}, {}
+            for label, manifest_digest in state.items():
+                self._pins |= create_pins(label, label, manifest_digest)
+                self._dataset_names.add(label.partition("@")[0])
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
@@ -197,10 +198,12 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
 
     def glob(self, path: str, maxdepth: int | None = None, **kwargs: Any) -> Any:
         caller = sys._getframe().f_back
+        if is_duckdb_glob(caller):
+            return expand_duckdb_pattern(self, self._strip_protocol(path))
         is_xarray = get_package_name(caller) == "xarray"  # For a local path, it calls `glob.glob`.
         if is_xarray:
             path = re.sub(r"\*+", "*", path)
-        if "**" not in path and (follows_local_symlinks(caller) or is_duckdb_glob(caller)):
+        if "**" not in path and follows_local_symlinks(caller):
             # These callers also accept redundant components after a wildcard.
             path = REDUNDANT_COMPONENT_PATTERN.sub("", self._strip_protocol(path))
             kwargs.setdefault("follow_symlinks", True)

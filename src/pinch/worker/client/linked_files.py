@@ -14,7 +14,7 @@ from pinch.common.errors import UsageError
 from pinch.model.manifest import File
 from pinch.worker.client.failures import fail_run
 from pinch.worker.client.hdf5_links import Hdf5Monitor, is_hdf5_open
-from pinch.worker.client.name_lookups import NAME_PREFIX, add_named_handle, observe_stat_calls
+from pinch.worker.client.name_lookups import NAME_PREFIX, add_named_handle, observe_lookups
 from pinch.worker.client.reader import VersionReader
 
 
@@ -48,7 +48,7 @@ class LinkDetector:
         return self._create_name()
 
     def _create_name(self) -> str:
-        observe_stat_calls()
+        observe_lookups()
         add_named_handle(self, self._reader, self._file)
         return f"{NAME_PREFIX}/{self._get_location()}"
 

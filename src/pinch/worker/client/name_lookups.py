@@ -1,13 +1,15 @@
 """Detects a library's lookup of another file beside a handle's name, which would find nothing.
 
-`os.path.exists`, `isfile` and their pathlib equivalents all call `os.stat`, which raises no audit event.
+The functions are wrapped, since `os.stat` raises no audit event, and an audit hook slows other calls.
 """
 
+import builtins
 import functools
 import os
-import posix
+import pathlib
 import weakref
 from collections import defaultdict
+from collections.abc import Callable
 from typing import Any, NoReturn, Protocol
 
 from pinch.model.manifest import File
@@ -27,31 +29,49 @@ _named_handles: "weakref.WeakKeyDictionary[NamedHandle, VersionReader]" = weakre
 _named_files: dict[str, bytearray] = defaultdict(bytearray)
 
 
-class ObservedStat:
-    """Replaces `os.stat`. Like a builtin function, it does not bind as a method."""
+class ObservedFunction:
+    """Replaces a builtin function that takes a path. Like that, it does not bind as a method."""
 
-    def __init__(self) -> None:
-        self._stat = os.stat
-        functools.update_wrapper(self, self._stat)
+    def __init__(self, function: Callable[..., Any], is_listing: bool = False) -> None:
+        self._function, self._is_listing = function, is_listing
+        functools.update_wrapper(self, function)
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return functools.partial, (posix.stat,)
+        return functools.partial, (self._function,)
 
-    def __call__(self, path: Any, **options: Any) -> os.stat_result:
+    def __call__(self, /, *arguments: Any, **options: Any) -> Any:
         try:
-            return self._stat(path, **options)
+            return self._function(*arguments, **options)
         except FileNotFoundError as error:
             if isinstance(error.filename, str | bytes):
-                check_lookup(os.fsdecode(error.filename))
+                check_lookup(os.fsdecode(error.filename), self._is_listing)
             raise
 
 
 @functools.cache
-def observe_stat_calls() -> None:
-    observed_stat = ObservedStat()
-    for functions in (os.supports_dir_fd, os.supports_fd, os.supports_follow_symlinks):
-        functions.add(observed_stat)
-    os.stat = observed_stat
+def observe_lookups() -> None:
+    """`io.open` stays as it is, since pickle finds the original `open` under that name."""
+    for name in ("stat", "lstat", "open", "listdir", "scandir"):
+        function = getattr(os, name)
+        observed_function = ObservedFunction(function, is_listing=name in ("listdir", "scandir"))
+        for functions in (os.supports_dir_fd, os.supports_fd, os.supports_follow_symlinks):
+            if function in functions:
+                functions.add(observed_function)
+        setattr(os, name, observed_function)
+    builtins.open = ObservedFunction(builtins.open)
+    for name in ("open", "glob", "rglob"):
+        observe_path_method(name, is_listing=name != "open")
+
+
+def observe_path_method(name: str, is_listing: bool) -> None:
+    method = getattr(pathlib.Path, name)
+
+    @functools.wraps(method)
+    def call_method(path: pathlib.Path, *arguments: Any, **options: Any) -> Any:
+        check_lookup(str(path), is_listing)
+        return method(path, *arguments, **options)
+
+    setattr(pathlib.Path, name, call_method)
 
 
 def add_named_handle(handle: NamedHandle, reader: VersionReader, file: File) -> None:
@@ -62,8 +82,11 @@ def add_named_handle(handle: NamedHandle, reader: VersionReader, file: File) -> 
     _named_handles[handle] = reader
 
 
-def check_lookup(path: str) -> None:
-    """Refuse if a local copy would have a file at `path`, and a handle of that version is still in use."""
+def check_lookup(path: str, is_listing: bool) -> None:
+    """Refuse if a local copy would have a file at `path`, and a handle of that version is still in use.
+
+    With `is_listing`, any entry of the directory `path` counts.
+    """
     if not path.startswith(f"{NAME_PREFIX}/"):
         return
     label, _, relative_path = path.removeprefix(f"{NAME_PREFIX}/").partition("/")
@@ -76,6 +99,11 @@ def check_lookup(path: str) -> None:
             if is_path_error(error):
                 return
             raise
-        if not file.is_directory and not any(_named_files[label][file.ordinal : file.ordinal + 1]):
+        flags = _named_files[label]
+        if is_listing and file.is_directory:
+            ordinals = reader.manifest.get_child_ordinals(file.path)
+            if not all(any(flags[ordinal : ordinal + 1]) for ordinal in ordinals):
+                handle.refuse_access(f"a library cannot list {relative_path or '.'} beside the name")
+        elif not file.is_directory and not any(flags[file.ordinal : file.ordinal + 1]):
             handle.refuse_access(f"a library cannot find {relative_path} beside the name")
         return

@@ -89,7 +89,7 @@ def start_agent(main_pid: int, reference: str, options: dict[str, Any]) -> Agent
             config,
             create_trace_query(command),
             inputs=describe_inputs(command, config),
-            enclosing_run=msgspec.structs.replace(find_enclosing_run(), agent_address=""),
+            enclosing_run=msgspec.structs.replace(find_enclosing_run(), agent_address="", task_pins={}),
             memory_scope=create_memory_scope("script", main_pid),
         ),
         **{name: value for name, value in options.items() if value is not None},
@@ -215,5 +215,5 @@ def finish_run(start: AgentStarted, agent: AgentHandle | None, failure: Failed |
         report.failure = failure.message
     if report.version is not None or report.failure is not None:
         print_notice(report.format_summary().removeprefix("pinch: "))
-        record_run(report, sys.orig_argv, start.time)
+        record_run(report, sys.orig_argv, start.time, awaits_own_exit=report.failure is None)
     return 0 if report.failure is None else report.exit_status

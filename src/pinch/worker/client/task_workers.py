@@ -13,6 +13,7 @@ from pinch.worker.client.dask_pins import (
     get_current_task_pins,
     has_dask_worker,
     list_candidate_clients,
+    record_resolved_references,
 )
 from pinch.worker.client.process_tree import find_main_pid, get_tree_address, may_serve_clients, read_command
 from pinch.worker.client.submitted_jobs import can_join_agent
@@ -76,15 +77,31 @@ def create_conflict_pins(pins: Pins, run_pins: Pins) -> Pins:
     }
 
 
+def may_be_task_worker() -> bool:
+    return not own_record.is_kernel and any(map(may_serve_clients, {os.getpid(), find_main_pid()}))
+
+
+def remove_resolved_conflicts(pins: Pins, run_pins: Pins) -> Pins:
+    """Drop the conflict entries of the versions that this run has pinned, unless it may serve another run."""
+    resolved_keys = {name + CONFLICT_KEY_SUFFIX for name in pins if is_same_label(name, pins, run_pins)}
+    if not resolved_keys & pins.keys() or may_be_task_worker():
+        return pins
+    return {key: pin for key, pin in pins.items() if key not in resolved_keys}
+
+
+def is_same_label(name: str, pins: Pins, run_pins: Pins) -> bool:
+    return name in run_pins and run_pins[name].label == pins[name].label
+
+
 def check_conflicts(reference: str, pins: Pins) -> None:
     """Refuse a read that the sending run's agent cannot see. A saved pickle opens in a script."""
     name = reference.partition("@")[0]
-    if (conflict := pins.get(name + CONFLICT_KEY_SUFFIX)) is None or own_record.is_kernel:
+    if (conflict := pins.get(name + CONFLICT_KEY_SUFFIX)) is None:
         return
     if (client := get_current_task_pins()) and client.pins.get(name, Pin("")).label == pins[name].label:
         return  # The entry is from an earlier run than the one that has submitted this task.
     run_label, run_address = conflict
-    if not is_own_run(run_address) and any(map(may_serve_clients, {os.getpid(), find_main_pid()})):
+    if not is_own_run(run_address) and may_be_task_worker():
         state = f"has pinned {run_label}" if run_label else "has not opened it"
         raise UsageError(
             f"this object reads {pins[name].label}, but the run that pickled it {state}: "
@@ -112,6 +129,7 @@ def add_client_pin(reference: str, pins: Pins) -> Pins:
                 "open the data again in that run"
             )
         return pins
+    record_resolved_references([key])
     clients = list_candidate_clients()
     client_pins = {find_client_pin(reference, key, client) for client in clients}
     if len(client_pins) > 1 and all(is_own_run(client.address) for client in clients if client):

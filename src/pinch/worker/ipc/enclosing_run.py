@@ -21,7 +21,7 @@ from pinch.worker.ipc.messages import (
     RunEndedError,
 )
 from pinch.worker.ipc.pins import VERSION_VARIABLE as VERSION_VARIABLE
-from pinch.worker.ipc.pins import Pins, create_pin_key, read_inherited_pins
+from pinch.worker.ipc.pins import Pins, apply_task_pins, create_pin_key, read_inherited_pins, read_task_pins
 
 # The agent addresses of all runs from whose analyses a process descends, the outermost first.
 RUNS_VARIABLE = "PINCH_RUNS"
@@ -44,9 +44,11 @@ class EnclosingRun(msgspec.Struct, frozen=True):
     agent_address: str = ""
     version_label: str = ""
     pins: Pins = {}  # They apply if the agent is out of reach.
+    task_pins: Pins = {}  # Set if a dask task has started the command without its client's environment.
 
     def pin_reference(self, reference: str, config: ClientConfig) -> PinnedReference:
         """Resolve `reference` as a handle would. Raises UsageError for another version than a pinned one."""
+        reference = apply_task_pins(reference, self.task_pins)
         name, version = parse_reference(reference)
         if self.agent_address:
             try:
@@ -115,7 +117,7 @@ def request_launcher_status(agent_address: str) -> LauncherStatus:
 
 def find_enclosing_run() -> EnclosingRun:
     address, label = (os.environ.get(name, "") for name in (AGENT_ADDRESS_VARIABLE, VERSION_VARIABLE))
-    return EnclosingRun(address, label, read_inherited_pins())
+    return EnclosingRun(address, label, read_inherited_pins(), read_task_pins())
 
 
 def pin_reference(reference: str, config: ClientConfig) -> str:
