@@ -1,11 +1,14 @@
 """The first promise covers the chunks and manifest pages that a version inherits."""
 
+import shutil
+
 import pytest
 
-from pinch.common.errors import UnavailableError
-from pinch.model.digest import create_chunk_reference
+from pinch.common.errors import ChunkUnavailableError, UnavailableError
+from pinch.model.digest import CHUNK_BYTES, create_chunk_reference
 from pinch.tools.publisher.derivation import Derivation
 from pinch.tools.publisher.publish import publish_directory
+from tests.faults.test_unknown_health import rot_file
 from tests.support.faults import count_replicas, find_valid_copies, list_chunks, replace_disk
 from tests.support.trees import create_random_files, write_tree
 from tests.support.wire import Run
@@ -71,4 +74,47 @@ def test_version_with_lost_chunks_is_extended_only_without_all_damaged_files(cre
     assert len(cluster.list_versions(name)) == 1
     cluster.run_pinch("publish", source, name, "--base", name, "--overwrite", *options)
     assert cluster.read_files(name) == {intact_path: files[intact_path], replaced_path: b"new"}
+    cluster.run_pinch("verify", name)
+
+
+def test_append_to_a_large_dataset_repairs_one_corrupt_replica_and_refuses_two(create_cluster):
+    """Each node holds over 256 MiB, and the damage leaves no trace in a file's status."""
+    cluster = create_cluster(2)
+    large = b"".join((b"%d" % index).ljust(CHUNK_BYTES) for index in range(65))
+    base = cluster.publish_files(FILES | {"large": large}, "study")
+    cluster.wait_until_healthy()
+    digest = create_chunk_reference(FILES["file-00007"]).digest
+    paths = [path for (path,) in cluster.find_chunk_files(base.dataset_id, digest).values()]
+    content = paths[0].read_bytes()
+    try:
+        rot_file(paths[0])
+        cluster.publish_files({"new": b"new"}, "study", derivation=Derivation())
+        assert [path.read_bytes() == content for path in paths] == [True, True]
+        for path in paths:
+            rot_file(path)
+        with pytest.raises(ChunkUnavailableError, match="file-00007"):
+            cluster.publish_files({"other": b"other"}, "study", derivation=Derivation())
+    finally:
+        cluster.kill_nodes(*cluster.storage_names)
+        for name in cluster.storage_names:
+            shutil.rmtree(cluster.get_data_directory(name) / "chunks")
+
+
+def test_removal_from_an_earlier_base_brings_no_lost_file_back(create_cluster):
+    cluster = create_cluster(2)
+    base = cluster.publish_files(FILES)
+    name, (*lost_paths, intact_path) = base.dataset_name, list(FILES)[:3]
+    for path in lost_paths:
+        digest = create_chunk_reference(FILES[path]).digest
+        for (chunk_path,) in cluster.find_chunk_files(base.dataset_id, digest).values():
+            chunk_path.unlink()
+
+    def remove_path(label, path):
+        arguments = ["publish", name, "--base", label, "--remove", path, "--allow-damage"]
+        return cluster.run_pinch(*arguments, check=False)
+
+    assert remove_path(base.label, lost_paths[0]).stdout == f"{name}@2\n"
+    assert remove_path(name, lost_paths[1]).stdout == f"{name}@3\n"
+    result = remove_path(base.label, intact_path)
+    assert result.returncode == 69 and lost_paths[0] in result.stderr, result.stderr
     cluster.run_pinch("verify", name)

@@ -17,7 +17,7 @@ from pinch.cli import verify
 from pinch.common.errors import ChunkUnavailableError, UnavailableError, UsageError
 from pinch.common.transport.client import decode_message
 from pinch.common.transport.tokens import TokenVerifier
-from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES, create_chunk_reference
+from pinch.model.digest import CHUNK_BYTES, create_chunk_reference
 from pinch.model.manifest import MAX_LEVEL, Entry, Page, PageReference, create_entry_key
 from pinch.model.messages import CacheStatus, Chunk, ClusterStatus, CommitRequest, PublishRegistration
 from pinch.model.ownership import Placement
@@ -27,7 +27,7 @@ from pinch.server.metadata.auditor import Auditor
 from pinch.server.node.settings import Enrollment, load_node_settings
 from pinch.server.storage.chunk_store import ChunkStore
 from pinch.server.storage.client import fetch_placement
-from pinch.server.storage.inspection import MAX_FULL_HASH_BYTES, TIMESTAMP_RESOLUTION_SECONDS, Inspector
+from pinch.server.storage.inspection import TIMESTAMP_RESOLUTION_SECONDS, Inspector
 from pinch.tools.cluster import launcher
 from pinch.tools.cluster.administration import call_cluster
 from pinch.tools.cluster.processes import find_process
@@ -148,14 +148,14 @@ def test_append_removes_a_lost_file_whose_name_is_not_utf8(create_cluster):
 
 
 def test_append_waits_for_the_repair_after_a_forced_removal(create_cluster, monkeypatch):
-    async def wait_with_short_timeout(metadata, *arguments):
+    async def wait_with_short_timeout(metadata, *arguments, **keywords):
         """Shorten the wait for the repair, but not the timeout of any request."""
 
         def send_with_long_timeout(*request, **options):
             return metadata.send_request(*request, **options | {"retry_seconds": TIMEOUT_SECONDS})
 
         client = Mock(send_request=send_with_long_timeout, addresses=metadata.addresses)
-        return await wait_for_inherited_chunks(client, *arguments[:-1], 3)
+        return await wait_for_inherited_chunks(client, *arguments[:-1], 3, **keywords)
 
     monkeypatch.setattr("pinch.tools.publisher.publish.wait_for_inherited_chunks", wait_with_short_timeout)
     cluster = create_cluster(3, repair_bytes_per_second=100)
@@ -456,22 +456,7 @@ def test_cache_token_is_issued_after_and_covered_by_revocations_of_its_name(crea
         assert call_metadata(cluster.config, "GET", "/v1/revocations", token=token)[0] == 401
 
 
-@pytest.mark.parametrize(
-    ("file_count", "file_size"),
-    [
-        (MAX_FULL_HASH_BYTES // BLOCK_BYTES + 1, 16),
-        (MAX_FULL_HASH_BYTES // CHUNK_BYTES, CHUNK_BYTES),
-        pytest.param(
-            MAX_FULL_HASH_BYTES // CHUNK_BYTES + 1,
-            CHUNK_BYTES,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="a node hashes in full only up to 256 MiB of a dataset",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize(("file_count", "file_size"), [(4097, 16), (64, CHUNK_BYTES), (65, CHUNK_BYTES)])
 def test_append_finds_damage_that_leaves_the_status_unchanged(tmp_path, file_count, file_size):
     store, dataset_id = ChunkStore(tmp_path), "0" * 32
     contents = ((b"%d" % index).ljust(file_size) for index in range(file_count))
@@ -480,6 +465,6 @@ def test_append_finds_damage_that_leaves_the_status_unchanged(tmp_path, file_cou
     )
     digest = create_chunk_reference(b"0".ljust(file_size)).digest
     rot_file(Path(store.get_path(dataset_id, digest.hex())))
-    asyncio.run(Inspector(store).inspect_dataset(dataset_id, hashes_all=True))
+    asyncio.run(Inspector(store).hash_dataset(dataset_id, time.monotonic()))
     shutil.rmtree(store.root)
     assert store.list_quarantined_digests() == [digest]

@@ -1,8 +1,10 @@
 """The audit's search for damaged files, a node's evidence for its files, and failures of periodic tasks."""
 
 import asyncio
+import threading
 import time
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import msgspec
 import numpy as np
@@ -11,7 +13,7 @@ import pytest
 from pinch.common.transport import tasks
 from pinch.model.digest import create_chunk_reference
 from pinch.model.manifest import Entry, Page, PageReference, build_manifest, create_entry_key
-from pinch.model.messages import MAX_DAMAGED_PATH_COUNT, Chunk
+from pinch.model.messages import MAX_DAMAGED_PATH_COUNT, Chunk, ChunkDamage, ReplicationStatus
 from pinch.model.protocol import Version
 from pinch.server.metadata.auditor import Auditor
 from pinch.server.metadata.catalog import Catalog
@@ -21,6 +23,7 @@ from pinch.server.storage import chunk_store, inspection
 from pinch.server.storage.chunk_store import ChunkStore
 from pinch.server.storage.epoch import EpochFence
 from pinch.server.storage.verification import ChunkVerifier
+from pinch.tools.publisher.inherited import wait_for_inherited_chunks
 from tests.unit.test_catalog import publish_version, store  # noqa: F401
 
 DATASET_ID = "0" * 32
@@ -88,23 +91,39 @@ async def test_inspection_hashes_only_what_has_changed_also_after_a_restart(tmp_
         chunk_store, "_read_chunk_file", lambda path, *rest: read_paths.append(path) or read_file(path, *rest)
     )
 
-    async def count_reads(inspector, hashes_all=False):
+    async def count_reads(inspector, hashed_since=None):
         read_paths.clear()
-        await inspector.inspect_dataset(DATASET_ID, hashes_all)
+        if hashed_since is not None:
+            await inspector.hash_dataset(DATASET_ID, hashed_since)
+        await inspector.inspect_dataset(DATASET_ID)
         return len(read_paths)
 
     write_chunk(files, b"before the start")
     inspector = inspection.Inspector(files)
     write_chunk(files, b"after the start")
     assert [await count_reads(inspector) for _ in range(2)] == [1, 0]
-    assert await count_reads(inspector, hashes_all=True) == 2
-    monkeypatch.setattr(inspection, "MAX_FULL_HASH_BYTES", 0)
+    since = time.monotonic()
+    assert [await count_reads(inspector, since) for _ in range(2)] == [2, 0]
+    assert await count_reads(inspector, time.monotonic()) == 2
     monkeypatch.setattr(inspection, "TIMESTAMP_RESOLUTION_SECONDS", 0)
     write_chunk(files, b"just before the record")
-    assert await count_reads(inspector, hashes_all=True) == 0
+    assert await count_reads(inspector) == 0
     assert await count_reads(inspection.Inspector(files)) == 0
     monkeypatch.setattr(inspection, "time", SimpleNamespace(time=lambda: 1000, monotonic=time.monotonic))
     assert await count_reads(inspection.Inspector(files)) == 3  # The clock was set back.
+
+
+async def test_unfinished_hash_pass_delays_no_inspection(tmp_path):
+    files, has_started, may_finish = ChunkStore(tmp_path), threading.Event(), threading.Event()
+    inspector = inspection.Inspector(files)
+    write_chunk(files, b"data")
+    files.read_chunk = lambda *arguments, **options: has_started.set() or may_finish.wait(120)
+    task = asyncio.create_task(inspector.hash_dataset(DATASET_ID, time.monotonic()))
+    assert await asyncio.to_thread(has_started.wait, 120)
+    await inspector.inspect_dataset(DATASET_ID)
+    assert not task.done()
+    may_finish.set()
+    await task
 
 
 async def test_periodic_task_survives_an_unexpected_exception():
@@ -136,6 +155,9 @@ class EmptyNodes:
     async def fetch_fingerprints(self, placement, inspection, dataset_id):
         await self._before_listing()
         return SimpleNamespace(placement=placement, by_dataset={}, unlisted_indexes=set(), is_complete=True)
+
+    async def hash_files(self, dataset_id, placement, since):
+        return {member.name: time.monotonic() for member in placement.members}
 
     async def count_copies(self, dataset_id, index, fingerprints):
         return np.zeros(len(index.prefixes), np.uint8), True
@@ -179,6 +201,35 @@ async def test_unfinished_or_failed_audit_is_no_result(store):  # noqa: F811
     errors.append(IndexError())
     await auditor.update_report(time.monotonic(), 120)
     assert auditor.report is None and any("the audit failed" in text for text in tasks.list_task_failures())
+
+
+async def test_audit_for_a_publisher_counts_only_hashes_since_its_start(store):  # noqa: F811
+    catalog, requested_times = Catalog(store), []
+    await publish_version(catalog, "first")
+    auditor, dataset = create_auditor(catalog, lambda: asyncio.sleep(0)), await catalog.load_dataset("study")
+    names = [member.name for member in (await catalog.read_placement()).members]
+
+    async def hash_files(dataset_id, placement, since):
+        requested_times.append(since)
+        return dict.fromkeys(names, since)
+
+    auditor._client.hash_files = hash_files
+    since = time.monotonic()
+    for hashed_since in (since - 20, since - 20, since - 10):
+        assert (await auditor.update_dataset(dataset, since, 120, hashed_since)).is_complete
+    assert requested_times == [since - 20, since - 10]
+    names.pop()
+    assert not (await auditor.update_dataset(dataset, time.monotonic(), 120)).is_complete
+
+
+async def test_append_outlasts_two_restarts_during_its_audit():
+    restart = ReplicationStatus(7, 5, ChunkDamage(), ChunkDamage(), False)
+    running = ReplicationStatus(7, 0, ChunkDamage(), ChunkDamage(), False, True)
+    statuses = [restart, running, restart, ReplicationStatus(7, 0, ChunkDamage(), ChunkDamage(), True)]
+    send_request = AsyncMock(side_effect=map(msgspec.msgpack.encode, statuses))
+    metadata = SimpleNamespace(addresses=["replica"], send_request=send_request)
+    base = SimpleNamespace(dataset_name="study", number=1, label="study@1")
+    assert await wait_for_inherited_chunks(metadata, base, lambda path: True, False, 0) == 7
 
 
 async def test_audit_of_a_catalog_without_a_placement_has_no_result(store):  # noqa: F811

@@ -61,7 +61,6 @@ class Inspection(IntEnum):
 
     NONE = 0
     STATUS = 1  # It hashes the files that have changed since they were last hashed.
-    CONTENT = 2  # It also hashes the others, if they are few enough.
 
 
 class Heartbeat(msgspec.Struct, frozen=True):

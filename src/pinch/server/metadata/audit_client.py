@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import math
+import time
 from collections.abc import AsyncIterator, Callable, Collection, Coroutine, Mapping
 from dataclasses import dataclass, field
 from typing import TypeVar
@@ -11,7 +13,7 @@ from numpy.typing import NDArray
 
 from pinch.common.errors import NotFoundError, PinchError, UnavailableError
 from pinch.common.transport.client import HttpClient, decode_message
-from pinch.common.transport.tasks import capture_error, run_for_each
+from pinch.common.transport.tasks import capture_error, gather_all, run_for_each
 from pinch.model.digest import DIGEST_PREFIX_BYTES, ChunkReference
 from pinch.model.messages import MAX_REFERENCE_COUNT, Chunk, Inspection, InventoryRequest
 from pinch.model.ownership import REPLICA_COUNT, Member, Placement
@@ -22,7 +24,7 @@ from pinch.server.storage.client import ChunkClient, group_by_owner, split_into_
 FILES_PER_LISTING = 1 << 16
 NODE_CONCURRENCY = 32
 SILENCE_CHECK_SECONDS = 2
-INSPECTION_TIMEOUT_SECONDS = 86400  # A node whose files were copied hashes its whole disk.
+INSPECTION_TIMEOUT_SECONDS = 7 * 86400  # A node may hash its whole disk.
 RESCUE_TIMEOUT_SECONDS = 600
 
 T = TypeVar("T")
@@ -75,10 +77,39 @@ class AuditClient:
                 for key, value in values.items():
                     fingerprints.by_dataset.setdefault(key, {})[index] = value
 
-        holders = {index for group in placement.groups for index in group.holders}
-        live_holders = (index for index in holders if placement.members[index].is_live)
-        await run_for_each(fetch_from_node, live_holders, NODE_CONCURRENCY)
+        await run_for_each(fetch_from_node, list_live_holders(placement), NODE_CONCURRENCY)
         return fingerprints
+
+    async def hash_files(self, dataset_id: str, placement: Placement, since: float) -> dict[str, float]:
+        """Have every live holder hash its files of the dataset, unless it has done so after `since`.
+
+        Return for the name of each node that has answered a time after which it did. Times are monotonic.
+        """
+        start_times: dict[str, float] = {}
+
+        async def request_from_node(member: Member) -> None:
+            sent_at = time.monotonic()
+            request = self._http.send_request(
+                member.address,
+                "POST",
+                f"/v1/audit/hashes/{dataset_id}",
+                sent_at - since,
+                timeout_seconds=INSPECTION_TIMEOUT_SECONDS,
+            )
+            try:
+                offset_seconds = decode_message(await self._wait_for_node(member, request), float)
+            except NotFoundError:  # An earlier release cannot hash, and appends continue during an upgrade.
+                start_times[member.name] = math.inf
+            except PinchError:
+                pass
+            else:
+                start_times[member.name] = sent_at + offset_seconds
+
+        # All nodes hash at once, since the slowest one's time would otherwise be multiplied.
+        await gather_all(
+            request_from_node(placement.members[index]) for index in list_live_holders(placement)
+        )
+        return start_times
 
     async def count_copies(
         self, dataset_id: str, index: DatasetIndex, fingerprints: Fingerprints
@@ -176,6 +207,12 @@ class AuditClient:
             return task.result()
         finally:
             task.cancel()
+
+
+def list_live_holders(placement: Placement) -> list[int]:
+    """Return indexes into `placement.members`."""
+    holders = {index for group in placement.groups for index in group.holders}
+    return [index for index in holders if placement.members[index].is_live]
 
 
 def get_group_indexes(prefixes: Prefixes, group_count: int) -> NDArray[np.intp]:

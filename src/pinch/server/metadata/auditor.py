@@ -7,7 +7,7 @@ import asyncio
 import contextlib
 import math
 import time
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from functools import partial
 from types import MappingProxyType
@@ -28,7 +28,7 @@ from pinch.model.digest import DIGEST_PREFIX_BYTES
 from pinch.model.messages import AuditReport, Inspection
 from pinch.model.ownership import REPLICA_COUNT, Member, Placement
 from pinch.model.protocol import Version
-from pinch.server.metadata.audit_client import AuditClient, Fingerprints, get_group_indexes
+from pinch.server.metadata.audit_client import AuditClient, Fingerprints, get_group_indexes, list_live_holders
 from pinch.server.metadata.catalog import Catalog, DatasetSnapshot
 from pinch.server.metadata.dataset_audit import CopyCounts, DamagedVersion, DatasetIndex
 from pinch.server.metadata.manifests import ManifestStore
@@ -50,6 +50,7 @@ class DatasetAudit(NamedTuple):
     started_at: float = -math.inf  # Monotonic.
     damage: Mapping[str, DamagedVersion] = MappingProxyType({})  # By label.
     is_complete: bool = False  # Every live holder has answered.
+    hashed_since: float = -math.inf  # Monotonic. The nodes have hashed all of the dataset's files since then.
 
 
 @dataclass
@@ -111,17 +112,19 @@ class Auditor:
         return self._inspected_at >= since
 
     async def update_dataset(
-        self, dataset: DatasetSnapshot, since: float, timeout_seconds: float
+        self, dataset: DatasetSnapshot, since: float, timeout_seconds: float, hashed_since: float = math.inf
     ) -> DatasetAudit:
         """Return an audit that began after `since` or, after timeout_seconds, an older result.
 
-        The audit continues after a timeout. Its nodes hash as much as Inspection.CONTENT permits.
+        The audit continues after a timeout. Before it, the nodes hash all of the dataset's files, unless they
+        have done so after `since` or after hashed_since.
         """
+        hashed_since = min(hashed_since, since)
         state = self._get_state(dataset)
         deadline = time.monotonic() + timeout_seconds
-        while state.requested_audit.started_at < since:
+        while state.requested_audit.started_at < since or state.requested_audit.hashed_since < hashed_since:
             state.requested_task = task = state.requested_task or asyncio.create_task(
-                capture_error(self._audit_for_publisher(dataset.name, state))
+                capture_error(self._audit_for_publisher(dataset, state, hashed_since))
             )
             if not (await asyncio.wait([task], timeout=deadline - time.monotonic()))[0]:
                 return DatasetAudit(damage=state.damage)
@@ -138,11 +141,16 @@ class Auditor:
             )
         return self._states[dataset_id]
 
-    async def _audit_for_publisher(self, name: str, state: _DatasetState) -> None:
-        started_at = time.monotonic()
-        dataset = await self._catalog.load_dataset(name)
-        results = await self._audit_datasets([dataset], Inspection.CONTENT, started_at)
-        state.requested_audit = results.get(name, state.requested_audit)
+    async def _audit_for_publisher(
+        self, dataset: DatasetSnapshot, state: _DatasetState, hashed_since: float
+    ) -> None:
+        placement = await self._refresh_placement()
+        hash_times = await self._client.hash_files(dataset.record.dataset_id, placement, hashed_since)
+        started_at = time.monotonic()  # The hashing may have taken hours, which outdates `dataset`.
+        dataset = await self._catalog.load_dataset(dataset.name)
+        results = await self._audit_datasets([dataset], Inspection.STATUS, started_at, hash_times)
+        if audit := results.get(dataset.name):
+            state.requested_audit = audit._replace(hashed_since=min(hash_times.values(), default=math.inf))
 
     async def _try_audit(self) -> None:
         try:
@@ -192,9 +200,16 @@ class Auditor:
             self._rescue_task = asyncio.create_task(self._request_rescues())
 
     async def _audit_datasets(
-        self, datasets: list[DatasetSnapshot], inspection: Inspection, started_at: float
+        self,
+        datasets: list[DatasetSnapshot],
+        inspection: Inspection,
+        started_at: float,
+        hashed_names: Collection[str] | None = None,
     ) -> dict[str, DatasetAudit]:
-        """Return the results by name, except of a dataset for which a later snapshot has been audited."""
+        """Return the results by name, except of a dataset for which a later snapshot has been audited.
+
+        An audit for a publisher is complete only if hashed_names has every live holder.
+        """
         results: dict[str, DatasetAudit] = {}
 
         async def audit_dataset(dataset: DatasetSnapshot) -> None:
@@ -203,9 +218,12 @@ class Auditor:
                 if dataset.revision >= state.revision or started_at >= state.started_at:
                     state.started_at = max(state.started_at, started_at)
                     listed_count = await self._update_state(state, dataset, fingerprints, layout_epoch)
-                    if inspection != Inspection.CONTENT:  # Publishers do not postpone the cluster's audit.
-                        self._next_listing_time += listed_count / LISTED_FILES_PER_SECOND
                     is_complete = state.is_complete and fingerprints.is_complete
+                    if hashed_names is None:  # Publishers do not postpone the cluster's audit.
+                        self._next_listing_time += listed_count / LISTED_FILES_PER_SECOND
+                    else:
+                        holders = (placement.members[index] for index in list_live_holders(placement))
+                        is_complete &= all(holder.name in hashed_names for holder in holders)
                     results[dataset.name] = DatasetAudit(started_at, state.damage, is_complete)
             await self._request_repairs(state)
 

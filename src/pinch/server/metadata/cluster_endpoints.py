@@ -135,6 +135,7 @@ class ClusterEndpoints:
     async def _get_replication(self, request: web.Request) -> web.Response:
         get_claims(request).require_dataset_name("publish", name := request.match_info["name"])
         since = _get_earliest_audit_start(request)
+        hashed_since = time.monotonic() - get_integer_parameter(request, "max_hash_age_ms", 0) / 1000
         dataset = await self._catalog.load_dataset(name)
         version = dataset.find_version(request.match_info["number"]).version
         # A publisher of an earlier release accepts an old audit, and does not ask again.
@@ -145,7 +146,7 @@ class ClusterEndpoints:
             return create_response(
                 ReplicationStatus(placement.epoch, count, ChunkDamage(), ChunkDamage(), False)
             )
-        audit = await self._auditor.update_dataset(dataset, since, timeout_seconds)
+        audit = await self._auditor.update_dataset(dataset, since, timeout_seconds, hashed_since)
         is_running = audit.started_at < since
         status = ReplicationStatus(
             placement.epoch, 0, ChunkDamage(), ChunkDamage(), not is_running, is_running

@@ -36,6 +36,7 @@ class AuditEndpoints:
             "node",
             web.get("/v1/audit/fingerprints", self._get_fingerprints),
             web.get(f"/v1/audit/digests/{DATASET_ID}", self._list_digest_prefixes),
+            web.post(f"/v1/audit/hashes/{DATASET_ID}", self._hash_files),
             web.post("/v1/audit/repairs", self._request_repairs),
         )
 
@@ -48,7 +49,7 @@ class AuditEndpoints:
         dataset_ids = await asyncio.to_thread(self._store.list_dataset_ids)
         dataset_ids = [item for item in dataset_ids if request.query.get("dataset", item) == item]
         for dataset_id in dataset_ids if inspection else ():
-            await self._inspector.inspect_dataset(dataset_id, inspection == Inspection.CONTENT)
+            await self._inspector.inspect_dataset(dataset_id)
         return await self._respond_from_thread(
             lambda: {
                 item: _compute_fingerprint(
@@ -57,6 +58,18 @@ class AuditEndpoints:
                 for item in dataset_ids
             }
         )
+
+    async def _hash_files(self, request: web.Request) -> web.Response:
+        """Hash all of the dataset's files, unless a pass that began within the body's seconds has done so.
+
+        Return the start of the pass, in seconds after this request's arrival.
+        """
+        max_age_seconds = await read_message(request, float)
+        now = time.monotonic()
+        started_at = await self._inspector.hash_dataset(
+            request.match_info["dataset_id"], now - max_age_seconds
+        )
+        return create_response(started_at - now)
 
     async def _list_digest_prefixes(self, request: web.Request) -> web.Response:
         """Return the concatenated prefixes of the digests whose first byte is in range(start, stop)."""

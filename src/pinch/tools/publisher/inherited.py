@@ -25,9 +25,11 @@ async def wait_for_inherited_chunks(
     is_inherited: Callable[[bytes], bool],
     allows_damage: bool,
     timeout_seconds: float,
+    started_at: float = math.inf,
 ) -> int:
     """Return an epoch in which every group has 2 replicas, and a new audit finds no inherited file damaged.
 
+    Every file is hashed after started_at, the command's monotonic start, so repeated audits share that work.
     timeout_seconds limits the wait for a repair that makes no progress, but not the audit itself.
     """
 
@@ -35,15 +37,21 @@ async def wait_for_inherited_chunks(
         """Manifest pages have no path, and are on the metadata replicas too."""
         return [path for path in damage.paths if is_inherited(status.encoded_paths.get(path, path.encode()))]
 
-    deadline, least_count = math.inf, math.inf
+    # The deadline and the lowest remaining count, by whether the wait is for groups or for an audit's result.
+    waits: dict[bool, tuple[float, float]] = {}
     since = time.monotonic()
+    started_at = min(started_at, since)
     max_audit_age_ms, max_path_count = 0, MAX_DAMAGED_PATH_COUNT
     while True:
-        is_last_attempt = time.monotonic() > deadline
+        sent_at = time.monotonic()
         body = await metadata.send_request(
             "GET",
             f"/v1/datasets/{base.dataset_name}/versions/{base.number}/replication",
-            query={"max_audit_age_ms": max_audit_age_ms, "max_path_count": max_path_count},
+            query={
+                "max_audit_age_ms": max_audit_age_ms,
+                "max_hash_age_ms": int(1000 * (sent_at - started_at)),
+                "max_path_count": max_path_count,
+            },
             retry_seconds=timeout_seconds,
         )
         status = decode_message(body, ReplicationStatus)
@@ -51,7 +59,9 @@ async def wait_for_inherited_chunks(
             f"replace or remove every damaged file that `pinch verify {base.label}` lists, with one "
             "`pinch publish --base` and its --overwrite or --remove"
         )
-        if count := status.under_replicated_group_count:
+        if not (count := status.under_replicated_group_count):
+            waits.pop(True, None)  # Each restart of a node during a long audit gets the whole timeout.
+        if count:
             problem = f"{count} placement groups await repair"
         elif allows_damage:
             return status.epoch
@@ -78,9 +88,10 @@ async def wait_for_inherited_chunks(
             problem = "no audit has confirmed them: a storage node is silent, or a replica needs an upgrade"
         else:
             return status.epoch
+        deadline, least_count = waits.get(count > 0, (math.inf, math.inf))
         if (remaining_count := count + status.single_copy.chunk_count) < least_count:
-            deadline, least_count = time.monotonic() + timeout_seconds, remaining_count
-        elif is_last_attempt:
+            waits[count > 0] = time.monotonic() + timeout_seconds, remaining_count
+        elif sent_at > deadline:
             raise UnavailableError(
                 f"the chunks of {base.label} are not on 2 nodes after {timeout_seconds:g} s: {problem}"
             )

@@ -15,6 +15,7 @@ import contextlib
 import os
 import socket
 import sqlite3
+import time
 import uuid
 from collections.abc import Awaitable, Callable, Collection
 from functools import partial
@@ -78,7 +79,7 @@ class PublishOptions(NamedTuple):
     derivation: Derivation | None = None
     provenance: Provenance | None = None
     allows_removal: bool = False
-    allows_damage: bool = False  # Only for a version that adds no data to its base.
+    allows_damage: bool = False  # Only for a version that adds no data to the latest one.
     process_count: int | None = None
     timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
     report_progress: ProgressCallback = lambda step, done_bytes, total_bytes: None
@@ -203,6 +204,7 @@ class _Publish:
         self._summary: ManifestSummary | None = None
         self._fetcher: ChunkFetcher | None = None
         self._pinned_base: Version | None = None
+        self._started_at = time.monotonic()
         self._inherited_epoch = 0  # The last in which the base's chunks were confirmed.
         self._previous_version: Version | None = None
         self._changes: ChangeSummary | None = None
@@ -458,7 +460,7 @@ class _Publish:
             raise NotFoundError(f"the base {self._origin.label} was deleted during the publish")
         return versions[-1] if self._editor and versions else None
 
-    async def _confirm_chunks(self, base: Version | None) -> int | None:
+    async def _confirm_chunks(self, base: Version | None, allows_damage: bool) -> int | None:
         """Return an epoch in which every chunk is on 2 nodes, or None if `base` was deleted."""
         while True:
             self._report_progress("confirming replicas", 0, 0)
@@ -477,8 +479,9 @@ class _Publish:
                         self._metadata,
                         base,
                         self._editor.is_inherited,
-                        self._options.allows_damage,
+                        allows_damage,
                         self._timeout_seconds,
+                        started_at=self._started_at,
                     )
                 except NotFoundError:
                     if base in await self._fetch_versions():
@@ -490,7 +493,12 @@ class _Publish:
     async def _prepare_commit(self, nonce: str, versions: list[Version]) -> CommitRequest | Version | None:
         """Return the request, or the version that this tree already is, or None if the base was deleted."""
         manifest = await self._save_manifest(versions)
-        if (epoch := await self._confirm_chunks(self._base)) is None:
+        # An earlier base may have damaged files that the latest version has removed or replaced. The roots
+        # are equal if an interrupted attempt has committed this tree.
+        allows_damage = self._options.allows_damage and any(
+            latest == self._base or latest.root == manifest.root for latest in versions[-1:]
+        )
+        if (epoch := await self._confirm_chunks(self._base, allows_damage)) is None:
             return None
         self._report_progress("comparing with the latest version", 0, 0)
         if equal_version := await self._compare_with_latest(versions, manifest.root):
