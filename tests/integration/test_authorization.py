@@ -48,6 +48,7 @@ ENDPOINTS = {
         ("GET", "/v1/audit/fingerprints", {"node"}),
         ("GET", "/v1/audit/digests/{dataset_id}?start=0&stop=1", {"node"}),
         ("POST", "/v1/audit/repairs", {"node"}),
+        ("POST", "/v1/audit/hashes/{dataset_id}", {"node"}),
     ],
     "metadata-0": [
         *CHUNK_ENDPOINTS,
@@ -64,6 +65,8 @@ ENDPOINTS = {
         ("DELETE", "/v1/datasets/study/publishes/{run_id}", {"publish"}),
         ("DELETE", "/v1/datasets/study/versions/99", set()),
         ("POST", "/v1/datasets/study/collections", set()),
+        ("POST", "/v1/relay/storage-0/inventory", {"node"}),
+        ("POST", "/v1/relay/storage-0/chunks/{dataset_id}/fetch", {"node"}),
         ("GET", "/v1/placement", ANY_TOKEN),
         ("GET", "/v1/replicas", ANY_TOKEN),
         ("GET", "/v1/status", set()),

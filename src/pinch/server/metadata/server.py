@@ -28,6 +28,7 @@ from pinch.server.metadata.manifests import ManifestStore
 from pinch.server.metadata.metrics import collect_replica_metrics
 from pinch.server.metadata.monitor import Monitor
 from pinch.server.metadata.placement_endpoints import PlacementEndpoints
+from pinch.server.metadata.relay_endpoints import RelayEndpoints
 from pinch.server.metadata.restores import UNCONFIRMED_PLACEMENT_KEY
 from pinch.server.metadata.run_endpoints import RunEndpoints
 from pinch.server.metadata.run_registry import RunRegistry
@@ -146,6 +147,7 @@ async def serve_metadata(settings: NodeSettings, bootstrap: bool, disk: DiskMoni
             *caches.get_routes(),
             *RunEndpoints(registry, fence, manifests, traces, signer, caches).get_routes(),
             *PlacementEndpoints(fence).get_routes(),
+            *RelayEndpoints(fence, http, lambda name: name in monitor.heartbeats).get_routes(),
             *trace_endpoints.get_routes(),
             *live_trace_endpoints.get_routes(),
             *ChunkEndpoints(pages, reader, fence).get_routes(),

@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Sequence
 
 from pinch.common.errors import NotFoundError, PinchError, UnavailableError
 from pinch.common.transport.client import HttpClient
@@ -25,6 +26,7 @@ from pinch.server.storage.chunk_store import ChunkStore
 from pinch.server.storage.client import ChunkClient
 from pinch.server.storage.epoch import EpochFence
 from pinch.server.storage.handoff import hand_off_surplus_chunks
+from pinch.server.storage.peer_router import PeerRouter, RoutedChunkClient
 from pinch.server.storage.replication import pull_missing_chunks
 
 GROUP_CONCURRENCY = 4
@@ -48,7 +50,12 @@ class Reconciler:
     """Its state is never stored, because a disk cannot reveal that it was rolled back."""
 
     def __init__(
-        self, settings: NodeSettings, store: ChunkStore, fence: EpochFence, http: HttpClient
+        self,
+        settings: NodeSettings,
+        store: ChunkStore,
+        fence: EpochFence,
+        http: HttpClient,
+        replica_addresses: Sequence[str] = (),
     ) -> None:
         self._reconciled_groups: dict[int, int] = {}
         self._damaged_groups: set[int] = set()
@@ -58,6 +65,7 @@ class Reconciler:
         self._store = store
         self._fence = fence
         self._http = http
+        self._router = PeerRouter(http, replica_addresses)
         self._limiter = RateLimiter(settings.tuning.repair_bytes_per_second)
         self._held_groups: set[int] = set()
         self._owned_groups: dict[int, int] = {}  # Group index -> this node's value in `Group.owners`.
@@ -160,6 +168,7 @@ class Reconciler:
         # The pass may be waiting for a node that is now dead. Its copies are on disk, so little is lost.
         if self._current_pass is not None and placement.members != previous.members:
             self._current_pass.cancel()
+            self._router.clear_failures()
         self._has_work.set()
 
     def _record_removals(self, previous: Placement) -> None:
@@ -222,7 +231,9 @@ class Reconciler:
         damage_count = self._damage_count
         members = [placement.members[holder] for holder in placement.groups[index].holders]
         members = [member for member in members if member.name != self._settings.name]
-        peers = [ChunkClient(self._http, member.address) for member in members if member.is_live]
+        peers: list[ChunkClient] = [
+            RoutedChunkClient(self._http, self._router, member) for member in members if member.is_live
+        ]
         selection = InventoryRequest(index, len(placement.groups))
         results = await gather_all(
             capture_error(peer.list_chunks(selection, placement.epoch)) for peer in peers

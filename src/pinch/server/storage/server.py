@@ -66,7 +66,7 @@ async def serve_storage(settings: NodeSettings, disk: DiskMonitor) -> None:
         addresses = random.sample(cluster.addresses, len(cluster.addresses))
         metadata = MetadataClient(cluster.http, addresses, draw_backoff_seconds)
         fence = EpochFence(PlacementFollower(metadata).fetch_placement)
-        reconciler = Reconciler(settings, store, fence, metadata.http)
+        reconciler = Reconciler(settings, store, fence, metadata.http, addresses)
         cache_descriptor = create_memory_file("pinch-cache")
         disk.resources.callback(os.close, cache_descriptor)
         reader = ChunkReader(
