@@ -298,9 +298,8 @@ class Auditor:
         )
         state.repairs = {}
         for group_index, prefix in zip(group_indexes, single_copies[first_indexes].tolist(), strict=True):
-            group = placement.groups[group_index]
-            for owner in () if group.sources else group.owners:
-                state.repairs.setdefault(placement.members[owner], []).append(
+            for holder in placement.groups[group_index].holders:
+                state.repairs.setdefault(placement.members[holder], []).append(
                     prefix.to_bytes(DIGEST_PREFIX_BYTES)
                 )
 

@@ -1,8 +1,8 @@
 """Keeps a storage node's groups complete. journal/repair.md has the safety argument."""
 
 import asyncio
-import time
 from collections.abc import Sequence
+from dataclasses import dataclass, field
 
 from pinch.common.errors import NotFoundError, PinchError, UnavailableError
 from pinch.common.transport.client import HttpClient
@@ -15,11 +15,10 @@ from pinch.common.transport.tasks import (
     gather_all,
     list_task_failures,
     run_for_each,
-    wait_for_event,
 )
 from pinch.model.chunk_request import RangeRequest
 from pinch.model.messages import Heartbeat, Inventory, InventoryRequest
-from pinch.model.ownership import Placement
+from pinch.model.ownership import REPLICA_COUNT, Placement
 from pinch.model.placement import get_group_index
 from pinch.server.node.settings import NodeSettings
 from pinch.server.storage.chunk_store import ChunkStore
@@ -27,7 +26,7 @@ from pinch.server.storage.client import ChunkClient
 from pinch.server.storage.epoch import EpochFence
 from pinch.server.storage.handoff import hand_off_surplus_chunks
 from pinch.server.storage.peer_router import PeerRouter, RoutedChunkClient
-from pinch.server.storage.replication import pull_missing_chunks
+from pinch.server.storage.replication import pull_missing_chunks, select_single_copies
 
 GROUP_CONCURRENCY = 4
 RETRY_SECONDS = 0.5
@@ -46,6 +45,30 @@ def is_union_complete(is_intact: bool, inventories: list[Inventory], silent_hold
     )
 
 
+def is_rebalancing(placement: Placement, group_index: int, member_index: int) -> bool:
+    """Return whether this holder is a source or a new owner in a move between nodes that are all live.
+
+    The group has two copies without that owner's, so its pull can wait.
+    """
+    group = placement.groups[group_index]
+    if not group.sources or not all(placement.members[holder].is_live for holder in group.holders):
+        return False
+    if (owner_epoch := group.owners.get(member_index)) is None:
+        return True
+    return len(group.sources) + sum(epoch < owner_epoch for epoch in group.owners.values()) >= REPLICA_COUNT
+
+
+@dataclass
+class _Queue:
+    """Repairs and rebalancing have separate passes, since one of rebalancing can take days."""
+
+    is_rebalancing: bool
+    failures: FailureLog
+    has_work: asyncio.Event = field(default_factory=asyncio.Event)
+    current_pass: asyncio.Task[None] | None = None
+    error: str = ""
+
+
 class Reconciler:
     """Its state is never stored, because a disk cannot reveal that it was rolled back."""
 
@@ -59,8 +82,7 @@ class Reconciler:
     ) -> None:
         self._reconciled_groups: dict[int, int] = {}
         self._damaged_groups: set[int] = set()
-        self._error = ""
-        self._failures = FailureLog("reconciliation")
+        self._queues = _Queue(False, FailureLog("reconciliation")), _Queue(True, FailureLog("rebalancing"))
         self._settings = settings
         self._store = store
         self._fence = fence
@@ -70,10 +92,10 @@ class Reconciler:
         self._held_groups: set[int] = set()
         self._owned_groups: dict[int, int] = {}  # Group index -> this node's value in `Group.owners`.
         self._pending_groups: set[int] = set()
+        self._rebalancing_groups: set[int] = set()
+        self._suspect_groups: set[int] = set()  # Held ones in which a reader or an audit has missed a chunk.
         self._damage_count = 0
         self._has_surplus = False
-        self._has_work = asyncio.Event()
-        self._current_pass: asyncio.Task[None] | None = None
         loop = asyncio.get_running_loop()
         fence.on_change = self._apply_placement
         store.on_quarantine = lambda digest: loop.call_soon_threadsafe(self._record_damage, digest)
@@ -100,7 +122,7 @@ class Reconciler:
             sorted(self._damaged_groups),
             self._store.disk.usage.free,
             sum(index in self._held_groups for index in quarantined_groups),
-            self._error,
+            self._queues[0].error or self._queues[1].error,
             task_failures=list_task_failures(),
         )
 
@@ -115,26 +137,31 @@ class Reconciler:
         return NotFoundError("the node does not have the chunk")
 
     async def run(self) -> None:
-        interval = self._settings.tuning.reconcile_interval_seconds
-        full_pass_time = time.monotonic() + interval
+        await gather_all([self._schedule_full_passes(), *map(self._run_queue, self._queues)])
+
+    async def _schedule_full_passes(self) -> None:
         while True:
-            await wait_for_event(self._has_work, full_pass_time - time.monotonic())
-            self._has_work.clear()
-            if time.monotonic() >= full_pass_time:
-                full_pass_time = time.monotonic() + interval
-                self._pending_groups.update(self._owned_groups)
-                self._has_surplus = bool(self._fence.placement.groups)
-            self._current_pass = asyncio.create_task(self._run_pass())
+            await asyncio.sleep(self._settings.tuning.reconcile_interval_seconds)
+            self._pending_groups.update(self._owned_groups)
+            self._has_surplus = bool(self._fence.placement.groups)
+            self._wake_queues()
+
+    async def _run_queue(self, queue: _Queue) -> None:
+        while True:
+            await queue.has_work.wait()
+            queue.has_work.clear()
+            queue.current_pass = task = asyncio.create_task(self._run_pass(queue))
             try:
-                await asyncio.wait([self._current_pass])
+                await asyncio.wait([task])
             finally:
-                self._current_pass.cancel()
-            if not self._current_pass.cancelled():
-                if isinstance(error := self._current_pass.exception(), Exception):
-                    self._failures.record_outcome(error)
+                task.cancel()
+            if not task.cancelled():
+                if isinstance(error := task.exception(), Exception):
+                    queue.failures.record_outcome(error)
                 await asyncio.sleep(RETRY_SECONDS)
-            if self._pending_groups or self._has_surplus:
-                self._has_work.set()
+            # The other queue may finish a failed group, and only a further pass clears the error.
+            if self._select_groups(queue) or queue.error or (queue.is_rebalancing and self._has_surplus):
+                queue.has_work.set()
 
     def _apply_placement(self, previous: Placement) -> None:
         placement = self._fence.placement
@@ -160,16 +187,26 @@ class Reconciler:
         self._has_surplus |= not self._held_groups <= held_groups
         self._held_groups = held_groups
         self._damaged_groups &= held_groups
+        self._rebalancing_groups = {
+            index for index in held_groups if is_rebalancing(placement, index, member_index)
+        }
+        self._suspect_groups &= self._rebalancing_groups
         self._reconciled_groups = dict(self._reconciled_groups.items() & self._owned_groups.items())
         if previous.groups:
             self._record_removals(previous)
         self._pending_groups &= self._owned_groups.keys()
         self._pending_groups |= self._owned_groups.keys() - self._reconciled_groups.keys()
         # The pass may be waiting for a node that is now dead. Its copies are on disk, so little is lost.
-        if self._current_pass is not None and placement.members != previous.members:
-            self._current_pass.cancel()
+        if placement.members != previous.members:
             self._router.clear_failures()
-        self._has_work.set()
+            for queue in self._queues:
+                if queue.current_pass is not None:
+                    queue.current_pass.cancel()
+        self._wake_queues()
+
+    def _wake_queues(self) -> None:
+        for queue in self._queues:
+            queue.has_work.set()
 
     def _record_removals(self, previous: Placement) -> None:
         """A removed holder takes its acknowledged copies along, so its successor counts as damaged."""
@@ -195,21 +232,33 @@ class Reconciler:
     def _schedule_group(self, index: int) -> None:
         if index in self._owned_groups:
             self._pending_groups.add(index)
-            self._has_work.set()
+        if index in self._rebalancing_groups:
+            self._suspect_groups.add(index)
+        self._wake_queues()
 
-    async def _run_pass(self) -> None:
+    def _select_groups(self, queue: _Queue) -> set[int]:
+        if queue.is_rebalancing:
+            return self._pending_groups & self._rebalancing_groups
+        return (self._pending_groups - self._rebalancing_groups) | (
+            (self._damaged_groups | self._suspect_groups) & self._rebalancing_groups
+        )
+
+    async def _run_pass(self, queue: _Queue) -> None:
         errors: list[PinchError] = []
 
         async def try_group(index: int) -> None:
             try:
-                await self._reconcile_group(index)
+                if not queue.is_rebalancing and index in self._rebalancing_groups:
+                    await self._copy_single_chunks(index)
+                else:
+                    await self._reconcile_group(index)
             except PinchError as error:
                 errors.append(error)
             except OSError as error:
                 errors.append(convert_disk_error(self._settings.name, error))
 
-        await run_for_each(try_group, sorted(self._pending_groups), GROUP_CONCURRENCY)
-        if self._has_surplus:
+        await run_for_each(try_group, sorted(self._select_groups(queue)), GROUP_CONCURRENCY)
+        if queue.is_rebalancing and self._has_surplus:
             epoch = self._fence.placement.epoch
             try:
                 await hand_off_surplus_chunks(
@@ -221,8 +270,32 @@ class Reconciler:
             except OSError as error:
                 errors.append(convert_disk_error(self._settings.name, error))
         failure = next((error for error in errors if not isinstance(error, StaleEpochError)), None)
-        self._failures.record_outcome(failure)
-        self._error = str(failure or "")
+        queue.failures.record_outcome(failure)
+        queue.error = str(failure or "")
+
+    async def _copy_single_chunks(self, index: int) -> None:
+        """Pull what only one other holder has. Every chunk is then on two, whatever this node had lost."""
+        placement, damage_count = self._fence.placement, self._damage_count
+        members = [placement.members[holder] for holder in placement.groups[index].holders]
+        peers: list[ChunkClient] = [
+            RoutedChunkClient(self._http, self._router, member)
+            for member in members
+            if member.name != self._settings.name
+        ]
+        selection = InventoryRequest(index, len(placement.groups))
+        inventories = await gather_all(peer.list_chunks(selection, placement.epoch) for peer in peers)
+        single_copies = await asyncio.to_thread(
+            select_single_copies, dict(zip(peers, inventories, strict=True))
+        )
+        await pull_missing_chunks(self._store, single_copies, self._limiter)
+        current = self._fence.placement
+        # A removal or a split would change the group, and a quarantine the count.
+        if self._damage_count == damage_count and (current.members, current.groups[index]) == (
+            placement.members,
+            placement.groups[index],
+        ):
+            self._damaged_groups.discard(index)
+            self._suspect_groups.discard(index)
 
     async def _reconcile_group(self, index: int) -> None:
         placement = self._fence.placement

@@ -1,6 +1,7 @@
 """Copies chunks that other nodes list and this one lacks."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Mapping
 
 from pinch.common.errors import UnavailableError
@@ -9,6 +10,25 @@ from pinch.model.digest import CHUNK_BYTES
 from pinch.model.messages import Inventory
 from pinch.server.storage.chunk_store import ChunkStore
 from pinch.server.storage.client import ChunkClient, split_into_batches
+
+
+def select_single_copies(inventories: Mapping[ChunkClient, Inventory]) -> dict[ChunkClient, Inventory]:
+    """Return each inventory without the chunks that another one has too."""
+    counts = Counter(
+        (dataset_id, reference)
+        for inventory in inventories.values()
+        for dataset_id, references in inventory.chunks.items()
+        for reference in references
+    )
+    return {
+        peer: Inventory(
+            {
+                dataset_id: [item for item in references if counts[dataset_id, item] == 1]
+                for dataset_id, references in inventory.chunks.items()
+            }
+        )
+        for peer, inventory in inventories.items()
+    }
 
 
 async def pull_missing_chunks(
