@@ -43,6 +43,7 @@ def test_dataset_is_not_reported_absent_before_the_restore(create_cluster, monke
             ("PUT", "/v1/datasets/study/tags/paper", TagRequest("1", False)),
             ("DELETE", "/v1/datasets/study/tags/paper"),
             ("DELETE", "/v1/datasets/study/versions/1?force=1"),
+            ("PUT", f"/v1/datasets/study/publishes/{uuid.uuid4().hex}"),
             *requests,
         ]:
             status, body = send_request(cluster.config, cluster.config.metadata_addresses[0], *request)

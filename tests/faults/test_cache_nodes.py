@@ -150,3 +150,24 @@ def test_revoked_token_is_refused_also_after_a_return_with_an_old_disk(cluster, 
     node.start()
     assert node.request_content(run)[0] == 401
     assert node.count_cached_bytes(label) >= TOTAL_BYTES
+
+
+def test_node_announces_itself_to_a_replica_that_has_moved(create_cluster, tmp_path):
+    """Its configuration has the former address."""
+    cluster = create_cluster(2, embedded_metadata=False)
+    node = CacheNode(cluster, tmp_path)
+    node.start("--host", "127.0.0.1", "--size", "16MiB", "--site", node.site)
+    node.kill()
+    moved_address, settings_file = cluster.get_node("metadata-0").address, node.directory / "node.toml"
+    assert f'"{moved_address}"' in settings_file.read_text()
+    settings_file.write_text(settings_file.read_text().replace(f'"{moved_address}"', '"127.0.0.1:1"'))
+
+    def is_listed():
+        return node.site.encode() in send_request(cluster.config, moved_address, "GET", "/v1/caches")[1]
+
+    wait_until(lambda: not is_listed(), "the end of the last announcement")
+    try:
+        node.start()
+        wait_until(is_listed, "an announcement")
+    finally:
+        node.kill()

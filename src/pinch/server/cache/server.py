@@ -31,6 +31,7 @@ BLOCK_FILE_NAME = "blocks-1.bin"  # With the format version.
 ANNOUNCEMENT_INTERVAL_SECONDS = 1
 ANNOUNCEMENT_TIMEOUT_SECONDS = 3
 PLACEMENT_INTERVAL_SECONDS = 2
+REPLICA_INTERVAL_SECONDS = 5
 # With the revocation interval, the 20 s in which a revocation applies. Refused readers use storage nodes.
 LEASE_MARGIN_SECONDS = 10
 
@@ -80,7 +81,9 @@ async def serve_cache(settings: NodeSettings, disk: DiskMonitor) -> None:
             remote_cache=RemoteCache(store, metadata.http.tls_context, lambda: fence.placement.cluster_map),
         )
 
-        async def announce_node(address: str) -> None:
+        async def announce_node(replica_index: int) -> None:
+            """Each replica has its own task, so that a silent one delays no other."""
+            address = sorted(metadata.addresses)[replica_index % len(metadata.addresses)]
             status = CacheStatus(
                 settings.name, settings.address, site, size_bytes, store.used_bytes, fingerprint
             )
@@ -105,9 +108,10 @@ async def serve_cache(settings: NodeSettings, disk: DiskMonitor) -> None:
                 await disk.run_until_failure(
                     [
                         repeat_forever(fence.refresh_placement, PLACEMENT_INTERVAL_SECONDS),
+                        repeat_forever(metadata.refresh_addresses, REPLICA_INTERVAL_SECONDS),
                         *(
-                            repeat_forever(partial(announce_node, address), ANNOUNCEMENT_INTERVAL_SECONDS)
-                            for address in metadata.addresses
+                            repeat_forever(partial(announce_node, index), ANNOUNCEMENT_INTERVAL_SECONDS)
+                            for index in range(len(metadata.addresses))
                         ),
                     ]
                 )

@@ -209,7 +209,7 @@ class Catalog:
             dataset = await self._read_dataset(name)
             placement_revision, placement = await self._load_placement()
             if placement_revision == ABSENT:
-                raise ConflictError(NO_PLACEMENT_MESSAGE)
+                raise UnavailableError(NO_PLACEMENT_MESSAGE)
             if not placement.groups:
                 raise ConflictError("publishing needs storage nodes in at least 2 failure domains")
             publishes = dict(dataset.record.publishes)
