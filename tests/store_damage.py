@@ -52,6 +52,17 @@ def flip_bit(database, value):
             file.write(bytes([value[0] ^ 1]))
 
 
+def flip_revision_bit(database, key):
+    """Set a bit of the mod_revision of key's records in place. It follows the key and the create_revision."""
+    with database.open("r+b") as file:
+        pattern = re.escape(key) + rb"\x10[\x80-\xff]*[\x00-\x7f]\x18(.)"
+        matches = list(re.finditer(pattern, file.read(), re.DOTALL))
+        assert matches, f"{database} has no record of {key}"
+        for match in matches:
+            file.seek(match.start(1))
+            file.write(bytes([match[1][0] | 0x40]))
+
+
 def truncate_log(copy, value):
     """Zero the log from the entry that contains value, as if it had not been synced."""
     with max(copy.glob("member/wal/*.wal")).open("r+b") as file:

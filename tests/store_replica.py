@@ -14,6 +14,7 @@ import msgspec
 from aiohttp import web
 
 from pinch.common.errors import UnavailableError
+from pinch.server.metadata.store.interface import Transaction
 from pinch.server.metadata.store.replicated import EtcdStore
 from pinch.server.metadata.store.settings import MemberSettings
 
@@ -46,6 +47,15 @@ def create_application(settings, http_port, bootstrap=False, before_join=None):
     async def commit(expected_revisions, puts):
         return await store.commit(expected_revisions, {key: value.encode() for key, value in puts.items()})
 
+    async def commit_batch(expected_revisions, puts):
+        """Return the result of the transaction, which follows an unconditional one."""
+        puts = {key: value.encode() for key, value in puts.items()}
+        return (
+            await store.commit_batch(
+                [Transaction(puts={"marker": b""}), Transaction(expected_revisions, puts)]
+            )
+        )[1]
+
     async def sync_database():
         """Apply every acknowledged write. etcd commits its database's open batch before it hashes."""
         await store.get("key")
@@ -58,6 +68,7 @@ def create_application(settings, http_port, bootstrap=False, before_join=None):
         "get_state": lambda: asyncio.to_thread(store.get_state),
         "list_members": lambda: store._get_supervisor().gateway.list_members(),
         "commit": commit,
+        "commit_batch": commit_batch,
         "set_connected": set_connected,
     }
 

@@ -306,8 +306,9 @@ def test_one_outdated_disk_reuses_no_version_number(deployment):
     bootstrap_replicas(deployment)
 
     assert "pinch metadata restore" in deployment.run_pinch("cluster", "status", check=False).stderr
-    with pytest.raises(ConflictError):
-        publish_files(deployment, name, {"new": b"2"})
+    source = write_tree(deployment.directory / create_dataset_name(), {"new": b"2"})
+    result = deployment.run_pinch("publish", source, name, "--allow-removal", "--timeout=10", check=False)
+    assert (result.returncode, "pinch metadata restore" in result.stderr) == (69, True), result.stderr
     deployment.run_pinch("metadata", "restore")
     deployment.wait_until_healthy()
     assert publish_files(deployment, name, {"new": b"2"}) not in (first_label, lost_label)

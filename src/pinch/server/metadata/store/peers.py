@@ -78,7 +78,18 @@ class SummaryResult(msgspec.Struct):
     failure: str = ""
 
 
-PeerRequest = GetReport | StopNotice | AddLearner | CommitBarrier | PromoteLearner | SummarizeCopy
+class ConfirmOutcome(msgspec.Struct, tag=True):
+    """Returns the receiver's digest of the receipts that the transaction at `revision` has written."""
+
+    receipt_key: bytes
+    revision: int
+    digest: bytes | None = None
+    """The sender's, if it has proposed the transaction."""
+
+
+PeerRequest = (
+    GetReport | StopNotice | AddLearner | CommitBarrier | PromoteLearner | SummarizeCopy | ConfirmOutcome
+)
 
 
 class PeerResponse(msgspec.Struct):
@@ -100,7 +111,8 @@ class PeerClient:
         await asyncio.gather(*self._report_tasks, return_exceptions=True)
 
     async def send_request(self, name: str, request: PeerRequest, result_type: type[T]) -> T:
-        timeout_seconds = REPORT_TIMEOUT_SECONDS if isinstance(request, GetReport) else CHANGE_TIMEOUT_SECONDS
+        is_query = isinstance(request, GetReport | ConfirmOutcome)
+        timeout_seconds = REPORT_TIMEOUT_SECONDS if is_query else CHANGE_TIMEOUT_SECONDS
         try:
             async with asyncio.timeout(timeout_seconds):
                 body = await self._call_peer(name, PEER_PATH, msgspec.json.encode(request))

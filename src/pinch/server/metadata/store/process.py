@@ -55,6 +55,8 @@ logger = logging.getLogger(__name__)
 class EtcdExitedError(UnavailableError):
     def __init__(self, exit_status: int, reason: str) -> None:
         self.was_killed = exit_status in (-signal.SIGKILL, -signal.SIGTERM)
+        if "incompatible with current running cluster" in reason:
+            reason = "the other replicas run a later etcd, which this one cannot join: upgrade this one's"
         super().__init__(f"etcd exited with status {exit_status}: {'killed' if self.was_killed else reason}")
 
 

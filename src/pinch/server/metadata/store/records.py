@@ -11,6 +11,7 @@ So a read waits for a *barrier*, a log entry that changes nothing, and then read
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import os
 import zlib
@@ -78,8 +79,18 @@ class _Receipt:
 
 
 class RecordClient:
-    def __init__(self, gateway: EtcdGateway, member_name: str, get_incarnation: Callable[[], str]) -> None:
-        """get_incarnation identifies the serving etcd process, or raises UnavailableError if none serves."""
+    def __init__(
+        self,
+        gateway: EtcdGateway,
+        member_name: str,
+        get_incarnation: Callable[[], str],
+        confirm_outcome: Callable[[str, bytes, int], Awaitable[None]] | None = None,
+    ) -> None:
+        """get_incarnation identifies the serving etcd process, or raises UnavailableError if none serves.
+
+        confirm_outcome gets the incarnation, the receipt's key and the revision of each transaction.
+        """
+        self._confirm_outcome = confirm_outcome
         self._get_incarnation = get_incarnation
         self._gateway = gateway
         self._barrier_lock = asyncio.Lock()
@@ -109,12 +120,20 @@ class RecordClient:
         self, expected_revisions: Mapping[str, int], puts: Mapping[str, bytes], deletes: Collection[str]
     ) -> bool:
         request = _create_transaction(Transaction(expected_revisions, puts, deletes))
-        return (await self._apply_operations(request["compare"], request["success"])).succeeded
+        return (await self._apply_operations(request["compare"], lambda key: request["success"])).succeeded
 
     async def apply_batch(self, transactions: Sequence[Transaction]) -> list[bool]:
         """etcd evaluates the comparisons of all nested transactions before it applies any."""
-        operations = [{"request_txn": _create_transaction(item)} for item in transactions]
-        responses = (await self._apply_operations([], operations)).responses
+
+        def create_operations(receipt_key: bytes) -> list[dict[str, Any]]:
+            """Each failure leaves a key below the receipt, so that a peer can confirm every outcome."""
+            failures = (_create_put(b"%s/%d" % (receipt_key, index), b"") for index in itertools.count())
+            return [
+                {"request_txn": _create_transaction(item) | {"failure": [next(failures)]}}
+                for item in transactions
+            ]
+
+        responses = (await self._apply_operations([], create_operations)).responses
         return [item.response_txn.succeeded for item in responses] or [False] * len(transactions)
 
     async def commit_barrier(self) -> int:
@@ -158,12 +177,16 @@ class RecordClient:
                 self._last_applied_barrier = self._last_started_barrier
 
     async def _apply_operations(
-        self, comparisons: list[dict[str, Any]], operations: list[dict[str, Any]]
+        self, comparisons: list[dict[str, Any]], create_operations: Callable[[bytes], list[dict[str, Any]]]
     ) -> _NestedResponse:
+        """create_operations gets the receipt's key."""
         async with _limit_duration():
             receipt = await self._free_receipts.get()
             try:
-                return await self._apply_once(receipt, comparisons, operations)
+                result = await self._apply_once(receipt, comparisons, create_operations(receipt.key))
+                if self._confirm_outcome:
+                    await self._confirm_outcome(self._get_incarnation(), receipt.key, receipt.revision)
+                return result
             finally:
                 self._free_receipts.put_nowait(receipt)
 

@@ -16,6 +16,7 @@ from pinch.common.transport.retries import draw_backoff_seconds
 from pinch.common.transport.tasks import repeat_forever
 from pinch.server.metadata.store.client_listener import ClientListener
 from pinch.server.metadata.store.comparison import CopyConflictError, OutvotedCopyError
+from pinch.server.metadata.store.confirmation import OutcomeConfirmer
 from pinch.server.metadata.store.copies import CopyComparer, check_joined_copy
 from pinch.server.metadata.store.directory import MemberDirectory
 from pinch.server.metadata.store.gate import (
@@ -33,6 +34,7 @@ from pinch.server.metadata.store.peer_port import listen_on_peer_port, probe_pee
 from pinch.server.metadata.store.peers import (
     AddLearner,
     CommitBarrier,
+    ConfirmOutcome,
     GetReport,
     PeerClient,
     PeerRequest,
@@ -73,7 +75,10 @@ class Supervisor:
     ) -> None:
         self._listener = ClientListener()
         self.gateway = EtcdGateway(self._listener.url, self._listener.tls_context)
-        self.records = RecordClient(self.gateway, settings.name, self._get_serving_incarnation)
+        self._confirmer = OutcomeConfirmer(settings, peers, self.gateway, self._report_corruption)
+        self.records = RecordClient(
+            self.gateway, settings.name, self._get_serving_incarnation, self._confirmer.confirm_outcome
+        )
         self.state = StoreState("waiting")
         self.corruption: CorruptRecordError | None = None
         """Set this to make the member replace its copy."""
@@ -122,6 +127,7 @@ class Supervisor:
 
     async def close(self) -> None:
         await self._comparer.close()
+        await self._confirmer.close()
         await self.gateway.close()
         self._listener.close()
 
@@ -140,6 +146,10 @@ class Supervisor:
         if isinstance(request, StopNotice):
             self._stop_notice = request
             return None
+        if isinstance(request, ConfirmOutcome):
+            if not self._is_voter:
+                raise UnavailableError(f"metadata replica {self._settings.name} is not a voter")
+            return await self._confirmer.handle_request(self._incarnation, request)
         if isinstance(request, SummarizeCopy):
             if request.incarnation != self._incarnation:
                 raise UnavailableError("etcd has started or stopped since the comparison began")
@@ -177,7 +187,16 @@ class Supervisor:
             raise UnavailableError(
                 f"metadata replica {self._settings.name} is not serving: {self.state.detail or 'starting'}"
             )
+        if self.corruption or self._confirmer.dispute_count:
+            raise UnavailableError(
+                f"metadata replica {self._settings.name} is not serving: "
+                f"{self.corruption or 'a peer contradicts its records'}"
+            )
         return self._incarnation
+
+    def _report_corruption(self, incarnation: str, error: CorruptRecordError) -> None:
+        if incarnation == self._incarnation:
+            self.corruption = error
 
     async def _create_report(self) -> MemberReport:
         name, incarnation = self._settings.name, self._incarnation
