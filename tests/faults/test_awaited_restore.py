@@ -84,3 +84,21 @@ def test_surviving_disk_is_not_restored_after_a_backup_has_overwritten_a_part(
     restore_backup(cluster, backup_file)
     assert cluster.list_versions("study") == [version]
     assert cluster.read_files("study@paper") == SECOND_FILES
+
+
+def test_version_that_was_collected_after_the_backup_is_named_until_it_is_deleted(create_cluster, tmp_path):
+    """Step 4 of the runbook."""
+    cluster = create_cluster(2)
+    collected = cluster.publish_files(FIRST_FILES, "collected")
+    cluster.publish_files(SECOND_FILES, "study")
+    backup_file = write_backup(cluster, tmp_path)
+    cluster.run_pinch("delete", collected.label)
+    cluster.run_pinch("gc")
+    bootstrap_replicas(cluster, cluster.metadata_names)
+    cluster.run_pinch("metadata", "restore", backup_file)
+    cluster.wait_for_status(lambda status: status.audit and status.audit.damaged_versions)
+    result = cluster.run_pinch("cluster", "status", "--check", check=False)
+    assert (result.returncode, collected.label in result.stdout) == (1, True), result.stdout
+    cluster.run_pinch("delete", collected.label, "--force")
+    cluster.run_pinch("cluster", "status", "--wait", "120")
+    assert cluster.read_files("study") == SECOND_FILES

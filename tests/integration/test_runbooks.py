@@ -11,7 +11,6 @@ import pytest
 from cryptography import x509
 from cryptography.exceptions import InvalidSignature
 
-from pinch.common.transport.status import ConflictError
 from pinch.server.node.settings import load_node_settings
 from pinch.tools.cluster.provisioning import load_credentials
 from pinch.tools.publisher.publish import publish_directory
