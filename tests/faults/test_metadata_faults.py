@@ -79,14 +79,25 @@ def test_paused_replica_delays_nothing_for_good_and_catches_up(create_cluster):
     wait_until(lambda: has_all_pages(cluster, version, pages, "metadata-0"), "the pages")
 
 
-def test_manifest_on_one_replica_is_never_acknowledged(create_cluster):
+def test_manifest_on_one_replica_is_never_acknowledged(create_cluster, tmp_path):
+    """The other two keep their votes, but cannot write a page: a full disk is no disk failure."""
     cluster = create_cluster(2, embedded_metadata=False)
-    dataset_id = cluster.publish_files({}, "study").dataset_id
+    (tmp_path / "sitecustomize.py").write_text(
+        "import errno, os\n"
+        "from pinch.server.storage import chunk_store\n"
+        "write_chunk_file = chunk_store._write_chunk_file\n"
+        "def write_or_fail(*arguments):\n"
+        f"    if os.path.exists({str(tmp_path / 'full')!r}):\n"
+        "        raise OSError(errno.ENOSPC, 'full')\n"
+        "    write_chunk_file(*arguments)\n"
+        "chunk_store._write_chunk_file = write_or_fail\n"
+    )
     for name in ("metadata-1", "metadata-2"):
-        # The replica keeps its vote, but cannot write a page.
-        wait_until(lambda name=name: name in cluster.find_chunk_files(dataset_id), "the first manifest")
-        wait_until(lambda name=name: not any((cluster.get_data_directory(name) / "incoming").iterdir()))
-        (cluster.get_data_directory(name) / "incoming").rename(cluster.get_data_directory(name) / "moved")
+        cluster.kill_nodes(name)
+        cluster.start_node(name, ["env", f"PYTHONPATH={tmp_path}"])
+        cluster.wait_until_healthy()
+    cluster.publish_files({}, "study")
+    (tmp_path / "full").touch()
     with pytest.raises(PinchError, match=r"metadata-[12]"):
         cluster.publish_files(FILES, "study", timeout_seconds=5)
     assert [version.number for version in cluster.list_versions("study")] == [1]
