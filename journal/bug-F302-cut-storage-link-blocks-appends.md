@@ -1,6 +1,6 @@
 # F302: a cut link between two storage nodes, and a restart of one, block every append
 
-**Found by** the core tester. A variant of F16. **Open.**
+**Found by** the core tester. A variant of F16.
 
 **Symptom.** `verify` and a whole publish succeed, but an append exits with 69: "39 placement groups await repair". The status names the
 reconciling node. Nothing is lost.
@@ -15,6 +15,10 @@ makes this state permanent, although appends are promised to need only their sou
 committed with 103 groups under-replicated, against that guarantee. `test_append_waits_for_the_repair_after_a_forced_removal` failed too: during
 an ordinary repair, the user was told to replace or remove intact files. The change was dropped.
 
-**Left to try.** Relay a holder's inventory and chunks through a third node, or move the groups that the two nodes share.
+**Fix.** Once a node's requests to a live peer have failed for 10 s, it sends them through a metadata replica (`storage/peer_router.py`). A replica
+reaches every live node, and exists also in a cluster of two storage nodes. It forwards only listings and fetches, only to a member that answers
+its probes, and 8 at a time. The direct link is tried again after 10 minutes, or when a relay fails.
 
-**Test.** `tests/faults/test_cut_storage_link.py` is the expected failure.
+**Test.** `tests/faults/test_cut_storage_link.py`.
+
+**Cost.** Repair across a cut link passes through a replica. Surplus copies are still handed off only directly, so they stay until the link works.

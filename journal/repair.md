@@ -32,6 +32,8 @@ that commit later confirm their chunks on it directly. It is *reconciled* if one
 Otherwise it keeps the copies, stays uncounted, answers 503 for what it lacks, and tries again. Sources leave the
 placement only when both owners are reconciled, so a dead node that may hold the only copy stays listed.
 
+A source or a new owner also stops being damaged once it has [pulled the chunks that have one copy](bug-F339-restart-during-migration.md).
+
 **Deleting surplus copies.** A node deletes a chunk of a group that it does not hold only after both owners hash and confirm the
 chunk in epoch *e*, and only while it is itself in *e*; a lock keeps the epoch from changing during the deletion. A
 node's epoch never decreases, even across restarts, because it begins with a linearizable read. Take the deletion of a
