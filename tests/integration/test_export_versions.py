@@ -600,7 +600,6 @@ def test_part_is_not_exported_beside_a_nested_file_of_a_deleted_version(cluster,
     assert read_files(tmp_path) == files | {"b/0": b"2"} | ({path: b"1"} if path else {})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="these paths' records are not read")
 @pytest.mark.parametrize("is_excluded", [True, False])
 def test_file_of_a_deleted_version_in_another_part_is_refused(cluster, tmp_path, is_excluded):
     files = dict.fromkeys(["a/0", "b/0"], b"1")
@@ -616,6 +615,50 @@ def test_file_of_a_deleted_version_in_another_part_is_refused(cluster, tmp_path,
     cluster.run_pinch("delete", label)
     arguments = [name, tmp_path, "--exclude", "./a"] if is_excluded else [f"{name}/b", tmp_path / "b"]
     assert_refused(cluster, tmp_path, "outside this export", *arguments, "--overwrite")
+
+
+@pytest.mark.parametrize(
+    ("path", "directory"),
+    [("a/deep", "a/deep"), ("a/deep/1", "a/deep"), ("new/deep", "new/deep"), ("new/deep/1", "new/deep")],
+)
+@pytest.mark.parametrize("is_excluded", [True, False])
+def test_nested_export_of_a_deleted_version_is_refused(cluster, tmp_path, path, directory, is_excluded):
+    files = dict.fromkeys(["a/deep/0", "b/0"], b"1")
+    version = cluster.publish_files(files)
+    name = version.dataset_name
+    cluster.run_pinch("export", version.label, tmp_path)
+    label = cluster.publish_files(files | {f"{directory}/1": b"2"}, name).label
+    cluster.run_pinch("export", f"{label}/{path}", tmp_path / directory)
+    cluster.run_pinch("delete", label)
+    exclusion = ["--exclude", "./" + path.partition("/")[0]]
+    arguments = [name, tmp_path, *exclusion] if is_excluded else [f"{name}/b", tmp_path / "b"]
+    assert_refused(cluster, tmp_path, "outside this export", *arguments, "--overwrite")
+    (tmp_path / directory / "1").unlink()
+    shutil.rmtree(tmp_path / "new", ignore_errors=True)
+    cluster.run_pinch("export", f"{name}/b", tmp_path / "b")
+
+
+@pytest.mark.parametrize("pattern", ["./old", "old/1", "1"])
+def test_excluded_path_that_only_a_deleted_version_has_is_refused(cluster, tmp_path, pattern):
+    version = cluster.publish_files({"a/0": b"1", "old/1": b"1"})
+    cluster.run_pinch("export", version.label, tmp_path)
+    files = {"a/0": b"2"} | ({} if pattern == "./old" else {"old/0": b"2"})
+    name = cluster.publish_files(files, version.dataset_name).dataset_name
+    cluster.run_pinch("delete", version.label)
+    arguments = [name, tmp_path, "--overwrite", "--exclude", pattern]
+    assert_refused(cluster, tmp_path, "outside this export", *arguments)
+    cluster.run_pinch("export", *arguments, "--delete")
+    assert read_files(tmp_path) == files | {"old/1": b"1"}
+
+
+def test_excluded_files_of_the_user_stay_in_the_copy_of_a_deleted_version(cluster, tmp_path):
+    version = cluster.publish_files({"a/0": b"1", "b/0": b"1"})
+    cluster.run_pinch("export", version.label, tmp_path)
+    write_tree(tmp_path, user_files := {"a/notes": b"mine", "mine/deep/notes": b"mine"})
+    name = cluster.publish_files(files := {"a/0": b"1", "b/0": b"2"}, version.dataset_name).dataset_name
+    cluster.run_pinch("delete", version.label)
+    cluster.run_pinch("export", name, tmp_path, "--overwrite", "--exclude=./a", "--exclude=mine")
+    assert read_files(tmp_path) == files | user_files
 
 
 @pytest.mark.parametrize("path", ["data", "job/data"])

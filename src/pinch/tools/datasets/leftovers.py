@@ -158,7 +158,9 @@ async def _plan_with_versions(
     if mixed_paths := copies - current_paths:
         other_label = planner.other.copies[min(mixed_paths)]
         refuse_paths(mixed_paths, f"outside this export are from another version ({other_label})", choice)
-    foreign_paths = await origins.find_foreign_files(planner.excluded_paths + outer_paths)
+    foreign_paths = await origins.find_foreign_files(
+        planner.excluded_paths + outer_paths, options.deletes_extra
+    )
     refuse_paths(foreign_paths, "outside this export may be from an earlier export", choice)
     planner.result.has_unknown_origin = not await origins.is_history_complete(planner.excluded_paths)
     return planner.result

@@ -4,7 +4,7 @@ import contextlib
 import os
 import stat
 from collections import defaultdict
-from collections.abc import AsyncIterator, Collection
+from collections.abc import AsyncIterator, Collection, Iterator
 
 from pinch.common.errors import NotFoundError, UsageError
 from pinch.model.manifest import join_path, parse_entry_key
@@ -25,6 +25,10 @@ from pinch.worker.mount.mountpoint import list_mounts
 
 def is_protected(path: bytes) -> bool:
     return is_git_repository(path) or os.path.basename(path) == OVERLAY_NAME
+
+
+def _is_spared(path: bytes) -> bool:
+    return is_protected(path) or is_partial_file(path)
 
 
 class OriginChecker:
@@ -76,30 +80,35 @@ class OriginChecker:
             return False
         return not await self._has_symlink(numbers | {self._tree.version.number}, suspect_paths)
 
-    async def find_foreign_files(self, roots: Collection[bytes]) -> list[bytes]:
+    async def find_foreign_files(self, roots: Collection[bytes], deletes_extra: bool) -> list[bytes]:
         """Return the files at and below `roots` whose content is not the version's, and of unknown origin.
 
-        A path that the version lacks is returned if it is in the copy of a deleted version.
+        A path that the version lacks is returned if it is in the copy of a deleted version. With
+        deletes_extra, an exclusion that matches such a path is the user's choice to keep it.
         """
         paths: list[bytes] = []
+        extra_paths: list[bytes] = []
 
         def record_state(piece: VersionPiece, state: FileState) -> None:
             if state == FileState.MODIFIED and stat.S_ISREG(piece.entry.mode):
                 paths.append(piece.path)
 
+        recorded_paths = self.find_deleted_exports(await self._select_parts_of_copy(roots))
+        roots = {*roots, *recorded_paths}
         entries = await find_entries(self._tree, roots)
+        extra_paths += [path for path in recorded_paths if path not in entries]
         is_complete = await self.is_history_complete(entries)
         origins = []
         for root in roots:
             directory = root if os.path.isdir(self._directory.get_local_path(root)) else os.path.dirname(root)
             for record in load_covering_records(self._directory.get_local_path(directory)):
                 if root not in entries:
-                    if self._is_of_deleted_version(record, directory) and not self._is_spared(root):
-                        paths.append(root)
+                    if self._is_of_deleted_version(record, directory):
+                        extra_paths.append(root)
                 elif not self._is_record_complete(record, directory):
                     is_complete = False
                     if directory == root and self._is_of_deleted_version(record, root):
-                        paths += await self._list_extra_paths(root)
+                        extra_paths += await self._list_extra_paths(root)
                 elif record.number != self._tree.version.number and directory == root:
                     origins += await self._list_copied_symlinks(record.number, root)
 
@@ -115,30 +124,65 @@ class OriginChecker:
             await compare_pieces(
                 self._pool, iterate_pieces(), self._directory, False, record_state, lambda _: None
             )
-        return sorted(set(paths))
+        return sorted({*paths, *(path for path in extra_paths if self._is_leftover(path, deletes_extra))})
+
+    async def _select_parts_of_copy(self, roots: Collection[bytes]) -> Collection[bytes]:
+        """Without a record of the dataset, the directory above an export may be any, such as a home."""
+        records = load_covering_records(self._directory.path)
+        if any(record.dataset_id == self._tree.version.dataset_id for record in records):
+            return roots
+        return {*await find_entries(self._tree, roots), *filter(self._is_excluded, roots)}
+
+    def _is_leftover(self, path: bytes, deletes_extra: bool) -> bool:
+        """`path` is in the copy of a deleted version, and the exported version lacks it.
+
+        An export sets each file's mtime, so a file whose ctime equals that was written by the user.
+        """
+        if _is_spared(path) or (deletes_extra and self._selection.exclusions.is_excluded(path)):
+            return False
+        if not self._is_excluded(path):
+            return True
+        for _, local_path in self._iterate_paths([path]):
+            with contextlib.suppress(OSError):
+                status = os.lstat(local_path)
+                if not stat.S_ISDIR(status.st_mode) and status.st_mtime_ns != status.st_ctime_ns:
+                    return True
+        return False
 
     def find_deleted_exports(self, roots: Collection[bytes]) -> list[bytes]:
-        """Return the paths at and below `roots` that have their own record of a deleted version.
+        """Return the paths at and below `roots` that have their own record of a deleted version."""
+        return [
+            path
+            for path, local_path in self._iterate_paths(roots)
+            if (record := load_record(local_path))
+            and self._is_of_deleted_version(record, path)
+            and not os.path.islink(local_path)
+        ]
+
+    def _iterate_paths(self, roots: Collection[bytes]) -> Iterator[tuple[bytes, bytes]]:
+        """Yield each path at and below `roots` that is not spared, with its local path.
 
         Pinch's mounts are skipped: they have no records, and reading another run's can fail the caller's run.
         """
-        paths, pending_paths = [], list(roots)
         directory = LocalDirectory(os.path.realpath(self._directory.path), self._directory.base)
         mount_paths = set(map(os.fsencode, list_mounts()))
+        pending_paths = [(root, directory.get_local_path(root), True) for root in roots]
         while pending_paths:
-            local_path = directory.get_local_path(path := pending_paths.pop())
-            if local_path in mount_paths or os.path.islink(local_path):
+            path, local_path, may_be_directory = pending_paths.pop()
+            if local_path in mount_paths or _is_spared(path):
                 continue
-            if (record := load_record(local_path)) and self._is_of_deleted_version(record, path):
-                paths.append(path)
-            else:
-                pending_paths += self._list_children(path)
-        return paths
+            yield path, local_path
+            if may_be_directory and not os.path.islink(local_path):
+                with contextlib.suppress(OSError), os.scandir(local_path) as entries:
+                    pending_paths += [
+                        (join_path(path, item.name), item.path, item.is_dir(follow_symlinks=False))
+                        for item in entries
+                    ]
 
     async def _list_extra_paths(self, root: bytes) -> list[bytes]:
         """Return the local paths that the version lacks in its directories at and below `root`."""
         paths: set[bytes] = set()
-        if not self._is_spared(root):
+        if not _is_spared(root):
             paths.add(root)
             async for key, entry in self._tree.iterate_items(create_entry_ranges(root)):
                 if (path := parse_entry_key(key)) in paths:  # A directory precedes its children.
@@ -153,13 +197,13 @@ class OriginChecker:
         if not os.path.islink(local_path := self._directory.get_local_path(path)):
             with contextlib.suppress(OSError):
                 names = os.listdir(local_path)
-        return [child for name in names if not self._is_spared(child := join_path(path, name))]
+        return [child for name in names if not _is_spared(child := join_path(path, name))]
 
-    def _is_spared(self, path: bytes) -> bool:
-        return is_protected(path) or is_partial_file(path) or self._selection.exclusions.is_excluded(path)
+    def _is_excluded(self, path: bytes) -> bool:
+        return any(map(self._selection.exclusions.is_excluded, iterate_ancestors(path)))
 
     def _is_of_deleted_version(self, record: ExportRecord, directory: bytes) -> bool:
-        is_same_tree = (record.dataset_id, record.root) == (self._tree.version.dataset_id, directory)
+        is_same_tree = record.dataset_id == self._tree.version.dataset_id and record.root in (directory, None)
         return is_same_tree and record.number not in self._versions
 
     def _is_record_complete(self, record: ExportRecord, directory: bytes) -> bool:
