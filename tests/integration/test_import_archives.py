@@ -1,8 +1,11 @@
 """Imports from archives that are damaged, or whose names need decoding."""
 
+import bz2
 import calendar
 import gzip
 import io
+import lzma
+import os
 import subprocess
 import tarfile
 import zipfile
@@ -58,7 +61,44 @@ def test_tar_with_zeros_from_its_last_member_is_refused(cluster, tmp_path):
         import_url(cluster, f"tar://study::{path}")
 
 
-@pytest.mark.parametrize("blocking_factor", [1, 20, 126, 2048, 8192])
+@pytest.mark.parametrize("member_index", [-1, -2])
+def test_interrupted_download_into_a_sparse_file_is_refused(cluster, tmp_path, member_index):
+    files = create_random_files(4, 20_000, 0)
+    source, path = write_tree(tmp_path / "study", files), tmp_path / "a.tar"
+    with tarfile.open(path, "w") as archive:
+        archive.add(source, "study")
+    with tarfile.open(path) as archive:
+        received_bytes = archive.getmembers()[member_index].offset_data + 5000
+    size = path.stat().st_size
+    os.truncate(path, received_bytes)
+    os.truncate(path, size)
+    with pytest.raises(UsageError, match="damaged or incomplete"):
+        import_url(cluster, f"tar://study::{path}")
+
+
+def test_tar_whose_last_member_ends_in_zeros_is_imported(cluster, tmp_path):
+    source, path = write_tree(tmp_path / "study", files := {"a": b"1" + bytes(100_000)}), tmp_path / "a.tar"
+    subprocess.run(["tar", "-cf", path, "-C", source.parent, "study"], check=True)
+    assert import_url(cluster, f"tar://study::{path}") == files
+
+
+@pytest.mark.parametrize("suffix", ["tgz", "tbz2", "txz", "tar.gz", "tar.bz2", "tar.xz"])
+def test_compressed_tar_with_a_decimal_record_size_is_imported(cluster, tmp_path, suffix):
+    source, path = write_tree(tmp_path / "study", FILES), tmp_path / f"a.{suffix}"
+    subprocess.run(["tar", "-b", "1000", "-cf", tmp_path / "plain", "-C", source.parent, "study"], check=True)
+    compress = {"gz": gzip.compress, "z2": bz2.compress, "xz": lzma.compress}[suffix[-2:]]
+    path.write_bytes(compress((tmp_path / "plain").read_bytes()))
+    assert import_url(cluster, f"tar://study::{path}") == FILES
+
+
+def test_zero_tail_that_fills_a_decimal_record_is_refused(cluster, tmp_path):
+    path = tmp_path / "a.tar"
+    path.write_bytes(create_tar(tmp_path, "")[:150_000].ljust(1000 * tarfile.BLOCKSIZE, b"\0"))
+    with pytest.raises(UsageError, match="damaged or incomplete"):
+        import_url(cluster, f"tar://study::{path}")
+
+
+@pytest.mark.parametrize("blocking_factor", [1, 20, 126, 500, 1000, 2000, 2048, 8192, 10000])
 def test_tar_with_any_usual_record_size_is_imported(cluster, tmp_path, blocking_factor):
     source, path = write_tree(tmp_path / "study", FILES), tmp_path / "a.tar"
     subprocess.run(["tar", "-b", str(blocking_factor), "-cf", path, "-C", source.parent, "study"], check=True)

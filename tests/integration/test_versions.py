@@ -138,6 +138,15 @@ def test_credentials_that_an_editor_has_saved_are_not_published(cluster, tmp_pat
     assert result.returncode == 2 and "Pinch" in result.stderr, result.stderr
 
 
+@pytest.mark.parametrize("encoding", ["utf-16-le", "utf-16-be"])
+@pytest.mark.parametrize("comment_length", [0, 1500])
+def test_token_in_utf_16_without_a_mark_is_not_published(cluster, tmp_path, encoding, comment_length):
+    text = f"# é{' ' * comment_length}\n{cluster.config.token}"
+    source = write_tree(tmp_path, {"settings": text.encode(encoding)})
+    result = cluster.run_pinch("publish", source, create_dataset_name(), check=False)
+    assert result.returncode == 2 and "holds a Pinch token" in result.stderr, result.stderr
+
+
 def test_ls_quotes_control_characters_only_on_a_terminal(cluster):
     label = cluster.publish_files({"a\x1b[2J": b""}).label
     assert cluster.run_pinch("ls", label).stdout == "a\x1b[2J\n"

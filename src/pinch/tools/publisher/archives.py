@@ -1,5 +1,6 @@
 """What an import of a tar or zip file needs beyond fsspec's index of it."""
 
+import errno
 import gzip
 import lzma
 import math
@@ -8,15 +9,25 @@ import tarfile
 import zipfile
 import zlib
 
+from fsspec.implementations.local import LocalFileOpener
+
 from pinch.model.digest import CHUNK_BYTES
 
 ARCHIVE_ERRORS = (tarfile.TarError, zipfile.BadZipFile, gzip.BadGzipFile, lzma.LZMAError, zlib.error)
-# tar pads an archive to a whole record, by default of 10 KiB. Only a power of 2 may be a larger record.
+# tar pads an archive to a whole record, by default of 10 KiB. A larger record must divide a round size.
 MAX_UNALIGNED_TAR_RECORD_BYTES = 64 << 10
 MAX_TAR_RECORD_BYTES = 8 << 20
+MAX_DECIMAL_TAR_RECORD_BYTES = 10_000 * tarfile.BLOCKSIZE
+TAR_COMPRESSIONS = {".tgz": "gzip", ".tbz": "bz2", ".tbz2": "bz2", ".txz": "xz"}  # fsspec infers the others.
 ZIP_UTF8_FLAG = 0x800
 ZIP_DOS_SYSTEM = 0
 ZIP_UNIX_SYSTEM = 3
+
+
+def get_tar_options(url: str) -> dict[str, dict[str, str]]:
+    """Return the arguments of `url_to_fs` that select the compression of a tar file in the chained `url`."""
+    compression = TAR_COMPRESSIONS.get(os.path.splitext(url)[1].lower())
+    return {"tar": {"compression": compression}} if compression and url.startswith("tar://") else {}
 
 
 def check_tar_end(archive: tarfile.TarFile) -> None:
@@ -25,16 +36,34 @@ def check_tar_end(archive: tarfile.TarFile) -> None:
     tarfile takes an invalid header for the end. Reading to the end also verifies a compressor's checksum.
     """
     file, offset, padding_bytes = archive.fileobj, archive.offset, 0
-    file.seek(offset)
+    last_member = archive.getmembers()[-1] if offset else None
+    has_last_data = bool(last_member and last_member.size)
+    is_unwritten = has_last_data and _is_hole_to_end(file, offset - tarfile.BLOCKSIZE)
+    file.seek(max(offset - tarfile.BLOCKSIZE, 0))
+    last_block = file.read(min(offset, tarfile.BLOCKSIZE))
     while (data := file.read(CHUNK_BYTES)) and not data.strip(b"\0"):
         padding_bytes += len(data)
     size = offset + padding_bytes
     record_bytes = max(MAX_UNALIGNED_TAR_RECORD_BYTES, math.gcd(size, MAX_TAR_RECORD_BYTES))
-    if data or not tarfile.BLOCKSIZE <= padding_bytes < record_bytes + 2 * tarfile.BLOCKSIZE:
+    # Zeros that begin within a member reach its last byte.
+    if last_member and last_block[(last_member.size - 1) % tarfile.BLOCKSIZE if has_last_data else 0]:
+        record_bytes = max(record_bytes, math.gcd(size, MAX_DECIMAL_TAR_RECORD_BYTES))
+    if data or is_unwritten or not tarfile.BLOCKSIZE <= padding_bytes < record_bytes + 2 * tarfile.BLOCKSIZE:
         raise ValueError(
             f"the archive is damaged or incomplete: offset {offset} has neither a header nor its end. "
             "If it is intact, extract it and publish that directory"
         )
+
+
+def _is_hole_to_end(file: object, offset: int) -> bool:
+    """Return whether `file` is local and has no written data from `offset` on, as in a partial download."""
+    if isinstance(file, LocalFileOpener):
+        with open(file.path, "rb") as local_file:
+            try:
+                os.lseek(local_file.fileno(), offset, os.SEEK_DATA)
+            except OSError as error:
+                return error.errno == errno.ENXIO
+    return False
 
 
 def decode_zip_names(archive: zipfile.ZipFile) -> None:

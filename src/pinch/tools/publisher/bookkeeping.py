@@ -40,10 +40,9 @@ def describe_partial_file(name: bytes) -> str:
 
 
 def search_text(pattern: re.Pattern[bytes], data: bytes) -> bool:
-    """Return whether the ASCII `pattern` is in `data`, which may be UTF-16 with a byte order mark."""
-    if data.startswith(UTF16_MARKS):
-        data = data.decode("utf-16", "replace").encode()
-    return pattern.search(data) is not None
+    """Return whether the ASCII `pattern` is in `data`, which may be UTF-16 in either byte order."""
+    text = data[2:] if data.startswith(UTF16_MARKS) else data
+    return pattern.search(text.replace(b"\0", b"")) is not None
 
 
 def find_cluster_problem(directory: bytes, name: bytes) -> str | None:

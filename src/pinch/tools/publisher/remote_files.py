@@ -25,7 +25,7 @@ from pinch.common.errors import PinchError, UnavailableError
 from pinch.common.transport.retries import draw_backoff_seconds
 from pinch.model.digest import CHUNK_BYTES
 from pinch.model.manifest import join_path
-from pinch.tools.publisher.archives import ARCHIVE_ERRORS, check_tar_end, decode_zip_names
+from pinch.tools.publisher.archives import ARCHIVE_ERRORS, check_tar_end, decode_zip_names, get_tar_options
 from pinch.tools.publisher.source import (
     TIME_RANGE_NS,
     Piece,
@@ -76,7 +76,7 @@ class RemoteFiles:
     @cached_property
     def _location(self) -> tuple[Any, str]:
         file_system, path = fsspec.core.url_to_fs(
-            self.url, use_listings_cache=False, skip_instance_cache=True
+            self.url, use_listings_cache=False, skip_instance_cache=True, **get_tar_options(self.url)
         )
         if isinstance(file_system, CachingFileSystem):
             raise ValueError("a cache may return an object's earlier content: name the source itself")

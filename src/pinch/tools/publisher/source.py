@@ -19,7 +19,7 @@ from pinch.common.errors import UsageError
 from pinch.common.system.linux import F_GET_SEALS, get_file_system_type
 from pinch.model.digest import CHUNK_BYTES
 from pinch.model.manifest import MAX_FILE_BYTES, MAX_INLINE_BYTES, MAX_PATH_BYTES
-from pinch.tools.publisher.bookkeeping import CLUSTER_KEYS_PATTERN, UTF16_MARKS, search_text
+from pinch.tools.publisher.bookkeeping import CLUSTER_KEYS_PATTERN, search_text
 from pinch.tools.publisher.path_filter import PathFilter
 from pinch.tools.publisher.placeholders import MAX_PLACEHOLDER_BYTES, describe_placeholder, is_git_submodule
 from pinch.tools.publisher.symlinks import ExcludedTargetError
@@ -191,7 +191,7 @@ def _check_times(root: bytes, file: SourceFile) -> SourceFile:
 
 def refuse_credentials(root: bytes, file: SourceFile, data: bytes) -> None:
     """Every reader of the dataset would get them."""
-    max_bytes = MAX_INLINE_BYTES * (2 if data.startswith(UTF16_MARKS) else 1)
+    max_bytes = MAX_INLINE_BYTES * (2 if b"\0" in data else 1)  # UTF-16 text has null bytes.
     if file.size <= max_bytes and search_text(CREDENTIALS_PATTERN, data):
         raise create_source_error(
             root, file.path, "it holds a Pinch token or key: move it, or pass --exclude"
