@@ -128,9 +128,42 @@ def test_two_runs_that_repartition_a_table_conflict(cluster, tmp_path):
     assert_refused(cluster, "table/a/new.parquet would become", tmp_path / "b", version.dataset_name)
 
 
+@pytest.mark.parametrize(
+    ("other_path", "old_path", "template"),
+    [
+        ("_metadata", "2020/old.parquet", "{}/new.parquet"),
+        ("raw", "old/a.parquet", "table/{}.parquet"),
+        ("raw", "old/a.parquet", "table/{}/new.parquet"),
+        ("raw", "old/a.parquet", "day={}/new.parquet"),
+        ("raw", "all.csv", "day={}/new.csv"),
+        ("raw", "all.json", "day={}/data_0.json"),
+    ],
+)
+def test_table_at_the_root_is_replaced_by_only_one_of_two_runs(
+    cluster, tmp_path, other_path, old_path, template
+):
+    version = cluster.publish_files({old_path: b"0\n", other_path: b"0\n"})
+    scripts = [
+        f"rm -r {old_path.partition('/')[0]}; {create_write_script(template.format(key))}" for key in "ab"
+    ]
+    save_script(cluster, version, tmp_path / "a", scripts[0])
+    run_shell(cluster, version, tmp_path / "b", scripts[1])
+    assert_refused(cluster, f"{template.format('a')} would become", tmp_path / "b", version.dataset_name)
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="the paths equal those of a repartitioned table"
 )
+def test_tasks_that_clear_a_cache_below_the_root_save_their_own_results(cluster, tmp_path):
+    version = cluster.publish_files({"derived/cache/old.parquet": b"0\n", "raw": b"0\n"})
+    for index in range(2):
+        script = f"rm -r derived/cache; {create_write_script(f'derived/sub-{index}/trials.parquet')}"
+        run_shell(cluster, version, tmp_path / str(index), script)
+    cluster.run_pinch("save", tmp_path / "0", version.dataset_name)
+    result = cluster.run_pinch("save", tmp_path / "1", version.dataset_name, check=False)
+    assert result.returncode == 0, result.stderr
+
+
 @pytest.mark.parametrize(
     ("old_path", "template"),
     [("cache/old.parquet", "sub-{}/trials.parquet"), ("best.json", "seed={}/metrics.json")],
@@ -206,13 +239,7 @@ def test_rerun_with_fewer_numbered_files_is_refused(cluster, tmp_path, template)
         ("table", "day=1/trials-{}.parquet"),
         ("table", "day=1/data_{}.csv"),
         ("table.parquet", "chunk-{}.parquet"),
-        pytest.param(
-            "table",
-            "trials-{}.parquet",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the names equal those of independent results"
-            ),
-        ),
+        ("table", "trials-{}.parquet"),
     ],
 )
 def test_rerun_with_fewer_parts_of_a_partition_is_refused(cluster, tmp_path, directory, template):
@@ -221,6 +248,32 @@ def test_rerun_with_fewer_parts_of_a_partition_is_refused(cluster, tmp_path, dir
     save_script(cluster, version, tmp_path / "a", create_write_script(*paths), *arguments)
     run_shell(cluster, version, tmp_path / "b", create_write_script(*paths[:2], content="2"))
     assert_refused(cluster, f"{paths[2]} would become", tmp_path / "b", *arguments, "--overwrite")
+
+
+@pytest.mark.parametrize(
+    ("template", "first_number", "rerun_count"),
+    [
+        ("table/trials-{}.parquet", 0, 1),
+        ("table/v2-trials-{:05}.arrow", 0, 1),
+        ("day=1/trials-{}.parquet", 0, 1),
+        ("day=1/trials-{}.parquet", 1, 2),
+        ("day=1/data_{}.csv", 1, 1),
+        pytest.param(
+            "table/trials-{}.parquet",
+            1,
+            2,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the names equal those of independent results"
+            ),
+        ),
+    ],
+)
+def test_rerun_with_fewer_named_parts_is_refused(cluster, tmp_path, template, first_number, rerun_count):
+    version, name = cluster.publish_files({"raw": b"0\n"}), create_dataset_name()
+    paths = [template.format(first_number + index) for index in range(3)]
+    save_script(cluster, version, tmp_path / "a", create_write_script(*paths), name)
+    run_shell(cluster, version, tmp_path / "b", create_write_script(*paths[:rerun_count], content="2"))
+    assert_refused(cluster, f"{paths[rerun_count]} would become", tmp_path / "b", name, "--overwrite")
 
 
 def test_same_command_with_fewer_numbered_files_is_refused(cluster, tmp_path):
@@ -326,7 +379,6 @@ def test_results_are_tidied_during_an_unrelated_run(cluster, tmp_path, script):
     save_results(cluster, tmp_path, name, 3 if "exit 3" in script else 0)
 
 
-@pytest.mark.xfail(strict=True, raises=LaterRunError, reason="the times equal those of a later `cp -p`")
 def test_results_with_only_old_mtimes_are_given_modes_during_an_unrelated_run(cluster, tmp_path):
     version, name = cluster.publish_files({"raw": b"0\n"}), create_dataset_name()
     os.utime(write_tree(tmp_path, {"template": b"0\n"}) / "template", (0, 0))
@@ -340,8 +392,10 @@ def test_results_with_only_old_mtimes_are_given_modes_during_an_unrelated_run(cl
     [
         "cp -p --backup ../template a",
         "cp -p ../template a; ln b link",
+        "cp -p ../template a; chmod -R g+w .",
+        "for path in a b c; do cp -p ../template $path; done; exit 0",
         pytest.param(
-            "cp -p ../template a; chmod -R g+w .",
+            "cp -p ../template a; chmod -R g+w .; exit 0",
             marks=pytest.mark.xfail(
                 strict=True, raises=AssertionError, reason="the times equal those after a user's `chmod -R`"
             ),
@@ -368,16 +422,26 @@ def save_without_conflict(cluster, *arguments):
     assert result.returncode == 0, result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=SaveRefusedError, reason="it equals a rerun with fewer parts")
-def test_first_numbered_file_of_a_partition_is_corrected(cluster, tmp_path):
+@pytest.mark.parametrize(
+    "numbers",
+    [
+        (1, 2, 3),
+        pytest.param(
+            (0, 1, 2),
+            marks=pytest.mark.xfail(
+                strict=True, raises=SaveRefusedError, reason="it equals a rerun with fewer parts"
+            ),
+        ),
+    ],
+)
+def test_first_numbered_file_of_a_partition_is_corrected(cluster, tmp_path, numbers):
     version, name = cluster.publish_files({"raw": b"0\n"}), create_dataset_name()
-    paths = [f"alpha=0.1/subject{number}.parquet" for number in (1, 2, 3)]
+    paths = [f"alpha=0.1/subject{number}.parquet" for number in numbers]
     save_script(cluster, version, tmp_path / "a", create_write_script(*paths), name)
     run_shell(cluster, version, tmp_path / "b", create_write_script(paths[0], content="2"))
     save_without_conflict(cluster, tmp_path / "b", name, "--overwrite")
 
 
-@pytest.mark.xfail(strict=True, raises=SaveRefusedError, reason="no file identifies its earlier save")
 def test_task_is_continued_after_a_save_that_only_removed_a_part(cluster, tmp_path):
     version = cluster.publish_files(
         {"table/old.parquet": b"0\n", "table/kept.parquet": b"0\n", "raw": b"0\n"}
@@ -386,3 +450,12 @@ def test_task_is_continued_after_a_save_that_only_removed_a_part(cluster, tmp_pa
     save_script(cluster, version, tmp_path / "b", "echo 1 > table/b.parquet")
     run_shell(cluster, version, tmp_path / "a", "echo 1 > table/a.parquet")
     save_without_conflict(cluster, tmp_path / "a", version.dataset_name)
+
+
+def test_save_that_changes_nothing_does_not_adopt_another_runs_removal(cluster, tmp_path):
+    version = cluster.publish_files({"table/old.parquet": b"0\n", "table/kept.parquet": b"0\n"})
+    save_script(cluster, version, tmp_path / "first", "echo 1 > table/b.parquet")
+    save_script(cluster, version, tmp_path / "second", "rm table/old.parquet")
+    save_script(cluster, version, tmp_path / "a", "rm table/old.parquet")
+    run_shell(cluster, version, tmp_path / "a", "echo 1 > table/a.parquet")
+    assert_refused(cluster, "table/b.parquet would become", tmp_path / "a", version.dataset_name)

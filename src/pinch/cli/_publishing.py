@@ -53,7 +53,7 @@ def print_skipped_paths(source: PathFilter) -> None:
         print_notice(f"skipped Pinch's own state in {summarize_paths(paths)}")
 
 
-def publish_and_print(source: Source, name: str, options: PublishOptions, as_json: bool) -> None:
+def publish_and_print(source: Source, name: str, options: PublishOptions, as_json: bool) -> PublishResult:
     config = load_client_config()
     interrupt_on_sigterm()
     started_at = time.monotonic()
@@ -102,4 +102,4 @@ def publish_and_print(source: Source, name: str, options: PublishOptions, as_jso
             report_unused_patterns=report_unused_patterns,
             acknowledge=print_result,
         )
-        publish_source(config, source, name, options)
+        return publish_source(config, source, name, options)

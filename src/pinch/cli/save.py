@@ -22,6 +22,7 @@ from pinch.tools.publisher.run_output import (
     get_output_directory,
     lock_output,
 )
+from pinch.tools.publisher.save_conflicts import record_save
 
 
 @click.command()
@@ -72,4 +73,6 @@ def command(
             timeout_seconds=timeout,
             check_base=source.check_base,
         )
-        publish_and_print(source, name, options, as_json)
+        result = publish_and_print(source, name, options, as_json)
+        if result.is_new and options.derivation and options.derivation.removed_paths and output:
+            record_save(output.path, result.version)

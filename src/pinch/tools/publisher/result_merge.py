@@ -16,7 +16,7 @@ from pinch.tools.datasets.tree import VersionTree, create_entry_ranges
 from pinch.tools.publisher.numbered_files import get_series_numbers, get_series_template
 from pinch.tools.publisher.save_history import BaseHistory
 from pinch.tools.publisher.source import create_source_error
-from pinch.tools.publisher.table_parts import is_numbered_part
+from pinch.tools.publisher.table_parts import TABLE_SUFFIXES, is_numbered_part, is_part_series
 
 TABLE_MARKER_NAMES = (b"_SUCCESS", b"_metadata", b"_common_metadata")
 ZARR_METADATA_NAMES = (b".zarray", b".zattrs", b".zmetadata", b"zarr.json")
@@ -43,7 +43,8 @@ class MergeChecker:
         self._array_paths: set[bytes] = set()
         self._table_paths: set[bytes] = set()
         self._partition_paths: set[bytes] = set()
-        self._last_paths: dict[bytes, bytes] = {}  # Of each series of numbered files, by its template.
+        # The first and the last path of each series of numbered files, by its template.
+        self._series: dict[bytes, tuple[bytes, bytes]] = {}
 
     def add_file(self, path: bytes) -> None:
         """`path` is a regular file that the run has created."""
@@ -55,11 +56,12 @@ class MergeChecker:
         elif self._is_part(path) and directory not in self.extended_directories:
             self._partition_paths.add(directory)
         if (template := get_series_template(path)) != path and (
-            self.overwrites or self._is_numbered_part(path)
+            self.overwrites
+            or name.endswith(TABLE_SUFFIXES)
+            or is_numbered_part(os.path.join(self._prefix, path))
         ):
-            self._last_paths[template] = max(
-                self._last_paths.get(template, path), path, key=get_series_numbers
-            )
+            paths = sorted([*self._series.get(template, ()), path], key=get_series_numbers)
+            self._series[template] = paths[0], paths[-1]
 
     async def check_base(self, history: BaseHistory) -> None:
         base = history.base
@@ -94,7 +96,8 @@ class MergeChecker:
         """
         templates = {
             create_entry_key(os.path.join(self._prefix, path)): template
-            for template, path in self._last_paths.items()
+            for template, (_, path) in self._series.items()
+            if self.overwrites or self._is_part_series(template)
         }
         directories = defaultdict(set)
         for key in await history.base.find_items(templates):
@@ -105,10 +108,10 @@ class MergeChecker:
                 if (template := get_series_template(path)) in common_templates and not self._has_path(path):
                     other_paths[template].append(path)
             for template, paths in other_paths.items():
-                last_path = self._last_paths[template]
+                _, last_path = self._series[template]
                 paths.sort(key=get_series_numbers)
                 if get_series_numbers(paths[0]) > get_series_numbers(last_path):
-                    command = None if self._is_numbered_part(last_path) else self._command
+                    command = None if self._is_part_series(template) else self._command
                     await self._check_joint_write(history, directory, [last_path], paths[:1], command)
 
     async def _check_joint_write(
@@ -142,8 +145,8 @@ class MergeChecker:
             for key, entry in entries.items()
         )
 
-    def _is_numbered_part(self, path: bytes) -> bool:
-        return is_numbered_part(os.path.join(self._prefix, path))
+    def _is_part_series(self, template: bytes) -> bool:
+        return is_part_series(*(os.path.join(self._prefix, path) for path in self._series[template]))
 
     def _is_part(self, path: bytes) -> bool:
         return path.endswith(b".parquet") and bool(

@@ -142,8 +142,8 @@ class RunOutput(LocalSource):
             ended_at = max(ended_at, self._output.state.late_writes_ended_at)
         later_runs = [] if self._output else [run for run in iterate_runs() if run.started_at > ended_at]
         changed_files: dict[str, bytes] = {}  # A file with an old mtime, by the later run with its ctime.
-        # During these runs, all files that the saved run wrote were copied or given other modes.
-        copy_run_ids: set[str] | None = None
+        # During these runs, all that the saved run wrote was copied or given other modes. By is_directory.
+        copy_run_ids: dict[bool, set[str]] = {}
         for file in super().scan_files():
             # `cp -p`, `mv` and `chmod` change only the ctime, and the run may have set any mtime.
             if (
@@ -155,21 +155,21 @@ class RunOutput(LocalSource):
                     "exclude it, or use `pinch publish --base`"
                 )
                 raise create_source_error(self.root, file.path, problem)
-            if file.is_directory:
-                if run := self._find_later_remover(file, later_runs):
-                    raise self._create_later_run_error(file.path, run.run_id)
-            elif file.mtime_ns / 1e9 < self._run.started_at - MAX_CLOCK_SKEW_SECONDS:
-                for run in _select_runs_at(file.ctime_ns, later_runs):
+            if file.is_directory and (run := self._find_later_remover(file, later_runs)):
+                raise self._create_later_run_error(file.path, run.run_id)
+            runs = _select_runs_at(file.ctime_ns, later_runs)
+            if file.mtime_ns / 1e9 < self._run.started_at - MAX_CLOCK_SKEW_SECONDS:
+                for run in () if file.is_directory else runs:
                     changed_files.setdefault(run.run_id, file.path)
             elif file.mtime_ns / 1e9 <= ended_at:
-                run_ids = {run.run_id for run in _select_runs_at(file.ctime_ns, later_runs)}
-                copy_run_ids = run_ids if copy_run_ids is None else copy_run_ids & run_ids
+                run_ids = {run.run_id for run in runs if run.status == "succeeded"}
+                copy_run_ids[file.is_directory] = copy_run_ids.get(file.is_directory, run_ids) & run_ids
             if stat.S_ISREG(file.mode) and not self._is_hidden(file.path):
                 self._merge_checker.add_file(file.path)
             yield file
         # Outside an output directory, only its ctime shows a file that a later run has copied with `cp -p`.
         for run_id, path in changed_files.items():
-            if run_id not in (copy_run_ids or ()):
+            if run_id not in copy_run_ids.get(False, copy_run_ids.get(True, ())):
                 raise self._create_later_run_error(path, run_id)
 
     def _find_later_remover(self, directory: SourceFile, later_runs: list[RecordedRun]) -> RecordedRun | None:

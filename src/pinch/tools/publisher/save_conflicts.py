@@ -3,6 +3,7 @@
 A conflict in the content of one path is detected by `ManifestEditor`.
 """
 
+import contextlib
 import os
 import stat
 from collections import defaultdict
@@ -10,19 +11,37 @@ from collections.abc import Callable, Collection, Iterator
 from typing import NamedTuple
 
 from pinch.model.manifest import create_entry_key, join_path
+from pinch.model.protocol import Version
 from pinch.tools.datasets.diff import Change, iterate_changes
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.publisher.bookkeeping import OVERLAY_NAME
 from pinch.tools.publisher.exclusions import iterate_ancestors
+from pinch.tools.publisher.result_merge import iterate_files
 from pinch.tools.publisher.save_history import BaseHistory
 from pinch.tools.publisher.source import create_source_error
-from pinch.tools.publisher.table_parts import can_replace_part, get_part_kind
+from pinch.tools.publisher.table_parts import (
+    can_replace_part,
+    get_part_kind,
+    is_root_partition_part,
+    is_table_part,
+)
 
 
 class Replacement(NamedTuple):
     old_paths: list[bytes]  # Of one kind. Both the run and a later version have removed them.
     new_path: bytes  # Only that version has added it.
     directory: bytes
+
+
+def record_save(output_directory: bytes, version: Version) -> None:
+    """Record that a save of output_directory has created `version`, unless the directory is read-only."""
+    with contextlib.suppress(OSError):
+        os.close(os.open(_get_save_marker(output_directory, version), os.O_WRONLY | os.O_CREAT, 0o600))
+
+
+def _get_save_marker(output_directory: bytes, version: Version) -> bytes:
+    name = f"saved-{version.dataset_id}-{version.number}"
+    return os.path.join(output_directory, OVERLAY_NAME, name.encode())
 
 
 class ReplacementChecker:
@@ -38,10 +57,12 @@ class ReplacementChecker:
         self._root = root
         self._removed_paths = removed_paths
         self._is_skipped = is_skipped
+        self._is_root_a_table = True  # Whether the input version has nothing but a table's parts.
 
     async def check_base(self, origin: VersionTree, history: BaseHistory) -> None:
         base = history.base
         changes = await _find_changes(origin, base)
+        self._is_root_a_table = not changes or await _has_only_parts(origin)
         for replacement in self._find_replacements(changes):
             if await self._has_own_replacement(base, replacement, changes) and (
                 await self._is_replaced_by_other_version(origin, history, replacement.old_paths)
@@ -66,7 +87,9 @@ class ReplacementChecker:
             if self._find_removed_root(path):
                 if change.old and not (change.new and self._has_path(path)):
                     old_paths[directory].setdefault(kind, []).append(path)
-            elif not (change.old or self._has_path(path)):
+            elif not (
+                change.old or self._has_path(path) or (not directory and self._is_separate_result(path))
+            ):
                 new_paths[directory].setdefault(kind, path)
         for directory, paths_by_kind in old_paths.items():
             for paths in paths_by_kind.values():
@@ -75,6 +98,13 @@ class ReplacementChecker:
                 )
                 if new_path := next(candidates, None):
                     yield Replacement(paths, new_path, directory)
+
+    def _is_separate_result(self, path: bytes) -> bool:
+        """Return whether the new `path` is in a top directory that no reader combines with the output's."""
+        top_directory, separator, _ = path.partition(b"/")
+        return bool(separator) and not (
+            self._is_root_a_table or self._has_path(top_directory) or is_root_partition_part(path)
+        )
 
     async def _is_replaced_by_other_version(
         self, origin: VersionTree, history: BaseHistory, old_paths: list[bytes]
@@ -86,7 +116,8 @@ class ReplacementChecker:
         paths = set(old_paths)
         async for previous, tree in history.iterate_changing_versions(paths, origin):
             changes = await _find_changes(previous or origin, tree)
-            if not any(map(self._is_own_write, changes.values())) or any(
+            is_recorded = os.path.exists(_get_save_marker(self._root, tree.version))
+            if not (is_recorded or any(map(self._is_own_write, changes.values()))) or any(
                 not paths.isdisjoint(item.old_paths) for item in self._find_replacements(changes)
             ):
                 return True
@@ -137,6 +168,13 @@ class ReplacementChecker:
 async def _find_changes(old_tree: VersionTree, new_tree: VersionTree) -> dict[bytes, Change]:
     changes = iterate_changes(old_tree, new_tree, b"")
     return {change.path: change async for change in changes if change.kind != "metadata"}
+
+
+async def _has_only_parts(tree: VersionTree) -> bool:
+    async for path in iterate_files(tree, b""):
+        if not (is_table_part(path) or any(name.startswith((b"_", b".")) for name in path.split(b"/"))):
+            return False
+    return True
 
 
 def _find_common_directory(path: bytes, changes: dict[bytes, Change]) -> bytes:

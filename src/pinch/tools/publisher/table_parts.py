@@ -3,18 +3,39 @@
 import os
 import re
 
+from pinch.tools.publisher.numbered_files import get_series_numbers
+
 # The default names of pyarrow, dask, Spark, DuckDB and polars.
 NUMBERED_PART_PATTERN = re.compile(rb"part[-_.]?\d.*|\d+\.part|(data)?[-_.\d]+\.parquet", re.DOTALL)
 TABLE_SUFFIXES = (b".parquet", b".parq", b".pq", b".orc", b".avro", b".arrow", b".feather")
 
 
 def is_numbered_part(path: bytes) -> bool:
-    """In a directory KEY=VALUE or NAME.parquet, a table's suffix or DuckDB's prefix is sufficient."""
-    directory, name = os.path.split(path)
-    is_in_table = b"=" in os.path.basename(directory) or directory.endswith(TABLE_SUFFIXES)
-    return bool(NUMBERED_PART_PATTERN.fullmatch(name)) or (
-        is_in_table and (name.endswith(TABLE_SUFFIXES) or name.startswith(b"data_"))
+    """Return whether `path` has a writer's default name. DuckDB's for CSV counts only in a table."""
+    name = os.path.basename(path)
+    return bool(NUMBERED_PART_PATTERN.fullmatch(name)) or (_is_in_table(path) and name.startswith(b"data_"))
+
+
+def is_part_series(first_path: bytes, last_path: bytes) -> bool:
+    """Return whether the numbered files from first_path to last_path are parts of a table.
+
+    Writers number parts from 0, also after a custom prefix. Subjects and sessions usually start at 1.
+    """
+    return is_numbered_part(last_path) or (
+        last_path.endswith(TABLE_SUFFIXES)
+        and (get_series_numbers(first_path)[-1] == 0 or (first_path != last_path and _is_in_table(last_path)))
     )
+
+
+def _is_in_table(path: bytes) -> bool:
+    directory = os.path.dirname(path)
+    return b"=" in os.path.basename(directory) or directory.endswith(TABLE_SUFFIXES)
+
+
+def is_root_partition_part(path: bytes) -> bool:
+    """Return whether `path` has a table's format or name, and its top directory is KEY=VALUE."""
+    is_table_file = path.endswith((*TABLE_SUFFIXES, b".csv", b".tsv")) or is_numbered_part(path)
+    return is_table_file and b"=" in path.partition(b"/")[0]
 
 
 def is_table_part(path: bytes) -> bool:
