@@ -9,10 +9,11 @@ import os
 import re
 import stat
 from collections import defaultdict
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 
 from pinch.model.manifest import create_entry_key, parse_entry_key
 from pinch.tools.datasets.tree import VersionTree, create_entry_ranges
+from pinch.tools.publisher.exclusions import iterate_ancestors
 from pinch.tools.publisher.numbered_files import get_series_numbers, get_series_template
 from pinch.tools.publisher.save_history import BaseHistory
 from pinch.tools.publisher.source import create_source_error
@@ -20,6 +21,8 @@ from pinch.tools.publisher.table_parts import TABLE_SUFFIXES, is_numbered_part, 
 
 TABLE_MARKER_NAMES = (b"_SUCCESS", b"_metadata", b"_common_metadata")
 ZARR_METADATA_NAMES = (b".zarray", b".zattrs", b".zmetadata", b"zarr.json")
+MERGE_REMEDY = "choose another --into, or first remove that result with `pinch publish --base --remove`"
+CHUNK_NAME_PATTERN = re.compile(rb"(c\.)?\d+(\.\d+)*")
 # pyarrow and pandas write no marker, and name each part by a UUID, so a rerun replaces no file.
 # Outside a directory KEY=VALUE or NAME.parquet, a UUID after a custom prefix identifies a whole table.
 RANDOM_PART_PATTERN = re.compile(
@@ -41,6 +44,7 @@ class MergeChecker:
         self.overwrites = False
         self.extended_directories: set[bytes] = set()  # The run has seen their other files in its version.
         self._array_paths: set[bytes] = set()
+        self.chunk_paths: set[bytes] = set()  # The created and rewritten files with a Zarr chunk's name.
         self._table_paths: set[bytes] = set()
         self._partition_paths: set[bytes] = set()
         # The first and the last path of each series of numbered files, by its template.
@@ -77,6 +81,38 @@ class MergeChecker:
             await self._check_array(history, directory)
         await self._check_series(history)
 
+    async def check_inherited_arrays(
+        self, history: BaseHistory, origin: VersionTree | None, is_removed: Callable[[bytes], bool]
+    ) -> None:
+        """Refuse a rerun that fills an array of the base, whose metadata the output need not have.
+
+        The run has seen `origin`, and has deleted or rewritten its paths that `is_removed` accepts.
+        """
+        base = history.base
+        paths = {create_entry_key(os.path.join(self._prefix, path)): path for path in self.chunk_paths}
+        common_chunks = [paths[key] for key in await base.find_items(paths)]
+        markers = {
+            create_entry_key(os.path.join(self._prefix, directory, name)): directory
+            for parent in set(map(os.path.dirname, common_chunks))
+            for directory in (*iterate_ancestors(parent), b"")
+            for name in (b".zarray", b"zarr.json")
+        }
+        nodes = {markers[key] for key in await base.find_items(markers)}
+        arrays = defaultdict(list)
+        for path in common_chunks:
+            directory = next((item for item in (*iterate_ancestors(path), b"") if item in nodes), None)
+            if directory is not None and directory not in self._array_paths:
+                arrays[directory].append(path)
+        for directory, own_paths in arrays.items():
+            other_paths = [
+                path
+                async for path in self._iterate_base_files(base, directory)
+                if is_chunk_name(path) and not (self._has_path(path) or is_removed(path))
+            ]
+            if stale_path := await self._find_joint_write(history, own_paths, other_paths, origin=origin):
+                remedy = f"run the analysis again on {base.version.label}"
+                raise self._create_error(base, directory, stale_path, remedy)
+
     async def _check_array(self, history: BaseHistory, directory: bytes) -> None:
         """Tasks that each create the array write disjoint chunks. Other metadata is an ordinary conflict."""
         other_paths, common_chunks = [], []
@@ -87,7 +123,8 @@ class MergeChecker:
                 common_chunks.append(path)
         if other_paths and (self.overwrites or not self._has_chunks(directory)):
             raise self._create_error(history.base, directory, other_paths[-1])
-        await self._check_joint_write(history, directory, common_chunks, other_paths)
+        if stale_path := await self._find_joint_write(history, common_chunks, other_paths):
+            raise self._create_error(history.base, directory, stale_path)
 
     async def _check_series(self, history: BaseHistory) -> None:
         """Refuse an output that has only the first files of a series that one earlier version has written.
@@ -112,27 +149,27 @@ class MergeChecker:
                 paths.sort(key=get_series_numbers)
                 if get_series_numbers(paths[0]) > get_series_numbers(last_path):
                     command = None if self._is_part_series(template) else self._command
-                    await self._check_joint_write(history, directory, [last_path], paths[:1], command)
+                    if stale_path := await self._find_joint_write(history, [last_path], paths[:1], command):
+                        raise self._create_error(history.base, directory, stale_path)
 
-    async def _check_joint_write(
+    async def _find_joint_write(
         self,
         history: BaseHistory,
-        directory: bytes,
         own_paths: list[bytes],
         other_paths: list[bytes],
         command: str | None = None,
-    ) -> None:
-        """The output supersedes the result that had `own_paths`, so none of its `other_paths` may remain."""
-        if own_paths and other_paths and not await self._is_repeated_save(history.base, own_paths):
-            path = await history.find_joint_write(
-                [os.path.join(self._prefix, item) for item in own_paths],
-                [os.path.join(self._prefix, item) for item in other_paths],
-                command,
-            )
-            if path:
-                raise self._create_error(
-                    history.base, directory, path.removeprefix(self._prefix).lstrip(b"/")
-                )
+        origin: VersionTree | None = None,
+    ) -> bytes | None:
+        """The output supersedes the result that had `own_paths`. Return one of its `other_paths`."""
+        if not (own_paths and other_paths) or await self._is_repeated_save(history.base, own_paths):
+            return None
+        path = await history.find_joint_write(
+            [os.path.join(self._prefix, item) for item in own_paths],
+            [os.path.join(self._prefix, item) for item in other_paths],
+            command,
+            origin,
+        )
+        return path and path.removeprefix(self._prefix).lstrip(b"/")
 
     async def _is_repeated_save(self, base: VersionTree, paths: list[bytes]) -> bool:
         """Return whether the run has written all `paths`, and `base` has them with their mtimes."""
@@ -173,14 +210,19 @@ class MergeChecker:
         async for path in iterate_files(base, os.path.join(self._prefix, directory).rstrip(b"/")):
             yield path.removeprefix(self._prefix).lstrip(b"/")
 
-    def _create_error(self, base: VersionTree, directory: bytes, path: bytes) -> Exception:
+    def _create_error(
+        self, base: VersionTree, directory: bytes, path: bytes, remedy: str = MERGE_REMEDY
+    ) -> Exception:
         problem = (
             f"{base.version.label} has an earlier result there, whose "
-            f"{os.fsdecode(os.path.join(self._prefix, path))} would become a part of this one: choose "
-            "another --into, or first remove that result with `pinch publish --base --remove`. If both are "
-            "parts of one result, add this one with `pinch publish --base`"
+            f"{os.fsdecode(os.path.join(self._prefix, path))} would become a part of this one: {remedy}. "
+            "If both are parts of one result, add this one with `pinch publish --base`"
         )
         return create_source_error(self._root, directory, problem)
+
+
+def is_chunk_name(path: bytes) -> bool:
+    return bool(CHUNK_NAME_PATTERN.fullmatch(os.path.basename(path)))
 
 
 async def iterate_files(tree: VersionTree, root: bytes) -> AsyncIterator[bytes]:

@@ -12,12 +12,14 @@ from urllib.parse import unquote_to_bytes
 
 from pinch.common.errors import NotFoundError, UsageError
 from pinch.model.protocol import MAX_COMMAND_CHARACTERS, Provenance
+from pinch.model.symlinks import resolve_path
+from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.publisher.bookkeeping import OutputError, load_output_state
 from pinch.tools.publisher.derivation import Derivation
 from pinch.tools.publisher.exclusions import iterate_ancestors
 from pinch.tools.publisher.local_source import LocalSource
 from pinch.tools.publisher.path_filter import is_git_repository
-from pinch.tools.publisher.result_merge import MergeChecker, iterate_files
+from pinch.tools.publisher.result_merge import MergeChecker, is_chunk_name, iterate_files
 from pinch.tools.publisher.save_conflicts import ReplacementChecker, check_directory_modes
 from pinch.tools.publisher.save_history import BaseHistory
 from pinch.tools.publisher.source import SourceFile, create_source_error
@@ -47,6 +49,9 @@ class RunOutput(LocalSource):
         self._run = run
         self._prefix = prefix
         self._output = output
+        self._ended_at = max(
+            run.started_at + run.wall_seconds, output.state.late_writes_ended_at if output else 0
+        )
         self._filter.requires_own_targets = output is not None
         self._hidden_paths: set[bytes] = set()  # What the run has deleted or replaced in its own dataset.
         self._removed_paths: frozenset[bytes] = frozenset()  # Those that the save applies.
@@ -72,10 +77,14 @@ class RunOutput(LocalSource):
             return derivation
         self._hidden_paths = {unquote_to_bytes(item.path) for item in state.changes if item.source is None}
         self._merge_checker.extended_directories = set(map(unquote_to_bytes, state.directory_times))
+        self._filter.inherits_targets = True
         spared_paths: set[bytes] = set()
         directory_modes = []
         for change in state.changes:
             if change.source is None:
+                path = unquote_to_bytes(change.path)
+                if change.mode and not (self.has_path(path) or self._is_skipped(path)):
+                    raise self._create_removal_error(path, path)
                 continue
             path, source = unquote_to_bytes(change.path), unquote_to_bytes(change.source)
             if self._filter.is_path_excluded(path):
@@ -110,6 +119,10 @@ class RunOutput(LocalSource):
                             f"./{os.fsdecode(root)} to keep that directory as it is in the dataset"
                         )
                         raise create_source_error(self.root, path, problem)
+                    if not self.has_path(path) and self._is_changed_after_run(path):
+                        raise self._create_removal_error(path, root)
+        for path in self._filter.dangling_links:
+            await self._check_inherited_target(base, path)
         origin = history.find_tree(self._output.state.manifest_digest) if self._output else None
         if origin and self._removed_paths:
             await ReplacementChecker(self.root, self._removed_paths, self._is_skipped).check_base(
@@ -117,6 +130,37 @@ class RunOutput(LocalSource):
             )
         await check_directory_modes(self.root, self._guarded_modes, origin, base)
         await self._merge_checker.check_base(history)
+        if origin or not self._removed_paths:
+            await self._merge_checker.check_inherited_arrays(
+                history, origin if self._removed_paths else None, self._is_hidden
+            )
+
+    def _is_changed_after_run(self, path: bytes) -> bool:
+        """Return whether the nearest directory above the absent `path` has changed since the run."""
+        parent = next(filter(self.has_path, iterate_ancestors(path)))
+        return os.lstat(os.path.join(self.root, parent)).st_mtime > self._ended_at
+
+    def _create_removal_error(self, path: bytes, root: bytes) -> Exception:
+        problem = (
+            f"it may have been removed from the output directory after run {self._run.run_id}, and the save "
+            f"would remove it from the dataset: put it back, or exclude ./{os.fsdecode(root)} to keep that "
+            "as it is in the dataset"
+        )
+        return create_source_error(self.root, path, problem)
+
+    async def _check_inherited_target(self, base: VersionTree, path: bytes) -> None:
+        """Raise SourceError unless the symlink `path` leads to a path of `base` that the save keeps."""
+
+        def read_link(link_path: bytes) -> bytes | None:
+            local_path = os.path.join(self.root, link_path)
+            return os.readlink(local_path) if os.path.islink(local_path) else None
+
+        with contextlib.suppress(NotFoundError):
+            file = await base.resolve_file(target := resolve_path(path, read_link))
+            if not (self._is_hidden(target) or self._is_hidden(file.path)):
+                return
+        problem = f"it is a dangling symlink, also with the files of {base.version.label}: exclude it"
+        raise create_source_error(self.root, path, problem)
 
     def _check_renamed_source(self, path: bytes, source: bytes) -> None:
         """The excluded `path` has the content of the version's `source`, which must stay in the dataset."""
@@ -137,9 +181,7 @@ class RunOutput(LocalSource):
         return self._filter.is_path_excluded(path) or any(map(is_git_repository, iterate_ancestors(path)))
 
     def scan_files(self) -> Iterator[SourceFile]:
-        ended_at = self._run.started_at + self._run.wall_seconds
-        if self._output:
-            ended_at = max(ended_at, self._output.state.late_writes_ended_at)
+        ended_at = self._ended_at
         later_runs = [] if self._output else [run for run in iterate_runs() if run.started_at > ended_at]
         changed_files: dict[str, bytes] = {}  # A file with an old mtime, by the later run with its ctime.
         # During these runs, all that the saved run wrote was copied or given other modes. By is_directory.
@@ -164,6 +206,8 @@ class RunOutput(LocalSource):
             elif file.mtime_ns / 1e9 <= ended_at:
                 run_ids = {run.run_id for run in runs if run.status == "succeeded"}
                 copy_run_ids[file.is_directory] = copy_run_ids.get(file.is_directory, run_ids) & run_ids
+            if stat.S_ISREG(file.mode) and is_chunk_name(file.path):
+                self._merge_checker.chunk_paths.add(file.path)
             if stat.S_ISREG(file.mode) and not self._is_hidden(file.path):
                 self._merge_checker.add_file(file.path)
             yield file
@@ -273,6 +317,9 @@ def lock_output(run: RecordedRun, directory: str) -> Iterator[LockedOutput | Non
             last_run and last_run.run_id == run.run_id != writer_id and _has_succeeded_before(writer_id, run)
         ):
             writer_id = run.run_id
+        status = _stat_state_without_writer(path)
+        if not writer_id and status and status.st_mtime > run.started_at + run.wall_seconds:
+            writer_id = "of an earlier release"
         if writer_id not in ("", run.run_id):
             raise UsageError(
                 f"the later run or mount {writer_id} has written to {path}, so it is not the output of run "
@@ -301,12 +348,24 @@ def _has_succeeded_before(run_id: str, run: RecordedRun) -> bool:
 
 
 def _find_last_writer(output_directory: str) -> RecordedRun | None:
+    """Earlier releases record the directory for a reader too. A writer's snapshot sets the state's ctime."""
     path = os.path.realpath(output_directory)
+    status, last_run = _stat_state_without_writer(path), None
     for run in iterate_runs():
         if run.late_output_directory == path:
             _add_late_output(run)
         if run.output_directory == path:
-            return run
+            if status is None or status.st_ctime >= run.started_at:
+                return run
+            last_run = last_run or run
+    return last_run
+
+
+def _stat_state_without_writer(output_directory: str) -> os.stat_result | None:
+    """Return the status of the state's file, if an earlier release has written it."""
+    with contextlib.suppress(OSError, OutputError):
+        if (state := load_output_state(os.fsencode(output_directory))) and not state.writer_run_id:
+            return os.stat(f"{output_directory}/{STATE_DIRECTORY_NAME}/changes.json")
     return None
 
 

@@ -20,14 +20,19 @@ class BaseHistory:
         return VersionTree(self.base.fetcher, version) if version else None
 
     async def find_joint_write(
-        self, paths: Collection[bytes], others: Collection[bytes], command: str | None = None
+        self,
+        paths: Collection[bytes],
+        others: Collection[bytes],
+        command: str | None = None,
+        origin: VersionTree | None = None,
     ) -> bytes | None:
         """Return one of `others` whose entry in the base is from a version that wrote one of `paths` too.
 
-        With `command`, only a save of that command counts, and only if its own base still exists.
+        With `command`, only a save of that command counts, and only if its own base still exists. With
+        `origin`, only a later version counts.
         """
         base_entries = await _find_entries(self.base, others)
-        async for previous, tree in self.iterate_changing_versions(paths):
+        async for previous, tree in self.iterate_changing_versions(paths, origin):
             version = tree.version
             if command is not None and not (
                 version.provenance

@@ -4,7 +4,7 @@ import os
 import re
 from collections.abc import Collection, Iterator
 
-from pinch.model.symlinks import MAX_FOLLOWED_LINK_COUNT
+from pinch.model.symlinks import MAX_FOLLOWED_LINK_COUNT, is_target_contained
 from pinch.tools.publisher.bookkeeping import (
     CLUSTER_SIGNATURES,
     EXPORT_MARKER_NAME,
@@ -34,12 +34,14 @@ ANNEX_OBJECT_PATTERN = re.compile(r"/\.git/(.+/)?annex/objects/")
 
 class SourceFilter(PathFilter):
     requires_own_targets = False  # Refuse a symlink that would be rewritten or followed.
+    inherits_targets = False  # Keep a dangling relative symlink, and add it to `dangling_links`.
 
     def __init__(
         self, root: bytes, patterns: Collection[str], includes_git: bool, prefix: bytes = b""
     ) -> None:
         super().__init__(Exclusions(patterns, root, follows_symlinks=True, prefix=prefix), includes_git)
         self.excluded_files = ExcludedFiles(root)
+        self.dangling_links: set[bytes] = set()
         self._root = root
         self._real_root = os.fsdecode(os.path.realpath(root))
         self._state_directories = {
@@ -59,7 +61,13 @@ class SourceFilter(PathFilter):
 
         def get_link_target(path: bytes) -> bytes | None:
             self._check_symlink(path)
-            target = links.get_target(path)
+            try:
+                target = links.get_target(path)
+            except FileNotFoundError:
+                target = os.readlink(os.path.join(self._root, path))
+                if not (self.inherits_targets and is_target_contained(path, target)):
+                    raise
+                self.dangling_links.add(path)
             if self.requires_own_targets and target != os.readlink(os.path.join(self._root, path)):
                 problem = (
                     "it is a symlink that leaves the results, so its target in the run is unknown here: "

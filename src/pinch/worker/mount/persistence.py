@@ -62,6 +62,9 @@ def close_overlay(overlay: Overlay, syncs_output: bool, retains_files: bool) -> 
     """
     if not overlay.has_state:
         return None
+    # A record states whether its path is replaced, which changes without a write of the state.
+    directories = (node for node in overlay.version_nodes.values() if node.is_directory)
+    overlay.has_unsaved_changes |= overlay.has_changes and any(node.hidden_names for node in directories)
     overlay.save_changes(includes_times=True)
     for node in overlay.nodes.values():
         if node.exists or not (retains_files and node.open_count):

@@ -14,7 +14,9 @@ def iterate_changes(version_nodes: Iterable[Node]) -> Iterator[Change]:
             continue
         path, entry = node.path, node.source.entry
         for name in node.hidden_names if node.is_directory else ():
-            yield Change(quote_from_bytes(join_path(path, name)))
+            child = node.children.get(name)
+            stored_mode = child.mode if child and child.is_stored and not child.source else 0
+            yield Change(quote_from_bytes(join_path(path, name)), mode=stored_mode)
         is_modified = not node.is_directory and (node.has_patch or node.mtime_ns != entry.mtime_ns)
         if path and (is_modified or not node.is_at_source_path or node.mode != entry.mode):
             yield Change(

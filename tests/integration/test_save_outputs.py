@@ -1,0 +1,137 @@
+"""`pinch save` of an output directory that depends on its version, or was changed after its run."""
+
+import json
+import os
+import shutil
+
+import pytest
+
+from tests.integration.test_save import assert_refused, run_shell
+from tests.integration.test_save_conflicts import create_write_script, save_script
+from tests.support.cluster import create_dataset_name
+
+FILES = {"array/0": b"0\n", "array/1": b"0\n", "raw": b"0\n"}
+
+
+@pytest.mark.parametrize(
+    ("script", "removed_path"),
+    [
+        ("echo 1 > array/0", "array/0"),
+        ("echo 1 > array/0", "array"),
+        ("rm array/0; sync array; echo 1 > array/0", "array/0"),
+        ("echo 1 > new; mv new array/0", "array/0"),
+        ("rm -r array; mkdir array; echo 1 | tee array/0 array/1", "array"),
+        ("rm -r array; mkdir array; echo 1 | tee array/0 array/1", "array/0"),
+    ],
+)
+def test_rewritten_file_that_the_user_has_removed_stays_in_the_dataset(
+    cluster, tmp_path, script, removed_path
+):
+    version, output_directory = cluster.publish_files(FILES), tmp_path / "output"
+    run_shell(cluster, version, output_directory, f"{script}; echo 1 > result")
+    shutil.move(output_directory / removed_path, tmp_path / "moved")
+    assert_refused(cluster, "removed from the output directory", output_directory, version.dataset_name)
+    pattern = "./array" if "mkdir" in script else "./array/0"
+    assert_refused(cluster, f"exclude {pattern} ", output_directory, version.dataset_name, "--overwrite")
+    cluster.run_pinch("save", output_directory, version.dataset_name, "--exclude", pattern)
+    assert cluster.read_files(version.dataset_name) == FILES | {"result": b"1\n"}
+
+
+@pytest.mark.parametrize("is_continued", [False, True])
+def test_deletions_apply_after_the_user_has_removed_a_new_file(cluster, tmp_path, is_continued):
+    version, output_directory = cluster.publish_files(FILES), tmp_path / "output"
+    scripts = ["echo 1 | tee raw scratch; sync raw", "rm raw; rm -r array; mkdir array; echo 1 > array/0"]
+    for script in scripts if is_continued else ["; ".join(scripts)]:
+        run_shell(cluster, version, output_directory, script)
+    (output_directory / "scratch").unlink()
+    cluster.run_pinch("save", output_directory, version.dataset_name)
+    assert cluster.read_files(version.dataset_name) == {"array/0": b"1\n"}
+
+
+@pytest.mark.parametrize(("marker", "template"), [(".zarray", "array/0.{}"), ("zarr.json", "array/c/{}/0")])
+@pytest.mark.parametrize("has_first_chunk", [False, True])
+@pytest.mark.parametrize("content", ["1", "2"])
+def test_rerun_is_not_merged_into_the_versions_array(
+    cluster, tmp_path, marker, template, has_first_chunk, content
+):
+    paths = [template.format(index) for index in range(3)]
+    version = cluster.publish_files(
+        {f"array/{marker}": b"{}"} | ({paths[0]: b"0\n"} if has_first_chunk else {})
+    )
+    name, options = version.dataset_name, ["--overwrite"] * (content == "2")
+    save_script(cluster, version, tmp_path / "a", create_write_script(*paths))
+    run_shell(cluster, version, tmp_path / "b", create_write_script(paths[0], paths[2], content=content))
+    assert_refused(cluster, f"{paths[1]} would become", tmp_path / "b", name, *options)
+    assert_refused(cluster, f"run the analysis again on {name}@2", tmp_path / "b", name, *options)
+
+
+def test_regions_of_the_versions_array_are_saved_and_computed_again(cluster, tmp_path):
+    version = cluster.publish_files({"array/.zarray": b"{}", "array/0": b"0\n", "array/4": b"0\n"})
+    name = version.dataset_name
+    for index in (0, 2):
+        save_script(cluster, version, tmp_path / str(index), f"echo 1 | tee array/{index} array/{index + 1}")
+    cluster.run_pinch("save", tmp_path / "0", name)
+    save_script(cluster, version, tmp_path / "again", "echo 2 | tee array/0 array/1", name, "--overwrite")
+    save_script(cluster, cluster.list_versions(name)[-1], tmp_path / "part", "echo 3 > array/2")
+    assert [int(cluster.read_files(name)[f"array/{index}"]) for index in range(5)] == [2, 2, 3, 1, 0]
+
+
+def test_symlink_to_a_file_of_the_version_is_saved(cluster, tmp_path):
+    version = cluster.publish_files(FILES)
+    name = version.dataset_name
+    script = "mkdir sorting; ln -s ../raw sorting/input; ln -s array current; ln -s current/1 chunk"
+    run_shell(cluster, version, tmp_path / "output", script)
+    assert_refused(cluster, "dangling symlink", tmp_path / "output", create_dataset_name())
+    assert_refused(cluster, "dangling symlink", tmp_path / "output", name, "--into", "results")
+    cluster.run_pinch("save", tmp_path / "output", name)
+    for path in ("sorting/input", "current/0", "chunk"):
+        assert cluster.run_pinch("cat", f"{name}/{path}").stdout == "0\n"
+
+
+@pytest.mark.parametrize(
+    "script",
+    ["ln -s absent link", "ln -s array/0 link; rm -r array", "ln -s ../raw link", "ln -s $PWD/raw link"],
+)
+def test_symlink_that_would_dangle_in_the_dataset_is_refused(cluster, tmp_path, script):
+    version = cluster.publish_files(FILES)
+    run_shell(cluster, version, tmp_path / "output", script)
+    assert_refused(cluster, "link: it is a dangling symlink", tmp_path / "output", version.dataset_name)
+
+
+def write_earlier_state(output_directory, **fields):
+    """Rewrite the state as 820a07a does, which records no writer."""
+    path = output_directory / ".pinch-overlay/changes.json"
+    state = json.loads(path.read_text())
+    names = ("format_version", "version", "manifest_digest", "changes")
+    path.write_text(json.dumps({name: state[name] for name in names} | fields))
+
+
+def test_later_deletion_by_an_earlier_release_is_not_saved(cluster, tmp_path):
+    version, output_directory = cluster.publish_files(FILES), tmp_path / "output"
+    run_shell(cluster, version, output_directory, "echo 1 > result")
+    write_earlier_state(output_directory, changes=[{"path": "raw"}])
+    assert_refused(cluster, "is not the output of run", output_directory, version.dataset_name)
+
+
+@pytest.mark.parametrize("first_status", [0, 3])
+def test_reader_of_an_earlier_release_is_not_taken_for_the_writer(cluster, tmp_path, first_status):
+    version, output_directory = cluster.publish_files(FILES), tmp_path / "output"
+    environment = cluster.environment | {"XDG_STATE_HOME": str(tmp_path)}
+    arguments = ["run", version.label, "--output-directory", output_directory, "--", "sh", "-c"]
+    script = f"echo 1 > $PINCH_DATA/result; exit {first_status}"
+    cluster.run_pinch(*arguments, script, environment=environment, check=False)
+    state_path = output_directory / ".pinch-overlay/changes.json"
+    mtime_ns = state_path.stat().st_mtime_ns
+    write_earlier_state(output_directory)
+    os.utime(state_path, ns=(mtime_ns, mtime_ns))
+    cluster.run_pinch(*arguments, "true", environment=environment)
+    for path in tmp_path.glob("pinch/runs/*.json"):  # 820a07a records the directory for a reader too.
+        path.write_text(
+            json.dumps(json.loads(path.read_text()) | {"output_directory": str(output_directory)})
+        )
+    name = create_dataset_name()
+    result = cluster.run_pinch("save", output_directory, name, environment=environment, check=False)
+    if first_status:
+        assert result.returncode == 2 and "has failed with status 3" in result.stderr, result.stderr
+    else:
+        assert "result" in cluster.list_versions(name)[0].provenance.command
