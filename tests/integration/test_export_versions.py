@@ -638,6 +638,19 @@ def test_nested_export_of_a_deleted_version_is_refused(cluster, tmp_path, path, 
     cluster.run_pinch("export", f"{name}/b", tmp_path / "b")
 
 
+@pytest.mark.parametrize(
+    ("path", "directory"), [("new/deep", "new/deep"), ("new/0", "new"), ("new/deep/0", "new/deep")]
+)
+def test_parts_of_a_deleted_and_another_version_do_not_share_a_directory(cluster, tmp_path, path, directory):
+    version = cluster.publish_files({"b/0": b"1"})
+    label = cluster.publish_files(
+        dict.fromkeys(["b/0", "new/0", "new/deep/0"], b"2"), version.dataset_name
+    ).label
+    cluster.run_pinch("export", f"{label}/{path}", tmp_path / directory)
+    cluster.run_pinch("delete", label)
+    assert_refused(cluster, tmp_path, "outside this export", f"{version.label}/b", tmp_path / "b")
+
+
 @pytest.mark.parametrize("pattern", ["./old", "old/1", "1"])
 def test_excluded_path_that_only_a_deleted_version_has_is_refused(cluster, tmp_path, pattern):
     version = cluster.publish_files({"a/0": b"1", "old/1": b"1"})

@@ -19,6 +19,7 @@ from pinch.tools.publisher.exclusions import iterate_ancestors
 
 # An extended attribute, so that a finished export has no path that the version lacks.
 RECORD_ATTRIBUTE = "user.pinch.export"
+PART_ATTRIBUTE = "user.pinch.part"  # It is empty. A part of a version was exported to or below the directory.
 FLOCK_STRUCT = struct.Struct("hhqqi4x")
 # The offsets of the byte-range locks on a directory.
 DESTINATION_OFFSET = 0
@@ -85,6 +86,21 @@ def save_record(destination: bytes, record: ExportRecord) -> bool:
     with contextlib.suppress(OSError):
         os.setxattr(destination, RECORD_ATTRIBUTE, msgspec.msgpack.encode(record))
         return True
+    return False
+
+
+def mark_part(directory: bytes, base: bytes) -> None:
+    """Mark `directory` and its ancestors for as long as they have the names of the version's `base`."""
+    for local_path, path in zip(iterate_ancestors(directory), iterate_ancestors(base), strict=False):
+        if os.path.basename(local_path) != os.path.basename(path):
+            return
+        with contextlib.suppress(OSError):
+            os.setxattr(local_path, PART_ATTRIBUTE, b"")
+
+
+def is_marked_part(local_path: bytes) -> bool:
+    with contextlib.suppress(OSError):
+        return PART_ATTRIBUTE in os.listxattr(local_path, follow_symlinks=False)
     return False
 
 

@@ -29,6 +29,7 @@ from pinch.tools.datasets.destination import (
     DestinationSynchronizer,
     ExportRecord,
     lock_destination,
+    mark_part,
     mark_record_overwritten,
     remove_record,
     save_record,
@@ -222,6 +223,7 @@ class _Export:
             self._leftovers.partial_paths.append(path)
 
     def _save_record(self) -> None:
+        mark_part(self._destination, self._selection.directory.base)
         if self._is_directory:
             version = self._selection.tree.version
             root = None if self._leftovers.has_unknown_origin else self._selection.root

@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator, Collection, Iterator
 from pinch.common.errors import NotFoundError, UsageError
 from pinch.model.manifest import join_path, parse_entry_key
 from pinch.model.protocol import Version
-from pinch.tools.datasets.destination import ExportRecord, load_covering_records, load_record
+from pinch.tools.datasets.destination import ExportRecord, is_marked_part, load_covering_records, load_record
 from pinch.tools.datasets.directory import FileState, LocalDirectory, Selection, compare_pieces
 from pinch.tools.datasets.history import VERSION_CONCURRENCY, find_entries, find_other_paths
 from pinch.tools.datasets.symlinks import Origin, iterate_contained_pieces
@@ -131,7 +131,14 @@ class OriginChecker:
         records = load_covering_records(self._directory.path)
         if any(record.dataset_id == self._tree.version.dataset_id for record in records):
             return roots
-        return {*await find_entries(self._tree, roots), *filter(self._is_excluded, roots)}
+        entries = await find_entries(self._tree, roots)
+        return [
+            root
+            for root in roots
+            if root in entries
+            or self._is_excluded(root)
+            or is_marked_part(self._directory.get_local_path(root))
+        ]
 
     def _is_leftover(self, path: bytes, deletes_extra: bool) -> bool:
         """`path` is in the copy of a deleted version, and the exported version lacks it.
