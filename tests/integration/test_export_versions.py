@@ -571,6 +571,26 @@ def test_copy_is_updated_while_its_version_is_collected(cluster, tmp_path, monke
     assert (read_files(tmp_path), len(cluster.list_versions(name))) == (files, 1)
 
 
+@pytest.mark.parametrize(("first_number", "second_number"), [(2, 3), (3, 2), (1, 3)])
+def test_copy_is_updated_although_another_versions_manifest_is_lost(
+    cluster, tmp_path, first_number, second_number
+):
+    name = create_dataset_name()
+    versions = [cluster.publish_files({"a": create_random_bytes(5000, seed)}, name) for seed in (1, 2, 3)]
+    cluster.run_pinch("export", f"{name}@{first_number}", write_tree(tmp_path, {"notes": b"mine"}))
+    for paths in cluster.find_chunk_files(versions[0].dataset_id, versions[0].root.chunk.digest).values():
+        for path in paths:
+            path.unlink()
+    arguments = [f"{name}@{second_number}", tmp_path, "--overwrite", "--timeout", "3"]
+    if first_number == 1:
+        assert_refused(cluster, tmp_path, f"data of {name}@1, whose manifest is unavailable", *arguments)
+    cluster.run_pinch("export", *arguments, *["--delete", "--exclude=notes"] * (first_number == 1))
+    assert read_files(tmp_path) == {"a": create_random_bytes(5000, second_number), "notes": b"mine"}
+    result = cluster.run_pinch("diff", f"{name}@3", f"{name}@1", "--timeout", "3", check=False)
+    assert f"a manifest page in {name}@1 " in result.stderr
+    cluster.run_pinch("delete", f"{name}@1")
+
+
 @pytest.mark.parametrize("path", ["a/new", "a/new/1"])
 def test_new_directory_of_a_deleted_version_is_not_kept(cluster, tmp_path, path):
     version = cluster.publish_files({"a/0": b"1"})

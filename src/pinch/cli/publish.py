@@ -18,6 +18,7 @@ from pinch.model.names import parse_reference
 from pinch.tools.cluster.administration import parse_dataset_name
 from pinch.tools.publisher.derivation import Derivation, parse_version_path
 from pinch.tools.publisher.local_source import EmptySource, LocalSource
+from pinch.tools.publisher.output_deletions import DeletionChecker
 from pinch.tools.publisher.publish import PublishOptions
 from pinch.tools.publisher.source import Source
 from pinch.worker.ipc.enclosing_run import pin_reference
@@ -119,4 +120,7 @@ def command(
     options = PublishOptions(
         derivation, None, allow_removal, allow_damage and not locations, processes, timeout
     )
+    if derivation and isinstance(source, LocalSource):
+        checker = DeletionChecker(source, parse_dataset_name(name), derivation)
+        options = options._replace(check_base=checker.check_base)
     publish_and_print(source, name, options, as_json)

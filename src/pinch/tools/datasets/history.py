@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator, Collection, Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from pinch.common.errors import ChunkUnavailableError
 from pinch.model.manifest import MAX_PATH_BYTES, Entry, create_entry_key, parse_entry_key
 from pinch.model.protocol import Version
 from pinch.tools.datasets.diff import iterate_changes
@@ -40,6 +41,7 @@ class OtherPaths:
     directories: set[bytes] = field(default_factory=set)
     files: dict[bytes, Signature] = field(default_factory=dict)  # From before the file was hashed.
     copies: dict[bytes, str] = field(default_factory=dict)  # The label of the version that a file equals.
+    unreadable_versions: list[Version] = field(default_factory=list)  # Their manifests are unavailable.
 
 
 async def find_entries(tree: VersionTree, paths: Collection[bytes]) -> dict[bytes, Entry]:
@@ -58,13 +60,12 @@ async def find_other_paths(
     """Search at and below `roots`. Each version is compared with the next one in the direction of `tree`."""
     result = OtherPaths()
 
-    async def find_roots(pair: tuple[Version, Version]) -> list[bytes]:
-        return list(await find_entries(VersionTree(tree.fetcher, pair[0]), roots))
+    async def find_roots(pair: tuple[Version, Version]) -> list[bytes] | None:
+        with contextlib.suppress(ChunkUnavailableError):
+            return list(await find_entries(VersionTree(tree.fetcher, pair[0]), roots))
+        return None
 
-    pairs = chain_items(_iterate_neighbors(tree.version, versions))
-    async for (version, neighbor), found_roots in map_in_order(find_roots, pairs, VERSION_CONCURRENCY):
-        if not (found_roots := [root for root in found_roots if root not in result.copies]):
-            continue
+    async def search_version(version: Version, neighbor: Version, found_roots: list[bytes]) -> None:
         other_tree, files = VersionTree(tree.fetcher, version), set()
         changes = iterate_changes(
             other_tree, VersionTree(tree.fetcher, neighbor), os.path.commonpath(found_roots)
@@ -80,6 +81,20 @@ async def find_other_paths(
         result.copies |= dict.fromkeys(
             await find_equal_files(pool, other_tree, directory, files), version.label
         )
+
+    pairs = chain_items(_iterate_neighbors(tree.version, versions))
+    async with contextlib.aclosing(map_in_order(find_roots, pairs, VERSION_CONCURRENCY)) as results:
+        async for (version, neighbor), found_roots in results:
+            if found_roots is None:
+                result.unreadable_versions.append(version)
+            elif found_roots := [root for root in found_roots if root not in result.copies]:
+                is_readable = neighbor not in result.unreadable_versions
+                try:
+                    await search_version(version, neighbor if is_readable else tree.version, found_roots)
+                except ChunkUnavailableError:
+                    result.unreadable_versions.append(version)
+                if roots <= result.copies.keys():
+                    break
     return result
 
 

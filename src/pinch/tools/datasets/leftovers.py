@@ -121,9 +121,17 @@ async def _plan_with_versions(
         f"are directories with other content where {label} has files",
         "move them, or pass --delete",
     )
+    unreadable_versions = planner.other.unreadable_versions
     if replaced_paths and not options.deletes_extra:
         versions[:] = versions or await fetch_versions(pool.metadata, tree.version.dataset_name)
         replaced = await find_other_paths(pool, tree, versions, directory, set(replaced_paths))
+        unreadable_versions += replaced.unreadable_versions
+        for version in replaced.unreadable_versions:
+            refuse_paths(
+                set(replaced_paths) - replaced.copies.keys(),
+                f"may be the last copy of data of {version.label}, whose manifest is unavailable",
+                "move them, or pass --delete",
+            )
         for path, other_label in replaced.copies.items():
             if replaced.files[path].size > MAX_INLINE_BYTES:
                 planner.removed_copies.setdefault(other_label, []).append(path)
@@ -134,7 +142,9 @@ async def _plan_with_versions(
                 f"may be the last copy of data of {version.label}",
                 f"run `pinch verify {version.label}`, and publish or move what is lost",
             )
-    origins = OriginChecker(pool, selection, directory, versions, replaced_paths, has_version_paths)
+    # A version whose manifest is unavailable counts as deleted.
+    readable_versions = [item for item in versions if item not in unreadable_versions]
+    origins = OriginChecker(pool, selection, directory, readable_versions, replaced_paths, has_version_paths)
     if options.keeps_extra:
         kept_paths = planner.unknown_paths + planner.excluded_paths
         planner.result.has_unknown_origin = not await origins.is_history_complete(kept_paths)

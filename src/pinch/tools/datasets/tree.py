@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from pinch.common.errors import FormatError, NotFoundError, UsageError
+from pinch.common.errors import ChunkUnavailableError, FormatError, NotFoundError, UsageError
 from pinch.model.digest import CHUNK_BYTES, DIGEST_BYTES, ChunkReference, count_chunks
 from pinch.model.manifest import (
     CHUNKS_PER_SEGMENT,
@@ -142,7 +142,13 @@ class VersionTree:
         page = self._pages.pop(chunk, None)
         if page is None:
             data = self._find_page(chunk.digest)
-            page = decode_page(data or bytes(await self.fetcher.fetch_chunk(chunk, None)))
+            try:
+                page = decode_page(data or bytes(await self.fetcher.fetch_chunk(chunk, None)))
+            except ChunkUnavailableError as error:  # It names the fetcher's version.
+                message = str(error).replace(
+                    f" in {self.fetcher.version.label} ", f" in {self.version.label} ", 1
+                )
+                raise ChunkUnavailableError(message) from None
             self.loaded_pages.add(chunk)
         self._pages[chunk] = page
         if len(self._pages) > CACHED_PAGE_COUNT:
