@@ -8,5 +8,14 @@
 
 **Test.** `tests/integration/test_import_archives.py`: `test_tar_that_ends_early_is_refused` and `test_tar_with_any_usual_record_size_is_imported`.
 
-**Cost and limits.** An archive from `tar -b 1000` may have to be extracted first. Zeros that begin in the last member, or in the last 64 KiB, equal a
-valid archive. `test_tar_with_zeros_from_its_last_member_is_refused` is the expected failure.
+**Second fix.** A download into a sparse file leaves a hole. A local plain archive is refused if `SEEK_DATA` finds nothing from its last member's last block on
+(`test_interrupted_download_into_a_sparse_file_is_refused`).
+
+**Cost and limits.** An intact archive whose last member ends in zeros must be extracted first if a sparse copy or a compressing file system has made them a hole. Large records are
+[F316](bug-F316-intact-tar-gz-is-refused.md).
+
+## Proof
+
+The remainder is a tail of zeros that were written, compressed or served remotely, and that begins in the last member or within the last record. Those bytes equal what `tar` writes for a tree whose last
+file ends in zeros, and which has no later files. Headers have checksums, but data has none, and there is no count of members. That archive must be imported
+(`test_tar_whose_last_member_ends_in_zeros_is_imported`). No fix is left to try. `test_tar_with_zeros_from_its_last_member_is_refused` is the expected failure.

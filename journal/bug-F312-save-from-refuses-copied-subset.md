@@ -5,9 +5,10 @@ The save exits with 2. It is a remainder of F287, and worked at 820a07a.
 
 **Cause.** F287's exception needs a file whose mtime is within the saved run.
 
-**Attempt.** Open. Birth times were tried as evidence, but `cp -p` over an existing file keeps its inode and birth time. These results therefore have the
-times of results that a later run has overwritten, which must be refused (F228). Left to try: record the paths that a run writes outside `{data}`.
+**Fix.** If the run wrote no file with a new mtime, its directories are the evidence. `chmod -R` and `cp -a` give them a ctime in the later run and keep their mtime. A later run that only
+overwrites the files does neither.
 
-**Test.** `tests/integration/test_save_conflicts.py`: `test_results_with_only_old_mtimes_are_given_modes_during_an_unrelated_run`, an expected failure.
+**Test.** `tests/integration/test_save_conflicts.py`: `test_results_with_only_old_mtimes_are_given_modes_during_an_unrelated_run`, and the loop over `a b c` in
+`test_later_runs_copy_is_refused_if_it_changes_other_ctimes`.
 
-**Cost and limits.** `pinch publish --base` adds the results, without the run's provenance.
+**Cost and limits.** The remainder of [F313](bug-F313-save-from-accepts-copy-after-chmod.md) applies to such results too.

@@ -1,11 +1,22 @@
-# An intact compressed tar file with a large record is refused (open)
+# An intact tar file with a large record was refused
 
 **Found.** By the second tester of the transfers' fixes. An archive from `tar -b 1000 -czf` counted as incomplete. It was a regression from F288.
 
-**Cause.** The limit on trailing zeros applied to compressed files too, whose checksum shows that the download is complete.
+**Cause.** A record over 64 KiB had to be a power of 2.
 
-**Attempt that was undone.** Allowing a compressed file any record of up to 8 MiB. The next tester then compressed an interrupted download, whose tail was zeros, and 2 of its
-5 files were imported with status 0. The two archives look alike, and the refusal loses nothing.
+**Fix.** Partial. It may also divide 10,000 blocks, if the last member's last byte is not zero. Zeros that begin within a member reach that byte.
 
-**Test.** In `tests/integration/test_import_archives.py`, `test_compressed_tar_with_an_unaligned_large_record_is_imported` is the expected failure, and
-`test_tar_that_was_compressed_with_a_zero_tail_is_refused` fails with that attempt.
+**Test.** `tests/integration/test_import_archives.py`: `test_tar_with_any_usual_record_size_is_imported`, `test_compressed_tar_with_a_decimal_record_size_is_imported` and
+`test_zero_tail_that_fills_a_decimal_record_is_refused`. `test_compressed_tar_with_an_unaligned_large_record_is_imported` is the expected failure.
+
+**Cost and limits.** A tail of zeros is accepted if it begins exactly between two members and is shorter than such a record that divides the archive's size.
+
+## Attempts
+
+Allowing a compressed file any record of up to 8 MiB was undone. The next tester compressed an interrupted download, and 2 of its 5 files were imported with status 0.
+`test_tar_that_was_compressed_with_a_zero_tail_is_refused` fails with it.
+
+## Proof
+
+`tar -b N` pads to any multiple of 512 bytes. So every archive with a tail of zeros equals an intact one of its first members, with N its number of blocks. The two tests above have such archives. Accepting every N
+accepts every interrupted download, and the refusal loses nothing. No fix is left to try.

@@ -18,6 +18,15 @@ origin is unknown.
 hashes the replaced files beside an unknown one once more, and refuses if no version has their content. Doing so in the top
 directory too refused the ordinary case of an edited file beside a user's own.
 
-**Second attempt.** In the top directory, a replaced file that no version has now counts if the unknown path differs from it only in
-numbers, as chunks do. The test is `test_copy_without_a_record_is_not_mixed_with_another_dataset`. Its expected failure is a copy that
-equals the version apart from an extra file: byte for byte, that is also a user's copy with a file of their own, which an export must accept.
+## Attempts
+
+1. Hashing the replaced files in the top directory too refused an edited file beside a user's own, as stated above.
+2. In the top directory, a replaced file that no version has now counts if the unknown path differs from it only in numbers, as chunks do. This was kept. Its test is
+   `test_copy_without_a_record_is_not_mixed_with_another_dataset`, whose case `7` is the expected failure.
+
+## Proof
+
+The remainder is a directory without extended attributes, whose files equal the version's apart from an extra one. `cp -r` of another dataset's export leaves it. So does `cp -r` of
+this version's export, to which the user adds a file with the same bytes. Names, contents, modes and attributes are equal, `cp` sets new times in both, and the cluster may have
+deleted the other dataset. The export must keep the user's file and succeed (`test_user_files_are_removed_only_with_delete`), so it does the same for the other. A record in a file
+would survive `cp -r`, but not a copy of one subdirectory or of `*`, and an export would then have a path that its version lacks. No fix is left to try.

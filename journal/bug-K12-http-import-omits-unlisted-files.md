@@ -14,9 +14,15 @@ metadata files are requested by name. A Zarr store whose metadata the server den
 **Cost and limits.** Two more requests for each directory. HTTP has no way to ask for names that a listing leaves out, so
 other dot files stay undetectable: a server with such a file and one without answer every request alike, except for its name.
 
-**Still open.** The transfers tester found that Debian's Apache also hides `a~`, `a#`, `CVS` and the like. A server's responses
+## Proof
+
+The transfers tester found that Debian's Apache also hides `a~`, `a#`, `CVS` and the like. A server's responses
 are the same with and without a hidden file, except at that file's own URL, and the names cannot be enumerated. The expected
 failure is `test_file_that_the_listing_hides_is_imported`.
+
+No fix is left to try.
+
+## Attempts
 
 Refusing an `index.html` of links alone was tried and undone. It can be detected, since that name returns the same body. But it is the only
 listing that a static host has, the releases import it, and the tester's script for F32 serves its links that way, so the refusal broke

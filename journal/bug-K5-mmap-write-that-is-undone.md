@@ -14,9 +14,16 @@ expected failure.
 which has no writeback and never changes a time for a mapping: a reader cannot tell such a writer from an idle mapping, which
 must stay publishable.
 
-**Second attempt, on tmpfs.** The tester's script published a torn file there at its 18th try. Refusing every file that has a writer
+## Attempts
+
+On tmpfs, the tester's script published a torn file there at its 18th try. Refusing every file that has a writer
 closes the gap, but failed `test_file_with_idle_mapping_is_published`, which is any notebook with an `np.memmap` in a `/tmp` on tmpfs.
 Soft-dirty bits would need a write to the other process's `clear_refs`, and a kernel option that the test machine lacks. Instead, each read
 of such a file is repeated 8 times, and the script then found nothing in 60 s. The test is `test_publish_tmpfs.py`:
-`test_active_writer_is_detected_although_both_passes_read_the_same`. A write that is undone between any two reads leaves the same bytes and
-status as none, so that remains.
+`test_active_writer_is_detected_although_both_passes_read_the_same`.
+
+## Proof
+
+On tmpfs, a store to a mapped page causes no fault, and changes no time or counter of the file. A writer that sets and restores bytes in step with the reads therefore leaves the same results of every read and `stat` as
+an idle mapping of a file with those bytes, for any number of reads. The kernel offers no snapshot of the file, and refuses a lease or a write seal while it is mapped. Only stopping the writer, which is user code, would tell
+them apart. No fix is left to try.
