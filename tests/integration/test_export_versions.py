@@ -18,6 +18,7 @@ from pinch.model.digest import CHUNK_BYTES, create_chunk_reference
 from pinch.tools.cluster.administration import call_cluster
 from pinch.tools.datasets import destination, export, history, leftovers
 from pinch.tools.datasets.fetcher import open_fetcher
+from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.publisher import batches
 from tests.support.cluster import PINCH_COMMAND, create_dataset_name
 from tests.support.exports import describe_tree, export_version
@@ -586,8 +587,13 @@ def test_copy_is_updated_although_another_versions_manifest_is_lost(
         assert_refused(cluster, tmp_path, f"data of {name}@1, whose manifest is unavailable", *arguments)
     cluster.run_pinch("export", *arguments, *["--delete", "--exclude=notes"] * (first_number == 1))
     assert read_files(tmp_path) == {"a": create_random_bytes(5000, second_number), "notes": b"mine"}
-    result = cluster.run_pinch("diff", f"{name}@3", f"{name}@1", "--timeout", "3", check=False)
-    assert f"a manifest page in {name}@1 " in result.stderr
+
+    async def read_first_manifest(metadata):
+        async with open_fetcher(metadata, name, 3) as fetcher:
+            await VersionTree(fetcher, versions[0]).find_entry(b"a")
+
+    with pytest.raises(PinchError, match=f"a manifest page in {name}@1 "):
+        call_cluster(read_first_manifest, cluster.config)
     cluster.run_pinch("delete", f"{name}@1")
 
 

@@ -314,6 +314,19 @@ class _Publish:
             return version
         raise NotFoundError(f"the version {self._dataset_name}@{name} does not exist")
 
+    def _find_origin(self, versions: list[Version], derivation: Derivation) -> Version:
+        """After a restore or a deletion, another number may have the run's content."""
+        matches = [item for item in versions if item.manifest_digest == derivation.origin_digest]
+        if matches:
+            return next((item for item in matches if str(item.number) == derivation.origin), matches[-1])
+        label = f"{self._dataset_name}@{derivation.origin}"
+        if any(item.label == label for item in versions):
+            raise UsageError(f"the run has changed other content than this cluster's {label}")
+        raise NotFoundError(
+            f"the version {label} does not exist, so conflicts with the run's deletions and rewrites are "
+            "unknown: publish its content again, run the analysis again, or use `pinch publish --base`"
+        )
+
     def _open_tree(self, version: Version) -> VersionTree:
         if self._fetcher is None:
             cluster_map = self._uploader.placement.cluster_map
@@ -333,9 +346,7 @@ class _Publish:
             return
         derivation = self._editor.derivation
         if derivation.origin:
-            earlier = [await self._find_version(versions, derivation.origin)]
-            if derivation.origin_digest not in ("", earlier[0].manifest_digest):
-                raise UsageError(f"the run has changed other content than this cluster's {earlier[0].label}")
+            earlier = [self._find_origin(versions, derivation)]
             self._input_version = earlier[0]
             self._origin = latest if derivation.overwrites else earlier[0]
         if derivation.base:
