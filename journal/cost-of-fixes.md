@@ -7,5 +7,12 @@
 | 890260b | 1.56, 1.58, 1.60 | 1.54, 1.54, 1.57 |
 | ead6b1f | 1.94, 1.89, 2.05 | 1.54, 1.56, 1.58 |
 
-So nearly all of the cost arose between those two commits. It has not been attributed. The candidates are the bounded window of scans and replays
-(K19, 1bbe573), the prediction process's reserve (K14, 4e709ef), and the mount's shorter caching of attributes (F188). The simulator had put the first at 5% of stall time.
+Timed alternately with each other, on a host that was busy during the first pair:
+
+| Commit | Slowdown |
+| --- | --- |
+| 4e709ef (K14: the prediction process is paid for from the memory tier) | 2.16, 1.93, 1.80 |
+| 1bbe573, its child (K19: a bounded window of scans and replays) | 2.14, 1.91, 2.03 |
+
+So most of the cost is present at 4e709ef. The four earlier commits to the worker since 890260b change admission and pins, and were not timed separately.
+The bounded window's cost is within the spread. The simulator had put it at 5% of stall time.
