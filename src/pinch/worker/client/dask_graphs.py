@@ -77,11 +77,11 @@ def wrap_dask_methods() -> None:
     def check_and_create_tasks(scheduler: Any, **arguments: Any) -> Any:
         annotations = arguments.get("global_annotations") or {}
         annotations.pop(IMPORT_ANNOTATION_NAME, None)
-        if ANNOTATION_NAME not in annotations and is_client_of_other_script(scheduler, arguments["client"]):
-            # The workers then resolve no name for it, as for any other run that has no pin.
-            annotations[ANNOTATION_NAME] = format_pins(arguments["client"].replace("/", "-"), {})
-            arguments["global_annotations"] = annotations
         annotation = annotations.get(ANNOTATION_NAME)
+        if annotation is None and is_client_of_other_script(scheduler, arguments["client"]):
+            # The workers then resolve no name for it, as for any other run that has no pin.
+            annotation = format_pins(arguments["client"].replace("/", "-"), {})
+            arguments["annotations_by_type"][ANNOTATION_NAME] = dict.fromkeys(arguments["dsk"], annotation)
         error = find_key_conflict(scheduler, collect_graph_keys(arguments), annotation)
         if error := error or find_unpinned_reuse(scheduler, arguments["dsk"], annotation):
             # If this raised, the scheduler would also send the error to the other clients of these keys.
