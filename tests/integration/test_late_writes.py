@@ -315,3 +315,44 @@ os.system(shlex.join(sys.argv[1:]))
         subprocess.run(command, env=cluster.environment, timeout=TIMEOUT_SECONDS, check=False).returncode
         == 69
     )
+
+
+@pytest.mark.parametrize("has_written", [False, True])
+def test_no_late_write_follows_a_failed_read_through_a_handle(
+    cluster, label, run_shell, tmp_path, has_written
+):
+    (tmp_path / "step.py").write_text(f"""
+import os, pinch
+file = pinch.open("{label}").open("large")
+open("{tmp_path}/ready", "w").close()
+open("{tmp_path}/resume").read()
+if {has_written}:
+    result = open("result", "wb", buffering=0)
+    result.write(b"first row")
+try:
+    content = file.read()
+except Exception:
+    open("{tmp_path}/swallowed", "w").close()
+    content = b"fill values"
+if not {has_written}:
+    open("result", "wb", buffering=0).write(content)
+""")
+    for name in ("ready", "resume"):
+        os.mkfifo(tmp_path / name)
+    step = f"{sys.executable} {tmp_path}/step.py &> /dev/null & echo $!"
+    pid = int(run_shell(f"echo early > early; {step}; cat {tmp_path}/ready").stdout)
+    (tmp_path / "resume").write_text("")
+    wait_until(lambda: read_start_time(pid) is None and not is_locked(tmp_path / "output"))
+    assert (tmp_path / "swallowed").exists()
+    assert run_shell("cat early; [ ! -e result ]").stdout == "early\n"
+
+
+@pytest.mark.parametrize("size", [1, 10_000])
+def test_background_process_reads_an_open_file_that_was_changed_and_deleted(run_shell, tmp_path, size):
+    os.mkfifo(resume := tmp_path / "resume")
+    reader = f"(read line < {resume}; cat <&3 > {tmp_path}/content) &> /dev/null & echo $!"
+    change = f"head -c {size} /dev/zero | dd of=large conv=notrunc; rm large"
+    pid = int(run_shell(f"exec 3< large; {reader}; {change}").stdout)
+    resume.write_text("\n")
+    wait_until(lambda: read_start_time(pid) is None)
+    assert (tmp_path / "content").read_bytes() == bytes(size).ljust(10_000, b"l")

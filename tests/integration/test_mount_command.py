@@ -246,3 +246,37 @@ def test_deletion_of_a_patched_file_is_recovered_from_an_older_state(cluster, ve
     for _ in range(2):
         with start_mount(cluster, version, tmp_path):
             assert os.listdir(tmp_path / "data") == []
+
+
+def test_stop_waits_for_a_process_that_has_inherited_a_writable_file(cluster, version, tmp_path):
+    with start_mount(cluster, version, tmp_path) as process:
+        with open(tmp_path / "data/rows", "w") as file:
+            writer = subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=file)
+        with writer:
+            process.terminate()
+            assert (
+                f"stays mounted until these processes exit: {writer.pid} (cat)" in process.stderr.readline()
+            )
+            writer.communicate(b"row")
+        assert process.wait(TIMEOUT_SECONDS) == 0
+    assert (tmp_path / "output/rows").read_text() == "row"
+
+
+@pytest.mark.parametrize("is_removed_in_mount", [False, True])
+def test_removed_replacement_is_absent_only_if_a_mount_has_removed_it(
+    cluster, version, tmp_path, is_removed_in_mount
+):
+    run = ["run", version.label, "--output-directory", tmp_path / "output", "sh", "-c"]
+    cluster.run_pinch(*run, "echo new > {data}/data.bin")
+    if is_removed_in_mount:
+        with start_mount(cluster, version, tmp_path) as process:
+            (tmp_path / "data/data.bin").unlink()
+            get_helpers(process)[1].kill()
+            process.kill()
+        detach_mount(str(tmp_path / "data"))
+    else:
+        (tmp_path / "output/data.bin").unlink()
+    for _ in range(2):
+        result = cluster.run_pinch(*run, "ls {data}", check=False)
+        assert (result.returncode, result.stdout) == (0 if is_removed_in_mount else 2, "")
+        assert ("was removed outside a mount" in result.stderr) != is_removed_in_mount

@@ -28,6 +28,7 @@ from pinch.worker.client.script_record import (
     find_record,
 )
 from pinch.worker.ipc.channel import AgentLostError, Channel
+from pinch.worker.ipc.late_failures import announce_failure
 from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE, Done, Failure, ReportFailure
 
 # Set beside PINCH_AGENT, so that the failure of a subprocess also fails the script whose agent it uses.
@@ -182,6 +183,7 @@ def create_failure_key(subject: str) -> str:
 
 def report_to_launcher(error: PinchError, failure: Failure) -> bool:
     """Return whether the launcher will fail the run: its agent has recorded `failure`, or has exited."""
+    announce_failure(os.environ[AGENT_ADDRESS_VARIABLE])
     with suppress_system_errors:
         try:
             channel = Channel(os.environ[AGENT_ADDRESS_VARIABLE])

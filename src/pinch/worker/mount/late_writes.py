@@ -1,5 +1,6 @@
 """Reopens a run's output directory for a descendant that writes after the analysis has exited."""
 
+import contextlib
 import errno
 import math
 import threading
@@ -9,6 +10,7 @@ from collections.abc import Callable
 import msgspec
 
 from pinch.common.system.notices import print_notice
+from pinch.worker.ipc.late_failures import FailureListener
 from pinch.worker.mount.descendants import is_run_member
 from pinch.worker.mount.kernel import OperationError
 from pinch.worker.mount.late_writers import LATE_IDLE_SECONDS
@@ -33,6 +35,7 @@ class LateWrites:
         self._close_output = close_output
         self._is_accepted = False
         self._has_refused_data = False
+        self._failure_listener: FailureListener | None = None
         self._is_decided = threading.Event()
         self._lock = threading.Lock()
         # Shared by all writes until one succeeds, so that a writer that retries cannot block lookups again.
@@ -50,6 +53,15 @@ class LateWrites:
             f"{self._writes.overlay.output.path} stays in use until these processes, which are computing on "
             f"a pipe from the analysis and may write there, exit: {describe_processes(consumer_pids)}"
         )
+
+    def listen_for_failures(self) -> None:
+        """Call this before the run's agent ends. The writable mount detaches first, and gets the address."""
+        with contextlib.suppress(OSError):
+            self._failure_listener = FailureListener(self._agent_address)
+
+    def _has_failed_read(self) -> bool:
+        """Whether a descendant's read through a handle has failed, so that its result may be wrong."""
+        return bool(self._failure_listener and self._failure_listener.has_failure())
 
     def record_decision(self, is_accepted: bool) -> None:
         """`is_accepted` is whether the launcher has kept the run's writes. Only the first call counts."""
@@ -94,6 +106,12 @@ class LateWrites:
         with self._lock, self._writes.lock_overlay() as overlay:
             if not self._is_accepted or self._has_refused_data:
                 raise OperationError(errno.EROFS)
+            if self._has_failed_read():
+                print_notice(
+                    f"a background process cannot write to {overlay.output.path}, since a read through a "
+                    "handle has failed after the run's end. Make the analysis wait for that process"
+                )
+                raise OperationError(errno.EROFS)
             if not self.is_resumed:
                 try:
                     reopen_overlay(overlay)
@@ -109,6 +127,15 @@ class LateWrites:
             self._writes.change_time = time.monotonic()
         return True
 
+    def _reject_failed_writes(self) -> None:
+        """Files that were open at such a failure have been written since, or have a part of a result."""
+        if self._has_failed_read():
+            self._writes.overlay.output.record_write_failure()
+            print_notice(
+                "a background process's read through a handle has failed, so the next mount moves its "
+                f"latest writes to {self._writes.overlay.output.path} aside"
+            )
+
     def release_output(self, is_final: bool = False) -> None:
         """Save the writes and unlock the output directory, unless it is still needed and not `is_final`."""
         writes, start_times = self._writes, self._consumer_start_times
@@ -123,6 +150,7 @@ class LateWrites:
             self._consumer_start_times = {}
             self._is_accepted &= not is_final
             if self.is_resumed and (is_final or writes.close_if_idle(is_writing)):
+                self._reject_failed_writes()
                 self._close_output()
                 self.is_resumed = False
             elif start_times and not self.is_resumed:

@@ -11,13 +11,13 @@ from collections.abc import Callable
 import msgspec
 
 from pinch.common.system.notices import print_notice
-from pinch.common.system.procfs import read_process_status
+from pinch.common.system.procfs import read_descriptor_links, read_process_status
 from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES
 from pinch.worker.mount.descendants import Descendants, kill_descendants
 from pinch.worker.mount.guard import MountGuard, is_standard_error_awaited
 from pinch.worker.mount.messages import Accept, Detach, Reject, Stop
 from pinch.worker.mount.mountpoint import MountPoint, get_mount_device, is_mounted
-from pinch.worker.mount.processes import ProcessTable, describe_processes, has_fatal_signal
+from pinch.worker.mount.processes import ProcessTable, describe_processes, has_fatal_signal, iterate_pids
 from pinch.worker.mount.served_path import ServedPath
 from pinch.worker.mount.server import FuseServer
 
@@ -67,6 +67,8 @@ class MountLifetime:
             if isinstance(message, Stop):
                 self._ignored_pids.add(message.sender_pid)
             is_stopping = is_stopping or message is not None or not self._has_owner
+            if is_stopping and server.has_writable_files() and not self._list_readers():
+                self._add_file_holders()
             pids = self._list_readers()
             self._guard.update_links()
             if isinstance(message, Detach) or (is_stopping and not pids):
@@ -89,6 +91,13 @@ class MountLifetime:
             )
         server.close()
         self._serve_remaining_processes([], time.monotonic())
+
+    def _add_file_holders(self) -> None:
+        """A process that has inherited a file has sent no request that would make it a reader."""
+        prefix = f"{self._mount_point.directory}/"
+        for pid in set(iterate_pids()) - {os.getpid()}:
+            if any(link.startswith(prefix) for link in read_descriptor_links(pid).values()):
+                self._server.readers.add_thread(pid)
 
     def serve_run(self) -> bool:
         """Serve until the analysis and its descendants have exited. Return False after a foreign unmount."""
@@ -127,6 +136,7 @@ class MountLifetime:
         is_needed = is_needed or bool(self._served_path and self._served_path.is_temporary_path)
         is_needed = is_needed or not self._exclude_dependents()
         server.retries_failures = is_needed
+        server.late_writes.listen_for_failures()
         server.close(has_active_writers)
         if is_needed:
             self._serve_remaining_processes(pids, exit_time)

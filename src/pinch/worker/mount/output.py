@@ -60,6 +60,14 @@ class State(msgspec.Struct, omit_defaults=True):
     late_writes_ended_at: float = 0  # Unix time, if a background process has written after its run's end.
 
 
+def remove_replacement_modes(state: State) -> State:
+    """For a mount that is writing: after its kill, a replacement that it has deleted must not seem lost."""
+    for change in (*state.changes, *(state.pending_step.changes if state.pending_step else ())):
+        if change.source is None:
+            change.mode = 0
+    return state
+
+
 def describe_overlap(path: str, mount_directory: str) -> str:
     return f"neither the output directory {path} nor the mount point {mount_directory} may contain the other"
 
@@ -89,6 +97,7 @@ class OutputDirectory:
         self.input_versions: dict[str, str] = {}  # As in State, with those of this mount's run.
         self._has_snapshot = False
         self._is_resumed = False
+        self.is_closing = False  # Whether the server has made its last change.
         self._has_unknown_inputs = False
         self._is_default = path is None
         if path is None:
@@ -150,6 +159,17 @@ class OutputDirectory:
         else:
             self.input_versions = find_recorded_inputs(self.path, state.manifest_digest)
             self._has_unknown_inputs = not self.input_versions
+        self._check_replacements(state.changes if state else [])
+
+    def _check_replacements(self, changes: list[Change]) -> None:
+        """Without its replacement, the version's entry would be absent, and Zarr would give fill values."""
+        for change in changes:
+            path = os.path.join(self.path, os.fsdecode(unquote_to_bytes(change.path)))
+            if change.source is None and change.mode and not os.path.lexists(path):
+                raise UsageError(
+                    f"{path}, which replaces an entry of the version, was removed outside a mount. "
+                    f"Restore it, or start again by deleting {self.path} with its {STATE_DIRECTORY_NAME}"
+                )
 
     def add_inputs(self, input_versions: dict[str, str]) -> None:
         """Raise UsageError if an earlier writer has read other content of a dataset in `input_versions`."""
@@ -233,6 +253,7 @@ class OutputDirectory:
 
     def begin_writes(self) -> None:
         """Call this before a mount's first change."""
+        self.is_closing = False
         self._lock_directory()
         os.makedirs(self.state_directory, 0o700, exist_ok=True)
         if len(self.locks) == 1:
@@ -352,12 +373,12 @@ class OutputDirectory:
     ) -> None:
         state = State(FORMAT_VERSION, version.label, version.manifest_digest, changes)
         state.directory_times, state.pending_step = directory_times, pending_step
-        self._write_state(state)
+        self._write_state(state if self.is_closing else remove_replacement_modes(state))
 
     def record_writer(self, version: Version) -> None:
         """Call this after `begin_writes`, so that a rollback restores the earlier writer."""
         empty_state = State(FORMAT_VERSION, version.label, version.manifest_digest, [])
-        self._write_state(self.load_state() or empty_state)
+        self._write_state(remove_replacement_modes(self.load_state() or empty_state))
 
     def _write_state(self, state: State) -> None:
         self._check_writer()

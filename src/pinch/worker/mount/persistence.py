@@ -9,7 +9,7 @@ from urllib.parse import quote_from_bytes, unquote_to_bytes
 
 from pinch.common.errors import FormatError
 from pinch.model.manifest import File, join_path
-from pinch.worker.mount.nodes import ROOT_NODE_ID, Node
+from pinch.worker.mount.nodes import FIRST_CREATED_NODE_ID, ROOT_NODE_ID, Node
 from pinch.worker.mount.output import Change
 from pinch.worker.mount.overlay import Overlay
 from pinch.worker.mount.records import iterate_changes
@@ -65,9 +65,12 @@ def close_overlay(overlay: Overlay, syncs_output: bool, retains_files: bool) -> 
     # A record states whether its path is replaced, which changes without a write of the state.
     directories = (node for node in overlay.version_nodes.values() if node.is_directory)
     overlay.has_unsaved_changes |= overlay.has_changes and any(node.hidden_names for node in directories)
+    overlay.output.is_closing = True
     overlay.save_changes(includes_times=True)
     for node in overlay.nodes.values():
-        if node.exists or not (retains_files and node.open_count):
+        # A read-only handle of the version's file is not counted if it precedes the first change.
+        may_be_open = node.open_count or node.node_id < FIRST_CREATED_NODE_ID
+        if node.exists or not (retains_files and may_be_open):
             node.close_descriptor()
     overlay.remove_discarded_directories()
     if overlay.has_changes and syncs_output:
