@@ -30,9 +30,9 @@ class Cache:
         self.slot_count = 0  # Of the memory tier. It is below the budget's while memory is short.
         self.excess_count = 0  # The slots beyond `slot_count` that are not yet retired.
         self.retired_slots: list[int] = []
-        # The fetches that a memory tier of the budget's size would have avoided, less the other fetches.
+        # Of the reads that needed a fetch: those that a tier of the budget's size would hold, less the rest.
         self.avoidable_fetch_count = 0
-        self._displaced_keys: OrderedDict[int, None] = OrderedDict()  # What that tier would still hold.
+        self._displaced_keys: OrderedDict[int, None] = OrderedDict()  # Read blocks that it would hold.
         self._budget = budget
         self._get_next_use = get_next_use
         self._on_unread_drop = on_unread_drop
@@ -115,6 +115,11 @@ class Cache:
             self._make_evictable(key)
 
     def record_read(self, key: int, counts_reuse: bool) -> None:
+        if key in self._displaced_keys:
+            del self._displaced_keys[key]
+            self.avoidable_fetch_count += 1
+        elif self.avoidable_fetch_count and self.is_uncached(key):
+            self.avoidable_fetch_count -= 1
         if key in self.unread or not counts_reuse:
             self.unread.discard(key)
         elif key in self.slots or (
@@ -145,11 +150,6 @@ class Cache:
             self.instructions.append(Load(key, slot, self.loading[key]))
             return
         self._fetch_count_since_load += 1
-        if key in self._displaced_keys:
-            del self._displaced_keys[key]
-            self.avoidable_fetch_count += 1
-        elif self.avoidable_fetch_count:
-            self.avoidable_fetch_count -= 1
         if not is_demand:
             self.unread.add(key)
         last = self.instructions[-1] if self.instructions else None
@@ -240,7 +240,7 @@ class Cache:
         if key in self.unread:
             self.unread.remove(key)
             self._on_unread_drop(key)
-        if (retired_count := self._budget.memory_slot_count - self.slot_count) > 0:
+        elif (retired_count := self._budget.memory_slot_count - self.slot_count) > 0:
             self._displaced_keys[key] = None
             while len(self._displaced_keys) > retired_count:
                 self._displaced_keys.popitem(last=False)
