@@ -5,6 +5,7 @@ import uuid
 import pytest
 
 from pinch.common.transport.client import MetadataClient
+from pinch.common.transport.status import ConflictError
 from pinch.model.messages import TagRequest
 from pinch.model.protocol import AdmissionRequest
 from pinch.server.metadata.catalog import PLACEMENT_KEY
@@ -102,3 +103,25 @@ def test_version_that_was_collected_after_the_backup_is_named_until_it_is_delete
     cluster.run_pinch("delete", collected.label, "--force")
     cluster.run_pinch("cluster", "status", "--wait", "120")
     assert cluster.read_files("study") == SECOND_FILES
+
+
+@pytest.mark.parametrize("key", ["datasets/study", PLACEMENT_KEY])
+def test_restore_that_another_one_overtakes_fails(create_cluster, tmp_path, monkeypatch, key):
+    """The other one runs completely just before the batch that has `key`."""
+    cluster = create_cluster(2)
+    version = cluster.publish_files(FIRST_FILES, "study")
+    earlier_file = write_backup(cluster, tmp_path)
+    cluster.publish_files(SECOND_FILES, "study")
+    backup = call_cluster(backup_module.fetch_backup, cluster.config)
+    bootstrap_replicas(cluster, cluster.metadata_names)
+    send_original = MetadataClient.send_request
+
+    async def send_after_other_restore(client, method, path, message=None, **options):
+        if method == "POST" and key in message:
+            cluster.run_pinch("metadata", "restore", earlier_file)
+        return await send_original(client, method, path, message, **options)
+
+    with monkeypatch.context() as patch, pytest.raises(ConflictError, match="has begun meanwhile"):
+        patch.setattr(MetadataClient, "send_request", send_after_other_restore)
+        call_cluster(lambda metadata: backup_module.restore_backup(metadata, backup, ()), cluster.config)
+    assert cluster.list_versions("study") == [version]

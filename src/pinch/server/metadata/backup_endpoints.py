@@ -10,7 +10,7 @@ from pinch.common.transport.status import ConflictError
 from pinch.server.metadata.backup import Backup
 from pinch.server.metadata.catalog import PLACEMENT_KEY
 from pinch.server.metadata.deduplication import REQUEST_PREFIX, get_request_guard
-from pinch.server.metadata.restores import COLLECTION_HOLD_KEY, UNCONFIRMED_PLACEMENT_KEY
+from pinch.server.metadata.restores import COLLECTION_HOLD_KEY, RESTORE_ID_KEY, UNCONFIRMED_PLACEMENT_KEY
 from pinch.server.metadata.store.interface import ABSENT, MAX_TRANSACTION_BYTES, KeyValueStore, Transaction
 
 logger = logging.getLogger(__name__)
@@ -41,16 +41,27 @@ class BackupEndpoints:
         return create_response(Backup(self._cluster_id, created_at, records, revision=revision))
 
     async def _import_records(self, request: web.Request) -> web.Response:
-        """A value of nil deletes its key."""
+        """A value of nil deletes its key. With `restore_id`, RESTORE_ID_KEY must have that value."""
         records = await read_message(request, dict[str, bytes | None], 2 * MAX_TRANSACTION_BYTES)
         puts = {key: value for key, value in records.items() if value is not None}
         guard = get_request_guard()
-        if not await guard.commit(Transaction({PLACEMENT_KEY: ABSENT}, puts, records.keys() - puts.keys())):
+        expected_revisions = {PLACEMENT_KEY: ABSENT, **await self._check_restore_id(request)}
+        if not await guard.commit(Transaction(expected_revisions, puts, records.keys() - puts.keys())):
+            await self._check_restore_id(request)
             placement = await self._store.get(PLACEMENT_KEY)
             if not (placement and placement.value == puts.get(PLACEMENT_KEY)):  # Otherwise it is a retry.
                 raise ConflictError("the catalog got a placement during the restore")
             await guard.commit(Transaction())
         return create_response()
+
+    async def _check_restore_id(self, request: web.Request) -> dict[str, int]:
+        """Return the revisions to expect, or raise ConflictError if another restore has begun."""
+        if (restore_id := request.query.get("restore_id")) is None:
+            return {}
+        record = await self._store.get(RESTORE_ID_KEY)
+        if record is None or record.value != restore_id.encode():
+            raise ConflictError("another `pinch metadata restore` has begun meanwhile, and replaces this one")
+        return {RESTORE_ID_KEY: record.revision}
 
     async def _release_collection_hold(self, request: web.Request) -> web.Response:
         await get_request_guard().commit(Transaction(deletes=[COLLECTION_HOLD_KEY]))

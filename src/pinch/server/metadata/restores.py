@@ -21,6 +21,8 @@ UNCONFIRMED_PLACEMENT_KEY = "unconfirmed-placement"
 DELETION_HOLD_KEY = "deletion-hold"
 # The backup's date, from the first transaction of a restore from a file until the last one.
 PARTIAL_RESTORE_KEY = "partial-restore"
+# A random ID of the command that has last begun a restore. Only that command may write its records.
+RESTORE_ID_KEY = "restore-id"
 NO_PLACEMENT_MESSAGE = (
     "the catalog has no storage nodes: finish `pinch metadata restore` or, in a new cluster, "
     "run `pinch node add`"

@@ -2,6 +2,7 @@
 
 import math
 import time
+import uuid
 from collections.abc import Collection, Iterator, Mapping
 from typing import NamedTuple
 
@@ -19,6 +20,7 @@ from pinch.server.metadata.restores import (
     COLLECTION_HOLD_KEY,
     DELETION_HOLD_KEY,
     PARTIAL_RESTORE_KEY,
+    RESTORE_ID_KEY,
     UNCONFIRMED_PLACEMENT_KEY,
     DeletionHold,
     decode_generation,
@@ -103,9 +105,12 @@ async def restore_backup(
         for key, value in backup.select_records("datasets/").items()
     }
     now = (await fetch_revocations(metadata)).cluster_time or time.time()
+    query = {"restore_id": uuid.uuid4().hex}
+    await metadata.send_request("POST", "/v1/records", {RESTORE_ID_KEY: query["restore_id"].encode()})
+    current = await fetch_backup(metadata)  # A concurrent restore has been able to write until now.
     records: dict[str, bytes | None] = {
         # An interrupted restore of another backup may have left records.
-        **{key: None for key in current.records if not key.startswith(TOKEN_PREFIX)},
+        **{key: None for key in current.records if not key.startswith((TOKEN_PREFIX, REVOCATION_PREFIX))},
         **backup.records,
         # The deletion hold stands for all runs, and those of the backup have mostly ended.
         **dict.fromkeys(backup.select_records("runs/")),
@@ -123,11 +128,12 @@ async def restore_backup(
         UNCONFIRMED_PLACEMENT_KEY: None,
         PARTIAL_RESTORE_KEY: None,
     }
-    contents = {key: value for key, value in records.items() if key not in last_batch and key not in indexes}
+    separate_keys = {*last_batch, *indexes, RESTORE_ID_KEY}
+    contents = {key: value for key, value in records.items() if key not in separate_keys}
     for batch in (*_split_into_transactions(marker | contents), *_split_into_transactions(indexes)):
-        await metadata.send_request("POST", "/v1/records", batch)
+        await metadata.send_request("POST", "/v1/records", batch, query=query)
     await wait_for_lease_expiry()
-    await metadata.send_request("POST", "/v1/records", last_batch)
+    await metadata.send_request("POST", "/v1/records", last_batch, query=query)
     return RestoreResult(backup, placement)
 
 
