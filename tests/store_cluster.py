@@ -102,6 +102,7 @@ class StoreCluster:
         self._proxies = []
         self._proxied_connections = {}  # By task, since asyncio references a task only weakly.
         self._isolated_name = None
+        self._cut_names = set()
 
     async def __aenter__(self):
         for settings in self.settings.values():
@@ -171,6 +172,22 @@ class StoreCluster:
         for names, writer in self._proxied_connections.values():
             writer.is_dropping |= name in names
         await self.call(name, "set_connected", False)
+
+    async def cut_link(self, first_name, second_name):
+        """Drop all traffic between two members, until restore_link. Needs proxies."""
+        self._cut_names = {first_name, second_name}
+        for names, writer in self._proxied_connections.values():
+            writer.is_dropping |= self._cut_names == set(names)
+        await self.call(first_name, "set_unreachable", [second_name])
+        await self.call(second_name, "set_unreachable", [first_name])
+
+    async def restore_link(self):
+        names, self._cut_names = self._cut_names, set()
+        for _, writer in self._proxied_connections.values():
+            if writer.is_dropping:
+                writer.close()
+        for name in names:
+            await self.call(name, "set_unreachable", [])
 
     async def reconnect(self):
         name, self._isolated_name = self._isolated_name, None
@@ -247,7 +264,7 @@ class StoreCluster:
 
             source = sources[writer.get_extra_info("ssl_object").getpeercert(binary_form=True)]
             names = (source.name, settings.name)
-            writer.is_dropping = self._isolated_name in names
+            writer.is_dropping = self._isolated_name in names or self._cut_names == set(names)
             self._proxied_connections[asyncio.current_task()] = names, writer
             with contextlib.suppress(OSError), contextlib.closing(writer):
                 context = create_tls_context(source, ssl.Purpose.SERVER_AUTH)

@@ -23,9 +23,12 @@ def create_application(settings, http_port, bootstrap=False, before_join=None):
     """Return a store and an application that starts it, stops it and connects it to its peers."""
     connected = asyncio.Event()
     connected.set()
+    unreachable_names = []
 
     async def call_peer(name, path, body):
         await connected.wait()
+        if name in unreachable_names:
+            raise UnavailableError(f"{name} is unreachable")
         url = f"http://{get_host(settings, name)}:{http_port}{path}"
         try:
             async with aiohttp.request("POST", url, data=body, raise_for_status=True) as response:
@@ -43,6 +46,9 @@ def create_application(settings, http_port, bootstrap=False, before_join=None):
 
     async def set_connected(is_connected):
         connected.set() if is_connected else connected.clear()
+
+    async def set_unreachable(names):
+        unreachable_names[:] = names
 
     async def commit(expected_revisions, puts):
         return await store.commit(expected_revisions, {key: value.encode() for key, value in puts.items()})
@@ -70,6 +76,7 @@ def create_application(settings, http_port, bootstrap=False, before_join=None):
         "commit": commit,
         "commit_batch": commit_batch,
         "set_connected": set_connected,
+        "set_unreachable": set_unreachable,
     }
 
     async def handle_operation(request):

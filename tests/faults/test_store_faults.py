@@ -143,6 +143,18 @@ async def test_two_members_restart_cleanly_in_turn_without_the_third(cluster, lo
     await load.check_all_members()
 
 
+@pytest.mark.parametrize("cluster", [{"use_proxies": True}], indirect=True, ids=["proxies"])
+async def test_leader_restarts_cleanly_while_its_followers_are_cut_from_each_other(cluster, load):
+    name = await cluster.find_leader()
+    await cluster.cut_link(*get_others(name))
+    await load.wait_for_writes(name)
+    await cluster.terminate(name)
+    cluster.start(name)
+    await load.wait_for_writes(name)
+    await cluster.restore_link()
+    await load.check_all_members()
+
+
 async def test_leader_with_an_old_disk_does_not_recover_after_a_clean_restart(cluster, load):
     cluster.back_up_disk("c")
     await load.wait_for_writes(*NAMES)
