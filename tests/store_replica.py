@@ -67,7 +67,13 @@ def create_application(settings, http_port, bootstrap=False, before_join=None):
         await store.get("key")
         return await store._get_supervisor().gateway.call("maintenance/hash", {}, dict)
 
+    async def compact_history():
+        gateway = store._get_supervisor().gateway
+        revision = (await gateway.get_status()).header.revision
+        return await gateway.call("kv/compaction", {"revision": str(revision)}, dict)
+
     operations = {
+        "compact_history": compact_history,
         "sync_database": sync_database,
         "get": store.get,
         "get_range": store.get_range,

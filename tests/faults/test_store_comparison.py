@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from pinch.common.errors import UnavailableError
 from pinch.server.metadata.store.comparison import CopyConflictError
 from pinch.server.metadata.store.records import _create_value_header
 from pinch.server.metadata.store.wal import read_log_tail
@@ -75,6 +76,18 @@ async def assert_keys(cluster, keys):
     assert results[0] == results[1] == results[2]
 
 
+async def compact_history(cluster):
+    """As etcd does every 5 minutes, with all but the last 1,000 revisions."""
+
+    async def compact_once():
+        try:
+            return await cluster.call("a", "compact_history")
+        except UnavailableError as error:
+            return "has been compacted" in str(error)
+
+    await wait_until(compact_once)
+
+
 def drop_key(cluster, name, key):
     drop_record(get_database(cluster, name), get_value(key).encode())
 
@@ -107,6 +120,7 @@ async def test_lagging_third_copy_is_enough_to_find_the_damaged_one(cluster, ran
 async def test_members_wait_and_name_a_conflict_that_the_copies_cannot_settle(cluster):
     await kill_members(cluster, "c")
     keys = await write_keys(cluster, "key", 600)
+    await compact_history(cluster)
     await kill_members(cluster, "a", "b")
     damaged_name, intact_name = sort_by_log(cluster, "ab")
     drop_key(cluster, damaged_name, keys[300])
@@ -123,17 +137,32 @@ async def test_members_wait_and_name_a_conflict_that_the_copies_cannot_settle(cl
     await assert_keys(cluster, keys)
 
 
-@pytest.mark.xfail(strict=True, raises=CopyConflictError, reason="one copy contradicts one other")
-async def test_members_settle_a_conflict_that_the_third_copy_is_too_old_for(cluster):
+@pytest.mark.parametrize(
+    ("rank", "is_compacted"),
+    [
+        (0, False),
+        (1, False),
+        pytest.param(
+            0,
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=CopyConflictError, reason="one copy contradicts one other"
+            ),
+        ),
+    ],
+)
+async def test_members_settle_a_conflict_that_the_third_copy_is_too_old_for(cluster, rank, is_compacted):
     await kill_members(cluster, "c")
     keys = await write_keys(cluster, "key", 600)
+    if is_compacted:
+        await compact_history(cluster)
     await kill_members(cluster, "a", "b")
-    damaged_name = sort_by_log(cluster, "ab")[0]
+    damaged_name, newest_name = sort_by_log(cluster, "ab")[rank], sort_by_log(cluster, "ab")[0]
     drop_key(cluster, damaged_name, keys[300])
     cluster.start(*NAMES)
 
     async def is_serving():
-        state = await cluster.call(damaged_name, "get_state")
+        state = await cluster.call(newest_name, "get_state")
         conflicts.extend([state.detail] if "no third one shows" in state.detail else [])
         return conflicts or state.phase == "serving"
 

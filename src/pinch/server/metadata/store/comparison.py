@@ -32,8 +32,19 @@ class CopySummary(msgspec.Struct, frozen=True):
         return f"{self.record_count} records with digest {self.digest[:4].hex()} at revision {self.revision}"
 
 
+class HistoryGaps(msgspec.Struct, frozen=True):
+    """The revisions from first_revision on whose transaction a copy lacks. An intact copy has none."""
+
+    first_revision: int
+    revisions: list[int]
+
+
 class CopyConflictError(UnavailableError):
     """Copies differ, and do not show which of them is intact."""
+
+
+class UnsettledConflictError(CopyConflictError):
+    """One peer's copy differs from this member's, and the third shows nothing about them."""
 
 
 class OutvotedCopyError(UnavailableError):
@@ -94,7 +105,21 @@ def check_own_copy(
             return
         if conflict.is_prefix and last_revision > own.revision:
             raise OutvotedCopyError(f"this replica's database lacks writes that its log has: {description}")
-        raise CopyConflictError(
+        raise UnsettledConflictError(
             f"the copies of the metadata differ, and no third one shows which is intact: {description}. "
             'See "Copies of the metadata differ" in the runbooks'
         )
+
+
+def check_history_gaps(own: HistoryGaps, peer: HistoryGaps | None, conflict: UnsettledConflictError) -> None:
+    """Return if only the peer's copy lacks a transaction that the other has. Otherwise raise."""
+    if peer is None:
+        raise conflict
+    first_revision = max(own.first_revision, peer.first_revision)
+    own_gaps, peer_gaps = (
+        {item for item in gaps.revisions if item >= first_revision} for gaps in (own, peer)
+    )
+    if own_gaps > peer_gaps:
+        raise OutvotedCopyError(f"this replica's database lacks revision {min(own_gaps - peer_gaps)}")
+    if not peer_gaps > own_gaps:
+        raise conflict

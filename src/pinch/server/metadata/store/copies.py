@@ -18,6 +18,9 @@ from pinch.server.metadata.store.comparison import (
     Comparison,
     CopyConflictError,
     CopySummary,
+    HistoryGaps,
+    UnsettledConflictError,
+    check_history_gaps,
     check_own_copy,
 )
 from pinch.server.metadata.store.directory import MemberDirectory
@@ -122,7 +125,14 @@ class CopyComparer:
             if summary != equal.summary:
                 outvoted_name = conflict.name
         empty_count = sum(report.position == EMPTY_POSITION for report in reports)
-        check_own_copy(own, comparisons, empty_count, outvoted_name)
+        try:
+            check_own_copy(own, comparisons, empty_count, outvoted_name)
+        except UnsettledConflictError as error:
+            if conflict is None or sum(item.is_conflict for item in comparisons) > 1:
+                raise
+            (report, is_prefix), revision = peers[conflict.name], min(own.revision, conflict.summary.revision)
+            peer_gaps = (await self._fetch_result(report, revision, is_prefix, lists_gaps=True)).gaps
+            check_history_gaps(await self._list_gaps(self._gateway, revision), peer_gaps, error)
 
     async def compare_with_serving_peers(
         self, reports: Sequence[MemberReport], catch_up: Callable[[], Awaitable[object]]
@@ -157,10 +167,10 @@ class CopyComparer:
         return [Comparison(name, summary, own) for name, summary in summaries.items()]
 
     async def _fetch_result(
-        self, report: MemberReport, revision: int = 0, is_prefix: bool = False
+        self, report: MemberReport, revision: int = 0, is_prefix: bool = False, lists_gaps: bool = False
     ) -> SummaryResult:
         request = SummarizeCopy(
-            report.incarnation, self._settings.name, secrets.token_hex(8), revision, is_prefix
+            report.incarnation, self._settings.name, secrets.token_hex(8), revision, is_prefix, lists_gaps
         )
         deadline = time.monotonic() + 2 * STEP_TIMEOUT_SECONDS
         while time.monotonic() < deadline:
@@ -175,15 +185,15 @@ class CopyComparer:
                 await RecordClient(self._gateway, self._settings.name, str).commit_barrier()
                 return SummaryResult(await self._summarize_records(self._gateway, request.revision))
             try:
-                return SummaryResult(await self._summarize_clone(request))
+                return await self._summarize_clone(request)
             except EtcdExitedError as error:
                 if not error.was_killed:  # One kill says nothing about the copy.
                     raise
-                return SummaryResult(await self._summarize_clone(request))
+                return await self._summarize_clone(request)
         except (PinchError, OSError) as error:
             return SummaryResult(failure=str(error))
 
-    async def _summarize_clone(self, request: SummarizeCopy) -> CopySummary:
+    async def _summarize_clone(self, request: SummarizeCopy) -> SummaryResult:
         """Start etcd alone on a clone of the current copy, which stays unchanged."""
         async with contextlib.AsyncExitStack() as stack:
             clone = self._directory.allocate_clone()
@@ -200,7 +210,20 @@ class CopyComparer:
 
             async with process.report_exit():
                 await wait_until(process, has_leader)
-                return await self._summarize_records(gateway, request.revision)
+                summary = await self._summarize_records(gateway, request.revision)
+                gaps = await self._list_gaps(gateway, summary.revision) if request.lists_gaps else None
+                return SummaryResult(summary, gaps=gaps)
+
+    async def _list_gaps(self, gateway: EtcdGateway, last_revision: int) -> HistoryGaps:
+        """Examine the revisions up to last_revision that are not compacted. An empty store has revision 1."""
+        records, gaps = RecordClient(gateway, self._settings.name, str), list[int]()
+        for revision in range(last_revision, 1, -1):
+            is_present = await records.has_transaction(revision, self._settings.recovery_renames.values())
+            if is_present is None:
+                return HistoryGaps(revision + 1, gaps)
+            if not is_present:
+                gaps.append(revision)
+        return HistoryGaps(2, gaps)
 
     async def _summarize_history(self, latest: CopySummary, revision: int) -> CopySummary | None:
         """Return the summary of this member's copy at revision, or None if that is compacted."""

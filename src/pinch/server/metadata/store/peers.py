@@ -8,7 +8,7 @@ from typing import TypeVar, cast
 import msgspec
 
 from pinch.common.errors import FormatError, PinchError, UnavailableError
-from pinch.server.metadata.store.comparison import CopySummary
+from pinch.server.metadata.store.comparison import CopySummary, HistoryGaps
 from pinch.server.metadata.store.gate import MemberReport
 from pinch.server.metadata.store.settings import MemberSettings, PeerCaller
 
@@ -71,11 +71,13 @@ class SummarizeCopy(SponsorRequest):
     """0 means the latest."""
     is_prefix: bool
     """The sender's log has every entry of a stopped receiver's, so the uncommitted ones count too."""
+    lists_gaps: bool = False
 
 
 class SummaryResult(msgspec.Struct):
     summary: CopySummary | None = None
     failure: str = ""
+    gaps: HistoryGaps | None = None
 
 
 class ConfirmOutcome(msgspec.Struct, tag=True):

@@ -31,6 +31,7 @@ FIRST_ATTEMPT_TIMEOUT_SECONDS = 1.0
 MAX_CONCURRENT_COMMITS = 64
 
 _INTERNAL_PREFIX = b"\xff"  # Outside every range that get_key_range returns.
+_RECEIPT_PREFIX = _INTERNAL_PREFIX + b"receipts/"
 _BARRIER_REQUEST = {"key": _INTERNAL_PREFIX}  # Deletes a key that never exists.
 _VALUE_HEADER_BYTES = 5
 _PAGE_SIZE = 8192  # For each page, etcd walks the index of all remaining keys.
@@ -97,7 +98,7 @@ class RecordClient:
         self._last_started_barrier = self._last_applied_barrier = 0
         self._free_receipts: asyncio.LifoQueue[_Receipt] = asyncio.LifoQueue()
         for index in range(MAX_CONCURRENT_COMMITS):
-            key = _INTERNAL_PREFIX + f"receipts/{member_name}/{index}".encode()
+            key = _RECEIPT_PREFIX + f"{member_name}/{index}".encode()
             self._free_receipts.put_nowait(_Receipt(key))
 
     async def read_range(self, start: bytes, end: bytes) -> list[Record]:
@@ -149,6 +150,24 @@ class RecordClient:
             await self._gateway.call(
                 "kv/txn", {"success": [put, {"request_delete_range": {"key": item.key}}]}, dict
             )
+
+    async def has_transaction(self, revision: int, renamed_keys: Collection[str]) -> bool | None:
+        """Return whether this member's copy has the write of `revision`, or None if that is compacted.
+
+        Every write has a receipt, except rename_record's, whose new keys are renamed_keys. Needs no quorum.
+        """
+        options = dict.fromkeys(("revision", "min_mod_revision", "max_mod_revision"), str(revision))
+        receipts = {"key": _RECEIPT_PREFIX, "range_end": _RECEIPT_PREFIX + b"\xff"}
+        for keys in (receipts, *({"key": key.encode()} for key in renamed_keys)):
+            request = {**keys, **options, "serializable": True, "keys_only": True}
+            try:
+                if (await self._gateway.call("kv/range", request, _RangeResponse, timeout_seconds=30)).kvs:
+                    return True
+            except UnavailableError as error:
+                if "has been compacted" in str(error):
+                    return None
+                raise
+        return False
 
     async def verify_records(self) -> None:
         """Raise CorruptRecordError if any of this member's records fails its checksum. Needs no quorum."""
