@@ -14,7 +14,9 @@ that has ended from one that is suspended, since neither sends anything, and a s
 **Test.** `test_restore_protects_a_job_that_began_after_the_backup` in `tests/faults/test_restore_faults.py`.
 `test_restored_version_without_a_job_is_deleted_without_force` there is an expected failure.
 
-**Why the 30 days cannot go.** Take two histories that are equal up to the last backup. In the first, a job is then admitted and suspended before
+## Proof
+
+Take two histories that are equal up to the last backup. In the first, a job is then admitted and suspended before
 it reads. In the second there is none. The replicas then lose their disks. Only they knew of the admission, so the backup and every surviving
 node are identical in both, and stay so for as long as the job's capability lasts. `delete` must refuse in the first, since it refuses a
 version with a suspended reader and jobs continue across a restore. It therefore refuses in the second.
@@ -22,6 +24,6 @@ version with a suspended reader and jobs continue across a restore. It therefore
 | Option | Why it is no fix |
 |---|---|
 | Ask the storage nodes which runs have read | They see no end of a run, and nothing of a run that has not read or whose chunks were cached. |
-| Register each run on storage nodes too | Every admission would wait for a synced write on two of them, which a study start cannot afford. |
+| Register each run on storage nodes too | No replica of an earlier release has done so, and their jobs last 30 days. The storage nodes would also miss the end of any run during the outage, which is [F159](bug-F159-cut-off-publisher-stays-registered.md). And admissions would need two storage nodes' synced writes, while a study start saturates those. |
 | Let `delete` succeed, and keep the chunks for 30 days | `delete` would accept a version with a reader, and `gc` would not free what no version lists. |
 | A hold of two renewal intervals | A suspended job would lose its data without `--force`. |

@@ -13,13 +13,18 @@ still let a rerun recognize its version.
 means that `gc` is not blocked, and after any other status the rerun ends the registration. It costs one write. Its test is
 `test_unchanged_publish_that_is_cut_off_at_its_end_does_not_block_collection` in the same file.
 
-**Open: a run that reaches no replica from its end onwards.** The replicas then receive the same messages as from a run that was suspended at that
+**Open:** a run that reaches no replica from its end onwards.
+
+## Proof
+
+The replicas then receive the same messages as from a run that was suspended at that
 moment, whose version `delete` must refuse, so no rule of theirs can release it. Only the worker knows, and it cannot say so:
 
 | Option | Why it is no fix |
 |---|---|
 | The run waits for a replica before it exits | A running job needs no replica, and a finished one would hang for the length of an outage. |
 | The run fails, as a publish does | It would discard a right result for the same reason. |
+| The run tells a storage node, which tells the replicas later | A worker that is cut off reaches no storage node either. |
 | A background process or a later run repeats the request | A rented worker and its processes end with the job. |
 
 It errs on the safe side, and `--force` overrides it.

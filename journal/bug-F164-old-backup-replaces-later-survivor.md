@@ -12,7 +12,9 @@ mixture that it has left.
 
 **Test.** `test_backup_without_a_revision_undoes_no_later_change` in `tests/faults/test_restore_faults.py`.
 
-**Why the refusal stays.** A tag record has no time, and such a backup no revision. A tag that was set after the backup, on a disk that ran to the
+## Proof
+
+The refusal has to stay. A tag record has no time, and such a backup no revision. A tag that was set after the backup, on a disk that ran to the
 end, and a tag that was deleted before the backup, while the disk's replica was down, leave the same backup and the same records on the disk.
 The right source is the disk in one history and the backup in the other, so any choice silently undoes a change in one of them. The operator
 knows when the replica stopped. `test_later_backup_without_a_revision_is_restored_if_only_tags_differ` is the expected failure.

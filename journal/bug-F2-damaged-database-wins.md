@@ -15,7 +15,8 @@ the leader's database file unseen.
   and a digest of its records. It commits its whole log only if that is a prefix of the winner's. The winner compares its own records
   at those revisions before it admits a second member.
 - The winner is set aside if both peers contradict it, or if a peer with a prefix of its log has later writes. One contradicting peer
-  is overruled if it also differs from the third copy. Any other conflict makes the replicas wait and name it.
+  is overruled if it also differs from the third copy. Otherwise the two list the revisions whose receipt they lack, back to
+  the last compaction. An intact copy has no such gap, so the one with more is damaged. Any other conflict makes the replicas wait and name it.
 - A learner compares its new copy with each serving peer's before it adopts it. The scrub does so every 10 minutes, and replaces a
   copy that two equal ones contradict.
 - A replaced copy stays as `previous-ID` until the next replacement.
@@ -23,13 +24,20 @@ the leader's database file unseen.
 **Rejected.** etcd's corruption checks compare only running members. Equal digests alone miss a lost tail, since the records are equal
 at the lower revision. A field in `member.json` would fail the checksum of every existing file.
 
-**Remains.** A peer of an earlier release cannot summarize its copy, and is not compared. If a record is missing that is newer than the
-third copy but is not among the last writes, or the third copy is over 1,000 revisions old, an operator has to choose.
-The copies cannot decide that case. A database that lacks a record and one that has a spurious record, as after a lost deletion or a flipped key, are
-both one damaged disk, each record's checksum is valid in both, and the third copy has no entry for those revisions. etcd's log could arbitrate only
-since its last snapshot. Choosing the copy with more records would be a guess, and a wrong one loses or revives a version, so the replicas wait.
-The case needs a lagging replica, an outage of all three and a damaged database at once.
-`test_members_settle_a_conflict_that_the_third_copy_is_too_old_for` is the expected failure.
+**Remains.** A peer of an earlier release cannot summarize its copy, and is not compared. If the third copy is too old to compare, and the
+damage leaves no gap in the last 1,000 or more revisions, an operator has to choose. That needs a lagging replica, an outage of all three and a damaged
+database at once. Nothing is lost. The compacted case of `test_members_settle_a_conflict_that_the_third_copy_is_too_old_for` is the expected failure.
+
+## Attempts
+
+The search for gaps was built for that test, and settles its two other cases. With the history compacted first, neither copy has a gap, and it fails.
+
+## Proof
+
+After a compaction, one copy has a record that the other lacks. Either the record is live, and the second disk has lost it, or it was deleted, and a lost write
+has left its old page in the first disk's tree. Each is one damaged disk. Both give the same records with valid checksums, since compaction has removed the
+deletion. The third copy predates the record, and the logs keep two segments, and start at a snapshot after a join. Any choice thus loses or revives a version
+in one of the two histories. A digest of all records, kept in the store, would be missing or outdated in every copy that an earlier release has written to.
 
 **Test.** `tests/faults/test_store_comparison.py` and `test_store_scrub.py`.
 
@@ -43,5 +51,4 @@ With 50,000 records of 300 bytes, and both builds running at once on 32 cores at
 
 **Other checks.** In 60 recoveries with random damage to one member's database or log, all three members ended with every acknowledged write, and none
 waited; 12 set a copy aside. Clusters of 585ef15 and of 820a07a kept every version through five power cuts and four clean restarts with old and new
-replicas mixed. Eight of the comparison tests also ran, and pass, with etcd 3.4.16. etcd 3.5 was not tried, nor a restart of all replicas
-halfway from 3.4 to 3.5: the latest build of conda-forge is 3.4.16.
+replicas mixed. Eight of the comparison tests also ran, and pass, with etcd 3.4.16. [cluster-leads.md](cluster-leads.md#from-etcd-34-to-35) has the trials of 3.5.

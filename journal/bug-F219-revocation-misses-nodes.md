@@ -15,7 +15,9 @@ until its first poll.
 - A storage node asks the replicas and three storage nodes before it listens.
 - A cache node refuses reads 20 s after its last answer from a replica or a storage node. Its readers then use storage nodes.
 
-**What cannot be fixed.** A storage node that only workers reach, or such a group of them, has missed the revocation. It receives the same
+## Proof
+
+The rest cannot be fixed. A storage node that only workers reach, or such a group of them, has missed the revocation. It receives the same
 messages as the survivor of an outage of the replicas and the other storage nodes. In a cluster of two storage nodes, that is one lost node
 during a metadata outage, and running jobs must continue through both. Serving is required in one history and forbidden in the other, and the
 brief's promises come first. Making `revoke` fail until every node confirms would not stop those reads, and would fail whenever a machine is off.

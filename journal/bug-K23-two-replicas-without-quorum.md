@@ -4,7 +4,9 @@
 
 **Symptom.** A is down, and B crashes and restarts. B and C run, but new runs and publishes wait until A answers. Nothing is lost.
 
-**Why.** C cannot tell these two histories apart:
+## Proof
+
+C cannot tell these two histories apart:
 
 1. A died. Later B crashed, and returned with its disk intact.
 2. C was cut off. A and B elected a leader and acknowledged a write. Then A died, and B returned with its disk from before that election.
@@ -16,8 +18,8 @@ that it was C's follower to the end.
 | Option | Why it is no fix |
 |---|---|
 | A time bound: B and C were in contact less than an election timeout ago | B returns later than that. C cannot tell a crash from a partition meanwhile. |
-| The leader removes a silent A | Every write then needs B and C, so C has them all. But a short partition costs A its vote, and an etcd quorum of two stops at the next fault. It moves the outage, and was not built. |
-| A witness on the storage nodes | Every election would wait for them, and they follow the replicas. |
+| The leader removes a silent A | B can crash before the removal is committed, and C then has the same two histories. |
+| A witness on the storage nodes | In the second history, A and B may have acknowledged the write in the old term, so the witness would have to store every write before its acknowledgement. It would be a fourth replica, and a majority of the three would no longer suffice. |
 
 **Avoid it** by starting the third replica, or an empty replacement at its address.
 
