@@ -190,3 +190,19 @@ def test_duckdb_gets_the_files_of_the_local_path(cluster, tmp_path):
     script = write_script(tmp_path, code)
     expected, actual = (run_command(cluster, [sys.executable, script, root], tmp_path) for root in roots)
     assert actual.stdout == expected.stdout and expected.stdout.startswith("flat [(")
+
+
+@pytest.mark.pinned
+def test_zarr_2_lists_the_keys_of_the_local_path(cluster, tmp_path):
+    source = write_tree(tmp_path / "source", {"a/.zgroup": b'{"zarr_format": 2}', "b/0": b"chunk"})
+    for path, target in {"a/group-link": "../b", "a/file-link": "../b/0"}.items():
+        (source / path).symlink_to(target)
+    code = """
+        import sys, zarr
+        store, copy = zarr.open(f"{sys.argv[1]}/a", mode="r").store, {}
+        print(zarr.copy_store(store, copy), sorted(copy.items()), sorted(store), len(store))
+    """
+    roots = source, f"pinch://{cluster.publish_directory(source).label}"
+    commands = ([sys.executable, write_script(tmp_path, code), root] for root in roots)
+    expected, actual = (run_command(cluster, command, tmp_path, zarr_version=2) for command in commands)
+    assert actual.stdout == expected.stdout and "file-link" in expected.stdout

@@ -36,6 +36,13 @@ def follows_local_symlinks(caller: FrameType | None) -> bool:
     return get_package_name(caller) in SYMLINK_FOLLOWING_PACKAGES
 
 
+def is_zarr_key_listing(caller: FrameType | None) -> bool:
+    """For a local path, zarr 2 lists keys with `os.walk`, which omits a symlink to a directory."""
+    return (
+        get_module_name(caller) == "fsspec.mapping" and get_package_name(caller and caller.f_back) == "zarr"
+    )
+
+
 def is_duckdb_glob(caller: FrameType | None) -> bool:
     """DuckDB is native code, so `caller` is absent, or is in a call whose expression does not name `glob`."""
     if "duckdb" not in sys.modules or not has_duckdb_native_frame():

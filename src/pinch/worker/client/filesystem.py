@@ -23,6 +23,7 @@ from pinch.worker.client.callers import (
     follows_local_symlinks,
     get_package_name,
     is_duckdb_glob,
+    is_zarr_key_listing,
     protect_handler_errors,
 )
 from pinch.worker.client.dask_keys import add_version_to_xarray_keys
@@ -188,6 +189,9 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def find(self, path: str, *args: Any, **kwargs: Any) -> Any:
         caller = sys._getframe().f_back
         kwargs.setdefault("follow_symlinks", follows_local_symlinks(caller))
+        if is_zarr_key_listing(caller):
+            entries = self.find(path, detail=True).items()
+            return [name for name, info in entries if not (info.get("islink") and self.isdir(name))]
         results = protect_handler_errors(super().find)(path, *args, **kwargs)
         if get_package_name(caller) == "pyarrow" and path.endswith("//") and kwargs.get("detail"):
             # pyarrow removes len(path) characters from each name before it parses the partitions.
