@@ -5,7 +5,7 @@ import io
 import os
 import sys
 
-from pinch.common.errors import AdmissionError, PinchError, UnavailableError
+from pinch.common.errors import AdmissionError, AuthorizationError, PinchError, UnavailableError
 from pinch.common.system.notices import print_notice
 
 # An analysis may depend on their output. For `verify` and `cluster status`, unavailability is a result.
@@ -20,6 +20,8 @@ def buffer_standard_output() -> None:
 
 
 def fail_enclosing_run(error: PinchError) -> None:
+    if type(error) is AuthorizationError:  # Revoked or expired. A token's scope gives ForbiddenError instead.
+        error = UnavailableError(f"a nested command could not read its data: {error}")
     if isinstance(error, UnavailableError | AdmissionError) and "PINCH_AGENT" in os.environ:
         from pinch.worker.client.failures import report_to_enclosing_run
 

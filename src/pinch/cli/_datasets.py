@@ -2,7 +2,7 @@
 
 import contextlib
 import sys
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from typing import TypeVar
 
 import click
@@ -13,12 +13,12 @@ from pinch.common.config import load_client_config
 from pinch.common.system.interruption import interrupt_on_sigterm
 from pinch.common.transport.client import MetadataClient
 from pinch.tools.cluster.administration import call_cluster
-from pinch.tools.datasets.fetcher import open_fetcher
+from pinch.tools.datasets.fetcher import ChunkFetcher, open_fetcher
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.process_pool import ProcessPool, get_default_process_count
 from pinch.tools.publisher.publish import DEFAULT_TIMEOUT_SECONDS
 from pinch.tools.publisher.transfer import ProgressCallback
-from pinch.worker.ipc.enclosing_run import pin_reference
+from pinch.worker.ipc.enclosing_run import PinnedReference, find_enclosing_run
 
 T = TypeVar("T")
 
@@ -56,6 +56,18 @@ def print_unused_patterns(patterns: list[str]) -> None:
         click.echo(f"pinch: --exclude {pattern!r} matches nothing", err=True)
 
 
+@contextlib.asynccontextmanager
+async def open_pinned_version(
+    metadata: MetadataClient, pinned: PinnedReference, timeout_seconds: float
+) -> AsyncIterator[ChunkFetcher]:
+    async with contextlib.AsyncExitStack() as stack:
+        with pinned.require_version():
+            fetcher = await stack.enter_async_context(
+                open_fetcher(metadata, pinned.reference, timeout_seconds)
+            )
+        yield fetcher
+
+
 def call_with_version(
     function: Callable[[ProcessPool, VersionTree], Awaitable[T]],
     reference: str,
@@ -63,12 +75,12 @@ def call_with_version(
     process_count: int | None = None,
 ) -> T:
     config = load_client_config()
-    reference = pin_reference(reference, config)
+    pinned = find_enclosing_run().pin_reference(reference, config)
     interrupt_on_sigterm()
 
     async def call_function(metadata: MetadataClient) -> T:
         pool = ProcessPool(config, metadata, process_count or get_default_process_count())
-        async with open_fetcher(metadata, reference, timeout_seconds) as fetcher:
+        async with open_pinned_version(metadata, pinned, timeout_seconds) as fetcher:
             return await function(pool, VersionTree(fetcher))
 
     return call_cluster(call_function, config)

@@ -7,15 +7,14 @@ from typing import get_args
 
 import click
 
-from pinch.cli._datasets import call_with_version, json_option, timeout_option
+from pinch.cli._datasets import call_with_version, json_option, open_pinned_version, timeout_option
 from pinch.cli._output import RecordPrinter, quote_path
 from pinch.model.manifest import Entry
 from pinch.model.names import normalize_path
 from pinch.tools.datasets.diff import ChangeKind, iterate_changes
-from pinch.tools.datasets.fetcher import open_fetcher
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.process_pool import ProcessPool
-from pinch.worker.ipc.enclosing_run import pin_reference
+from pinch.worker.ipc.enclosing_run import find_enclosing_run
 
 
 def describe_entry(entry: Entry | None) -> dict[str, object] | None:
@@ -47,7 +46,8 @@ def command(
     printer = RecordPrinter("changes", as_json)
 
     async def print_changes(pool: ProcessPool, old_tree: VersionTree) -> None:
-        async with open_fetcher(pool.metadata, pin_reference(new_reference, pool.config), timeout) as fetcher:
+        pinned = find_enclosing_run().pin_reference(new_reference, pool.config)
+        async with open_pinned_version(pool.metadata, pinned, timeout) as fetcher:
             changes = iterate_changes(old_tree, VersionTree(fetcher), normalize_path(path))
             async for kind, changed_path, old, new in changes:
                 counts[kind] += 1

@@ -25,6 +25,10 @@ class AuthorizationError(PinchError):
     exit_status = os.EX_NOPERM
 
 
+class ForbiddenError(AuthorizationError):
+    """The token is valid but does not grant the operation."""
+
+
 class FormatError(PinchError):
     """Stored or received bytes are malformed, or have an unsupported format version."""
 

@@ -8,7 +8,14 @@ import ssl
 import time
 from collections.abc import Container
 
-from pinch.common.errors import AuthorizationError, NotFoundError, PinchError, UnavailableError, UsageError
+from pinch.common.errors import (
+    AuthorizationError,
+    ForbiddenError,
+    NotFoundError,
+    PinchError,
+    UnavailableError,
+    UsageError,
+)
 from pinch.common.transport.connection import BufferedResponse, Connection, ResponseError
 from pinch.common.transport.failover import BusyError, ConnectionFailedError
 from pinch.common.transport.status import DiskFailedError, create_error
@@ -18,7 +25,7 @@ MAX_RESPONSE_BYTES = 4 << 20
 ERROR_TYPES: dict[int, type[PinchError]] = {
     400: UsageError,
     401: AuthorizationError,
-    403: AuthorizationError,
+    403: ForbiddenError,
     404: NotFoundError,
 }
 

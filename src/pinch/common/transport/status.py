@@ -1,10 +1,7 @@
 """Errors that only the cluster raises, and the HTTP status of every error."""
 
 from pinch.common.errors import AuthorizationError, NotFoundError, PinchError, UnavailableError, UsageError
-
-
-class ForbiddenError(AuthorizationError):
-    """The token is valid but does not grant the operation."""
+from pinch.common.errors import ForbiddenError as ForbiddenError
 
 
 class ConflictError(PinchError):

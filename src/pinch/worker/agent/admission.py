@@ -12,7 +12,7 @@ from pinch.model.names import LATEST_TAG, parse_reference
 from pinch.model.protocol import Admission, AdmissionRequest
 from pinch.worker.agent.early_connection import EarlyConnection
 from pinch.worker.agent.metadata_client import FINAL_TIMEOUT_SECONDS, MetadataClient
-from pinch.worker.ipc.enclosing_run import EnclosingRun
+from pinch.worker.ipc.enclosing_run import EnclosingRun, PinnedReference
 from pinch.worker.ipc.settings import AgentSettings
 
 ADMISSION_TIMEOUT_SECONDS = 20
@@ -49,13 +49,15 @@ class AdmissionClient:
                     await self.metadata.end_run(admission.version.dataset_id, run_id, admission.capability)
 
     async def _request_admission(self, name: str, version: str) -> tuple[Admission, str]:
+        reference = f"{name}@{version or LATEST_TAG}"
+        pinned = PinnedReference(reference)
         if (enclosing_run := self._settings.enclosing_run) != EnclosingRun():
-            reference = f"{name}@{version or LATEST_TAG}"
             pinned = await asyncio.to_thread(enclosing_run.pin_reference, reference, self._settings.config)
             name, version = parse_reference(pinned.reference)
         run_id = os.urandom(16).hex()
         request = AdmissionRequest(name, version, run_id, self._settings.trace_query)
-        return await request_admission(self.metadata, self._settings.config.token, request), run_id
+        with pinned.require_version():
+            return await request_admission(self.metadata, self._settings.config.token, request), run_id
 
 
 async def request_admission(metadata: MetadataClient, token: str, request: AdmissionRequest) -> Admission:

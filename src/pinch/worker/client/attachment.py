@@ -9,7 +9,14 @@ from collections.abc import Callable, Iterable
 from contextvars import ContextVar
 from typing import Any
 
-from pinch.common.errors import AdmissionError, FormatError, PinchError, UnavailableError, UsageError
+from pinch.common.errors import (
+    AdmissionError,
+    AuthorizationError,
+    FormatError,
+    PinchError,
+    UnavailableError,
+    UsageError,
+)
 from pinch.common.system.notices import print_notice
 from pinch.common.system.os_errors import is_from_signal_handler
 from pinch.common.system.procfs import iterate_ancestor_pids
@@ -163,6 +170,12 @@ def open_reader_with_retries(reference: str, options: AgentOptions) -> VersionRe
     while True:
         try:
             reader = open_reader(reference, options)
+        except AuthorizationError as error:
+            # The launcher has used the token, so it is revoked or expired, unless this is a ForbiddenError.
+            is_invalid_token = type(error) is AuthorizationError
+            if is_invalid_token and failures.is_under_launcher() and not _is_forwarding.get():
+                failures.record_failure(UnavailableError(f"cannot open {reference}: {error}"))
+            raise
         except (UnavailableError, FormatError, AdmissionError) as error:
             if _is_forwarding.get():  # `forward_pins` reads nothing, and handles the error.
                 raise

@@ -1,7 +1,9 @@
 """The run inside which a `pinch` command has started. Its agent resolves the command's references."""
 
+import contextlib
 import os
 import socket
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import msgspec
@@ -36,6 +38,16 @@ class LauncherStatus(msgspec.Struct):
 class PinnedReference(NamedTuple):
     reference: str
     agent_address: str | None = None  # Set if that agent has opened the version.
+
+    @contextlib.contextmanager
+    def require_version(self) -> Iterator[None]:
+        """Surround the request for admission. If a run's version is gone, data is missing: no usage error."""
+        try:
+            yield
+        except NotFoundError as error:
+            if self.agent_address is None:
+                raise
+            raise UnavailableError(f"this run has pinned {self.reference}, which is gone: {error}") from None
 
 
 class EnclosingRun(msgspec.Struct, frozen=True):

@@ -1,0 +1,56 @@
+"""A run fails if a nested read lacks data because the token or the version is gone."""
+
+import shlex
+import sys
+
+import pytest
+
+from tests.support.cluster import PINCH_COMMAND, create_dataset_name
+from tests.support.runs import Analysis
+
+IGNORE_STATUS = """
+    import subprocess, sys
+    print(flush=True)
+    input()
+    print(subprocess.run(sys.argv[1], shell=True).returncode)
+"""
+OWN_VERSION_COMMANDS = ["{pinch} export {own} copy", "{pinch} diff {own} {own}", "{pinch} run {own} true"]
+OTHER_VERSION_COMMANDS = ["{pinch} cat {other}/file", "{python} -c 'import pinch; pinch.open(\"{other}\")'"]
+
+
+def run_nested_command(cluster, tmp_path, monkeypatch, command, fault):
+    """Return the analysis, which is about to run `command`."""
+    monkeypatch.chdir(tmp_path)
+    own, other = (cluster.publish_files({"file": b"content"}) for _ in range(2))
+    user, config_file = create_dataset_name(), tmp_path / "user.toml"
+    grant = ["--dataset", own.dataset_name, *(["--dataset", other.dataset_name] * (fault != "scope"))]
+    cluster.run_pinch("token", "create", "--role", "read", *grant, "--user", user, "--output", config_file)
+    pinch = shlex.join(map(str, PINCH_COMMAND))
+    text = command.format(pinch=pinch, python=sys.executable, own=own.label, other=other.label)
+    variables = {"PINCH_CONFIG": str(config_file)}
+    analysis = Analysis(cluster, own.label, IGNORE_STATUS, tmp_path, (), [text], variables=variables)
+    assert analysis.process.stdout.readline() == "\n"
+    if fault == "revocation":
+        cluster.run_pinch("token", "revoke", "--user", user)
+    elif fault == "deletion":
+        cluster.run_pinch("delete", "--force", own.label)
+    return analysis
+
+
+@pytest.mark.parametrize(
+    "command, fault",
+    [(command, "revocation") for command in OWN_VERSION_COMMANDS + OTHER_VERSION_COMMANDS]
+    + [(command, "deletion") for command in OWN_VERSION_COMMANDS],
+)
+def test_ignored_refusal_fails_the_run(create_cluster, tmp_path, monkeypatch, command, fault):
+    outcome = run_nested_command(create_cluster(2), tmp_path, monkeypatch, command, fault).finish(69, "\n")
+    assert ("revoked" if fault == "revocation" else "which is gone") in outcome.report["failure"]
+
+
+@pytest.mark.parametrize(
+    "command",
+    ["{pinch} export {other} copy", "{pinch} export {own}/absent copy", *OTHER_VERSION_COMMANDS],
+)
+def test_probe_of_an_absent_or_forbidden_path_fails_no_run(cluster, tmp_path, monkeypatch, command):
+    outcome = run_nested_command(cluster, tmp_path, monkeypatch, command, "scope").finish(0, "\n")
+    assert outcome.stdout != "0\n"
