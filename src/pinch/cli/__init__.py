@@ -3,6 +3,7 @@
 import gc
 import io
 import os
+import signal
 import sys
 
 from pinch.common.errors import AdmissionError, AuthorizationError, PinchError, UnavailableError
@@ -40,6 +41,9 @@ def main() -> None:
     enable_gil()
     buffer_standard_output()
     if sys.argv[1:2] == ["run"]:
+        # An import may swallow a KeyboardInterrupt, or crash. The kernel sends process 1 no default signal.
+        if signal.getsignal(signal.SIGINT) is signal.default_int_handler and os.getpid() != 1:
+            signal.signal(signal.SIGINT, signal.SIG_DFL)
         gc.disable()  # Until the imports are done.
         from pinch.worker.run.spare_agent import fork_spare_agent
 
