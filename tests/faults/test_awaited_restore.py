@@ -4,11 +4,14 @@ import uuid
 
 import pytest
 
+from pinch.common.system.files import read_checked_file
 from pinch.common.transport.client import MetadataClient
 from pinch.common.transport.status import ConflictError
 from pinch.model.messages import TagRequest
 from pinch.model.protocol import AdmissionRequest
 from pinch.server.metadata.catalog import PLACEMENT_KEY
+from pinch.server.storage.checkpoint import Checkpoint
+from pinch.server.storage.client import fetch_placement
 from pinch.tools.cluster import backup as backup_module
 from pinch.tools.cluster.administration import call_cluster
 from tests.faults.test_restore_faults import (
@@ -19,6 +22,9 @@ from tests.faults.test_restore_faults import (
     wait_for_catalog,
     write_backup,
 )
+from tests.support.faults import replace_disk, save_disk
+from tests.support.trees import write_tree
+from tests.support.waiting import wait_until
 from tests.support.wire import send_request
 
 
@@ -125,3 +131,35 @@ def test_restore_that_another_one_overtakes_fails(create_cluster, tmp_path, monk
         patch.setattr(MetadataClient, "send_request", send_after_other_restore)
         call_cluster(lambda metadata: backup_module.restore_backup(metadata, backup, ()), cluster.config)
     assert cluster.list_versions("study") == [version]
+
+
+@pytest.mark.parametrize("restarts_nodes", [False, True])
+def test_outdated_catalog_does_not_catch_up_with_the_epoch_of_the_nodes(
+    create_cluster, tmp_path, restarts_nodes
+):
+    cluster = create_cluster(3)
+    cluster.publish_files(FIRST_FILES, "study")
+    backup_file = write_backup(cluster, tmp_path)
+    cluster.kill_nodes("metadata-0")
+    old_disk = save_disk(cluster, "metadata-0", tmp_path / "disk")
+    cluster.start_nodes()
+    cluster.run_pinch("gc")
+    lost = cluster.publish_files(SECOND_FILES, "study")  # The first publish after `gc` raises the epoch.
+    epoch = cluster.get_status().epoch
+    for name in cluster.storage_names:
+        path = cluster.get_data_directory(name) / "checkpoint.bin"
+        wait_until(lambda path=path: read_checked_file(path, Checkpoint).placement.epoch == epoch)
+    names = ["metadata-0", *cluster.storage_names * restarts_nodes]
+    cluster.kill_nodes(*names)
+    replace_disk(cluster, "metadata-0", old_disk)
+    for name in names:
+        cluster.start_node(name)
+
+    wait_until(lambda: "outdated disks" in cluster.run_pinch("cluster", "status", check=False).stderr)
+    for arguments in (("node", "drain", "storage-0"), ("publish", write_tree(tmp_path / "new", {}), "study")):
+        result = cluster.run_pinch(*arguments, check=False)
+        assert (result.returncode, "outdated disks" in result.stderr) == (1, True), result.stderr
+    assert call_cluster(fetch_placement, cluster.config).epoch < epoch
+    bootstrap_replicas(cluster, cluster.metadata_names)
+    restore_backup(cluster, backup_file)
+    assert cluster.publish_files(SECOND_FILES, "study").number > lost.number

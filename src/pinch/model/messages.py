@@ -76,6 +76,7 @@ class Heartbeat(msgspec.Struct, frozen=True):
     machine_id: str = ""  # Empty from release 0.1.0.
     device_number: int | None = None  # Of the data directory's file system.
     task_failures: list[str] = []
+    epoch: int = 0  # Of the node's placement. It is 0 from an earlier release.
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True):

@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable, Mapping
 
 from msgspec.structs import replace
 
-from pinch.model.ownership import REPLICA_COUNT, Member
+from pinch.model.ownership import REPLICA_COUNT, Group, Member
 
 _KEY_FUNCTIONS: dict[str, Callable[[Member], str]] = {
     "machine": lambda member: member.machine_id,
@@ -66,6 +66,22 @@ def update_machine_ids(members: list[Member], reported_ids: Mapping[str, str]) -
         )
         for member in members
     ]
+
+
+def find_equivalent_holder(members: list[Member], group: Group, holder: int) -> int:
+    """Return a source on the machine of the owner `holder`, since their copies count as one, or `holder`.
+
+    Owners that share a machine stay distinct, as in a cluster on one machine. So does an owner that held the
+    group before the move, which may have been made to separate it from the source.
+    """
+    machine_id = members[holder].machine_id
+    if (
+        not machine_id
+        or group.owners.get(holder) != max(group.owners.values())
+        or all(members[owner].machine_id == machine_id for owner in group.owners)
+    ):
+        return holder
+    return next((source for source in group.sources if members[source].machine_id == machine_id), holder)
 
 
 def find_silent_machine(members: list[Member], silent_names: set[str]) -> set[str]:

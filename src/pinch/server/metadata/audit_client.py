@@ -17,6 +17,7 @@ from pinch.common.transport.tasks import capture_error, gather_all, run_for_each
 from pinch.model.digest import DIGEST_PREFIX_BYTES, ChunkReference
 from pinch.model.messages import MAX_REFERENCE_COUNT, Chunk, Inspection, InventoryRequest
 from pinch.model.ownership import REPLICA_COUNT, Member, Placement
+from pinch.model.topology import find_equivalent_holder
 from pinch.server.metadata.dataset_audit import CopyCounts, DatasetIndex
 from pinch.server.metadata.references import PageLoader, Prefixes, decode_prefixes, get_prefixes
 from pinch.server.storage.client import ChunkClient, group_by_owner, split_into_batches
@@ -123,6 +124,7 @@ class AuditClient:
             for holder in group.holders:
                 held_groups.setdefault(holder, []).append(group_index)
         counts = np.zeros(len(index.prefixes), np.uint8)
+        first_holders = np.zeros(len(counts), np.int16)
         mean_file_count = REPLICA_COUNT * len(counts) // max(len(member_indexes), 1)
         step = max(256 * FILES_PER_LISTING // max(mean_file_count, FILES_PER_LISTING), 1)
         is_complete = True
@@ -141,11 +143,16 @@ class AuditClient:
 
         async def count_files(member_index: int) -> None:
             nonlocal is_complete
-            is_held = np.zeros(group_count, bool)
-            is_held[held_groups[member_index]] = True
+            holders = np.full(group_count, -1, np.int16)
+            holders[held_groups[member_index]] = [
+                find_equivalent_holder(placement.members, placement.groups[group_index], member_index)
+                for group_index in held_groups[member_index]
+            ]
             try:
                 async for listed in iterate_listings(member_index):
-                    index.add_copies(counts, listed[is_held[get_group_indexes(listed, group_count)]])
+                    file_holders = holders[get_group_indexes(listed, group_count)]
+                    is_held = file_holders >= 0
+                    index.add_copies(counts, first_holders, listed[is_held], file_holders[is_held])
             except PinchError:
                 is_complete = False
 

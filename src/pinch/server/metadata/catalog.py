@@ -165,6 +165,7 @@ class Catalog:
         self._snapshots: dict[str, DatasetSnapshot] = {}
         self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
         self._placement = (ABSENT, Placement())
+        self.rollback_message = ""  # While it is set, this replica refuses whatever raises the epoch.
 
     async def read_placement(self) -> Placement:
         return (await self._load_placement())[1]
@@ -174,12 +175,17 @@ class Catalog:
     ) -> Placement:
         """Commit change(current placement), unless it returns None. Return the resulting placement."""
         while True:
+            self._check_rollback()
             revision, placement = await self._load_placement()
             if (changed := change(placement)) is None and guard is None:
                 return placement
             puts = {PLACEMENT_KEY: changed or placement} if changed or revision != ABSENT else {}
             if await self._commit(guard, {PLACEMENT_KEY: revision}, puts):
                 return changed or placement
+
+    def _check_rollback(self) -> None:
+        if self.rollback_message:
+            raise ConflictError(self.rollback_message)
 
     async def has_placement(self) -> bool:
         return self._placement[0] != ABSENT or (await self._load_placement())[0] != ABSENT
@@ -206,6 +212,7 @@ class Catalog:
     ) -> tuple[DatasetRecord, Placement]:
         """Exclude garbage collection, and move to an epoch in which no earlier collection can delete."""
         while True:
+            self._check_rollback()
             dataset = await self._read_dataset(name)
             placement_revision, placement = await self._load_placement()
             if placement_revision == ABSENT:

@@ -109,6 +109,7 @@ class ClusterEndpoints:
             ),
             self._auditor.update_report(since, AUDIT_TIMEOUT_SECONDS),
         )
+        await self._monitor.check_rollback(placement, heartbeats)
         if "max_audit_age_ms" not in request.query:
             has_audit_ended = self._record_poll(since, has_audit_ended)
         status = create_cluster_status(

@@ -30,6 +30,7 @@ from pinch.server.metadata.references import (
 )
 
 CopyCounts = NDArray[np.uint8]  # For each item of `DatasetIndex.prefixes`.
+Holders = NDArray[np.int16]  # Indexes into `Placement.members`.
 MAX_USE_COUNT = 1 << 60  # A crafted manifest can use one page more often than a message can state.
 
 
@@ -80,12 +81,22 @@ class DatasetIndex:
             arrays = self.prefixes, np.frombuffer(pending, np.uint64)
             self.prefixes = await asyncio.to_thread(merge_prefixes, arrays)
 
-    def add_copies(self, counts: CopyCounts, listed: Prefixes) -> None:
-        """Count one node's files. Those that no version references are ignored."""
+    def add_copies(
+        self, counts: CopyCounts, first_holders: Holders, listed: Prefixes, holders: Holders
+    ) -> None:
+        """Count one node's files, except those that no version references, or whose holder has been counted.
+
+        first_holders has an item for each count, and `holders` for each listed file.
+        """
         if len(self.prefixes):
-            listed = np.sort(listed)
+            order = np.argsort(listed)
+            listed, holders = listed[order], holders[order]
             indexes = self.prefixes.searchsorted(listed).clip(max=len(self.prefixes) - 1)
-            counts[indexes[self.prefixes[indexes] == listed]] += 1
+            is_referenced = self.prefixes[indexes] == listed
+            indexes, holders = indexes[is_referenced], holders[is_referenced]
+            is_first = counts[indexes] == 0
+            first_holders[indexes[is_first]] = holders[is_first]
+            counts[indexes[is_first | (first_holders[indexes] != holders)]] += 1
 
     async def describe_damage(self, versions: list[Version], counts: CopyCounts) -> list[DamagedVersion]:
         """Name the damaged versions and their files."""

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from pinch.common.errors import PinchError, UnavailableError
 from pinch.common.transport.client import HttpClient, decode_message
+from pinch.common.transport.status import ConflictError
 from pinch.common.transport.tasks import capture_error, gather_all, repeat_forever
 from pinch.model.balancing import update_placement
 from pinch.model.messages import Heartbeat
@@ -20,7 +21,7 @@ from pinch.server.metadata.catalog import Catalog
 from pinch.server.metadata.failure_detector import FailureDetector
 from pinch.server.metadata.prober import Prober
 from pinch.server.node.settings import NodeSettings
-from pinch.server.storage.epoch import EpochFence
+from pinch.server.storage.epoch import OUTDATED_DISKS_MESSAGE, EpochFence
 
 MAX_PROBES_PER_SECOND = 500
 SETTLING_INTERVAL_SECONDS = 10
@@ -70,6 +71,23 @@ class Monitor:
         """A node answers only once it has reached placement.epoch."""
         return await self._prober.probe_nodes(placement)
 
+    async def check_rollback(self, placement: Placement, heartbeats: dict[str, Heartbeat]) -> None:
+        """Raise ConflictError, and freeze the epoch, while a node has seen a later one than the catalog's.
+
+        Each change would narrow that gap, which is the only evidence of the rollback.
+        """
+        if any(heartbeat.epoch > placement.epoch for heartbeat in heartbeats.values()):
+            placement = await self._fence.refresh_placement()
+        names = {name for name, heartbeat in heartbeats.items() if heartbeat.epoch > placement.epoch}
+        names |= self._prober.refusing_names & placement.member_indexes.keys()
+        self._catalog.rollback_message = (
+            f"{min(names)} has seen a later epoch than the metadata replicas have: {OUTDATED_DISKS_MESSAGE}"
+            if names
+            else ""
+        )
+        if names:
+            raise ConflictError(self._catalog.rollback_message)
+
     def list_responsive_names(self) -> list[str]:
         """Return the nodes that have answered within the failure timeout, in time or late."""
         since = time.monotonic() - self._timeout_seconds
@@ -86,6 +104,7 @@ class Monitor:
         if placement.epoch != self._epoch:
             self._epoch, self._next_settling_time = placement.epoch, started_at + SETTLING_INTERVAL_SECONDS
         self.heartbeats = await self.probe_nodes(placement)
+        await self.check_rollback(placement, self.heartbeats)
         silent_names = {
             member.name for member in placement.members if member.is_live
         } - self.heartbeats.keys()

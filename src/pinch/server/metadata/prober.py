@@ -12,6 +12,7 @@ from pinch.common.transport.tls import create_client_context
 from pinch.model.messages import Heartbeat
 from pinch.model.ownership import Member, Placement
 from pinch.server.node.settings import NodeSettings
+from pinch.server.storage.epoch import OUTDATED_DISKS_MESSAGE
 
 # A probe may make its node connect and fetch the placement. The window paces that work to what the replicas
 # can do, and keeps the probes' answers from delaying admissions.
@@ -24,6 +25,7 @@ class Prober:
     def __init__(self, settings: NodeSettings, timeout_seconds: float) -> None:
         self.answer_times: dict[str, float] = {}  # By node name. Includes answers after the timeout.
         self.disk_failures: dict[str, str] = {}  # By node name, from the latest probe that has ended.
+        self.refusing_names: set[str] = set()  # Likewise, the nodes that refuse the placement as outdated.
         self._token = settings.token
         self._timeout_seconds = timeout_seconds
         tls_context = create_client_context(settings.create_client_config().ca_certificate)
@@ -36,6 +38,7 @@ class Prober:
         probes = []
 
         async def probe_node(member: Member) -> None:
+            is_refusing = False
             target = f"/v1/heartbeat?epoch={placement.epoch}"
             try:
                 body = await self._client.send_request(member.address, "GET", target, self._token)
@@ -45,8 +48,10 @@ class Prober:
             except DiskFailedError as error:
                 self.disk_failures[member.name] = str(error)
                 return
-            except PinchError:
-                pass
+            except PinchError as error:
+                is_refusing = OUTDATED_DISKS_MESSAGE in str(error)
+            finally:
+                (self.refusing_names.add if is_refusing else self.refusing_names.discard)(member.name)
             self.disk_failures.pop(member.name, None)
 
         async def start_probe(member: Member) -> None:

@@ -10,6 +10,8 @@ from pinch.common.transport.status import StaleEpochError
 from pinch.common.transport.tasks import CoalescedCall
 from pinch.model.ownership import Placement
 
+OUTDATED_DISKS_MESSAGE = "they run on outdated disks. Mount the current ones, or restore the metadata"
+
 
 class EpochFence:
     """The epoch never decreases, even across restarts, because `read_placement` is linearizable.
@@ -58,7 +60,7 @@ class EpochFence:
         if 0 < placement.epoch < known_epoch:
             raise UnavailableError(
                 f"the metadata replicas have epoch {placement.epoch}, but this node has seen {known_epoch}: "
-                "they run on outdated disks. Mount the current ones, or restore the metadata"
+                f"{OUTDATED_DISKS_MESSAGE}"
             )
         async with self._lock:
             if placement.epoch > self.placement.epoch:

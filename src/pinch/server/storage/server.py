@@ -94,7 +94,11 @@ async def serve_storage(settings: NodeSettings, disk: DiskMonitor) -> None:
             get_claims(request).require_role("node")
             await fence.reach_epoch(get_integer_parameter(request, "epoch"))
             heartbeat = reconciler.create_heartbeat()
-            return create_response(replace(heartbeat, machine_id=machine_id, device_number=device_number))
+            return create_response(
+                replace(
+                    heartbeat, machine_id=machine_id, device_number=device_number, epoch=fence.placement.epoch
+                )
+            )
 
         async def get_cluster_map(request: web.Request) -> web.Response:
             if not fence.placement.groups:
