@@ -24,7 +24,7 @@ moment, whose version `delete` must refuse, so no rule of theirs can release it.
 |---|---|
 | The run waits for a replica before it exits | A running job needs no replica, and a finished one would hang for the length of an outage. |
 | The run fails, as a publish does | It would discard a right result for the same reason. |
-| The run tells a storage node, which tells the replicas later | A worker that is cut off reaches no storage node either. |
+| The run tells a storage node, which tells the replicas later | It covers only an outage of the replicas: a worker that is cut off reaches no storage node either. It was not built. |
 | A background process or a later run repeats the request | A rented worker and its processes end with the job. |
 
 It errs on the safe side, and `--force` overrides it.

@@ -380,7 +380,7 @@ async def test_status_client_of_an_earlier_release_gets_the_audit_of_its_previou
         None,
         None,
         Mock(refresh_placement=AsyncMock(return_value=Placement())),
-        Mock(probe_nodes=AsyncMock(return_value={})),
+        Mock(probe_nodes=AsyncMock(return_value={}), check_rollback=AsyncMock()),
         auditor,
         None,
         Mock(list_nodes=list),
