@@ -12,6 +12,7 @@ import pytest
 from pinch.common.errors import UsageError
 from pinch.server.node.settings import load_node_settings
 from pinch.tools.cluster import installation
+from tests.faults.test_restore_faults import bootstrap_replicas, write_backup
 from tests.support.users import NOBODY_ID
 
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
@@ -43,6 +44,22 @@ def test_failed_attempt_leaves_no_monitoring_file_that_a_rerun_keeps(cluster, tm
     cluster.run_pinch("cluster", "monitoring", tmp_path)
     assert "scrape_configs" in (tmp_path / "prometheus.yml").read_text()
     assert "alert:" in (tmp_path / "alerts.yml").read_text() and len(list(tmp_path.iterdir())) == 5
+
+
+def test_monitoring_keeps_the_storage_targets_until_a_restore_is_complete(create_cluster, tmp_path):
+    cluster = create_cluster(2)
+    backup_file = write_backup(cluster, tmp_path)
+    cluster.run_pinch("cluster", "monitoring", tmp_path / "existing")
+    targets = (tmp_path / "existing/targets.json").read_text()
+    bootstrap_replicas(cluster, cluster.metadata_names)
+    result = cluster.run_pinch("cluster", "monitoring", tmp_path / "existing", check=False)
+    assert (result.returncode, "pinch metadata restore" in result.stderr) == (69, True), result.stderr
+    assert (tmp_path / "existing/targets.json").read_text() == targets
+    for _ in range(2):  # A new cluster, which has no storage nodes either, can be monitored.
+        cluster.run_pinch("cluster", "monitoring", tmp_path / "new")
+    cluster.run_pinch("metadata", "restore", backup_file)
+    cluster.run_pinch("cluster", "monitoring", tmp_path / "existing")
+    assert (tmp_path / "existing/targets.json").read_text() == targets
 
 
 def test_join_refuses_a_directory_that_the_user_cannot_enter(cluster, tmp_path, monkeypatch):

@@ -3,7 +3,7 @@
 import fcntl
 import os
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -30,9 +30,14 @@ def write_private_file(path: Path, data: bytes) -> None:
     temporary_path = path.with_name(f".{path.name}.tmp")
     temporary_path.unlink(missing_ok=True)  # It may be another user's file or symlink.
     with open(temporary_path, "xb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
-        file.write(data)
-        file.flush()
-        os.fsync(file.fileno())
+        try:
+            file.write(data)
+            file.flush()
+            os.fsync(file.fileno())
+        except OSError:
+            with suppress(OSError):  # The caller needs the first error.
+                temporary_path.unlink()
+            raise
     temporary_path.replace(path)
     sync_path(path.parent)
 

@@ -7,10 +7,12 @@ from pathlib import Path
 
 import msgspec
 
+from pinch.common.errors import UnavailableError
 from pinch.common.transport.addresses import parse_address
 from pinch.common.transport.client import MetadataClient
 from pinch.common.transport.tls import requires_tls
 from pinch.model.messages import TokenRequest
+from pinch.server.metadata.restores import NO_PLACEMENT_MESSAGE
 from pinch.tools.cluster.administration import create_token, fetch_status
 
 PUBLIC_FILE_MODE = 0o644
@@ -20,6 +22,11 @@ PRIVATE_FILE_MODE = 0o600
 async def write_prometheus_files(metadata: MetadataClient, ca_certificate: str, directory: Path) -> int:
     """Rewrite targets.json, create the other files if they are missing, and return the number of targets."""
     status = await fetch_status(metadata)
+    path = directory / "targets.json"
+    if not status.storage_nodes and path.exists() and b'"role": "storage"' in path.read_bytes():
+        raise UnavailableError(
+            f"{path} lists storage nodes and was not changed, since {NO_PLACEMENT_MESSAGE}"
+        )
     targets = [
         *(_create_target(item.name, item.address, "metadata") for item in status.metadata_replicas),
         *(_create_target(item.name, item.address, "storage") for item in status.storage_nodes),
@@ -38,7 +45,7 @@ async def write_prometheus_files(metadata: MetadataClient, ca_certificate: str, 
     if not (directory / "token").exists():
         token = await create_token(metadata, TokenRequest("metrics", None, "prometheus", None))
         _install_file(directory / "token", token.encode(), PRIVATE_FILE_MODE)
-    path, encoded_targets = directory / "targets.json", msgspec.json.format(msgspec.json.encode(targets))
+    encoded_targets = msgspec.json.format(msgspec.json.encode(targets))
     if path.exists():  # A link or a bind mount refers to the inode, so that must stay.
         path.write_bytes(encoded_targets)
     else:
