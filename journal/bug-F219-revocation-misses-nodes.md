@@ -20,7 +20,7 @@ until its first poll.
 The rest cannot be fixed. A storage node that only workers reach, or such a group of them, has missed the revocation. It receives the same
 messages as the survivor of an outage of the replicas and the other storage nodes. In a cluster of two storage nodes, that is one lost node
 during a metadata outage, and running jobs must continue through both. Serving is required in one history and forbidden in the other, and the
-brief's promises come first. Making `revoke` fail until every node confirms would not stop those reads, and would fail whenever a machine is off.
+promise that a running job survives comes first. Making `revoke` fail until every node confirms would not stop those reads, and would fail whenever a machine is off.
 
 **Test.** `tests/faults/test_revocation_faults.py`. Its last test is the expected failure for the isolated node.
 

@@ -16,13 +16,16 @@
 | C6 | A failed run's writes move aside, or stay | They move after 69, 74 or a kill. After the analysis's own failure they stay, as on a local copy, and `save` refuses them | |
 | C7 | A notebook's handle returns the right bytes or waits, or raises | It waits for unavailable data. After a dead agent or a linked file it raises past `except Exception` | [The wait has no end](bug-K31-read-waits-forever.md) |
 | C8 | A caught failure gives 69, 159 or no status | 69, [also for a worker's failure, and after `os._exit` or `exec`](bug-K7-abrupt-exit.md) | 159 after an exit from native code |
-| C9 | What 69, 75 and 77 mean | A run that has started and cannot read gets 69, whatever the cause. One that cannot start gets 75 or 77 | |
+| C9 | What 69, 75 and 77 mean | A run that has started and cannot read gets 69, whatever the cause. One that cannot start gets 77 for its token, 75 for a refusal or a busy or silent cluster, and 69 for a lost manifest or [replicas that refuse connections](bug-F367-run-while-replicas-restart.md) | A run does not wait for stopped replicas |
 | C10 | Revocation takes 20 s, but tickets outlast it | 20 s on every node that reaches a quorum, since [a ticket lasts 10 s](bug-K27-cache-token-and-tickets.md) | |
 | C11 | A lost chunk fails `--check`, or is reported 244 s late | [`--check`](bug-F19-stale-audit-passes-check.md) and appends wait for a new audit. The 244 s were the background audit's | |
 | C12 | 1,500 workers had no failed run, or 72 were stopped | Two benchmarks of two builds. The README gives [both, with their commits](bug-F96-unsupported-claims.md) | [The saturation](bug-K19-study-start.md) |
 | C13 | The cluster holds only hashes of arguments, or `save` stores the command | A slip: it was meant of traces. Provenance is the purpose of `save` | |
 | C14 | `FileNotFoundError` always means an absent path, but MNE 1.12 raises it | That error is MNE's own. The table now names MNE 1.14, which the tests use | |
-| C15 | An upgrade begins with the replicas, or the administrator's machine | The administrator's machine, the replicas, storage and cache nodes, workers, publishers. The changelog of 820a07a is left as released | |
+| C15 | An upgrade begins with the replicas, or the administrator's machine | The administrator's machine, the replicas, storage and cache nodes, workers, publishers. The changelog keeps the order that 820a07a gave for its own upgrade | |
 | C16 | One failure domain refuses publishes, but one machine publishes | Both hold: `cluster up` gives each node its own domain, and `node add` each host | |
+
+A later reading by the operator tester, at f88f234, found 21 more untrue or incomplete statements. Most had a fault of the product behind them, such as [F371](bug-F371-monitoring-drops-storage-targets.md).
+The others were module paths, the scope of metrics and tokens, missing steps of the runbooks, and a changelog that listed the changes of 585ef15 under 820a07a.
 
 **Test.** `tests/integration/test_documentation.py` runs the examples, and compares the reference with the code. No test compares prose.

@@ -25,7 +25,7 @@ To tell them apart at admission, Pinch would have to do one of these:
 
 | Way | Why it is impossible |
 | --- | --- |
-| Run the analysis to see what it reads | The brief forbids running user code speculatively. Admitting every run was built, and withdrew the refusal (above) |
+| Run the analysis to see what it reads | Pinch promises never to run user code speculatively. Admitting every run was built, and withdrew the refusal (above) |
 | Record what the earlier run opened | `ptrace` breaks the promise never to trace the analysis, fanotify needs root, and `LD_PRELOAD` changes its environment and misses static programs. None sees a server's next answer |
 | Admit after a change to any file of the machine | Some log always changes, so no run would be refused |
 

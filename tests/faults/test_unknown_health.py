@@ -439,7 +439,7 @@ def test_catalog_that_awaits_its_restore_is_not_listed_as_empty(create_cluster):
     cluster.start_node("metadata-0")
     assert call_metadata(cluster.config, "GET", "/v1/datasets")[0] == 200
     result = cluster.run_pinch("versions", check=False)
-    assert result.returncode and "pinch metadata restore" in result.stderr
+    assert result.returncode == 69 and "pinch metadata restore" in result.stderr
 
 
 def test_cache_token_is_issued_after_and_covered_by_revocations_of_its_name(create_cluster):

@@ -5,8 +5,8 @@ import time
 import click
 
 from pinch.cli._output import print_json, print_table
+from pinch.common.errors import UnavailableError
 from pinch.common.transport.client import MetadataClient, decode_message
-from pinch.common.transport.status import ConflictError
 from pinch.model.names import format_size
 from pinch.model.protocol import Provenance, Version
 from pinch.server.metadata.restores import NO_PLACEMENT_MESSAGE
@@ -25,7 +25,7 @@ async def fetch_tagged_versions(
     if name is None:
         versions = [version for versions in (await fetch_datasets(metadata)).values() for version in versions]
         if not versions and not (await fetch_placement(metadata)).members:
-            raise ConflictError(NO_PLACEMENT_MESSAGE)
+            raise UnavailableError(NO_PLACEMENT_MESSAGE)
     else:
         versions = await fetch_versions(metadata, parse_dataset_name(name))
     tags = decode_message(await metadata.send_request("GET", "/v1/tags"), dict[str, dict[str, int]])
