@@ -199,7 +199,7 @@ class InferenceHost:
                     backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)
             else:
                 await asyncio.sleep(IDLE_SECONDS)
-                if time.monotonic() - self._last_read_time > IDLE_SECONDS:
+                if self._last_read_time < start_time:  # Later reads may have made room for a process.
                     self._clear_announcement()
             await self._has_reads.wait()
 
