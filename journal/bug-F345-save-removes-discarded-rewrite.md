@@ -4,8 +4,8 @@
 
 **Cause.** A rewrite and a deletion had the same record.
 
-**Fix.** The record has the `mode` of the replacement, and the save is refused if that is absent. Within a replaced directory, a path of the dataset that the output lacks is refused if its directory has changed
-since the run.
+**Fix.** The record has the `mode` of the replacement, and the save is refused if that is absent. A replaced directory is saved as it is, like a new one: the run has deleted all that the version had
+in it ([F377](bug-F377-save-refuses-after-scratch-removal.md)).
 
 **Test.** `tests/integration/test_save_outputs.py`: `test_rewritten_file_that_the_user_has_removed_stays_in_the_dataset` and `test_deletions_apply_after_the_user_has_removed_a_new_file`.
 

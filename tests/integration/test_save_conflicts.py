@@ -132,6 +132,7 @@ def test_two_runs_that_repartition_a_table_conflict(cluster, tmp_path):
     ("other_path", "old_path", "template"),
     [
         ("_metadata", "2020/old.parquet", "{}/new.parquet"),
+        ("README.md", "2020/old.parquet", "{}/new.parquet"),
         ("raw", "old/a.parquet", "table/{}.parquet"),
         ("raw", "old/a.parquet", "table/{}/new.parquet"),
         ("raw", "old/a.parquet", "day={}/new.parquet"),
@@ -154,16 +155,6 @@ def test_table_at_the_root_is_replaced_by_only_one_of_two_runs(
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="the paths equal those of a repartitioned table"
 )
-def test_tasks_that_clear_a_cache_below_the_root_save_their_own_results(cluster, tmp_path):
-    version = cluster.publish_files({"derived/cache/old.parquet": b"0\n", "raw": b"0\n"})
-    for index in range(2):
-        script = f"rm -r derived/cache; {create_write_script(f'derived/sub-{index}/trials.parquet')}"
-        run_shell(cluster, version, tmp_path / str(index), script)
-    cluster.run_pinch("save", tmp_path / "0", version.dataset_name)
-    result = cluster.run_pinch("save", tmp_path / "1", version.dataset_name, check=False)
-    assert result.returncode == 0, result.stderr
-
-
 @pytest.mark.parametrize(
     ("old_path", "template"),
     [("cache/old.parquet", "sub-{}/trials.parquet"), ("best.json", "seed={}/metrics.json")],
@@ -258,6 +249,8 @@ def test_rerun_with_fewer_parts_of_a_partition_is_refused(cluster, tmp_path, dir
         ("day=1/trials-{}.parquet", 0, 1),
         ("day=1/trials-{}.parquet", 1, 2),
         ("day=1/data_{}.csv", 1, 1),
+        ("day=1/trials-{}.lz4.parquet", 0, 1),
+        ("table/trials-{}-2024.parquet", 0, 1),
         pytest.param(
             "table/trials-{}.parquet",
             1,
@@ -286,7 +279,9 @@ def test_same_command_with_fewer_numbered_files_is_refused(cluster, tmp_path):
     assert_refused(cluster, "cluster_3.npy would become", tmp_path / "b", name, "--overwrite")
 
 
-@pytest.mark.parametrize("paths", [("sub-01.csv", "sub-02.csv"), ("x.mp3", "x.mp4")])
+@pytest.mark.parametrize(
+    "paths", [("sub-01.csv", "sub-02.csv"), ("x.mp3", "x.mp4"), ("sub1_lag0.parquet", "sub2_lag0.parquet")]
+)
 def test_first_of_several_numbered_files_is_copied_and_corrected(cluster, tmp_path, paths):
     version, name = cluster.publish_files({"raw": b"0\n"}), create_dataset_name()
     save_script(cluster, version, tmp_path / "a", create_write_script(*paths), name)

@@ -21,7 +21,6 @@ FILES = {"array/0": b"0\n", "array/1": b"0\n", "raw": b"0\n"}
         ("rm array/0; sync array; echo 1 > array/0", "array/0"),
         ("echo 1 > new; mv new array/0", "array/0"),
         ("rm -r array; mkdir array; echo 1 | tee array/0 array/1", "array"),
-        ("rm -r array; mkdir array; echo 1 | tee array/0 array/1", "array/0"),
     ],
 )
 def test_rewritten_file_that_the_user_has_removed_stays_in_the_dataset(
@@ -40,10 +39,14 @@ def test_rewritten_file_that_the_user_has_removed_stays_in_the_dataset(
 @pytest.mark.parametrize("is_continued", [False, True])
 def test_deletions_apply_after_the_user_has_removed_a_new_file(cluster, tmp_path, is_continued):
     version, output_directory = cluster.publish_files(FILES), tmp_path / "output"
-    scripts = ["echo 1 | tee raw scratch; sync raw", "rm raw; rm -r array; mkdir array; echo 1 > array/0"]
+    scripts = [
+        "echo 1 | tee raw scratch; sync raw",
+        "rm raw; rm -r array; mkdir array; echo 1 | tee array/0 array/scratch",
+    ]
     for script in scripts if is_continued else ["; ".join(scripts)]:
         run_shell(cluster, version, output_directory, script)
-    (output_directory / "scratch").unlink()
+    for path in ("scratch", "array/scratch"):
+        (output_directory / path).unlink()
     cluster.run_pinch("save", output_directory, version.dataset_name)
     assert cluster.read_files(version.dataset_name) == {"array/0": b"1\n"}
 
@@ -186,3 +189,31 @@ def test_run_is_saved_once_its_deleted_version_is_published_again(cluster, tmp_p
     assert cluster.publish_directory(tmp_path / "source", name).manifest_digest == version.manifest_digest
     cluster.run_pinch("save", output_directory, name)
     assert cluster.read_files(name) == {"array/0": b"0\n", "raw": b"1\n"}
+
+
+def test_save_of_a_subdirectory_does_not_drop_its_deletions(cluster, tmp_path):
+    version, output_directory = cluster.publish_files(FILES), tmp_path / "output"
+    run_shell(cluster, version, output_directory, "rm array/1; echo 1 > array/new")
+    arguments = [output_directory, version.dataset_name, "--from", output_directory / "array", "--into"]
+    assert_refused(cluster, "array/1: the run has deleted it", *arguments, "array")
+    cluster.run_pinch("save", *arguments, "other")
+    cluster.run_pinch("save", *arguments, "array", "--exclude", "./array/1")
+    assert cluster.read_files(version.dataset_name).keys() == {*FILES, "array/new", "other/new"}
+
+
+def test_chunk_is_overwritten_beside_one_that_the_run_has_seen(cluster, tmp_path):
+    version = cluster.publish_files(FILES | {"array/.zarray": b"{}"})
+    name = version.dataset_name
+    save_script(cluster, version, tmp_path / "cleared", "rm array/0")
+    version = cluster.list_versions(name)[-1]
+    save_script(cluster, version, tmp_path / "a", "echo 1 > array/0")
+    save_script(cluster, version, tmp_path / "b", "echo 2 > array/0", name, "--overwrite")
+    assert cluster.read_files(name)["array/0"] == b"2\n"
+
+
+def test_output_directory_whose_name_is_not_utf_8_is_saved(cluster, tmp_path):
+    output_directory = tmp_path / os.fsdecode(b"r\xe9sultats")
+    run_shell(cluster, cluster.publish_files(FILES), output_directory, "echo 1 > result")
+    for selector in (output_directory, f"{output_directory}.json"):
+        cluster.run_pinch("save", selector, name := create_dataset_name())
+        assert cluster.read_files(name) == {"result": b"1\n"}

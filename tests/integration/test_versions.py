@@ -2,6 +2,7 @@
 
 import json
 import os
+import subprocess
 
 import pytest
 
@@ -145,6 +146,15 @@ def test_token_in_utf_16_without_a_mark_is_not_published(cluster, tmp_path, enco
     source = write_tree(tmp_path, {"settings": text.encode(encoding)})
     result = cluster.run_pinch("publish", source, create_dataset_name(), check=False)
     assert result.returncode == 2 and "holds a Pinch token" in result.stderr, result.stderr
+
+
+@pytest.mark.parametrize(("command", "path"), [("ls", ""), ("cat", "/a")])
+def test_full_standard_output_is_reported_without_a_traceback(cluster, command, path):
+    label = cluster.publish_files({"a": b"1"}).label
+    with open("/dev/full", "wb") as stdout:
+        options = {"capture_output": False, "stdout": stdout, "stderr": subprocess.PIPE, "check": False}
+        result = cluster.run_pinch(command, label + path, **options)
+    assert (result.returncode, result.stderr) == (1, "pinch: [Errno 28] No space left on device\n")
 
 
 def test_ls_quotes_control_characters_only_on_a_terminal(cluster):

@@ -1,5 +1,6 @@
 """The `pinch` command. Each subcommand is the `command` attribute of one public module, imported on use."""
 
+import errno
 import gc
 import io
 import os
@@ -57,3 +58,9 @@ def main() -> None:
         if sys.argv[1] in READING_COMMANDS:
             fail_enclosing_run(error)
         sys.exit(error.exit_status)
+    except OSError as error:
+        if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+            raise
+        print_notice(str(error))
+        os.dup2(os.open(os.devnull, os.O_WRONLY), 1)  # Python flushes standard output again at its exit.
+        sys.exit(1)

@@ -19,7 +19,11 @@ from pinch.worker.mount.output import Change
 class DeletionChecker:
     """It applies if the source is added to the run's own dataset, at the paths that it had in the run."""
 
-    def __init__(self, source: LocalSource, dataset_name: str, derivation: Derivation) -> None:
+    def __init__(
+        self, source: LocalSource, dataset_name: str, derivation: Derivation, remedy: str = ""
+    ) -> None:
+        """`remedy` replaces the advice that applies to `pinch publish`."""
+        self._remedy = remedy
         self._source = source
         self._prefix = derivation.directory
         changes = list(self._load_changes(dataset_name))
@@ -54,9 +58,12 @@ class DeletionChecker:
             async for path in iterate_files(base, root := parse_entry_key(key)):
                 local_path = self._get_source_path(path)
                 if not (self._source.has_path(local_path) or self._is_settled(path)):
+                    remedy = (
+                        self._remedy or f"use `pinch save`, or pass --remove {os.fsdecode(root)} to apply it"
+                    )
                     problem = (
                         f"the run has deleted it, but it would be inherited from {base.version.label}: "
-                        f"use `pinch save`, or pass --remove {os.fsdecode(root)} to apply it. "
+                        f"{remedy}. "
                         f"To leave out all of the run's deletions, pass --exclude {os.fsdecode(OVERLAY_NAME)}"
                     )
                     raise create_source_error(self._source.root, local_path, problem)

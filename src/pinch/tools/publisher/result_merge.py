@@ -134,7 +134,6 @@ class MergeChecker:
         templates = {
             create_entry_key(os.path.join(self._prefix, path)): template
             for template, (_, path) in self._series.items()
-            if self.overwrites or self._is_part_series(template)
         }
         directories = defaultdict(set)
         for key in await history.base.find_items(templates):
@@ -145,10 +144,13 @@ class MergeChecker:
                 if (template := get_series_template(path)) in common_templates and not self._has_path(path):
                     other_paths[template].append(path)
             for template, paths in other_paths.items():
-                _, last_path = self._series[template]
+                first_path, last_path = self._series[template]
                 paths.sort(key=get_series_numbers)
                 if get_series_numbers(paths[0]) > get_series_numbers(last_path):
-                    command = None if self._is_part_series(template) else self._command
+                    series = (os.path.join(self._prefix, path) for path in (first_path, last_path, paths[0]))
+                    command = None if is_part_series(*series) else self._command
+                    if command is not None and not self.overwrites:
+                        continue
                     if stale_path := await self._find_joint_write(history, [last_path], paths[:1], command):
                         raise self._create_error(history.base, directory, stale_path)
 
@@ -181,9 +183,6 @@ class MergeChecker:
             == os.lstat(os.path.join(self._root, keys[key])).st_mtime_ns
             for key, entry in entries.items()
         )
-
-    def _is_part_series(self, template: bytes) -> bool:
-        return is_part_series(*(os.path.join(self._prefix, path) for path in self._series[template]))
 
     def _is_part(self, path: bytes) -> bool:
         return path.endswith(b".parquet") and bool(

@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import os
+import re
 import shlex
 import stat
 from collections.abc import Collection, Iterable, Iterator
@@ -18,6 +19,7 @@ from pinch.tools.publisher.bookkeeping import OutputError, load_output_state
 from pinch.tools.publisher.derivation import Derivation
 from pinch.tools.publisher.exclusions import iterate_ancestors
 from pinch.tools.publisher.local_source import LocalSource
+from pinch.tools.publisher.output_deletions import DeletionChecker
 from pinch.tools.publisher.path_filter import is_git_repository
 from pinch.tools.publisher.result_merge import MergeChecker, is_chunk_name, iterate_files
 from pinch.tools.publisher.save_conflicts import ReplacementChecker, check_directory_modes
@@ -27,6 +29,7 @@ from pinch.worker.mount.output import FORMAT_VERSION, Change, OutputDirectory, S
 from pinch.worker.mount.snapshot import STATE_DIRECTORY_NAME
 from pinch.worker.reports.history import RecordedRun, find_run, get_history_directory, iterate_runs
 
+ESCAPED_BYTE_PATTERN = re.compile(r"\\u(dc[89a-f][0-9a-f])")
 MAX_CLOCK_SKEW_SECONDS = 2  # Between a worker and its file server.
 
 
@@ -49,6 +52,7 @@ class RunOutput(LocalSource):
         self._run = run
         self._prefix = prefix
         self._output = output
+        self._deletion_checker: DeletionChecker | None = None
         self._ended_at = max(
             run.started_at + run.wall_seconds, output.state.late_writes_ended_at if output else 0
         )
@@ -68,6 +72,9 @@ class RunOutput(LocalSource):
         Raises SourceError for any other change to that version, which a save cannot represent.
         """
         self._merge_checker.overwrites = derivation.overwrites
+        if self._prefix:
+            remedy = "save the whole output directory, without --from and --into"
+            self._deletion_checker = DeletionChecker(self, dataset_name, derivation, remedy)
         if self._output is None or self._prefix or os.path.realpath(self.root) != self._output.path:
             return derivation
         state = self._output.state
@@ -84,7 +91,7 @@ class RunOutput(LocalSource):
             if change.source is None:
                 path = unquote_to_bytes(change.path)
                 if change.mode and not (self.has_path(path) or self._is_skipped(path)):
-                    raise self._create_removal_error(path, path)
+                    raise self._create_removal_error(path)
                 continue
             path, source = unquote_to_bytes(change.path), unquote_to_bytes(change.source)
             if self._filter.is_path_excluded(path):
@@ -110,6 +117,8 @@ class RunOutput(LocalSource):
 
     async def check_base(self, history: BaseHistory) -> None:
         base = history.base
+        if self._deletion_checker:
+            await self._deletion_checker.check_base(history)
         for root in self._removed_paths:
             if os.path.isdir(os.path.join(self.root, root)):
                 async for path in iterate_files(base, root):
@@ -119,8 +128,6 @@ class RunOutput(LocalSource):
                             f"./{os.fsdecode(root)} to keep that directory as it is in the dataset"
                         )
                         raise create_source_error(self.root, path, problem)
-                    if not self.has_path(path) and self._is_changed_after_run(path):
-                        raise self._create_removal_error(path, root)
         for path in self._filter.dangling_links:
             await self._check_inherited_target(base, path)
         origin = history.find_tree(self._output.state.manifest_digest) if self._output else None
@@ -132,18 +139,13 @@ class RunOutput(LocalSource):
         await self._merge_checker.check_base(history)
         if origin or not self._removed_paths:
             await self._merge_checker.check_inherited_arrays(
-                history, origin if self._removed_paths else None, self._is_hidden
+                history, origin if self._filter.inherits_targets else None, self._is_hidden
             )
 
-    def _is_changed_after_run(self, path: bytes) -> bool:
-        """Return whether the nearest directory above the absent `path` has changed since the run."""
-        parent = next(filter(self.has_path, iterate_ancestors(path)))
-        return os.lstat(os.path.join(self.root, parent)).st_mtime > self._ended_at
-
-    def _create_removal_error(self, path: bytes, root: bytes) -> Exception:
+    def _create_removal_error(self, path: bytes) -> Exception:
         problem = (
-            f"it may have been removed from the output directory after run {self._run.run_id}, and the save "
-            f"would remove it from the dataset: put it back, or exclude ./{os.fsdecode(root)} to keep that "
+            f"it was removed from the output directory after run {self._run.run_id}, and the save "
+            f"would remove it from the dataset: put it back, or exclude ./{os.fsdecode(path)} to keep it "
             "as it is in the dataset"
         )
         return create_source_error(self.root, path, problem)
@@ -262,6 +264,7 @@ def find_successful_run(selector: str) -> RecordedRun:
             f"no run in the history {get_history_directory()} has the output directory {selector}: "
             "name the run's ID or its --report file"
         )
+    _decode_output_paths(run)
     _add_late_output(run)
     if run.status == "unknown":
         raise UsageError(
@@ -352,6 +355,7 @@ def _find_last_writer(output_directory: str) -> RecordedRun | None:
     path = os.path.realpath(output_directory)
     status, last_run = _stat_state_without_writer(path), None
     for run in iterate_runs():
+        _decode_output_paths(run)
         if run.late_output_directory == path:
             _add_late_output(run)
         if run.output_directory == path:
@@ -367,6 +371,14 @@ def _stat_state_without_writer(output_directory: str) -> os.stat_result | None:
         if (state := load_output_state(os.fsencode(output_directory))) and not state.writer_run_id:
             return os.stat(f"{output_directory}/{STATE_DIRECTORY_NAME}/changes.json")
     return None
+
+
+def _decode_output_paths(run: RecordedRun) -> None:
+    """A report has a backslash escape for each byte of a path that is not UTF-8."""
+    run.output_directory, run.late_output_directory = (
+        path and ESCAPED_BYTE_PATTERN.sub(lambda match: chr(int(match[1], 16)), path)
+        for path in (run.output_directory, run.late_output_directory)
+    )
 
 
 def _add_late_output(run: RecordedRun) -> None:

@@ -16,14 +16,11 @@ from pinch.tools.datasets.diff import Change, iterate_changes
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.publisher.bookkeeping import OVERLAY_NAME
 from pinch.tools.publisher.exclusions import iterate_ancestors
-from pinch.tools.publisher.result_merge import iterate_files
 from pinch.tools.publisher.save_history import BaseHistory
 from pinch.tools.publisher.source import create_source_error
 from pinch.tools.publisher.table_parts import (
     can_replace_part,
     get_part_kind,
-    is_root_partition_part,
-    is_table_part,
 )
 
 
@@ -57,12 +54,10 @@ class ReplacementChecker:
         self._root = root
         self._removed_paths = removed_paths
         self._is_skipped = is_skipped
-        self._is_root_a_table = True  # Whether the input version has nothing but a table's parts.
 
     async def check_base(self, origin: VersionTree, history: BaseHistory) -> None:
         base = history.base
         changes = await _find_changes(origin, base)
-        self._is_root_a_table = not changes or await _has_only_parts(origin)
         for replacement in self._find_replacements(changes):
             if await self._has_own_replacement(base, replacement, changes) and (
                 await self._is_replaced_by_other_version(origin, history, replacement.old_paths)
@@ -87,9 +82,7 @@ class ReplacementChecker:
             if self._find_removed_root(path):
                 if change.old and not (change.new and self._has_path(path)):
                     old_paths[directory].setdefault(kind, []).append(path)
-            elif not (
-                change.old or self._has_path(path) or (not directory and self._is_separate_result(path))
-            ):
+            elif not (change.old or self._has_path(path)):
                 new_paths[directory].setdefault(kind, path)
         for directory, paths_by_kind in old_paths.items():
             for paths in paths_by_kind.values():
@@ -98,13 +91,6 @@ class ReplacementChecker:
                 )
                 if new_path := next(candidates, None):
                     yield Replacement(paths, new_path, directory)
-
-    def _is_separate_result(self, path: bytes) -> bool:
-        """Return whether the new `path` is in a top directory that no reader combines with the output's."""
-        top_directory, separator, _ = path.partition(b"/")
-        return bool(separator) and not (
-            self._is_root_a_table or self._has_path(top_directory) or is_root_partition_part(path)
-        )
 
     async def _is_replaced_by_other_version(
         self, origin: VersionTree, history: BaseHistory, old_paths: list[bytes]
@@ -168,13 +154,6 @@ class ReplacementChecker:
 async def _find_changes(old_tree: VersionTree, new_tree: VersionTree) -> dict[bytes, Change]:
     changes = iterate_changes(old_tree, new_tree, b"")
     return {change.path: change async for change in changes if change.kind != "metadata"}
-
-
-async def _has_only_parts(tree: VersionTree) -> bool:
-    async for path in iterate_files(tree, b""):
-        if not (is_table_part(path) or any(name.startswith((b"_", b".")) for name in path.split(b"/"))):
-            return False
-    return True
 
 
 def _find_common_directory(path: bytes, changes: dict[bytes, Change]) -> bytes:

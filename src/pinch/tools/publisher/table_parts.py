@@ -16,26 +16,22 @@ def is_numbered_part(path: bytes) -> bool:
     return bool(NUMBERED_PART_PATTERN.fullmatch(name)) or (_is_in_table(path) and name.startswith(b"data_"))
 
 
-def is_part_series(first_path: bytes, last_path: bytes) -> bool:
-    """Return whether the numbered files from first_path to last_path are parts of a table.
+def is_part_series(first_path: bytes, last_path: bytes, next_path: bytes) -> bool:
+    """Return whether the files from first_path to last_path, which next_path follows, are a table's parts.
 
     Writers number parts from 0, also after a custom prefix. Subjects and sessions usually start at 1.
     """
+    pairs = zip(get_series_numbers(first_path), get_series_numbers(next_path), strict=True)
+    starts_at_zero = any(first == 0 != following for first, following in pairs)
     return is_numbered_part(last_path) or (
         last_path.endswith(TABLE_SUFFIXES)
-        and (get_series_numbers(first_path)[-1] == 0 or (first_path != last_path and _is_in_table(last_path)))
+        and (starts_at_zero or (first_path != last_path and _is_in_table(last_path)))
     )
 
 
 def _is_in_table(path: bytes) -> bool:
     directory = os.path.dirname(path)
     return b"=" in os.path.basename(directory) or directory.endswith(TABLE_SUFFIXES)
-
-
-def is_root_partition_part(path: bytes) -> bool:
-    """Return whether `path` has a table's format or name, and its top directory is KEY=VALUE."""
-    is_table_file = path.endswith((*TABLE_SUFFIXES, b".csv", b".tsv")) or is_numbered_part(path)
-    return is_table_file and b"=" in path.partition(b"/")[0]
 
 
 def is_table_part(path: bytes) -> bool:
