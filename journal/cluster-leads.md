@@ -30,3 +30,5 @@ whatever its version.
 
 That is the documented limit that 3.4 cannot rejoin 3.5, but it begins earlier than the runbook said. The runbook now upgrades etcd on all three machines
 before any restart, and a replica that cannot join names the remedy.
+
+With 3.5.16 on all three, the tests of `test_store_comparison.py`, `test_store_confirmation.py` and `test_store_handover.py` give the same results as with 3.4.

@@ -555,12 +555,13 @@ the first met only old nodes, and an append. 585ef15 has no `--base`, so the old
 
 Not covered: real machines, power loss, more than 4 storage nodes, and a fault during an upgrade.
 
-After a second replica began to confirm each transaction, and appends to hash in full, their author ran two more, with no violation. Both had
+After a second replica began to confirm each transaction, and appends to hash in full, their author ran three more, with no violation. All had
 `--storage-nodes 3 --readers 1 --publishers 1 --recording-mib 2`.
 
 | `python -m checker` | Node faults |
 | --- | --- |
 | `upgrade --seed 31 --seconds 30 --clients tags tokens appends deletions`, from 820a07a | 6 nodes upgraded |
+| `upgrade --seed 33 --seconds 15 --clients tags tokens`, from 585ef15 | 6 nodes upgraded |
 | `run --seed 32 --faults 4 --longest-fault 6 --metadata-faults only --clients tags appends` | 2 paused etcd members, 2 damaged disks, a restore, and a disk from before it |
 
 ### Records by testers who wrote none of the code

@@ -24,7 +24,8 @@ async def damage_revision(cluster, key):  # noqa: F811
     """Return the key's revisions on the damaged member `c` and on `a`."""
 
     async def flip_bit_of_current_page():
-        """etcd may have copied the page just before the flip."""
+        """etcd may have copied the page just before the flip, and reads its last writes from a buffer."""
+        await cluster.call("a", "commit", {}, {"marker": ""})
         await cluster.call("c", "sync_database")
         flip_revision_bit(get_database(cluster, "c"), key.encode())
         revisions = [(await read_record(cluster, name, key)).revision for name in "ca"]
@@ -40,7 +41,7 @@ async def test_write_that_only_the_damaged_member_applies_is_not_acknowledged(cl
     with pytest.raises(UnavailableError):
         await cluster.call("c", operation, {key: damaged_revision}, {"new": "new"})
     assert [await read_record(cluster, name, "new") for name in NAMES] == [None] * 3
-    await assert_keys(cluster, [key, *["marker"] * (operation == "commit_batch")])
+    await assert_keys(cluster, [key, "marker"])
 
 
 @pytest.mark.parametrize("operation", ["commit", "commit_batch"])
@@ -50,7 +51,7 @@ async def test_damaged_member_that_refuses_a_write_replaces_its_copy(cluster, op
     with contextlib.suppress(UnavailableError):  # Its outcome is then unknown, but it is applied.
         await cluster.call("a", operation, {key: revision}, {"new": "new"})
     await wait_until(lambda: cluster.call("c", "get", "new"))
-    await assert_keys(cluster, [key, "new", *["marker"] * (operation == "commit_batch")])
+    await assert_keys(cluster, [key, "new", "marker"])
 
 
 async def test_damaged_member_that_misses_a_revision_replaces_its_copy(cluster):  # noqa: F811
