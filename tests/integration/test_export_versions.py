@@ -694,6 +694,7 @@ def test_excluded_files_of_the_user_stay_in_the_copy_of_a_deleted_version(cluste
     version = cluster.publish_files({"a/0": b"1", "b/0": b"1"})
     cluster.run_pinch("export", version.label, tmp_path)
     write_tree(tmp_path, user_files := {"a/notes": b"mine", "mine/deep/notes": b"mine"})
+    os.utime(tmp_path / "mine/deep/notes", (0, 0))  # As after `cp -p`.
     name = cluster.publish_files(files := {"a/0": b"1", "b/0": b"2"}, version.dataset_name).dataset_name
     cluster.run_pinch("delete", version.label)
     cluster.run_pinch("export", name, tmp_path, "--overwrite", "--exclude=./a", "--exclude=mine")

@@ -91,6 +91,15 @@ def test_compressed_tar_with_a_decimal_record_size_is_imported(cluster, tmp_path
     assert import_url(cluster, f"tar://study::{path}") == FILES
 
 
+@pytest.mark.parametrize(("compression", "name"), [("", "a.tgz"), ("gz", "download"), ("xz", "a.tgz")])
+def test_compression_is_detected_by_content(cluster, tmp_path, compression, name):
+    (tmp_path / name).write_bytes(data := create_tar(tmp_path, compression))
+    assert import_url(cluster, f"tar://study::{tmp_path / name}") == FILES
+    with zipfile.ZipFile(tmp_path / "outer.zip", "w") as archive:
+        archive.writestr(name, data)
+    assert import_url(cluster, f"tar://study::zip://{name}::{tmp_path}/outer.zip") == FILES
+
+
 def test_zero_tail_that_fills_a_decimal_record_is_refused(cluster, tmp_path):
     path = tmp_path / "a.tar"
     path.write_bytes(create_tar(tmp_path, "")[:150_000].ljust(1000 * tarfile.BLOCKSIZE, b"\0"))

@@ -217,3 +217,25 @@ def test_output_directory_whose_name_is_not_utf_8_is_saved(cluster, tmp_path):
     for selector in (output_directory, f"{output_directory}.json"):
         cluster.run_pinch("save", selector, name := create_dataset_name())
         assert cluster.read_files(name) == {"result": b"1\n"}
+
+
+def test_rerun_that_clears_the_common_chunk_is_refused(cluster, tmp_path):
+    version = cluster.publish_files({"array/.zarray": b"{}", "array/0": b"0\n"})
+    save_script(cluster, version, tmp_path / "a", "echo 1 | tee array/0 array/1")
+    run_shell(cluster, version, tmp_path / "b", "rm array/0; echo 2 > array/2")
+    assert_refused(cluster, "array/1 would become", tmp_path / "b", version.dataset_name, "--overwrite")
+
+
+def test_symlink_to_the_version_is_refused_without_a_base(cluster, tmp_path):
+    version = cluster.publish_files(FILES)
+    run_shell(cluster, version, tmp_path / "output", "ln -s raw link")
+    cluster.run_pinch("delete", version.label, "--force")
+    assert_refused(cluster, "link: it is a dangling symlink", tmp_path / "output", version.dataset_name)
+
+
+def test_append_keeps_a_file_whose_rewrite_was_discarded(cluster, tmp_path):
+    version, output_directory = cluster.publish_files(FILES), tmp_path / "output"
+    run_shell(cluster, version, output_directory, "echo 1 | tee raw result")
+    (output_directory / "raw").unlink()
+    cluster.run_pinch("publish", output_directory, version.dataset_name, "--base", version.dataset_name)
+    assert cluster.read_files(version.dataset_name) == FILES | {"result": b"1\n"}

@@ -60,6 +60,12 @@ def publish_and_print(source: Source, name: str, options: PublishOptions, as_jso
 
     unused_patterns: list[str] = []
 
+    enclosing_run, check_source = find_enclosing_run(), options.check_commit
+
+    def check_commit() -> None:
+        enclosing_run.check_failure()
+        check_source()
+
     def report_unused_patterns(patterns: list[str]) -> None:
         unused_patterns.extend(patterns)
         print_unused_patterns(patterns)
@@ -97,7 +103,7 @@ def publish_and_print(source: Source, name: str, options: PublishOptions, as_jso
 
     with contextlib.ExitStack() as progress_bar:
         options = options._replace(
-            check_commit=find_enclosing_run().check_failure,
+            check_commit=check_commit,
             report_progress=progress_bar.enter_context(show_progress()),
             report_unused_patterns=report_unused_patterns,
             acknowledge=print_result,

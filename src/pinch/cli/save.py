@@ -71,6 +71,7 @@ def command(
             create_provenance(run, output),
             process_count=processes,
             timeout_seconds=timeout,
+            check_commit=source.check_commit,
             check_base=source.check_base,
         )
         result = publish_and_print(source, name, options, as_json)

@@ -93,7 +93,7 @@ class OriginChecker:
             if state == FileState.MODIFIED and stat.S_ISREG(piece.entry.mode):
                 paths.append(piece.path)
 
-        recorded_paths = self.find_deleted_exports(await self._select_parts_of_copy(roots))
+        recorded_paths = set(self.find_deleted_exports(await self._select_parts_of_copy(roots)))
         roots = {*roots, *recorded_paths}
         entries = await find_entries(self._tree, roots)
         extra_paths += [path for path in recorded_paths if path not in entries]
@@ -124,7 +124,16 @@ class OriginChecker:
             await compare_pieces(
                 self._pool, iterate_pieces(), self._directory, False, record_state, lambda _: None
             )
-        return sorted({*paths, *(path for path in extra_paths if self._is_leftover(path, deletes_extra))})
+        return sorted(
+            {
+                *paths,
+                *(
+                    path
+                    for path in extra_paths
+                    if self._is_leftover(path, path in recorded_paths, deletes_extra)
+                ),
+            }
+        )
 
     async def _select_parts_of_copy(self, roots: Collection[bytes]) -> Collection[bytes]:
         """Without a record of the dataset, the directory above an export may be any, such as a home."""
@@ -140,20 +149,18 @@ class OriginChecker:
             or is_marked_part(self._directory.get_local_path(root))
         ]
 
-    def _is_leftover(self, path: bytes, deletes_extra: bool) -> bool:
+    def _is_leftover(self, path: bytes, has_record: bool, deletes_extra: bool) -> bool:
         """`path` is in the copy of a deleted version, and the exported version lacks it.
 
-        An export sets each file's mtime, so a file whose ctime equals that was written by the user.
+        An export sets each mtime, so an excluded file or directory whose ctime equals that is the user's.
         """
         if _is_spared(path) or (deletes_extra and self._selection.exclusions.is_excluded(path)):
             return False
-        if not self._is_excluded(path):
+        if has_record or not self._is_excluded(path):
             return True
-        for _, local_path in self._iterate_paths([path]):
-            with contextlib.suppress(OSError):
-                status = os.lstat(local_path)
-                if not stat.S_ISDIR(status.st_mode) and status.st_mtime_ns != status.st_ctime_ns:
-                    return True
+        with contextlib.suppress(OSError):
+            status = os.lstat(self._directory.get_local_path(path))
+            return status.st_mtime_ns != status.st_ctime_ns
         return False
 
     def find_deleted_exports(self, roots: Collection[bytes]) -> list[bytes]:

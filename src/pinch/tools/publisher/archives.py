@@ -5,10 +5,12 @@ import gzip
 import lzma
 import math
 import os
+import re
 import tarfile
 import zipfile
 import zlib
 
+import fsspec
 from fsspec.implementations.local import LocalFileOpener
 
 from pinch.model.digest import CHUNK_BYTES
@@ -18,7 +20,9 @@ ARCHIVE_ERRORS = (tarfile.TarError, zipfile.BadZipFile, gzip.BadGzipFile, lzma.L
 MAX_UNALIGNED_TAR_RECORD_BYTES = 64 << 10
 MAX_TAR_RECORD_BYTES = 8 << 20
 MAX_DECIMAL_TAR_RECORD_BYTES = 10_000 * tarfile.BLOCKSIZE
-TAR_COMPRESSIONS = {".tgz": "gzip", ".tbz": "bz2", ".tbz2": "bz2", ".txz": "xz"}  # fsspec infers the others.
+COMPRESSION_SIGNATURES = {"gzip": rb"\x1f\x8b\x08", "bz2": rb"BZh\d1AY&SY", "xz": rb"\xfd7zXZ\0"}
+MAX_SIGNATURE_BYTES = 10
+INFERRED_TAR_SUFFIXES = (".tar", ".gz", ".bz2", ".xz")  # fsspec infers the compression from these.
 ZIP_UTF8_FLAG = 0x800
 ZIP_DOS_SYSTEM = 0
 ZIP_UNIX_SYSTEM = 3
@@ -26,8 +30,15 @@ ZIP_UNIX_SYSTEM = 3
 
 def get_tar_options(url: str) -> dict[str, dict[str, str]]:
     """Return the arguments of `url_to_fs` that select the compression of a tar file in the chained `url`."""
-    compression = TAR_COMPRESSIONS.get(os.path.splitext(url)[1].lower())
-    return {"tar": {"compression": compression}} if compression and url.startswith("tar://") else {}
+    archive_url = url.partition("::")[2]
+    if not (url.startswith("tar://") and archive_url) or archive_url.partition("::")[0].endswith(
+        INFERRED_TAR_SUFFIXES
+    ):
+        return {}
+    with fsspec.open(archive_url) as file:
+        header = file.read(MAX_SIGNATURE_BYTES)
+    names = [name for name, signature in COMPRESSION_SIGNATURES.items() if re.match(signature, header)]
+    return {"tar": {"compression": names[0]}} if names else {}
 
 
 def check_tar_end(archive: tarfile.TarFile) -> None:

@@ -1,6 +1,7 @@
 """Detects an append of an output directory that would leave out the deletions of its run."""
 
 import os
+import stat
 from collections.abc import Iterable
 from urllib.parse import unquote_to_bytes
 
@@ -30,7 +31,12 @@ class DeletionChecker:
         # The refusal of a renamed path has told the user about its old name.
         renamed_paths = {unquote_to_bytes(item.source) for item in changes if item.source}
         self._settled_paths = derivation.removed_paths | renamed_paths
-        paths = (unquote_to_bytes(item.path) for item in changes if item.source is None)
+        # A record with the mode of a file is a rewrite.
+        paths = (
+            unquote_to_bytes(item.path)
+            for item in changes
+            if item.source is None and (not item.mode or stat.S_ISDIR(item.mode))
+        )
         # This precedes the check for unused patterns, so an exclusion of an absent root is no mistake.
         self._roots = {
             root for root in map(self._find_common_root, paths) if root and not self._is_settled(root)

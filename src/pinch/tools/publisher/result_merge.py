@@ -44,7 +44,9 @@ class MergeChecker:
         self.overwrites = False
         self.extended_directories: set[bytes] = set()  # The run has seen their other files in its version.
         self._array_paths: set[bytes] = set()
-        self.chunk_paths: set[bytes] = set()  # The created and rewritten files with a Zarr chunk's name.
+        self.chunk_paths: set[bytes] = (
+            set()
+        )  # The created, rewritten and deleted files with a Zarr chunk's name.
         self._table_paths: set[bytes] = set()
         self._partition_paths: set[bytes] = set()
         # The first and the last path of each series of numbered files, by its template.
@@ -175,6 +177,8 @@ class MergeChecker:
 
     async def _is_repeated_save(self, base: VersionTree, paths: list[bytes]) -> bool:
         """Return whether the run has written all `paths`, and `base` has them with their mtimes."""
+        if not all(map(self._has_path, paths)):
+            return False
         keys = {create_entry_key(os.path.join(self._prefix, path)): path for path in paths}
         entries = await base.find_items(keys)
         return len(entries) == len(keys) and all(

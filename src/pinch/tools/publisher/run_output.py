@@ -52,6 +52,7 @@ class RunOutput(LocalSource):
         self._run = run
         self._prefix = prefix
         self._output = output
+        self._has_base = False
         self._deletion_checker: DeletionChecker | None = None
         self._ended_at = max(
             run.started_at + run.wall_seconds, output.state.late_writes_ended_at if output else 0
@@ -105,6 +106,9 @@ class RunOutput(LocalSource):
         self._removed_paths = frozenset(
             path for path in self._hidden_paths - spared_paths if not self._is_skipped(path)
         )
+        self._merge_checker.chunk_paths.update(
+            path for path in self._removed_paths if is_chunk_name(path) and not self.has_path(path)
+        )
         self._guarded_modes = [] if derivation.overwrites else directory_modes
         derivation = derivation._replace(
             spared_paths=frozenset(spared_paths), directory_modes=tuple(directory_modes)
@@ -115,8 +119,14 @@ class RunOutput(LocalSource):
             removed_paths=self._removed_paths, origin=number, origin_digest=state.manifest_digest
         )
 
+    def check_commit(self) -> None:
+        """`check_base` is not called for a dataset without versions."""
+        if self._filter.dangling_links and not self._has_base:
+            problem = "it is a dangling symlink, since the dataset has no version: exclude it"
+            raise create_source_error(self.root, min(self._filter.dangling_links), problem)
+
     async def check_base(self, history: BaseHistory) -> None:
-        base = history.base
+        base, self._has_base = history.base, True
         if self._deletion_checker:
             await self._deletion_checker.check_base(history)
         for root in self._removed_paths:
