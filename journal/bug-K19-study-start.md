@@ -31,3 +31,6 @@ A plan whose reader skips over a fifth of its entries is exempt: with the bound,
 `test_a_loop_over_chunk_files_continues_in_the_next_row` allowed 15 misses in 60 rows. The slow start takes 29 in the first 20, so it now allows 2 in the other 40.
 
 **Cost.** `python -m benchmarks.simulate` stalls 110.3 s instead of 109.4. A first run over files stalls about 0.3 s longer at 20 ms.
+
+**On the real system.** 30 workers on 36 nodes, on four saturated cores, had no failure in three trials, and fetched a median of 37, 42 and 37 MB for 32. The largest run fetched 61 to 63 MB,
+against 38 at f88f234 and 61 there with `PINCH_LOOKAHEAD=off`. That is a cost of [K14](bug-K14-memory-kills.md): in 256 MiB, so short a run has no lookahead. Which guess fetches the excess was not traced.

@@ -118,8 +118,12 @@ class Plan:
 
     @property
     def is_sparse(self) -> bool:
-        """Whether the reader skips so many entries that the window must be longer than its own reads."""
-        return self.wasted_count > SPARSE_WASTE_RATIO * self.confirmed_count
+        """Whether the reader skips so many entries of a pattern that the window must exceed its own reads.
+
+        What it skips of another command's trace is that run's shard instead.
+        """
+        is_pattern = not self.prediction.may_omit_hits
+        return is_pattern and self.wasted_count > SPARSE_WASTE_RATIO * self.confirmed_count
 
     @property
     def mean_match_blocks(self) -> float:
