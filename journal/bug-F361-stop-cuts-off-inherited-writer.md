@@ -4,6 +4,6 @@
 
 **Cause.** That process had opened nothing, so it was no reader.
 
-**Fix.** While a file is open for writing, a stop also waits for the processes that have a descriptor in the mount.
+**Fix.** A stop also waits for the processes that have a descriptor in the mount.
 
 **Test.** `tests/integration/test_mount_command.py::test_stop_waits_for_a_process_that_has_inherited_a_writable_file`.

@@ -356,3 +356,18 @@ def test_background_process_reads_an_open_file_that_was_changed_and_deleted(run_
     resume.write_text("\n")
     wait_until(lambda: read_start_time(pid) is None)
     assert (tmp_path / "content").read_bytes() == bytes(size).ljust(10_000, b"l")
+
+
+def test_late_writes_of_a_killed_server_are_moved_aside(run_shell, tmp_path):
+    """The kill also drops dirty pages, for which a late marker may vouch."""
+    os.mkfifo(resume := tmp_path / "resume")
+    writer = f"(read line < {resume}; exec 3> marker; touch {tmp_path}/written; read line < {resume})"
+    script = f"echo early > early; {writer} &> /dev/null & echo $! $(cat /proc/$PPID/task/$PPID/children)"
+    pid, _, server_pid, *_ = map(int, run_shell(script).stdout.split())
+    resume.write_text("\n")
+    wait_until((tmp_path / "written").exists)
+    for killed_pid in (server_pid, pid):
+        os.kill(killed_pid, signal.SIGKILL)
+    wait_until(lambda: not is_locked(tmp_path / "output"))
+    assert run_shell("cat early; [ ! -e marker ]").stdout == "early\n"
+    assert list(tmp_path.glob("output/.pinch-overlay/failed-*/marker"))

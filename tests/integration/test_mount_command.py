@@ -280,3 +280,33 @@ def test_removed_replacement_is_absent_only_if_a_mount_has_removed_it(
         result = cluster.run_pinch(*run, "ls {data}", check=False)
         assert (result.returncode, result.stdout) == (0 if is_removed_in_mount else 2, "")
         assert ("was removed outside a mount" in result.stderr) != is_removed_in_mount
+
+
+def test_stop_waits_for_a_process_that_has_inherited_a_read_only_file(cluster, version, tmp_path):
+    os.mkfifo(resume := tmp_path / "resume")
+    with start_mount(cluster, version, tmp_path) as process:
+        with open(tmp_path / "data/data.bin", "rb") as file:
+            command = ["sh", "-c", f"read line < {resume}; exec cat"]
+            reader = subprocess.Popen(
+                command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, pass_fds=[file.fileno()]
+            )
+            path = f"/proc/{reader.pid}/fd/{file.fileno()}"
+        with reader:
+            process.terminate()
+            notice = process.stderr.readline()
+            is_open = os.path.exists(path)
+            resume.write_text("\n")
+        assert f"until these processes exit: {reader.pid} (sh)" in notice and is_open
+        assert process.wait(TIMEOUT_SECONDS) == 0
+
+
+def test_stop_ignores_a_process_that_shares_the_sender_s_log(cluster, version, tmp_path):
+    with (
+        start_mount(cluster, version, tmp_path) as process,
+        contextlib.ExitStack() as stack,
+    ):
+        stack.callback(os.close, log := os.open(tmp_path / "data/log", os.O_WRONLY | os.O_CREAT))
+        with subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=log):
+            process.terminate()
+            assert "output is in" in process.stderr.readline()
+            assert process.wait(TIMEOUT_SECONDS) == 0

@@ -66,8 +66,7 @@ class MountLifetime:
             message = self._receive_message(READER_POLL_SECONDS)
             if isinstance(message, Stop):
                 self._ignored_pids.add(message.sender_pid)
-            is_stopping = is_stopping or message is not None or not self._has_owner
-            if is_stopping and server.has_writable_files() and not self._list_readers():
+            if not is_stopping and (is_stopping := message is not None or not self._has_owner):
                 self._add_file_holders()
             pids = self._list_readers()
             self._guard.update_links()
@@ -93,10 +92,16 @@ class MountLifetime:
         self._serve_remaining_processes([], time.monotonic())
 
     def _add_file_holders(self) -> None:
-        """A process that has inherited a file has sent no request that would make it a reader."""
+        """A process that has inherited a file has sent no request that would make it a reader.
+
+        The files of the stop's sender do not count: all of a script's children have its log.
+        """
         prefix = f"{self._mount_point.directory}/"
+        ignored_links = {link for pid in self._ignored_pids for link in read_descriptor_links(pid).values()}
         for pid in set(iterate_pids()) - {os.getpid()}:
-            if any(link.startswith(prefix) for link in read_descriptor_links(pid).values()):
+            if any(
+                link.startswith(prefix) for link in {*read_descriptor_links(pid).values()} - ignored_links
+            ):
                 self._server.readers.add_thread(pid)
 
     def serve_run(self) -> bool:

@@ -97,6 +97,7 @@ class OutputDirectory:
         self.input_versions: dict[str, str] = {}  # As in State, with those of this mount's run.
         self._has_snapshot = False
         self._is_resumed = False
+        self._has_write_failure = False
         self.is_closing = False  # Whether the server has made its last change.
         self._has_unknown_inputs = False
         self._is_default = path is None
@@ -266,7 +267,7 @@ class OutputDirectory:
         if not snapshot.has_unfinished_writes(self.path):
             snapshot.create_snapshot(self.path)
             self._has_snapshot = True
-            if not self.is_standalone:
+            if not self.is_standalone or self._is_resumed:
                 snapshot.mark_unfinished(self.path)
 
     def resume_writes(self) -> None:
@@ -300,13 +301,15 @@ class OutputDirectory:
 
     def record_write_failure(self) -> None:
         if self._has_snapshot:
+            self._has_write_failure = True
             with contextlib.suppress(OSError):  # It is marked already.
                 snapshot.mark_unfinished(self.path)
 
     def end_writes(self) -> None:
         """The server's last step. Under a launcher, the run's final record decides about the writes."""
         self.check_own_writes()
-        if self.is_standalone and not snapshot.has_unfinished_writes(self.path):
+        is_finished = self._is_resumed and self._has_snapshot and not self._has_write_failure
+        if is_finished or (self.is_standalone and not snapshot.has_unfinished_writes(self.path)):
             if self._is_resumed and self._has_own_state[0] and (state := self.load_state()):
                 state.late_writes_ended_at = time.time()
                 self._write_state(state)
@@ -396,7 +399,8 @@ class OutputDirectory:
         os.unlink(self._state_path)
         self._has_own_state[0], self.restored_writer_id = False, None
         with contextlib.suppress(OSError):  # The snapshot has earlier content, or a failed run's is kept.
-            name = snapshot.TEMPORARY_NAME if self.is_standalone else snapshot.SNAPSHOT_NAME
+            is_marked = self._is_resumed or not self.is_standalone
+            name = snapshot.SNAPSHOT_NAME if is_marked else snapshot.TEMPORARY_NAME
             os.rmdir(f"{self.state_directory}/{name}")
             self._remove_state_directory()
             if self._is_default:

@@ -225,9 +225,6 @@ class FuseServer:
             if node.open_count:
                 self._invalidate_pages(node.node_id)
 
-    def has_writable_files(self) -> bool:
-        return bool(self._writes.writer_counts)
-
     def write_back_file(self, node_id: int) -> None:
         if node_id in self._writes.writer_counts:
             self._invalidate_pages(node_id)
