@@ -114,7 +114,7 @@ class Job:
         return self.load_report()
 
     def load_report(self):
-        return load_run(str(max((self.directory / "pinch" / "runs").iterdir())))
+        return load_run(str(max((self.directory / "pinch" / "runs").glob("*.json"))))
 
 
 def read_limit(process, name):
