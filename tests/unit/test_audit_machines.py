@@ -6,9 +6,12 @@ import msgspec
 import numpy as np
 import pytest
 
+from pinch.model.messages import Inventory
 from pinch.model.ownership import Group, Member, Placement
+from pinch.model.topology import find_equivalent_holder
 from pinch.server.metadata.audit_client import AuditClient, Fingerprints
 from pinch.server.metadata.dataset_audit import DatasetIndex
+from pinch.server.storage.replication import select_single_copies
 
 
 @pytest.mark.parametrize(
@@ -39,3 +42,19 @@ async def test_source_and_new_owner_on_one_machine_are_one_copy(machine_ids, hol
     fingerprints = Fingerprints(placement, {"dataset": dict.fromkeys(range(3), b"")})
     (count,), _ = await client.count_copies("dataset", index, fingerprints)
     assert min(count, 2) == (2 if is_replicated else 1)
+
+
+def test_both_new_owners_count_as_the_source_on_their_machine():
+    members = [Member(f"n{index}", str(index), "d", True, False, item) for index, item in enumerate("aabb")]
+    group = Group((1, 3), {1: 2, 3: 3}, (0, 2))
+    assert [find_equivalent_holder(members, group, holder) for holder in range(4)] == [0, 0, 2, 2]
+
+
+@pytest.mark.parametrize(
+    ("peer_machine_ids", "is_pulled"),
+    [("aa", True), ("ab", False), ("ac", False), ("bb", False), (("", ""), False)],
+)
+def test_damaged_holder_pulls_a_chunk_that_only_one_other_machine_has(peer_machine_ids, is_pulled):
+    inventories = dict.fromkeys(range(2), Inventory({"dataset": ["chunk"]}))
+    selected = select_single_copies(inventories, dict(enumerate(peer_machine_ids)), "b")
+    assert selected[0].chunks == {"dataset": ["chunk"] * is_pulled}

@@ -274,18 +274,22 @@ class Reconciler:
         queue.error = str(failure or "")
 
     async def _copy_single_chunks(self, index: int) -> None:
-        """Pull what only one other holder has. Every chunk is then on two, whatever this node had lost."""
+        """Pull what only one other holder or machine has. Whatever this node had lost is then on two."""
         placement, damage_count = self._fence.placement, self._damage_count
         members = [placement.members[holder] for holder in placement.groups[index].holders]
-        peers: list[ChunkClient] = [
-            RoutedChunkClient(self._http, self._router, member)
+        own_machine_id = next((item.machine_id for item in members if item.name == self._settings.name), "")
+        machine_ids: dict[ChunkClient, str] = {
+            RoutedChunkClient(self._http, self._router, member): member.machine_id
             for member in members
             if member.name != self._settings.name
-        ]
+        }
         selection = InventoryRequest(index, len(placement.groups))
-        inventories = await gather_all(peer.list_chunks(selection, placement.epoch) for peer in peers)
+        inventories = await gather_all(peer.list_chunks(selection, placement.epoch) for peer in machine_ids)
         single_copies = await asyncio.to_thread(
-            select_single_copies, dict(zip(peers, inventories, strict=True))
+            select_single_copies,
+            dict(zip(machine_ids, inventories, strict=True)),
+            machine_ids,
+            own_machine_id,
         )
         await pull_missing_chunks(self._store, single_copies, self._limiter)
         current = self._fence.placement

@@ -1,29 +1,31 @@
 """Copies chunks that other nodes list and this one lacks."""
 
 import asyncio
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Mapping
 
 from pinch.common.errors import UnavailableError
 from pinch.common.transport.tasks import RateLimiter
-from pinch.model.digest import CHUNK_BYTES
+from pinch.model.digest import CHUNK_BYTES, ChunkReference
 from pinch.model.messages import Inventory
 from pinch.server.storage.chunk_store import ChunkStore
 from pinch.server.storage.client import ChunkClient, split_into_batches
 
 
-def select_single_copies(inventories: Mapping[ChunkClient, Inventory]) -> dict[ChunkClient, Inventory]:
-    """Return each inventory without the chunks that another one has too."""
-    counts = Counter(
-        (dataset_id, reference)
-        for inventory in inventories.values()
-        for dataset_id, references in inventory.chunks.items()
-        for reference in references
-    )
+def select_single_copies(
+    inventories: Mapping[ChunkClient, Inventory], machine_ids: Mapping[ChunkClient, str], own_machine_id: str
+) -> dict[ChunkClient, Inventory]:
+    """Keep in each inventory the chunks that only one peer has, or only the peers on one other machine."""
+    locations: defaultdict[tuple[str, ChunkReference], set[object]] = defaultdict(set)
+    for peer, inventory in inventories.items():
+        location = peer if machine_ids[peer] in ("", own_machine_id) else machine_ids[peer]
+        for dataset_id, references in inventory.chunks.items():
+            for reference in references:
+                locations[dataset_id, reference].add(location)
     return {
         peer: Inventory(
             {
-                dataset_id: [item for item in references if counts[dataset_id, item] == 1]
+                dataset_id: [item for item in references if len(locations[dataset_id, item]) == 1]
                 for dataset_id, references in inventory.chunks.items()
             }
         )
