@@ -15,12 +15,12 @@
 
 ## Fuzzers
 
-At 6056c53, on a machine with about 37 runnable threads on 32 cores:
+At 6056c53 and again at 0e3a15e, on a busy machine:
 
 | Fuzzer | Result |
 | --- | --- |
 | Random operations against a local copy, seeds 1 to 30 | No difference |
 | Kills and failed system calls, seed 1, 60 rounds | No violation |
 
-The second one first stopped in its second round, with an error of its own: it looks for the server's descriptor of `/dev/fuse` once, as the analysis starts, and found none. The server receives that
-descriptor while the analysis starts. The result above is from a copy that waits for it. Unchanged, it had passed the same 60 rounds a few fixes earlier.
+At 6056c53, the second one first stopped in its second round, with an error of its own: it looks for the server's descriptor of `/dev/fuse` once, as the analysis starts, and found none. The server receives that
+descriptor while the analysis starts. Its results above are from a copy that waits for it. Unchanged, it had passed the same 60 rounds a few fixes earlier.
