@@ -1,0 +1,31 @@
+# The leads and fuzzers of transfers
+
+## Leads
+
+| Lead | Result |
+|---|---|
+| A HEAD with `Content-Length: 0` | A bug: [F104](bug-F104-http-import-trusts-head-length.md) |
+| Whole-second timestamps during a publish | Two bugs: [F105](bug-F105-whole-second-timestamps.md), [F180](bug-F180-whole-second-check-misses-mixed-tree.md) |
+| `export --overwrite` and the last copy of a lost chunk | Two bugs: [F101](bug-F101-export-removes-last-copy.md), [F234](bug-F234-export-replaces-last-copy.md) |
+| An export that resumes after a failed `fsync` | A bug: [F102](bug-F102-export-resumes-unsynced-data.md) |
+| `filecache::` URLs | Refused: [F44](bug-F44-import-details.md), `test_caching_url_is_refused` |
+| Resuming an HTTP import after a rewrite that keeps the time | A bug: [F103](bug-F103-http-import-resumes-stale-digests.md) |
+| Case-insensitive destinations | [No wrong tree on exFAT](export-and-verify.md#case-insensitive-destinations) |
+
+## Fuzzers
+
+`tests/fuzz/fuzz_transfers.py` compares Pinch with a model. `save` renames paths and renames them back, excludes random paths, and then each that a refusal names. `export` publishes such renames with
+exclusions, deletes versions, and exports versions, directories and files to one copy. The testers' fuzzers of saves and derivations have no exclusions, and were run unchanged.
+
+| Fuzzer | At ae638d2 | At c3b9ce7 |
+|---|---|---|
+| `fuzz_transfers.py save 0 COUNT` | 70 saves, 54 with exclusions | 40 saves, 33 with exclusions |
+| `fuzz_transfers.py export 0 COUNT` | 28 seeds: 327 exports, 140 refusals | 8 seeds: 84 exports, 50 refusals |
+| The testers' saves | 34 equal, 6 refused | 18 equal, 2 refused |
+| The testers' derivations | 15 versions, one dataset begun by 820a07a | 7 versions |
+
+None found a violation. The export's model checks no refusal for being needed, and a run of 200 s did not find F314 at f88f234, so that bug rests on its own tests.
+
+The testers' load of appends and exports under kills and pauses ran twice for 90 s, with seed 1. The first run reported that four exports of version 14 differed from its model. That model credits a change to the
+version that the command prints, but the rerun of a publish that was killed after its commit prints the latest one. The versions fit that: 13 was one writer's, and 14 to 16 were the other's. Exports of 14 over five
+other versions then passed `verify`. The first run's acknowledgements were not kept, so this cause is inferred. The second run also compared each finished export with a fresh one, and found no difference.
