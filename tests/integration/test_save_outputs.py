@@ -239,3 +239,28 @@ def test_append_keeps_a_file_whose_rewrite_was_discarded(cluster, tmp_path):
     (output_directory / "raw").unlink()
     cluster.run_pinch("publish", output_directory, version.dataset_name, "--base", version.dataset_name)
     assert cluster.read_files(version.dataset_name) == FILES | {"result": b"1\n"}
+
+
+@pytest.mark.parametrize(
+    "is_same_machine",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing records that run"),
+        ),
+    ],
+)
+def test_rewrite_that_an_earlier_release_has_removed_is_a_deletion(cluster, tmp_path, is_same_machine):
+    version, output_directory = cluster.publish_files(FILES), tmp_path / "output"
+    run_shell(cluster, version, output_directory, "echo 1 > raw")
+    state_path = output_directory / ".pinch-overlay/changes.json"
+    first_state = state_path.read_bytes()
+    arguments = ["run", version.label, "--output-directory", output_directory, "--"]
+    environment = cluster.environment | ({} if is_same_machine else {"XDG_STATE_HOME": str(tmp_path)})
+    cluster.run_pinch(*arguments, "rm", "{data}/raw", environment=environment)
+    state_path.write_bytes(first_state)  # 820a07a does not rewrite it for a name that is hidden already.
+    result = cluster.run_pinch(*arguments, "true", check=False)
+    assert result.returncode == 0, result.stderr
+    cluster.run_pinch("save", output_directory, version.dataset_name)
+    assert cluster.read_files(version.dataset_name).keys() == FILES.keys() - {"raw"}

@@ -25,7 +25,7 @@ from pinch.tools.publisher.result_merge import MergeChecker, is_chunk_name, iter
 from pinch.tools.publisher.save_conflicts import ReplacementChecker, check_directory_modes
 from pinch.tools.publisher.save_history import BaseHistory
 from pinch.tools.publisher.source import SourceFile, create_source_error
-from pinch.worker.mount.output import FORMAT_VERSION, Change, OutputDirectory, State
+from pinch.worker.mount.output import FORMAT_VERSION, Change, OutputDirectory, State, is_replacement_discarded
 from pinch.worker.mount.snapshot import STATE_DIRECTORY_NAME
 from pinch.worker.reports.history import RecordedRun, find_run, get_history_directory, iterate_runs
 
@@ -91,7 +91,10 @@ class RunOutput(LocalSource):
         for change in state.changes:
             if change.source is None:
                 path = unquote_to_bytes(change.path)
-                if change.mode and not (self.has_path(path) or self._is_skipped(path)):
+                directory = os.fsdecode(self._output.path)
+                if is_replacement_discarded(directory, change, state.writer_run_id) and not self._is_skipped(
+                    path
+                ):
                     raise self._create_removal_error(path)
                 continue
             path, source = unquote_to_bytes(change.path), unquote_to_bytes(change.source)

@@ -84,6 +84,27 @@ def find_recorded_inputs(path: str, manifest_digest: str) -> dict[str, str]:
     return dict(inputs.values())
 
 
+def is_replacement_discarded(directory: str, change: Change, writer_run_id: str) -> bool:
+    """Return whether the entry that `change` records in `directory` was removed outside a mount.
+
+    A run of an earlier release removes it without a write of the state, which leaves the parent's mtime.
+    """
+    path = os.path.join(directory, os.fsdecode(unquote_to_bytes(change.path)))
+    if change.source is not None or not change.mode or os.path.lexists(path):
+        return False
+    from pinch.worker.reports.history import iterate_runs
+
+    while not os.path.lexists(path):
+        path = os.path.dirname(path)
+    mtime = os.lstat(path).st_mtime
+    return not any(
+        run.output_directory == directory
+        and run.run_id != writer_run_id
+        and 0 < mtime - run.started_at <= run.wall_seconds
+        for run in iterate_runs()
+    )
+
+
 class OutputDirectory:
     def __init__(
         self, path: str | None, mount_directory: str | None, is_standalone: bool, run_id: str = ""
@@ -160,13 +181,14 @@ class OutputDirectory:
         else:
             self.input_versions = find_recorded_inputs(self.path, state.manifest_digest)
             self._has_unknown_inputs = not self.input_versions
-        self._check_replacements(state.changes if state else [])
+        if state:
+            self._check_replacements(state)
 
-    def _check_replacements(self, changes: list[Change]) -> None:
+    def _check_replacements(self, state: State) -> None:
         """Without its replacement, the version's entry would be absent, and Zarr would give fill values."""
-        for change in changes:
-            path = os.path.join(self.path, os.fsdecode(unquote_to_bytes(change.path)))
-            if change.source is None and change.mode and not os.path.lexists(path):
+        for change in state.changes:
+            if is_replacement_discarded(self.path, change, state.writer_run_id):
+                path = os.path.join(self.path, os.fsdecode(unquote_to_bytes(change.path)))
                 raise UsageError(
                     f"{path}, which replaces an entry of the version, was removed outside a mount. "
                     f"Restore it, or start again by deleting {self.path} with its {STATE_DIRECTORY_NAME}"
