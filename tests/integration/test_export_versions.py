@@ -690,6 +690,16 @@ def test_excluded_path_that_only_a_deleted_version_has_is_refused(cluster, tmp_p
     assert read_files(tmp_path) == files | {"old/1": b"1"}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the directory's times are the user's")
+def test_excluded_directory_of_a_deleted_version_with_a_user_file_is_refused(cluster, tmp_path):
+    version = cluster.publish_files({"a/0": b"1", "old/1": b"1"})
+    cluster.run_pinch("export", version.label, tmp_path)
+    write_tree(tmp_path, {"old/notes": b"mine"})
+    name = cluster.publish_files({"a/0": b"2"}, version.dataset_name).dataset_name
+    cluster.run_pinch("delete", version.label)
+    assert_refused(cluster, tmp_path, "outside this export", name, tmp_path, "--overwrite", "--exclude=./old")
+
+
 def test_excluded_files_of_the_user_stay_in_the_copy_of_a_deleted_version(cluster, tmp_path):
     version = cluster.publish_files({"a/0": b"1", "b/0": b"1"})
     cluster.run_pinch("export", version.label, tmp_path)

@@ -21,6 +21,7 @@ FILES = {"array/0": b"0\n", "array/1": b"0\n", "raw": b"0\n"}
         ("rm array/0; sync array; echo 1 > array/0", "array/0"),
         ("echo 1 > new; mv new array/0", "array/0"),
         ("rm -r array; mkdir array; echo 1 | tee array/0 array/1", "array"),
+        ("rm -r array; mkdir array; echo 1 | tee array/.zarray array/0 array/1", "array/0"),
     ],
 )
 def test_rewritten_file_that_the_user_has_removed_stays_in_the_dataset(

@@ -95,7 +95,7 @@ class RunOutput(LocalSource):
                 if is_replacement_discarded(directory, change, state.writer_run_id) and not self._is_skipped(
                     path
                 ):
-                    raise self._create_removal_error(path)
+                    raise self._create_removal_error(path, path)
                 continue
             path, source = unquote_to_bytes(change.path), unquote_to_bytes(change.source)
             if self._filter.is_path_excluded(path):
@@ -141,6 +141,8 @@ class RunOutput(LocalSource):
                             f"./{os.fsdecode(root)} to keep that directory as it is in the dataset"
                         )
                         raise create_source_error(self.root, path, problem)
+                    if self._is_discarded_chunk(path):
+                        raise self._create_removal_error(path, root)
         for path in self._filter.dangling_links:
             await self._check_inherited_target(base, path)
         origin = history.find_tree(self._output.state.manifest_digest) if self._output else None
@@ -155,10 +157,21 @@ class RunOutput(LocalSource):
                 history, origin if self._filter.inherits_targets else None, self._is_hidden
             )
 
-    def _create_removal_error(self, path: bytes) -> Exception:
+    def _is_discarded_chunk(self, path: bytes) -> bool:
+        """Return whether the output's Zarr array lacks `path`, in a directory that changed after the run."""
+        if not is_chunk_name(path) or self.has_path(path):
+            return False
+        parents = list(filter(self.has_path, iterate_ancestors(path)))
+        return os.lstat(os.path.join(self.root, parents[0])).st_mtime > self._ended_at and any(
+            self.has_path(os.path.join(parent, name))
+            for parent in parents
+            for name in (b".zarray", b"zarr.json")
+        )
+
+    def _create_removal_error(self, path: bytes, root: bytes) -> Exception:
         problem = (
             f"it was removed from the output directory after run {self._run.run_id}, and the save "
-            f"would remove it from the dataset: put it back, or exclude ./{os.fsdecode(path)} to keep it "
+            f"would remove it from the dataset: put it back, or exclude ./{os.fsdecode(root)} to keep it "
             "as it is in the dataset"
         )
         return create_source_error(self.root, path, problem)
