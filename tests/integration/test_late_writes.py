@@ -371,3 +371,30 @@ def test_late_writes_of_a_killed_server_are_moved_aside(run_shell, tmp_path):
     wait_until(lambda: not is_locked(tmp_path / "output"))
     assert run_shell("cat early; [ ! -e marker ]").stdout == "early\n"
     assert list(tmp_path.glob("output/.pinch-overlay/failed-*/marker"))
+
+
+def test_no_late_write_follows_a_failure_of_a_handle_that_is_opened_late(label, start_late_writer, tmp_path):
+    (tmp_path / "step.py").write_text(f"""
+import pinch
+from pinch.common.errors import UnavailableError
+from pinch.worker.client.failures import fail_run
+pinch.open("{label}").open("large").read()
+fail_run(UnavailableError("a chunk is lost"))
+open("{tmp_path}/swallowed", "w").close()
+open("result", "w").close()
+""")
+    start_late_writer("echo early > early", f"{sys.executable} {tmp_path}/step.py")()
+    assert (tmp_path / "swallowed").exists() and not (tmp_path / "output/result").exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the open file may be an unfinished result")
+def test_retry_starts_beside_the_logger_of_a_failed_run(run_shell, tmp_path):
+    for name in ("resume", "written", "stop"):
+        os.mkfifo(tmp_path / name)
+    logger = f"cat {tmp_path}/resume; echo > {tmp_path}/written; cat {tmp_path}/stop"
+    run_shell(f"exec 3> log; ({logger}) >&3 2>&3 & kill $$", check=False)
+    (tmp_path / "resume").write_text("line")
+    (tmp_path / "written").read_text()
+    status = run_shell("true", check=False).returncode
+    (tmp_path / "stop").write_text("")
+    assert status == 0

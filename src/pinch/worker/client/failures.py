@@ -28,6 +28,7 @@ from pinch.worker.client.script_record import (
     find_record,
 )
 from pinch.worker.ipc.channel import AgentLostError, Channel
+from pinch.worker.ipc.enclosing_run import RUNS_VARIABLE
 from pinch.worker.ipc.late_failures import announce_failure
 from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE, Done, Failure, ReportFailure
 
@@ -115,6 +116,9 @@ def store_failure(error: PinchError, subject: str) -> bool:
     if key in _recorded_keys:
         return True
     failure = Failure.from_error(error)
+    if not subject:  # After their end, this process has its own agent, but may write to their mounts.
+        for address in os.environ.get(RUNS_VARIABLE, "").split():
+            announce_failure(address)
     main_pid = find_main_pid()
     entry = Failed(key, error.exit_status, failure.text)
     records = [record for record in find_reporting_records(main_pid) if record.append_entry(entry)]
