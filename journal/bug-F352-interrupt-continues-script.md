@@ -9,3 +9,5 @@
 **Test.** `tests/integration/test_launcher_transparency.py::test_interrupt_ends_the_shell_script_that_has_started_the_run`.
 
 **Cost.** A script also stops if the analysis answers Ctrl-C by exiting with 130. It still continues if a program such as `timeout` is between it and the launcher.
+
+**Remaining, not attempted and without a test.** The script also continues after Ctrl-C in a stalled run (status 69) or in `pinch cat` (status 1). Left to try: end by SIGINT there too if the terminal has sent it.
