@@ -17,7 +17,7 @@ object that a worker has returned, and `test_dask_clients.py::test_cluster_of_an
 A client that never imports `pinch` sends no pins, and so read the host's version. A scheduler in the host's process now annotates the graphs of such a
 client as those of another run, so the workers refuse a name as text, as a standing worker does.
 
-**Cost.** Such a client needs `pinch.open(NAME)` or `NAME@NUMBER`, also if it is the host's own subprocess.
+**Cost.** Such a client needs `pinch.open(NAME)` or `NAME@NUMBER`, unless it is part of the host's run (F394).
 
 **Open.** The client has not imported `pinch`, the workers belong to another run, and the scheduler is a process of its own or has not imported `pinch`.
 Expected failure: `test_dask_clients.py::test_client_reads_no_version_of_a_host_if_neither_imports_pinch`.

@@ -6,21 +6,21 @@
 
 **Cause.** A handle's name is in a directory that cannot exist, and the handle does not see the library's lookup there.
 
-**Fix.** Once a handle's `name` has been read, `open`, `os.open`, `stat`, `lstat`, `listdir` and `scandir` are wrapped, and so are `Path.open`,
-`glob` and `rglob`. A lookup beside the name of a file that the version has fails the run with status 2, while a named handle of that version
+**Fix.** Once a handle's `name` has been read, `os.stat` and `lstat` are wrapped, and an audit hook sees opens and
+listings ([F397](bug-F397-wrapped-open.md) has its cost). A lookup beside the name of a file that the version has fails the run with status 2, while a named handle of that version
 exists. So does a listing of a directory with such an entry. A handle's own name, a directory's `stat` and an absent path get the usual answer.
-`io.open` is not wrapped, since pickle finds the original `open` under that name.
 
 **Cost.** `os.stat` then takes 2.1 µs instead of 1.7. A process that holds such a handle is also refused if it checks the name of another
 process's handle, or searches the directory for an optional file that the version lacks.
 
-**Open.** Native code, `io.open` or a function that was imported by name earlier, and a lookup after the last handle has gone.
+**Open.** Native code, an `os.stat` that was imported by name earlier, and a lookup after the last handle has gone.
 
 ## Attempts
 
 | Attempt | Result |
 | --- | --- |
-| An audit hook that fails the run at any access below `/proc/pinch` | It sees every `open`, but `os.path.exists` and `isfile` raise no event, nor does native code. It made `copy.deepcopy` 2.2 times as slow, and cannot be removed |
+| Only an audit hook | `os.path.exists` and `isfile` raise no event, nor does native code |
+| Wrappers of `open` and of the listings | They changed unrelated code (F397) |
 | Keep a handle of each version, so that a lookup is refused also without a live one | The expected failure was refused. So was a script that had read one handle's name and later called `os.path.exists` on the name that a pool's worker had returned, which is right today |
 
 ## Proof

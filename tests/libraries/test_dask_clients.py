@@ -704,6 +704,51 @@ def test_client_reads_no_version_of_a_host_if_neither_imports_pinch(cluster, tmp
     assert stdout != "1\n"
 
 
+EARLY_CLUSTER = """
+    import ctypes, os, subprocess, sys, distributed, pinch
+
+    def run_natively(command):
+        return ctypes.CDLL(None).system(command.encode())
+
+    if __name__ == "__main__":
+        name, scheduler_path = sys.argv[1:3]
+        options = {"dashboard_address": "127.0.0.1:0", "protocol": "tcp", "host": "127.0.0.1"}
+        options["scheduler_kwargs"] = {"scheduler_file": scheduler_path, "dashboard": False}
+        with distributed.Client(n_workers=1, timeout=120, **options) as client:
+            pinch.open(f"{name}@1")
+            command = f"{sys.executable} -m pinch cat {name}/number"
+            sys.exit(eval(sys.argv[3]))
+"""
+
+
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "client.submit(subprocess.call, command.split()).result()",
+        "client.submit(run_natively, command).result()",
+        "client.submit(subprocess.call, [sys.executable, '-c', sys.argv[4], name]).result()",
+    ],
+)
+def test_program_of_a_cluster_that_precedes_the_first_open_joins_the_run(cluster, tmp_path, name, expression):
+    program = "import sys, pinch; print(pinch.open(sys.argv[1]).version[-1])"
+    path = tmp_path / "scheduler.json"
+    result = run_script(cluster, EARLY_CLUSTER, tmp_path, name, path, expression, program)
+    assert (result.returncode, result.stdout.strip()) == (0, "1"), result.stderr
+    assert result.stderr.count(": fetched ") == 1
+
+
+def test_subprocess_of_the_host_reads_its_version_without_importing_pinch(cluster, tmp_path, name):
+    code = """
+        command = [sys.executable, "-m", "pinch", "cat", f"{name}/number"]
+        print(int(client.submit(subprocess.check_output, command).result()))
+        print(client.submit(read_url, url).result(), "pinch" in sys.modules)
+    """
+    expression = "subprocess.call([sys.executable, '-c', sys.argv[4], name, scheduler_path])"
+    arguments = name, tmp_path / "scheduler.json", expression, create_client(code, "distributed")
+    result = run_script(cluster, EARLY_CLUSTER, tmp_path, *arguments)
+    assert (result.returncode, result.stdout) == (0, "1\n1 False\n"), result.stderr
+
+
 class TestWorkerWithBrokenInstallation:
     @pytest.fixture(params=["import absent_dependency", "raise OSError('incompatible library')"])
     def worker_variables(self, request, tmp_path):

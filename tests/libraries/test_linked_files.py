@@ -200,6 +200,9 @@ def test_mne_reads_no_part_from_outside_the_version(cluster, tmp_path, path, spl
         'path = next(pathlib.Path(path).parent.glob("*.txt"), "gain.txt")',
         'path = path if call_or_none(os.listdir, os.path.dirname(path)) else "gain.txt"',
         'path = path if call_or_none(open, path) else "gain.txt"',
+        'path = path if call_or_none(io.open, path) else "gain.txt"',
+        'path = path if call_or_none(original_open, path) else "gain.txt"',
+        'path = next(pathlib.Path(path).parent.rglob("*.txt"), "gain.txt")',
         'path = path if call_or_none(os.open, path, os.O_RDONLY) else "gain.txt"',
         'path = path if call_or_none(pathlib.Path(path).read_text) else "gain.txt"',
         pytest.param(
@@ -216,7 +219,9 @@ def test_unknown_library_takes_no_file_from_the_working_directory(cluster, tmp_p
     label = cluster.publish_files({"signal.bin": b"", "gain.txt": b"published"}).label
     (tmp_path / "gain.txt").write_text("unrelated")
     code = f"""
-        import contextlib, ctypes, glob, os, pathlib, sys, pinch
+        import contextlib, ctypes, glob, io, os, pathlib, sys, pinch
+
+        original_open = open
 
         def call_or_none(function, *arguments):
             with contextlib.suppress(OSError):
@@ -271,3 +276,25 @@ def test_lookups_that_a_local_copy_would_not_answer_otherwise_fail_no_run(cluste
     """
     result = run_script(cluster, code, tmp_path, label)
     assert result.returncode == 0, result.stderr
+
+
+def test_reading_a_name_leaves_open_and_pathlib_as_they_are(cluster, tmp_path):
+    label = cluster.publish_files({"signal.bin": b""}).label
+    code = """
+        import os, pathlib, pickle, sys, pinch
+
+        def list_functions():
+            return [open, os.open, os.listdir, os.scandir, pathlib.Path.open, pathlib.Path.glob]
+
+        class Logger:
+            def __del__(self, open=open, path=__file__ + ".log"):
+                open(path, "w").close()
+
+        functions, os.logger = list_functions(), Logger()  # It is finalized late in the interpreter's exit.
+        assert pinch.open(sys.argv[1]).open("signal.bin").name
+        assert all(first is second for first, second in zip(functions, list_functions()))
+        assert pickle.loads(pickle.dumps(functions)) == functions
+    """
+    result = run_script(cluster, code, tmp_path, label)
+    assert result.returncode == 0 and "Exception ignored" not in result.stderr, result.stderr
+    assert (tmp_path / "analysis.py.log").exists()

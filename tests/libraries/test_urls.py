@@ -206,3 +206,35 @@ def test_zarr_2_lists_the_keys_of_the_local_path(cluster, tmp_path):
     commands = ([sys.executable, write_script(tmp_path, code), root] for root in roots)
     expected, actual = (run_command(cluster, command, tmp_path, zarr_version=2) for command in commands)
     assert actual.stdout == expected.stdout and "file-link" in expected.stdout
+
+
+def query_duckdb(cluster, tmp_path, paths, patterns):
+    """Return the output for the local path and for the URL. Each file has one row."""
+    source = write_tree(tmp_path / "source", {path: b"n\n%d\n" % index for index, path in enumerate(paths)})
+    code = """
+        import sys, duckdb, fsspec
+
+        duckdb.register_filesystem(fsspec.filesystem("pinch"))
+        for pattern in sys.argv[2:]:
+            try:
+                print(duckdb.sql(f"from read_csv('{sys.argv[1]}/{pattern}')").fetchall())
+            except (duckdb.Error, ValueError):
+                print("error")
+    """
+    roots = source, f"pinch://{cluster.publish_directory(source).label}"
+    commands = ([sys.executable, write_script(tmp_path, code), root, *patterns] for root in roots)
+    return [run_command(cluster, command, tmp_path).stdout for command in commands]
+
+
+@pytest.mark.pinned
+def test_duckdb_reads_a_path_with_brackets_and_no_file_twice(cluster, tmp_path):
+    paths = ["a/unit[2].csv", "run[1]/x.csv", "top.csv"]
+    expected, actual = query_duckdb(cluster, tmp_path, paths, [*paths[:2], "**/**/x.csv", "*/../top.csv"])
+    assert actual == expected == "[(0,)]\n[(1,)]\nerror\n[(2,)]\n"
+
+
+@pytest.mark.pinned
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB sorts the paths that fsspec returns")
+def test_duckdb_reads_files_in_the_local_order(cluster, tmp_path):
+    expected, actual = query_duckdb(cluster, tmp_path, ["a/x.csv", "b.csv", "c.csv"], ["**/*.csv"])
+    assert actual == expected

@@ -24,6 +24,7 @@ from pinch.worker.agent.guarded_arena import GuardedArena
 from pinch.worker.agent.limit_stalls import LimitStalls
 from pinch.worker.agent.lookahead_access import LookaheadAccess
 from pinch.worker.agent.memory_monitor import MemoryMonitor
+from pinch.worker.agent.metadata_client import FINAL_TIMEOUT_SECONDS
 from pinch.worker.agent.page_requests import PageRequests
 from pinch.worker.agent.reads import MIN_POLL_SECONDS, ReadTracker
 from pinch.worker.agent.record import RunRecord
@@ -139,6 +140,10 @@ class Agent:
             self._is_finished = True
             is_complete = exit_status == 0 and self._services.record.failure is None
             self._services.record.fail(RunEndedError("the run has ended, so no more data can be read"))
+            # An admission in flight registers the run, and only its session can end that registration.
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(FINAL_TIMEOUT_SECONDS), self._open_lock:
+                    pass
             for host in self._inference_hosts:
                 host.stop_process()
             file = self._scratch_file

@@ -78,9 +78,8 @@ def wrap_dask_methods() -> None:
         annotations = arguments.get("global_annotations") or {}
         annotations.pop(IMPORT_ANNOTATION_NAME, None)
         annotation = annotations.get(ANNOTATION_NAME)
-        if annotation is None and is_client_of_other_script(scheduler, arguments["client"]):
-            # The workers then resolve no name for it, as for any other run that has no pin.
-            annotation = format_pins(arguments["client"].replace("/", "-"), {})
+        if annotation is None and is_client_in_other_process(scheduler, arguments["client"]):
+            annotation = infer_annotation(scheduler, arguments["client"])
             arguments["annotations_by_type"][ANNOTATION_NAME] = dict.fromkeys(arguments["dsk"], annotation)
         error = find_key_conflict(scheduler, collect_graph_keys(arguments), annotation)
         if error := error or find_unpinned_reuse(scheduler, arguments["dsk"], annotation):
@@ -123,7 +122,16 @@ def create_annotation() -> str:
     return format_pins(address, request_run_pins(address))
 
 
-def is_client_of_other_script(scheduler: Any, client_id: str) -> bool:
+def infer_annotation(scheduler: Any, client_id: str) -> str:
+    """The client has not imported pinch. If it is another run, it has no pins, so workers refuse names."""
+    from pinch.worker.client.dask_peers import is_client_of_own_run
+
+    if is_client_of_own_run(scheduler, client_id):
+        return create_annotation()
+    return format_pins(client_id.replace("/", "-"), {})
+
+
+def is_client_in_other_process(scheduler: Any, client_id: str) -> bool:
     """Whether this process has started the cluster of `scheduler`, and the client is in another process."""
     return (
         any(cluster.scheduler is scheduler for cluster in list_instances("SpecCluster"))

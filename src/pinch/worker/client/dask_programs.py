@@ -11,10 +11,12 @@ from typing import Any
 from pinch.worker.client.dask_pins import (
     RUNNING_STATES,
     ClientPins,
+    get_annotation,
     list_actor_tasks,
     list_candidate_clients,
     list_clients,
     list_mutable_references,
+    parse_annotation,
     record_resolved_references,
 )
 from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE
@@ -47,6 +49,8 @@ class TaskEnvironment:
     def add_task(self, worker: Any, task: Any) -> Iterator[None]:
         if self._earlier_tasks is None:
             self._earlier_tasks = [item for item in worker.state.all_running_tasks if item is not task]
+        if task and (client := parse_annotation(get_annotation(task))):
+            export_own_run(client)
         self._tasks[token := object()] = task
         try:
             self._update_variable(worker)
@@ -73,6 +77,21 @@ def is_other_run(address: str) -> bool:
     from pinch.worker.client.task_workers import is_own_run
 
     return not is_own_run(address)
+
+
+def export_own_run(client: ClientPins) -> None:
+    """Give a worker that started before its script's agent the variables that a later one inherits."""
+    address = client.address
+    if not client.pins or os.environ.get(AGENT_ADDRESS_VARIABLE) == address or is_other_run(address):
+        return
+    from pinch.worker.client.failures import MAIN_PID_VARIABLE
+    from pinch.worker.client.process_tree import find_main_pid
+    from pinch.worker.client.task_workers import export_initial_run
+
+    export_initial_run()
+    os.environ[MAIN_PID_VARIABLE] = str(find_main_pid())
+    os.environ[PINS_VARIABLE] = format_pins(address, read_inherited_pins() | client.pins)
+    os.environ[AGENT_ADDRESS_VARIABLE] = address
 
 
 def find_common_pins(clients: list[ClientPins | None]) -> Pins:

@@ -1,6 +1,7 @@
 """Expands a pattern as DuckDB does on a local disk. fsspec's `glob` differs in directories and links."""
 
 import fnmatch
+import os
 from collections.abc import Iterator
 from glob import has_magic
 from typing import Any
@@ -9,6 +10,10 @@ from typing import Any
 def expand_duckdb_pattern(filesystem: Any, pattern: str) -> list[str]:
     """Return only files. `**` skips every symlink, and any other component follows them."""
     reference, *components = filter(None, pattern.split("/"))
+    if has_magic(pattern):  # Then `..` cancels the previous component, even a symlink or a wildcard.
+        components = os.path.normpath("/".join(components)).split("/")
+    if components.count("**") > 1:
+        raise ValueError(f"DuckDB allows only one ** in a pattern: {pattern}")
     paths = [reference]
     for index, component in enumerate(components, 1):
         if not has_magic(component):
@@ -22,7 +27,8 @@ def expand_duckdb_pattern(filesystem: Any, pattern: str) -> list[str]:
         else:
             names = (entry["name"] for path in directories for entry in filesystem.ls(path))
             paths = [name for name in names if fnmatch.fnmatchcase(name.rpartition("/")[2], component)]
-    return sorted(filter(filesystem.isfile, paths))
+    # Without a match, DuckDB takes the pattern for a literal path.
+    return sorted(filter(filesystem.isfile, paths)) or list(filter(filesystem.isfile, [pattern]))
 
 
 def iterate_entries(filesystem: Any, directory: str) -> Iterator[dict[str, Any]]:

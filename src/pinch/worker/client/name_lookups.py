@@ -1,12 +1,12 @@
 """Detects a library's lookup of another file beside a handle's name, which would find nothing.
 
-The functions are wrapped, since `os.stat` raises no audit event, and an audit hook slows other calls.
+An audit hook sees opens and listings. `os.stat` and `os.lstat` raise no audit event, so they are wrapped.
 """
 
-import builtins
 import functools
 import os
 import pathlib
+import sys
 import weakref
 from collections import defaultdict
 from collections.abc import Callable
@@ -32,8 +32,8 @@ _named_files: dict[str, bytearray] = defaultdict(bytearray)
 class ObservedFunction:
     """Replaces a builtin function that takes a path. Like that, it does not bind as a method."""
 
-    def __init__(self, function: Callable[..., Any], is_listing: bool = False) -> None:
-        self._function, self._is_listing = function, is_listing
+    def __init__(self, function: Callable[..., Any]) -> None:
+        self._function = function
         functools.update_wrapper(self, function)
 
     def __reduce__(self) -> tuple[Any, ...]:
@@ -43,35 +43,29 @@ class ObservedFunction:
         try:
             return self._function(*arguments, **options)
         except FileNotFoundError as error:
-            if isinstance(error.filename, str | bytes):
-                check_lookup(os.fsdecode(error.filename), self._is_listing)
+            check_lookup(error.filename, is_listing=False)
             raise
 
 
 @functools.cache
 def observe_lookups() -> None:
-    """`io.open` stays as it is, since pickle finds the original `open` under that name."""
-    for name in ("stat", "lstat", "open", "listdir", "scandir"):
-        function = getattr(os, name)
-        observed_function = ObservedFunction(function, is_listing=name in ("listdir", "scandir"))
+    for name in ("stat", "lstat"):
+        observed_function = ObservedFunction(function := getattr(os, name))
         for functions in (os.supports_dir_fd, os.supports_fd, os.supports_follow_symlinks):
             if function in functions:
                 functions.add(observed_function)
         setattr(os, name, observed_function)
-    builtins.open = ObservedFunction(builtins.open)
-    for name in ("open", "glob", "rglob"):
-        observe_path_method(name, is_listing=name != "open")
+    sys.addaudithook(check_audit_event)
 
 
-def observe_path_method(name: str, is_listing: bool) -> None:
-    method = getattr(pathlib.Path, name)
-
-    @functools.wraps(method)
-    def call_method(path: pathlib.Path, *arguments: Any, **options: Any) -> Any:
-        check_lookup(str(path), is_listing)
-        return method(path, *arguments, **options)
-
-    setattr(pathlib.Path, name, call_method)
+def check_audit_event(event: str, arguments: tuple[Any, ...]) -> None:
+    """Events continue after the interpreter has set the globals of this module, and of others, to None."""
+    if (
+        event in {"open", "os.listdir", "os.scandir", "pathlib.Path.glob", "pathlib.Path.rglob"}
+        and sys is not None
+        and not sys.is_finalizing()
+    ):
+        check_lookup(arguments[0], is_listing=event != "open")
 
 
 def add_named_handle(handle: NamedHandle, reader: VersionReader, file: File) -> None:
@@ -82,11 +76,12 @@ def add_named_handle(handle: NamedHandle, reader: VersionReader, file: File) -> 
     _named_handles[handle] = reader
 
 
-def check_lookup(path: str, is_listing: bool) -> None:
-    """Refuse if a local copy would have a file at `path`, and a handle of that version is still in use.
+def check_lookup(argument: object, is_listing: bool) -> None:
+    """Refuse if a local copy would have a file at the path `argument`, and a handle of that version exists.
 
-    With `is_listing`, any entry of the directory `path` counts.
+    With `is_listing`, any entry of that directory counts.
     """
+    path = os.fsdecode(argument) if isinstance(argument, str | bytes | pathlib.PurePath) else ""
     if not path.startswith(f"{NAME_PREFIX}/"):
         return
     label, _, relative_path = path.removeprefix(f"{NAME_PREFIX}/").partition("/")
