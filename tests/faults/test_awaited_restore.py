@@ -163,3 +163,26 @@ def test_outdated_catalog_does_not_catch_up_with_the_epoch_of_the_nodes(
     bootstrap_replicas(cluster, cluster.metadata_names)
     restore_backup(cluster, backup_file)
     assert cluster.publish_files(SECOND_FILES, "study").number > lost.number
+
+
+def test_waiting_publish_does_not_hide_an_outdated_catalog(create_cluster, tmp_path):
+    cluster = create_cluster(3, failure_timeout_seconds=600)
+    cluster.publish_files(FIRST_FILES, "study")
+    cluster.run_pinch("gc")
+    cluster.kill_nodes("metadata-0")
+    old_disk = save_disk(cluster, "metadata-0", tmp_path / "disk")
+    cluster.start_nodes()
+    cluster.publish_files(SECOND_FILES, "study")  # The first publish after `gc` raises the epoch.
+    epoch = cluster.get_status().epoch
+    cluster.kill_nodes("metadata-0")
+    replace_disk(cluster, "metadata-0", old_disk)
+    cluster.pause_node("storage-2")  # The first probe lasts until its timeout.
+    cluster.start_node("metadata-0")
+
+    async def register_publish(metadata):
+        path = f"/v1/datasets/study/publishes/{uuid.uuid4().hex}"
+        await metadata.send_request("PUT", path, retry_seconds=120, waits_for_start=True)
+
+    with pytest.raises(ConflictError, match="outdated disks"):
+        call_cluster(register_publish, cluster.config)
+    assert call_cluster(fetch_placement, cluster.config).epoch < epoch

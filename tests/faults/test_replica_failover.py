@@ -134,7 +134,7 @@ async def test_replica_that_reaches_no_peer_declares_no_node_dead(cluster, error
     settings = load_node_settings(cluster.directory / "nodes/metadata-0")
     async with connect_cluster(cluster.config) as metadata:
         monitor = Monitor(
-            SimpleNamespace(change_placement=record_change),
+            SimpleNamespace(change_placement=record_change, rollback_checked=asyncio.Event()),
             EpochFence(lambda: fetch_placement(metadata)),
             SimpleNamespace(send_request=raise_error),
             ["first", "second"],

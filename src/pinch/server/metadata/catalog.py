@@ -43,6 +43,7 @@ from pinch.server.metadata.store.interface import (
 PLACEMENT_KEY = "placement"
 MAX_PUBLISH_COUNT = 1024
 MAX_TAG_COUNT = 1024
+ROLLBACK_CHECK_TIMEOUT_SECONDS = 10
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -166,6 +167,8 @@ class Catalog:
         self._locks: weakref.WeakValueDictionary[str, asyncio.Lock] = weakref.WeakValueDictionary()
         self._placement = (ABSENT, Placement())
         self.rollback_message = ""  # While it is set, this replica refuses whatever raises the epoch.
+        self.rollback_checked = asyncio.Event()  # A Monitor clears it until its first probe has ended.
+        self.rollback_checked.set()
 
     async def read_placement(self) -> Placement:
         return (await self._load_placement())[1]
@@ -175,15 +178,21 @@ class Catalog:
     ) -> Placement:
         """Commit change(current placement), unless it returns None. Return the resulting placement."""
         while True:
-            self._check_rollback()
             revision, placement = await self._load_placement()
+            await self._check_rollback()
             if (changed := change(placement)) is None and guard is None:
                 return placement
             puts = {PLACEMENT_KEY: changed or placement} if changed or revision != ABSENT else {}
             if await self._commit(guard, {PLACEMENT_KEY: revision}, puts):
                 return changed or placement
 
-    def _check_rollback(self) -> None:
+    async def _check_rollback(self) -> None:
+        """Call this after a read of the store, whose error names a missing quorum."""
+        try:
+            async with asyncio.timeout(ROLLBACK_CHECK_TIMEOUT_SECONDS):
+                await self.rollback_checked.wait()
+        except TimeoutError:
+            raise UnavailableError("the metadata replica has not probed the storage nodes yet") from None
         if self.rollback_message:
             raise ConflictError(self.rollback_message)
 
@@ -212,9 +221,9 @@ class Catalog:
     ) -> tuple[DatasetRecord, Placement]:
         """Exclude garbage collection, and move to an epoch in which no earlier collection can delete."""
         while True:
-            self._check_rollback()
             dataset = await self._read_dataset(name)
             placement_revision, placement = await self._load_placement()
+            await self._check_rollback()
             if placement_revision == ABSENT:
                 raise UnavailableError(NO_PLACEMENT_MESSAGE)
             if not placement.groups:

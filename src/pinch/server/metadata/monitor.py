@@ -51,6 +51,7 @@ class Monitor:
     ) -> None:
         self.heartbeats: dict[str, Heartbeat] = {}  # Of the nodes that answered the last probe.
         self._catalog = catalog
+        catalog.rollback_checked.clear()
         self._fence = fence
         self._http = http
         self._peer_addresses = peer_addresses
@@ -85,6 +86,7 @@ class Monitor:
             if names
             else ""
         )
+        self._catalog.rollback_checked.set()
         if names:
             raise ConflictError(self._catalog.rollback_message)
 
