@@ -690,21 +690,34 @@ def test_excluded_path_that_only_a_deleted_version_has_is_refused(cluster, tmp_p
     assert read_files(tmp_path) == files | {"old/1": b"1"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the directory's times are the user's")
-def test_excluded_directory_of_a_deleted_version_with_a_user_file_is_refused(cluster, tmp_path):
-    version = cluster.publish_files({"a/0": b"1", "old/1": b"1"})
-    cluster.run_pinch("export", version.label, tmp_path)
-    write_tree(tmp_path, {"old/notes": b"mine"})
+@pytest.mark.parametrize("history", ["one-export", "two-exports", "earlier-release"])
+def test_excluded_directory_of_a_deleted_version_with_a_user_file_is_refused(cluster, tmp_path, history):
+    version = cluster.publish_files({"a/0": b"1", "old/deep/1": b"1"})
+    for _ in range(2 if history == "two-exports" else 1):
+        cluster.run_pinch("export", version.label, tmp_path)
+    if history == "earlier-release":
+        destination.save_record(bytes(tmp_path), destination.ExportRecord(version.dataset_id, 1, b""))
+        for path in ("old", "old/deep"):
+            for attribute in os.listxattr(tmp_path / path):
+                os.removexattr(tmp_path / path, attribute)
+    write_tree(tmp_path, user_files := {"old/notes": b"mine", "old/deep/notes": b"mine"})
     name = cluster.publish_files({"a/0": b"2"}, version.dataset_name).dataset_name
     cluster.run_pinch("delete", version.label)
-    assert_refused(cluster, tmp_path, "outside this export", name, tmp_path, "--overwrite", "--exclude=./old")
+    arguments = [name, tmp_path, "--overwrite", "--exclude=./old"]
+    assert_refused(cluster, tmp_path, "outside this export", *arguments)
+    (tmp_path / "old/deep/1").unlink()
+    cluster.run_pinch("export", *arguments)
+    assert read_files(tmp_path) == {"a/0": b"2"} | user_files
 
 
-def test_excluded_files_of_the_user_stay_in_the_copy_of_a_deleted_version(cluster, tmp_path):
+@pytest.mark.parametrize("is_repeated", [False, True])
+def test_excluded_files_of_the_user_stay_in_the_copy_of_a_deleted_version(cluster, tmp_path, is_repeated):
     version = cluster.publish_files({"a/0": b"1", "b/0": b"1"})
     cluster.run_pinch("export", version.label, tmp_path)
     write_tree(tmp_path, user_files := {"a/notes": b"mine", "mine/deep/notes": b"mine"})
     os.utime(tmp_path / "mine/deep/notes", (0, 0))  # As after `cp -p`.
+    if is_repeated:
+        cluster.run_pinch("export", version.label, tmp_path, "--exclude=mine")
     name = cluster.publish_files(files := {"a/0": b"1", "b/0": b"2"}, version.dataset_name).dataset_name
     cluster.run_pinch("delete", version.label)
     cluster.run_pinch("export", name, tmp_path, "--overwrite", "--exclude=./a", "--exclude=mine")

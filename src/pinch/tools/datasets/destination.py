@@ -20,6 +20,7 @@ from pinch.tools.publisher.exclusions import iterate_ancestors
 # An extended attribute, so that a finished export has no path that the version lacks.
 RECORD_ATTRIBUTE = "user.pinch.export"
 PART_ATTRIBUTE = "user.pinch.part"  # It is empty. A part of a version was exported to or below the directory.
+DIRECTORY_ATTRIBUTE = "user.pinch.directory"  # It is empty. The directory was in an exported version.
 FLOCK_STRUCT = struct.Struct("hhqqi4x")
 # The offsets of the byte-range locks on a directory.
 DESTINATION_OFFSET = 0
@@ -98,9 +99,14 @@ def mark_part(directory: bytes, base: bytes) -> None:
             os.setxattr(local_path, PART_ATTRIBUTE, b"")
 
 
-def is_marked_part(local_path: bytes) -> bool:
+def mark_directory(local_path: bytes) -> None:
     with contextlib.suppress(OSError):
-        return PART_ATTRIBUTE in os.listxattr(local_path, follow_symlinks=False)
+        os.setxattr(local_path, DIRECTORY_ATTRIBUTE, b"")
+
+
+def has_attribute(local_path: bytes, attribute: str) -> bool:
+    with contextlib.suppress(OSError):
+        return attribute in os.listxattr(local_path, follow_symlinks=False)
     return False
 
 

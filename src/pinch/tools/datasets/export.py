@@ -29,6 +29,7 @@ from pinch.tools.datasets.destination import (
     DestinationSynchronizer,
     ExportRecord,
     lock_destination,
+    mark_directory,
     mark_part,
     mark_record_overwritten,
     remove_record,
@@ -334,6 +335,8 @@ class _Export:
                 os.mkdir(local_path, 0o700)
             if (local_path != self._destination or self._is_new) and can_set_attributes(local_path):
                 os.chmod(local_path, stat.S_IMODE(piece.entry.mode) | 0o700)
+            if local_path != self._destination:
+                mark_directory(local_path)
             is_existing_subdirectory = local_path != self._destination and state <= FileState.METADATA
             if is_existing_subdirectory and mark_record_overwritten(local_path):
                 self._recorded_directories.append(local_path)

@@ -9,7 +9,14 @@ from collections.abc import AsyncIterator, Collection, Iterator
 from pinch.common.errors import NotFoundError, UsageError
 from pinch.model.manifest import join_path, parse_entry_key
 from pinch.model.protocol import Version
-from pinch.tools.datasets.destination import ExportRecord, is_marked_part, load_covering_records, load_record
+from pinch.tools.datasets.destination import (
+    DIRECTORY_ATTRIBUTE,
+    PART_ATTRIBUTE,
+    ExportRecord,
+    has_attribute,
+    load_covering_records,
+    load_record,
+)
 from pinch.tools.datasets.directory import FileState, LocalDirectory, Selection, compare_pieces
 from pinch.tools.datasets.history import VERSION_CONCURRENCY, find_entries, find_other_paths
 from pinch.tools.datasets.symlinks import Origin, iterate_contained_pieces
@@ -29,6 +36,13 @@ def is_protected(path: bytes) -> bool:
 
 def _is_spared(path: bytes) -> bool:
     return is_protected(path) or is_partial_file(path)
+
+
+def _has_assigned_mtime(local_path: bytes) -> bool:
+    with contextlib.suppress(OSError):
+        status = os.lstat(local_path)
+        return status.st_mtime_ns != status.st_ctime_ns
+    return False
 
 
 class OriginChecker:
@@ -146,22 +160,26 @@ class OriginChecker:
             for root in roots
             if root in entries
             or self._is_excluded(root)
-            or is_marked_part(self._directory.get_local_path(root))
+            or has_attribute(self._directory.get_local_path(root), PART_ATTRIBUTE)
         ]
 
     def _is_leftover(self, path: bytes, has_record: bool, deletes_extra: bool) -> bool:
         """`path` is in the copy of a deleted version, and the exported version lacks it.
 
         An export sets each mtime, so an excluded file or directory whose ctime equals that is the user's.
+        A new entry makes a directory's times equal, so one that an export has written is searched. Records
+        without a time are of releases that do not mark such directories.
         """
         if _is_spared(path) or (deletes_extra and self._selection.exclusions.is_excluded(path)):
             return False
         if has_record or not self._is_excluded(path):
             return True
-        with contextlib.suppress(OSError):
-            status = os.lstat(self._directory.get_local_path(path))
-            return status.st_mtime_ns != status.st_ctime_ns
-        return False
+        local_path = self._directory.get_local_path(path)
+        if has_attribute(local_path, DIRECTORY_ATTRIBUTE) or any(
+            not record.exported_at_ns for record in load_covering_records(os.path.dirname(local_path))
+        ):
+            return any(_has_assigned_mtime(item) for _, item in self._iterate_paths([path]))
+        return _has_assigned_mtime(local_path)
 
     def find_deleted_exports(self, roots: Collection[bytes]) -> list[bytes]:
         """Return the paths at and below `roots` that have their own record of a deleted version."""
