@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from pinch.model.balancing import update_placement
 from pinch.model.messages import Inventory
 from pinch.model.ownership import Group, Member, Placement
 from pinch.model.topology import find_equivalent_holder
@@ -58,3 +59,29 @@ def test_damaged_holder_pulls_a_chunk_that_only_one_other_machine_has(peer_machi
     inventories = dict.fromkeys(range(2), Inventory({"dataset": ["chunk"]}))
     selected = select_single_copies(inventories, dict(enumerate(peer_machine_ids)), "b")
     assert selected[0].chunks == {"dataset": ["chunk"] * is_pulled}
+
+
+def test_original_owners_stay_distinct_if_the_nodes_of_a_second_machine_start_in_turn():
+    members = [Member(f"n{index}", f"a:{index}", f"n{index}", True, False, "a") for index in range(2)]
+    placement = update_placement(Placement(), list(members))
+    members += [Member(f"n{index}", f"b:{index}", "b") for index in (2, 3)]
+    placement = update_placement(placement, list(members))
+    for index in (2, 3):
+        members[index] = msgspec.structs.replace(members[index], is_live=True, machine_id="b")
+        placement = update_placement(placement, list(members))
+        for group in placement.groups:
+            assert [find_equivalent_holder(members, group, holder) for holder in (0, 1)] == [0, 1]
+    assert any(2 in group.sources for group in placement.groups)
+
+
+def test_owners_of_consecutive_drains_count_as_the_source_on_their_machine():
+    members = [
+        Member(f"n{index}", f"{item}:{index}", item, True, False, item) for index, item in enumerate("aabb")
+    ]
+    placement = update_placement(Placement(), list(members))
+    group_index = next(index for index, group in enumerate(placement.groups) if set(group.owners) == {0, 2})
+    for index in (0, 2):
+        members[index] = msgspec.structs.replace(members[index], is_draining=True)
+        placement = update_placement(placement, list(members))
+    group = placement.groups[group_index]
+    assert [find_equivalent_holder(members, group, holder) for holder in range(4)] == [0, 0, 2, 2]

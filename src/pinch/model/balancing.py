@@ -80,13 +80,20 @@ def update_placement(
         epoch,
         members,
         [
-            Group(
-                tuple(new_homes),
-                {index: group.owners.get(index, epoch) for index in new_owners},
-                tuple(index for index in group.holders if index not in new_owners),
-            )
+            _reassign_group(group, new_homes, new_owners, epoch)
             for group, new_homes, new_owners in zip(groups, homes, owners, strict=True)
         ],
+    )
+
+
+def _reassign_group(group: Group, homes: list[int], owners: list[int], epoch: int) -> Group:
+    sources = tuple(index for index in group.holders if index not in owners)
+    move_epoch = group.move_epoch if group.sources else epoch
+    return Group(
+        tuple(homes),
+        {index: group.owners.get(index, epoch) for index in owners},
+        sources,
+        move_epoch if sources else 0,
     )
 
 
@@ -103,7 +110,8 @@ def remove_member(placement: Placement, removed_index: int) -> Placement:
             Group(
                 renumber(group.homes),
                 dict(zip(renumber(group.owners), group.owners.values(), strict=True)),
-                renumber(group.sources),
+                sources := renumber(group.sources),
+                group.move_epoch if sources else 0,
             )
             for group in placement.groups
         ],

@@ -37,6 +37,8 @@ class Group(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Each node that receives the group's writes -> the epoch since which it has done so without a gap."""
     sources: tuple[int, ...] = ()
     """Former owners, which keep their chunks until both owners have reconciled."""
+    move_epoch: int = 0
+    """The epoch since which it has had sources. 0 if it has none, or an earlier release wrote the group."""
 
     @property
     def holders(self) -> tuple[int, ...]:

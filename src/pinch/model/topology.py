@@ -72,12 +72,14 @@ def find_equivalent_holder(members: list[Member], group: Group, holder: int) -> 
     """Return a source on the machine of the owner `holder`, since their copies count as one, or `holder`.
 
     Owners that share a machine stay distinct, as in a cluster on one machine. So does an owner that held the
-    group before the move, if all sources are on its machine: the move is then to separate them.
+    group before the move: it was then a co-owner of any source on its machine. So does the older owner if
+    all sources are on its machine: the move is then to separate them.
     """
     machine_id = members[holder].machine_id
     if (
         not machine_id
         or holder not in group.owners
+        or group.owners[holder] < group.move_epoch
         or (
             group.owners[holder] != max(group.owners.values())
             and all(members[source].machine_id == machine_id for source in group.sources)
