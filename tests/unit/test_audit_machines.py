@@ -1,4 +1,4 @@
-"""The copies of a moving group count only if they are on different machines."""
+"""The copies of a moving group count only if they are on different machines and failure domains."""
 
 from types import SimpleNamespace
 
@@ -57,7 +57,10 @@ def test_both_new_owners_count_as_the_source_on_their_machine():
 )
 def test_damaged_holder_pulls_a_chunk_that_only_one_other_machine_has(peer_machine_ids, is_pulled):
     inventories = dict.fromkeys(range(2), Inventory({"dataset": ["chunk"]}))
-    selected = select_single_copies(inventories, dict(enumerate(peer_machine_ids)), "b")
+    peers = {
+        index: Member("n", "", f"d{index}", machine_id=item) for index, item in enumerate(peer_machine_ids)
+    }
+    selected = select_single_copies(inventories, peers, Member("n", "", "own", machine_id="b"))
     assert selected[0].chunks == {"dataset": ["chunk"] * is_pulled}
 
 
@@ -85,3 +88,25 @@ def test_owners_of_consecutive_drains_count_as_the_source_on_their_machine():
         placement = update_placement(placement, list(members))
     group = placement.groups[group_index]
     assert [find_equivalent_holder(members, group, holder) for holder in range(4)] == [0, 0, 2, 2]
+
+
+@pytest.mark.parametrize(
+    ("domains", "group", "expected_holders"),
+    [
+        ("abab", Group((2, 3), {2: 2, 3: 3}, (1, 0), 2), [0, 1, 0, 1]),
+        ("abaa", Group((1, 3), {1: 1, 3: 3}, (2, 0), 2), [2, 1, 2, 2]),
+        ("abcd", Group((2, 3), {2: 2, 3: 3}, (1, 0), 2), [0, 1, 2, 3]),
+        ("aaab", Group((1, 2), {1: 1, 2: 2}, (0,), 2), [0, 1, 2, 3]),
+    ],
+)
+def test_holders_in_one_failure_domain_are_one_copy(domains, group, expected_holders):
+    members = [Member(f"n{index}", "", item, True, False, f"m{index}") for index, item in enumerate(domains)]
+    assert [find_equivalent_holder(members, group, holder) for holder in range(4)] == expected_holders
+
+
+@pytest.mark.parametrize(("peer_domains", "is_pulled"), [("aa", True), ("ab", False), ("ac", False)])
+def test_damaged_holder_pulls_a_chunk_that_only_one_other_failure_domain_has(peer_domains, is_pulled):
+    inventories = dict.fromkeys(range(2), Inventory({"dataset": ["chunk"]}))
+    peers = {index: Member("n", "", item, machine_id=f"m{index}") for index, item in enumerate(peer_domains)}
+    selected = select_single_copies(inventories, peers, Member("n", "", "b", machine_id="own"))
+    assert selected[0].chunks == {"dataset": ["chunk"] * is_pulled}

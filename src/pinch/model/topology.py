@@ -69,17 +69,30 @@ def update_machine_ids(members: list[Member], reported_ids: Mapping[str, str]) -
 
 
 def find_equivalent_holder(members: list[Member], group: Group, holder: int) -> int:
-    """Return a source on the machine of the owner `holder`, since their copies count as one, or `holder`.
+    """Return a source on the machine or in the failure domain of `holder`, or else `holder`.
 
-    Owners that share a machine stay distinct, as in a cluster on one machine. So does an owner that held the
-    group before the move: it was then a co-owner of any source on its machine. So does the older owner if
-    all sources are on its machine: the move is then to separate them.
+    Their copies count as one. An owner from before the move stays distinct, since any such source was its
+    co-owner, as in a cluster that grows from one machine. So do holders in a domain that has both owners.
+    """
+    if group.owners.get(holder, group.move_epoch) < group.move_epoch:
+        return holder
+    holder = _find_source_on_machine(members, group, holder)
+    domain = members[holder].failure_domain
+    if all(members[owner].failure_domain == domain for owner in group.owners):
+        return holder
+    return next((source for source in group.sources if members[source].failure_domain == domain), holder)
+
+
+def _find_source_on_machine(members: list[Member], group: Group, holder: int) -> int:
+    """Return a source on the machine of the owner `holder`, or else `holder`.
+
+    Owners that share a machine stay distinct, as in a cluster on one machine. So does the older owner if all
+    sources are on its machine: the move is then to separate them.
     """
     machine_id = members[holder].machine_id
     if (
         not machine_id
         or holder not in group.owners
-        or group.owners[holder] < group.move_epoch
         or (
             group.owners[holder] != max(group.owners.values())
             and all(members[source].machine_id == machine_id for source in group.sources)

@@ -18,7 +18,7 @@ from pinch.common.transport.tasks import (
 )
 from pinch.model.chunk_request import RangeRequest
 from pinch.model.messages import Heartbeat, Inventory, InventoryRequest
-from pinch.model.ownership import REPLICA_COUNT, Placement
+from pinch.model.ownership import REPLICA_COUNT, Member, Placement
 from pinch.model.placement import get_group_index
 from pinch.server.node.settings import NodeSettings
 from pinch.server.storage.chunk_store import ChunkStore
@@ -274,22 +274,19 @@ class Reconciler:
         queue.error = str(failure or "")
 
     async def _copy_single_chunks(self, index: int) -> None:
-        """Pull what only one other holder or machine has. Whatever this node had lost is then on two."""
+        """Pull what only one other holder, machine or domain has. What this node had lost is then on two."""
         placement, damage_count = self._fence.placement, self._damage_count
         members = [placement.members[holder] for holder in placement.groups[index].holders]
-        own_machine_id = next((item.machine_id for item in members if item.name == self._settings.name), "")
-        machine_ids: dict[ChunkClient, str] = {
-            RoutedChunkClient(self._http, self._router, member): member.machine_id
+        own_member = placement.members[placement.member_indexes[self._settings.name]]
+        peers: dict[ChunkClient, Member] = {
+            RoutedChunkClient(self._http, self._router, member): member
             for member in members
             if member.name != self._settings.name
         }
         selection = InventoryRequest(index, len(placement.groups))
-        inventories = await gather_all(peer.list_chunks(selection, placement.epoch) for peer in machine_ids)
+        inventories = await gather_all(peer.list_chunks(selection, placement.epoch) for peer in peers)
         single_copies = await asyncio.to_thread(
-            select_single_copies,
-            dict(zip(machine_ids, inventories, strict=True)),
-            machine_ids,
-            own_machine_id,
+            select_single_copies, dict(zip(peers, inventories, strict=True)), peers, own_member
         )
         await pull_missing_chunks(self._store, single_copies, self._limiter)
         current = self._fence.placement

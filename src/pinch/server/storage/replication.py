@@ -1,6 +1,7 @@
 """Copies chunks that other nodes list and this one lacks."""
 
 import asyncio
+import functools
 from collections import defaultdict
 from collections.abc import Mapping
 
@@ -8,24 +9,35 @@ from pinch.common.errors import UnavailableError
 from pinch.common.transport.tasks import RateLimiter
 from pinch.model.digest import CHUNK_BYTES, ChunkReference
 from pinch.model.messages import Inventory
+from pinch.model.ownership import Member
 from pinch.server.storage.chunk_store import ChunkStore
 from pinch.server.storage.client import ChunkClient, split_into_batches
 
 
 def select_single_copies(
-    inventories: Mapping[ChunkClient, Inventory], machine_ids: Mapping[ChunkClient, str], own_machine_id: str
+    inventories: Mapping[ChunkClient, Inventory], members: Mapping[ChunkClient, Member], own_member: Member
 ) -> dict[ChunkClient, Inventory]:
-    """Keep in each inventory the chunks that only one peer has, or only the peers on one other machine."""
-    locations: defaultdict[tuple[str, ChunkReference], set[object]] = defaultdict(set)
+    """Keep in each inventory the chunks that only one peer, other machine or other failure domain has."""
+    holders: defaultdict[tuple[str, ChunkReference], tuple[ChunkClient, ...]] = defaultdict(tuple)
     for peer, inventory in inventories.items():
-        location = peer if machine_ids[peer] in ("", own_machine_id) else machine_ids[peer]
         for dataset_id, references in inventory.chunks.items():
             for reference in references:
-                locations[dataset_id, reference].add(location)
+                holders[dataset_id, reference] += (peer,)
+
+    @functools.cache
+    def is_single(peers: tuple[ChunkClient, ...]) -> bool:
+        machine_ids = {members[peer].machine_id for peer in peers}
+        domains = {members[peer].failure_domain for peer in peers}
+        return (
+            len(set(peers)) == 1
+            or (len(machine_ids) == 1 and machine_ids.isdisjoint(["", own_member.machine_id]))
+            or (len(domains) == 1 and own_member.failure_domain not in domains)
+        )
+
     return {
         peer: Inventory(
             {
-                dataset_id: [item for item in references if len(locations[dataset_id, item]) == 1]
+                dataset_id: [item for item in references if is_single(holders[dataset_id, item])]
                 for dataset_id, references in inventory.chunks.items()
             }
         )
