@@ -69,6 +69,28 @@ def test_rerun_is_not_merged_into_the_versions_array(
     assert_refused(cluster, f"run the analysis again on {name}@2", tmp_path / "b", name, *options)
 
 
+@pytest.mark.parametrize(("marker", "template"), [(".zarray", "array/0.{}"), ("zarr.json", "array/c/{}/0")])
+def test_reruns_that_clear_the_same_chunk_are_not_merged(cluster, tmp_path, marker, template):
+    paths = [template.format(index) for index in range(4)]
+    version = cluster.publish_files({f"array/{marker}": b"{}", paths[0]: b"0\n"})
+    name = version.dataset_name
+    save_script(cluster, version, tmp_path / "a", f"rm {paths[0]}; {create_write_script(paths[1])}")
+    save_script(cluster, version, tmp_path / "region", create_write_script(paths[3]))
+    cluster.run_pinch("save", tmp_path / "a", name)
+    run_shell(cluster, version, tmp_path / "b", f"rm {paths[0]}; {create_write_script(paths[2])}")
+    assert_refused(cluster, f"{paths[1]} would become", tmp_path / "b", name)
+    run_shell(cluster, version, tmp_path / "c", create_write_script(paths[0], paths[2]))
+    assert_refused(cluster, f"{paths[1]} would become", tmp_path / "c", name, "--overwrite")
+
+
+def test_tasks_that_each_create_the_versions_array_again_are_merged(cluster, tmp_path):
+    version = cluster.publish_files({"array/.zarray": b"{}\n", "array/0": b"0\n"})
+    for index in (1, 2):
+        script = f"rm array/.zarray array/0; echo {{}} > array/.zarray; echo 1 > array/{index}"
+        save_script(cluster, version, tmp_path / str(index), script)
+    assert set(cluster.read_files(version.dataset_name)) == {"array/.zarray", "array/1", "array/2"}
+
+
 def test_regions_of_the_versions_array_are_saved_and_computed_again(cluster, tmp_path):
     version = cluster.publish_files({"array/.zarray": b"{}", "array/0": b"0\n", "array/4": b"0\n"})
     name = version.dataset_name

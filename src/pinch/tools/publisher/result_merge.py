@@ -93,6 +93,12 @@ class MergeChecker:
         base = history.base
         paths = {create_entry_key(os.path.join(self._prefix, path)): path for path in self.chunk_paths}
         common_chunks = [paths[key] for key in await base.find_items(paths)]
+        cleared_chunks = {  # A version after the run's has deleted them.
+            paths[key]
+            for key, entry in (await origin.find_items(paths) if origin else {}).items()
+            if stat.S_ISREG(entry.mode)
+        }.difference(common_chunks)
+        common_chunks += cleared_chunks
         markers = {
             create_entry_key(os.path.join(self._prefix, directory, name)): directory
             for parent in set(map(os.path.dirname, common_chunks))
@@ -103,9 +109,15 @@ class MergeChecker:
         arrays = defaultdict(list)
         for path in common_chunks:
             directory = next((item for item in (*iterate_ancestors(path), b"") if item in nodes), None)
-            if directory is not None and directory not in self._array_paths:
+            if directory is None or directory in self._array_paths:
+                continue
+            # Tasks that each create the array again delete all of its chunks.
+            if path not in cleared_chunks or not self._has_metadata(directory):
                 arrays[directory].append(path)
         for directory, own_paths in arrays.items():
+            present_paths = [path for path in own_paths if path not in cleared_chunks]
+            if present_paths and await self._is_repeated_save(base, present_paths):
+                continue
             other_paths = [
                 path
                 async for path in self._iterate_base_files(base, directory)
@@ -196,6 +208,9 @@ class MergeChecker:
     def _has_chunks(self, directory: bytes) -> bool:
         listings = os.walk(os.path.join(self._root, directory))
         return any(name not in ZARR_METADATA_NAMES for _, _, names in listings for name in names)
+
+    def _has_metadata(self, directory: bytes) -> bool:
+        return any(self._has_path(os.path.join(directory, name)) for name in (b".zarray", b"zarr.json"))
 
     def _has_path(self, path: bytes) -> bool:
         return os.path.lexists(os.path.join(self._root, path))

@@ -29,7 +29,7 @@ class BaseHistory:
         """Return one of `others` whose entry in the base is from a version that wrote one of `paths` too.
 
         With `command`, only a save of that command counts, and only if its own base still exists. With
-        `origin`, only a later version counts.
+        `origin`, only a later version counts, and also if it has deleted one of `paths`.
         """
         base_entries = await _find_entries(self.base, others)
         async for previous, tree in self.iterate_changing_versions(paths, origin):
@@ -40,7 +40,7 @@ class BaseHistory:
                 and version.base_number == (previous.version.number if previous else None)
             ):
                 continue
-            if await _find_written_entries(previous, tree, paths):
+            if origin or await _find_written_entries(previous, tree, paths):
                 for key, entry in (await _find_written_entries(previous, tree, others)).items():
                     if entry == base_entries[key]:
                         return parse_entry_key(key)
