@@ -26,6 +26,15 @@ exclusions, deletes versions, and exports versions, directories and files to one
 
 None found a violation. The export's model checks no refusal for being needed, and a run of 200 s did not find F314 at f88f234, so that bug rests on its own tests.
 
-The testers' load of appends and exports under kills and pauses ran twice for 90 s, with seed 1. The first run reported that four exports of version 14 differed from its model. That model credits a change to the
-version that the command prints, but the rerun of a publish that was killed after its commit prints the latest one. The versions fit that: 13 was one writer's, and 14 to 16 were the other's. Exports of 14 over five
-other versions then passed `verify`. The first run's acknowledgements were not kept, so this cause is inferred. The second run also compared each finished export with a fresh one, and found no difference.
+The testers' load of appends and exports under kills and pauses once reported that four exports of version 14 differed from its model. The model is wrong. It credits a change to the version that the command
+prints, but the rerun of a publish that was killed after its commit creates no version, and prints the latest one. The versions in between then have the change, and the model lacks it.
+
+Three further runs kept every acknowledgement, and exported every version afresh. In the last, a full pipe held some publishes at their output until they were killed.
+
+| Run | Versions | Committed as, and printed by the rerun | Mismatches with that model | Exports that differ from a fresh one |
+|---|---|---|---|---|
+| 120 s | 62 | 6 and 7, 37 and 38 | 0 | 0 of 80 |
+| 120 s | 61 | 6 and 7, 17 and 18, 40 and 41 | 0 | 0 of 79 |
+| 80 s, held publishes | 40 | 18 and 33, 38 and 39 | 39, all in versions 20 to 32 | 0 of 67 |
+
+In each run, every version applied exactly the next change of one writer, and every printed version had its change. The records of the run that first reported a mismatch were not kept.
