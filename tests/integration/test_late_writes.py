@@ -387,6 +387,26 @@ open("result", "w").close()
     assert (tmp_path / "swallowed").exists() and not (tmp_path / "output/result").exists()
 
 
+def test_refusal_names_the_logger_of_a_failed_run(run_shell, tmp_path):
+    for name in ("resume", "written", "stop"):
+        os.mkfifo(tmp_path / name)
+    reader = f"(exec cat {tmp_path}/stop 3< value) &> /dev/null &"
+    logger = f"cat {tmp_path}/resume; echo > {tmp_path}/written; read line < {tmp_path}/stop"
+    first = run_shell(f"{reader} exec 3> log; ({logger}) >&3 2>&3 & echo $!; kill $$", check=False)
+    pid = int(first.stdout)
+    (tmp_path / "resume").write_text("line")
+    (tmp_path / "written").read_text()
+    try:
+        result = run_shell("true", check=False)
+        assert result.returncode == 2
+        assert f": {pid} (bash). " in result.stderr and f"`kill {pid}`" in result.stderr
+        os.kill(pid, signal.SIGTERM)
+        wait_until(lambda: not is_locked(tmp_path / "output"))
+        assert run_shell("cat log").stdout == "line"
+    finally:
+        (tmp_path / "stop").write_text("")
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the open file may be an unfinished result")
 def test_retry_starts_beside_the_logger_of_a_failed_run(run_shell, tmp_path):
     for name in ("resume", "written", "stop"):
@@ -398,3 +418,66 @@ def test_retry_starts_beside_the_logger_of_a_failed_run(run_shell, tmp_path):
     status = run_shell("true", check=False).returncode
     (tmp_path / "stop").write_text("")
     assert status == 0
+
+
+# Between the final writeback and the close, the server resumes the worker until its marker is done or waits.
+PAUSED_WRITEBACK = """
+import os, runpy, threading
+from pinch.worker.mount.server import FuseServer
+invalidate_open_files = FuseServer.invalidate_open_files
+def pause_after_writeback(server):
+    invalidate_open_files(server)
+    if not os.path.exists("paused"):
+        open("paused", "w").close()
+        wait, is_waiting = server._writeback_end.wait, threading.Event()
+        server._writeback_end.wait = lambda timeout: is_waiting.set() or wait()
+        open("resume", "w").close()
+        while not (os.path.exists("marked") or is_waiting.wait(0.01)):
+            pass
+FuseServer.invalidate_open_files = pause_after_writeback
+runpy.run_module("pinch", run_name="__main__")
+"""
+MAPPED_WRITER = """
+import mmap, os, signal, sys
+data = os.environ["PINCH_DATA"]
+os.ftruncate(descriptor := os.open(f"{data}/rows", os.O_RDWR | os.O_CREAT), 1)
+rows, progress = mmap.mmap(descriptor, 1), open(f"{data}/progress", "wb", buffering=0)
+if pid := os.fork():
+    print(pid, open(f"/proc/{os.getppid()}/task/{os.getppid()}/children").read(), flush=True)
+    os.kill(os.getpid(), signal.SIGTERM)
+open("resume").read()
+rows[0] = ord("1")
+if sys.argv[1] == "new file":
+    progress = open(f"{data}/marker", "wb", buffering=0)
+progress.write(b"done")
+open("marked", "w").close()
+signal.pause()
+"""
+
+
+@pytest.mark.parametrize(
+    "marker_kind",
+    [
+        "new file",
+        pytest.param(
+            "open file",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a WRITE cannot wait"),
+        ),
+    ],
+)
+def test_output_at_the_run_s_end_has_no_marker_without_its_mapped_row(
+    cluster, label, run_shell, tmp_path, marker_kind
+):
+    os.mkfifo(tmp_path / "resume")
+    run = ["run", label, "--output-directory", "output", sys.executable, "-c", MAPPED_WRITER, marker_kind]
+    with open(tmp_path / "pids", "w") as file:
+        command = [sys.executable, "-c", PAUSED_WRITEBACK, *run]
+        options = {"env": cluster.environment, "cwd": tmp_path, "timeout": TIMEOUT_SECONDS}
+        subprocess.run(command, stdout=file, stderr=subprocess.DEVNULL, check=False, **options)
+    pid, _, server_pid, *_ = map(int, (tmp_path / "pids").read_text().split())
+    wait_until((tmp_path / "marked").exists)
+    for killed_pid in (server_pid, pid):
+        os.kill(killed_pid, signal.SIGKILL)
+    wait_until(lambda: not is_locked(tmp_path / "output"))
+    result = run_shell("cat rows progress; [ ! -e marker ] || cat marker")
+    assert result.stdout in ("\0", "1", "1done")

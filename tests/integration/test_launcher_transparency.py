@@ -13,6 +13,7 @@ import termios
 import pytest
 
 from tests.support.cluster import PINCH_COMMAND
+from tests.support.trees import create_random_bytes
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
 # Arguments: a file that shows that it has started, and whether it leaves the launcher's process group.
@@ -100,3 +101,47 @@ def test_interrupt_ends_the_shell_script_that_has_started_the_run(cluster):
         os.killpg(script.pid, signal.SIGINT)
         assert script.wait(TIMEOUT_SECONDS) == -signal.SIGINT
         assert script.stdout.read() == b""
+
+
+def interrupt_script(cluster, command, wait_for_start, is_from_terminal=True):
+    """Send SIGINT to a script's process group, and return its status, output and error output."""
+    terminal, process_end = pty.openpty()
+    with (
+        subprocess.Popen(
+            ["bash", "-c", f"{command}; echo continued $?"],
+            env=cluster.environment,
+            stdin=process_end,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.PIPE,
+            start_new_session=True,
+            preexec_fn=lambda: fcntl.ioctl(0, termios.TIOCSCTTY),
+        ) as script,
+        open(terminal, "wb", buffering=0) as keyboard,
+    ):
+        os.close(process_end)
+        wait_for_start(script)
+        keyboard.write(b"\x03") if is_from_terminal else os.killpg(script.pid, signal.SIGINT)
+        output, errors = script.communicate(timeout=TIMEOUT_SECONDS)
+    return script.returncode, output, errors
+
+
+@pytest.mark.parametrize("is_from_terminal", [True, False])
+def test_terminal_interrupt_of_a_stalled_run_ends_the_shell_script(cluster, tmp_path, is_from_terminal):
+    label = cluster.publish_files({"large": create_random_bytes(40 << 20, 1)}).label
+    options = ["--max-fetch", "8MiB", "--report", str(tmp_path / "report")]
+    command = shlex.join([*PINCH_COMMAND, "run", label, *options, "md5sum", "{data}/large"])
+
+    def wait_for_stall(script):
+        assert any(b"pinch limit" in line for line in script.stderr)
+
+    status, output, _ = interrupt_script(cluster, command, wait_for_stall, is_from_terminal)
+    assert (status, output) == ((-signal.SIGINT, b"") if is_from_terminal else (0, b"continued 69\n"))
+    assert json.loads((tmp_path / "report").read_text())["exit_status"] == 69
+
+
+def test_interrupt_of_another_command_ends_the_shell_script(cluster):
+    label = cluster.publish_files({"large": create_random_bytes(4 << 20, 2)}).label
+    command = shlex.join([*PINCH_COMMAND, "cat", label, "large"])
+    status, output, errors = interrupt_script(cluster, command, lambda script: script.stdout.read(1))
+    assert status == -signal.SIGINT and b"continued" not in output
+    assert b"Aborted!" in errors and b"Traceback" not in errors

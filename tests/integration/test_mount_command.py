@@ -1,4 +1,5 @@
 import contextlib
+import json
 import mmap
 import os
 import signal
@@ -310,3 +311,67 @@ def test_stop_ignores_a_process_that_shares_the_sender_s_log(cluster, version, t
             process.terminate()
             assert "output is in" in process.stderr.readline()
             assert process.wait(TIMEOUT_SECONDS) == 0
+
+
+@pytest.mark.parametrize(
+    "is_inheritable",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="all children have the file"),
+        ),
+    ],
+)
+def test_stop_waits_for_a_process_that_shares_the_sender_s_input(cluster, version, tmp_path, is_inheritable):
+    with start_mount(cluster, version, tmp_path) as process, open(tmp_path / "data/data.bin", "rb") as file:
+        os.set_inheritable(file.fileno(), is_inheritable)
+        with subprocess.Popen(["cat"], stdin=subprocess.PIPE, pass_fds=[file.fileno()]) as reader:
+            process.terminate()
+            assert f"until these processes exit: {reader.pid} (cat)" in process.stderr.readline()
+        assert process.wait(TIMEOUT_SECONDS) == 0
+
+
+def test_stop_waits_for_a_process_that_inherits_a_file_after_the_request(cluster, version, tmp_path):
+    os.mkfifo(resume := tmp_path / "resume")
+    script = f"exec 3< data/data.bin; echo; read line; (read line < {resume}; wc -c <&3) &"
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with (
+        start_mount(cluster, version, tmp_path) as process,
+        subprocess.Popen(["sh", "-c", script], cwd=tmp_path, **pipes) as driver,
+    ):
+        driver.stdout.readline()
+        process.terminate()
+        assert f"until these processes exit: {driver.pid} (sh)" in process.stderr.readline()
+        driver.stdin.close()
+        driver.wait(TIMEOUT_SECONDS)
+        try:
+            for mode in (0o600, 0o400):  # The second save follows a search that saw the driver's exit.
+                (tmp_path / "data/data.bin").chmod(mode)
+                wait_until(
+                    lambda mode=mode: read_saved_modes(tmp_path)[:1] == [mode] or process.poll() is not None
+                )
+            assert process.poll() is None
+        finally:
+            resume.write_text("\n")
+        assert int(driver.stdout.read()) == len(CONTENT)
+        assert process.wait(TIMEOUT_SECONDS) == 0
+
+
+def read_saved_modes(directory):
+    state = json.loads((directory / "output/.pinch-overlay/changes.json").read_text())
+    return [change["mode"] & 0o777 for change in state["changes"]]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the state does not record the replacement")
+def test_removed_replacement_is_refused_after_a_killed_mount(cluster, version, tmp_path):
+    with start_mount(cluster, version, tmp_path) as process:
+        (tmp_path / "data/data.bin").unlink()
+        with open(tmp_path / "data/data.bin", "wb") as file:
+            os.fsync(file.fileno())
+        get_helpers(process)[1].kill()
+        process.kill()
+    detach_mount(str(tmp_path / "data"))
+    (tmp_path / "output/data.bin").unlink()
+    options = ["--output-directory", tmp_path / "output"]
+    assert cluster.run_pinch("run", version.label, *options, "true", check=False).returncode == 2

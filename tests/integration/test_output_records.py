@@ -56,8 +56,9 @@ def test_resumed_run_cannot_use_another_version_of_an_input(cluster, tmp_path, f
     assert read_state(tmp_path)["input_versions"].keys() == {main, old}
 
 
-@pytest.mark.parametrize("has_history", [True, False])
-def test_directory_of_an_earlier_release_is_not_continued_with_another_input(cluster, tmp_path, has_history):
+@pytest.fixture
+def earlier_job(cluster, tmp_path):
+    """Return a function that continues an earlier release's job, its input's label, and a later label."""
     label, first = cluster.publish_files({"value": b"0"}).label, cluster.publish_files({"value": b"1"}).label
     (source := tmp_path / "source").mkdir()
     (source / "value").write_text("2")
@@ -73,6 +74,18 @@ def test_directory_of_an_earlier_release_is_not_continued_with_another_input(clu
     state = json.loads((state_path := tmp_path / "output/.pinch-overlay/changes.json").read_text())
     del state["writer_run_id"], state["input_versions"]
     state_path.write_text(json.dumps(state))
+    return run_job, first, second
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record of the earlier inputs exists")
+def test_directory_of_an_earlier_release_refuses_another_input_without_the_history(earlier_job):
+    run_job, _, second = earlier_job
+    assert run_job(second, "other").returncode == 2
+
+
+@pytest.mark.parametrize("has_history", [True, False])
+def test_directory_of_an_earlier_release_is_not_continued_with_another_input(earlier_job, has_history):
+    run_job, first, second = earlier_job
     if has_history:
         result = run_job(second)
         assert result.returncode == 2 and f"holds results from {first}" in result.stderr

@@ -3,6 +3,7 @@
 # ruff: noqa: F811
 
 import fcntl
+import glob
 import os
 import shlex
 import signal
@@ -41,7 +42,7 @@ def test_file_is_opened_under_a_temporary_path_while_its_run_syncs(start_interac
         wait_until(lambda: fcntl.fcntl(leased_file, fcntl.F_GETLEASE) != fcntl.F_WRLCK)
         print(f"globals().update(file=open('{second.path}/value'))", file=third.analysis.process.stdin)
         third.analysis.process.stdin.flush()
-        wait_until(lambda: list(Path(second.path).parent.glob(f".servers-*/{server_pid}-*")))
+        wait_until(lambda: glob.glob(f".servers-*/{server_pid}-*", root_dir=Path(second.path).parent))
     assert third.analysis.process.stdout.readline() == "None\n"
     second.analysis.finish(0)
     assert third.evaluate("file.read()") == "'one'"

@@ -38,6 +38,17 @@ def enable_gil() -> None:
         os.execve(sys.executable, [sys.executable, "-Xgil=1", *sys.orig_argv[1:]], environment)
 
 
+def is_parent_shell() -> bool:
+    """A shell continues its script after Ctrl-C unless its child dies by SIGINT, which it reports as 130.
+
+    Other callers would see a signal instead of the documented status.
+    """
+    from pinch.common.system.procfs import read_process_link
+    from pinch.worker.mount.processes import SHELL_NAMES
+
+    return os.path.basename(read_process_link(os.getppid(), "exe")) in SHELL_NAMES
+
+
 def main() -> None:
     enable_gil()
     buffer_standard_output()
@@ -53,6 +64,11 @@ def main() -> None:
 
     try:
         group(prog_name="pinch")
+    except SystemExit:
+        if group.is_interrupted and is_parent_shell():
+            sys.excepthook = lambda *arguments: None
+            raise KeyboardInterrupt from None  # Python runs its exit handlers, and then dies by SIGINT.
+        raise
     except PinchError as error:
         print_notice(str(error))  # An unwritable standard error must not change the status.
         if sys.argv[1] in READING_COMMANDS:

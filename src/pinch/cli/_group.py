@@ -9,6 +9,15 @@ import click
 class LazyGroup(click.Group):
     """Imports only the subcommand that runs, which keeps a worker's start-up time and memory low."""
 
+    is_interrupted = False  # click turns a KeyboardInterrupt into "Aborted!" and status 1.
+
+    def invoke(self, ctx: click.Context) -> object:
+        try:
+            return super().invoke(ctx)
+        except KeyboardInterrupt:
+            self.is_interrupted = True
+            raise
+
     def list_commands(self, ctx: click.Context) -> list[str]:
         names = os.listdir(os.path.dirname(__file__))
         return sorted(name.removesuffix(".py") for name in names if name[0].isalpha())

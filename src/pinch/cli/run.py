@@ -10,11 +10,10 @@ from typing import BinaryIO
 import click
 import msgspec
 
-from pinch.cli import fail_enclosing_run
+from pinch.cli import fail_enclosing_run, is_parent_shell
 from pinch.cli._analysis import AnalysisCommand, analysis_argument
 from pinch.common.errors import PinchError, UnavailableError, UsageError
 from pinch.common.system.notices import print_notice
-from pinch.common.system.procfs import read_process_link
 from pinch.model.names import parse_size
 from pinch.policy.scheduler.limit import resolve_max_fetch
 from pinch.worker.agent.earlier_runs import describe_inputs
@@ -124,7 +123,7 @@ def command(
             enclosing_run=find_enclosing_run(),
             memory_scope=create_memory_scope("launcher", os.getpid()),
         )
-        report = launch_run(
+        report, is_ended_by_terminal = launch_run(
             settings,
             reference,
             words,
@@ -144,23 +143,12 @@ def command(
     if report.status == "unavailable":
         fail_enclosing_run(UnavailableError(f"a nested run has failed: {report.failure}"))
     is_written = write_report(record_run(report, analysis, started_at, run_id), report_file)
-    if report.exit_status == 128 + signal.SIGINT:
-        interrupt_calling_shell()
-    # Finalizing the interpreter would add to every run's time.
-    os._exit(report.exit_status or (0 if is_written else os.EX_IOERR))
-
-
-def interrupt_calling_shell() -> None:
-    """Die by SIGINT if the parent is a shell, whose script continues after Ctrl-C unless its child does.
-
-    A shell reports that as status 130. Other callers would see a signal instead of that status.
-    """
-    from pinch.worker.mount.processes import SHELL_NAMES
-
-    if os.path.basename(read_process_link(os.getppid(), "exe")) in SHELL_NAMES:
+    if (is_ended_by_terminal or report.exit_status == 128 + signal.SIGINT) and is_parent_shell():
         signal.signal(signal.SIGINT, signal.SIG_DFL)
         signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGINT])
         signal.raise_signal(signal.SIGINT)
+    # Finalizing the interpreter would add to every run's time.
+    os._exit(report.exit_status or (0 if is_written else os.EX_IOERR))
 
 
 def write_report(report: Report, file: BinaryIO | None) -> bool:

@@ -38,6 +38,12 @@ def read_descriptor_links(pid: int) -> dict[int, str]:
     return {}
 
 
+def read_descriptor_flags(pid: int, descriptor: int) -> int:
+    """Return the flags of `open`, with the current O_CLOEXEC, or 0 if the descriptor is closed."""
+    line = read_process_file(pid, f"fdinfo/{descriptor}").partition(b"flags:")[2].partition(b"\n")[0]
+    return int(line or b"0", 8)
+
+
 def parse_process_status(data: bytes) -> ProcessStatus:
     """`data` is the content of /proc/PID/stat, or empty if the process is gone."""
     if not data:

@@ -25,6 +25,7 @@ from pinch.tools.publisher.result_merge import MergeChecker, is_chunk_name, iter
 from pinch.tools.publisher.save_conflicts import ReplacementChecker, check_directory_modes
 from pinch.tools.publisher.save_history import BaseHistory
 from pinch.tools.publisher.source import SourceFile, create_source_error
+from pinch.worker.mount.lock_holders import describe_lock_conflict
 from pinch.worker.mount.output import FORMAT_VERSION, Change, OutputDirectory, State, is_replacement_discarded
 from pinch.worker.mount.snapshot import STATE_DIRECTORY_NAME
 from pinch.worker.reports.history import RecordedRun, find_run, get_history_directory, iterate_runs
@@ -335,7 +336,7 @@ def lock_output(run: RecordedRun, directory: str) -> Iterator[LockedOutput | Non
                 fcntl.flock(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
             state = load_output_state(os.fsencode(path))
         except BlockingIOError:
-            raise UsageError(f"the output directory {path} is in use by a run or a mount") from None
+            raise UsageError(describe_lock_conflict(path)) from None
         except (OSError, OutputError) as error:
             raise UsageError(f"cannot save {path}: {error}") from None
         # Earlier releases do not record the writer, and may leave a stale ID.

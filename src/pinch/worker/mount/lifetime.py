@@ -11,7 +11,7 @@ from collections.abc import Callable
 import msgspec
 
 from pinch.common.system.notices import print_notice
-from pinch.common.system.procfs import read_descriptor_links, read_process_status
+from pinch.common.system.procfs import read_descriptor_flags, read_descriptor_links, read_process_status
 from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES
 from pinch.worker.mount.descendants import Descendants, kill_descendants
 from pinch.worker.mount.guard import MountGuard, is_standard_error_awaited
@@ -55,6 +55,7 @@ class MountLifetime:
         self._has_owner = True
         self._is_successor = False
         self._ignored_pids: set[int] = set()
+        self._ignored_links: set[str] = set()
 
     def serve_standalone(self) -> None:
         """Serve until a stop is requested and the readers have exited."""
@@ -68,7 +69,9 @@ class MountLifetime:
                 self._ignored_pids.add(message.sender_pid)
             if not is_stopping and (is_stopping := message is not None or not self._has_owner):
                 self._add_file_holders()
-            pids = self._list_readers()
+            if not (pids := self._list_readers()) and is_stopping:
+                self._add_file_holders()  # The last reader may have passed a file on.
+                pids = self._list_readers()
             self._guard.update_links()
             if isinstance(message, Detach) or (is_stopping and not pids):
                 break
@@ -94,13 +97,20 @@ class MountLifetime:
     def _add_file_holders(self) -> None:
         """A process that has inherited a file has sent no request that would make it a reader.
 
-        The files of the stop's sender do not count: all of a script's children have its log.
+        The inheritable and the writable files of the stop's sender do not count. Its children have them
+        without using them, like the `sleep` of a script that polls for the mount's exit.
         """
         prefix = f"{self._mount_point.directory}/"
-        ignored_links = {link for pid in self._ignored_pids for link in read_descriptor_links(pid).values()}
+        self._ignored_links |= {
+            link
+            for pid in self._ignored_pids
+            for descriptor, link in read_descriptor_links(pid).items()
+            if read_descriptor_flags(pid, descriptor) & (os.O_CLOEXEC | os.O_ACCMODE) != os.O_CLOEXEC
+        }
         for pid in set(iterate_pids()) - {os.getpid()}:
             if any(
-                link.startswith(prefix) for link in {*read_descriptor_links(pid).values()} - ignored_links
+                link.startswith(prefix)
+                for link in {*read_descriptor_links(pid).values()} - self._ignored_links
             ):
                 self._server.readers.add_thread(pid)
 
@@ -199,8 +209,9 @@ class MountLifetime:
         os.chdir("/")
         self._server.readers.watch_changes(self._update_readers)
         if not self._is_successor and (pids := self._list_readers()):
+            mode = ", read-only," if self._server.overlay.output.is_standalone else ""
             print_notice(
-                f"{self._mount_point.directory} stays mounted, read-only, until these processes exit: "
+                f"{self._mount_point.directory} stays mounted{mode} until these processes exit: "
                 f"{describe_processes(pids)}"
             )
         if is_standard_error_awaited():

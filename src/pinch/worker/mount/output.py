@@ -14,6 +14,7 @@ from pinch.common.errors import UsageError
 from pinch.common.system.notices import print_notice
 from pinch.model.protocol import Version
 from pinch.worker.mount import snapshot
+from pinch.worker.mount.lock_holders import describe_lock_conflict, record_lock_holder
 from pinch.worker.mount.snapshot import STATE_DIRECTORY_NAME, sync_path
 
 FORMAT_VERSION = 1
@@ -114,6 +115,7 @@ class OutputDirectory:
         No read of a standalone mount fails, so its writes are valid, even after a crash, unless one fails.
         """
         self.is_standalone = is_standalone
+        self.mount_directory = mount_directory  # The server sets it for a default path.
         self._run_id = run_id
         self.input_versions: dict[str, str] = {}  # As in State, with those of this mount's run.
         self._has_snapshot = False
@@ -161,7 +163,7 @@ class OutputDirectory:
                 self._roll_back("an earlier run that failed or was killed")
             state = self.load_state()
         except BlockingIOError:
-            raise UsageError(f"the output directory {self.path} is in use by another mount") from None
+            raise UsageError(describe_lock_conflict(self.path)) from None
         except (OSError, msgspec.DecodeError) as error:
             raise UsageError(f"cannot use the output directory {self.path}: {error}") from None
         if state is None:
@@ -282,6 +284,8 @@ class OutputDirectory:
         if len(self.locks) == 1:
             self._lock_file()
         self._check_writer()
+        if self._is_resumed and self.mount_directory and len(self.locks) > 1:
+            record_lock_holder(self.locks[1], self.mount_directory)
         path = self.path
         while path != self._existing_ancestor:
             with contextlib.suppress(PermissionError):  # It cannot be listed.

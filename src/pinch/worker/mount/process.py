@@ -262,7 +262,7 @@ class Mount:
             return
         message = msgspec.msgpack.decode(packet, type=Serve)
         self.point = MountPoint(os.fsdecode(message.directory), message.device, message.keeps_directory)
-        self._output.input_versions = message.input_versions
+        self._output.input_versions, self._output.mount_directory = message.input_versions, self.directory
         for descriptor in descriptors:
             os.set_inheritable(descriptor, False)
         self._output.locks, descriptors = descriptors[: message.lock_count], descriptors[message.lock_count :]

@@ -10,6 +10,7 @@ import mmap
 import os
 import resource
 import signal
+import threading
 import time
 from collections.abc import Callable
 
@@ -27,7 +28,7 @@ from pinch.worker.mount.foreign_readers import ForeignReaders, get_process_ident
 from pinch.worker.mount.interrupts import explain_interrupt, explain_wait
 from pinch.worker.mount.kernel import Opcode, Operation, OperationError
 from pinch.worker.mount.late_writers import wait_for_writers
-from pinch.worker.mount.late_writes import LateWrites
+from pinch.worker.mount.late_writes import LOCK_WAIT_TIMEOUT_SECONDS, LateWrites
 from pinch.worker.mount.mountpoint import IDLE_BLOCK_BYTES, libc
 from pinch.worker.mount.nodes import ROOT_NODE_ID
 from pinch.worker.mount.operations import MAX_WRITE_BYTES, Operations
@@ -58,6 +59,10 @@ READER_OPCODES = frozenset({Opcode.OPEN, Opcode.CREATE, Opcode.OPENDIR, Opcode.R
 
 class OverlayBusyError(Exception):
     """A waiting request must release the overlay's lock for `close`, and then start again."""
+
+
+# A writeback may wait for these requests: they hold page locks, or suspend the file's writeback.
+DATA_OPCODES = {Opcode.WRITE, Opcode.SETATTR, Opcode.FALLOCATE, Opcode.FSYNC, Opcode.FSYNCDIR}
 
 
 class FuseServer:
@@ -135,6 +140,12 @@ class FuseServer:
                 )
             self._operations[Opcode.WRITE] = functools.partial(
                 self._write_file, self._operations[Opcode.WRITE]
+            )
+        self._writeback_end, self._writeback_deadline = threading.Event(), 0.0
+        self._writeback_end.set()
+        for opcode in {Opcode.OPEN, *self._writes.table} - DATA_OPCODES:
+            self._operations[opcode] = functools.partial(
+                self._wait_for_writeback, opcode, self._operations[opcode]
             )
         self._requests = RequestReader(descriptor, operations.prepare_reply)
         self._get_active_statistics = self._operations[Opcode.STATFS]
@@ -240,9 +251,12 @@ class FuseServer:
         `has_active_writers` counts as a failed write.
         """
         self._is_closing = True
+        self._writeback_deadline = time.monotonic() + LOCK_WAIT_TIMEOUT_SECONDS
+        self._writeback_end.clear()
         self.invalidate_open_files()
         with contextlib.suppress(OperationError), self._writes.lock_overlay():
             self._writes.is_closed = True
+            self._writeback_end.set()
             if has_active_writers:
                 self._writes.report_active_writers()
             # Otherwise it is rolled back.
@@ -334,6 +348,21 @@ class FuseServer:
         if needs_links and self._version_root_names is None:
             with contextlib.suppress(PinchError, OverlayBusyError):  # The next new reader tries again.
                 self._load_root_names()
+
+    def _wait_for_writeback(
+        self, opcode: int, operation: Operation, node_id: int, arguments: memoryview, thread_id: int
+    ) -> bytes | memoryview:
+        """Keep a change out of the output that `close` is saving, since it may mark a page as complete.
+
+        The writeback misses a page that is written behind it. It needs a free thread, hence the timeout.
+        """
+        if not self._writeback_end.is_set() and (
+            opcode != Opcode.OPEN or kernel.OPEN_IN.unpack_from(arguments)[0] & os.O_ACCMODE
+        ):
+            self.threads.pass_lead()
+            if not self._writeback_end.wait(self._writeback_deadline - time.monotonic()):
+                raise OperationError(errno.EROFS)
+        return operation(node_id, arguments, thread_id)
 
     def _check_writer(
         self, opcode: int, operation: Operation, node_id: int, arguments: memoryview, thread_id: int

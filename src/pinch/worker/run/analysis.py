@@ -43,11 +43,11 @@ def run_analysis(
     on_start: Callable[[], None],
     on_interrupt: Callable[[], None],
     on_input: Callable[[], None],
-) -> tuple[int, list[int]]:
-    """Return the exit status, or 128 + N after signal N, and the analysis's orphans that are running.
+) -> tuple[int, list[int], bool]:
+    """Return the exit status, the running orphans, and whether a terminal's SIGINT has ended the analysis.
 
-    `earlier_pids` are the children that this process already has. `on_input` is called for SIGIO, which
-    is blocked from `on_start` on.
+    The status is 128 + N after signal N. `earlier_pids` are the children that this process already has.
+    `on_input` is called for SIGIO, which is blocked from `on_start` on.
     """
     prctl = ctypes.CDLL(None).prctl
     prctl(PR_SET_CHILD_SUBREAPER, ctypes.c_ulong(1))
@@ -82,6 +82,7 @@ def run_analysis(
         raise CommandError(f"cannot run {command[0]!r}: {error.strerror}") from None
     on_start()
     on_input()
+    has_terminal_interrupt = False
     while (status := process.poll()) is None:
         received = signal.sigwaitinfo(awaited_signals)
         if received.si_signo == signal.SIGCHLD:
@@ -94,7 +95,9 @@ def run_analysis(
             forward_signal(received, process.pid)
         if received.si_signo in (signal.SIGINT, signal.SIGTERM):
             on_interrupt()
-    return status if status >= 0 else 128 - status, reap_orphans(earlier_pids)
+        has_terminal_interrupt |= (received.si_signo, received.si_code) == (signal.SIGINT, SI_KERNEL)
+    status = status if status >= 0 else 128 - status
+    return status, reap_orphans(earlier_pids), has_terminal_interrupt and status == 128 + signal.SIGINT
 
 
 def forward_signal(received: signal.struct_siginfo, pid: int) -> None:
