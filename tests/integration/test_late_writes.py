@@ -373,6 +373,20 @@ def test_late_writes_of_a_killed_server_are_moved_aside(run_shell, tmp_path):
     assert list(tmp_path.glob("output/.pinch-overlay/failed-*/marker"))
 
 
+def test_no_late_write_follows_a_refused_late_open(label, start_late_writer, tmp_path):
+    (tmp_path / "step.py").write_text(f"""
+import pinch
+from pinch.common.errors import AdmissionError
+try:
+    pinch.open("{label}", cache_budget="1KiB")
+except AdmissionError:
+    open("{tmp_path}/swallowed", "w").close()
+    open("result", "w").close()
+""")
+    start_late_writer("echo early > early", f"{sys.executable} {tmp_path}/step.py")()
+    assert (tmp_path / "swallowed").exists() and not (tmp_path / "output/result").exists()
+
+
 def test_no_late_write_follows_a_failure_of_a_handle_that_is_opened_late(label, start_late_writer, tmp_path):
     (tmp_path / "step.py").write_text(f"""
 import pinch

@@ -375,3 +375,30 @@ def test_removed_replacement_is_refused_after_a_killed_mount(cluster, version, t
     (tmp_path / "output/data.bin").unlink()
     options = ["--output-directory", tmp_path / "output"]
     assert cluster.run_pinch("run", version.label, *options, "true", check=False).returncode == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the kill drops the mapping's dirty pages")
+def test_killed_mount_keeps_no_marker_without_its_mapped_row(cluster, version, tmp_path):
+    script = """
+import mmap, os
+os.ftruncate(descriptor := os.open("data/rows", os.O_RDWR | os.O_CREAT), 1)
+rows = mmap.mmap(descriptor, 1)
+rows[0] = 1
+open("data/marker", "w").close()
+print(flush=True)
+input()
+"""
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with (
+        start_mount(cluster, version, tmp_path) as process,
+        subprocess.Popen([sys.executable, "-c", script], cwd=tmp_path, **pipes) as writer,
+    ):
+        writer.stdout.readline()
+        server = get_helpers(process)[1]
+        server.suspend()
+        for killed_process in (process, *server.children(), server, writer):
+            killed_process.kill()
+    detach_mount(str(tmp_path / "data"))
+    options = ["--output-directory", tmp_path / "output", "test", "-e", "{data}/marker"]
+    has_marker = cluster.run_pinch("run", version.label, *options, check=False).returncode == 0
+    assert not has_marker or (tmp_path / "output/rows").read_bytes() == b"\1"

@@ -6,6 +6,7 @@ import sys
 
 import pytest
 
+from pinch.worker.reports.history import create_run_id
 from tests.support.cluster import PINCH_COMMAND
 
 
@@ -91,3 +92,15 @@ def test_directory_of_an_earlier_release_is_not_continued_with_another_input(ear
         assert result.returncode == 2 and f"holds results from {first}" in result.stderr
     result = run_job(first, "state" if has_history else "other")
     assert result.returncode == 0 and ("Check that they agree" in result.stderr) != has_history
+
+
+def test_reader_of_an_earlier_release_does_not_change_the_recorded_inputs(earlier_job, tmp_path):
+    run_job, first, second = earlier_job
+    (path,) = (tmp_path / "state").rglob("*.json")
+    record = json.loads(path.read_text())
+    record["input_versions"][second] = "0" * len(record["input_versions"].pop(first))
+    record |= {"run_id": create_run_id(), "started_at": record["started_at"] + 3600}
+    path.with_stem("9" + record["run_id"]).write_text(json.dumps(record))
+    result = run_job(second)
+    assert result.returncode == 2 and f"holds results from {first}" in result.stderr
+    assert run_job(first).returncode == 0

@@ -116,9 +116,9 @@ def store_failure(error: PinchError, subject: str) -> bool:
     if key in _recorded_keys:
         return True
     failure = Failure.from_error(error)
-    if not subject:  # After their end, this process has its own agent, but may write to their mounts.
-        for address in os.environ.get(RUNS_VARIABLE, "").split():
-            announce_failure(address)
+    # After their end, this process has its own agent, but may write to their mounts.
+    for address in os.environ.get(RUNS_VARIABLE, "").split():
+        announce_failure(address)
     main_pid = find_main_pid()
     entry = Failed(key, error.exit_status, failure.text)
     records = [record for record in find_reporting_records(main_pid) if record.append_entry(entry)]

@@ -6,6 +6,7 @@ import fcntl
 import mmap
 import os
 import time
+from collections.abc import Iterator
 from urllib.parse import unquote_to_bytes
 
 import msgspec
@@ -73,13 +74,27 @@ def describe_overlap(path: str, mount_directory: str) -> str:
     return f"neither the output directory {path} nor the mount point {mount_directory} may contain the other"
 
 
+def iterate_content(directory: str) -> Iterator[str]:
+    """Yield the absolute paths of `snapshot.list_content`, and those below them."""
+    for name in snapshot.list_content(directory):
+        yield (path := f"{directory}/{name}")
+        for parent, directories, files in () if os.path.islink(path) else os.walk(path):
+            yield from (f"{parent}/{child}" for child in directories + files)
+
+
 def find_recorded_inputs(path: str, manifest_digest: str) -> dict[str, str]:
-    """Return the history's `input_versions` for a directory of an earlier release, whose state has none."""
+    """Return the history's `input_versions` for a directory of an earlier release, whose state has none.
+
+    A run counts only if an entry has an mtime from its duration, since the history also lists readers.
+    """
     from pinch.worker.reports.history import iterate_runs
 
+    mtimes = {os.lstat(entry_path).st_mtime for entry_path in iterate_content(path)}
     inputs: dict[str, tuple[str, str]] = {}  # By dataset. The latest run counts.
     for run in iterate_runs():
-        if (run.output_directory, run.manifest_digest, run.failure) == (path, manifest_digest, None):
+        if (run.output_directory, run.manifest_digest, run.failure) == (path, manifest_digest, None) and any(
+            0 < mtime - run.started_at <= run.wall_seconds for mtime in mtimes
+        ):
             for label, digest in run.input_versions.items():
                 inputs.setdefault(label.partition("@")[0], (label, digest))
     return dict(inputs.values())
