@@ -10,4 +10,12 @@
 
 **Cost.** A script also stops if the analysis answers Ctrl-C by exiting with 130. It still continues if a program such as `timeout` is between it and the launcher.
 
-**Remaining, not attempted and without a test.** The script also continues after Ctrl-C in a stalled run (status 69) or in `pinch cat` (status 1). Left to try: end by SIGINT there too if the terminal has sent it.
+## A stalled run, and other commands
+
+**Found by** the tester of the mount's fixes. The script continued after Ctrl-C in a stalled run (status 69) and in `pinch cat` (status 1).
+
+**Fix.** Under a shell, the launcher also ends by SIGINT if a terminal's SIGINT has ended the analysis. Other commands do so after "Aborted!".
+
+**Test.** `test_terminal_interrupt_of_a_stalled_run_ends_the_shell_script` and `test_interrupt_of_another_command_ends_the_shell_script`, in the same file.
+
+**Cost.** The shell then shows 130 instead of 69 or 1. Standard error, the report and the history still have the run's failure.

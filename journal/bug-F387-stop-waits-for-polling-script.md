@@ -8,4 +8,6 @@
 
 **Test.** `tests/integration/test_mount_command.py::test_stop_ignores_a_process_that_shares_the_sender_s_log`.
 
+[F412](bug-F412-stop-misses-later-inheritor.md) has repeated the search since, and narrowed that rule.
+
 **Cost.** A child that shares only such a file with the sender is not awaited, as at 820a07a.
