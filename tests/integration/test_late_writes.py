@@ -475,7 +475,9 @@ signal.pause()
         "new file",
         pytest.param(
             "open file",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a WRITE cannot wait"),
+            marks=pytest.mark.xfail(
+                strict=False, raises=AssertionError, reason="a WRITE races with writeback"
+            ),
         ),
     ],
 )

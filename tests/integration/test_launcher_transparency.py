@@ -129,7 +129,19 @@ def interrupt_script(cluster, command, wait_for_start, is_from_terminal=True):
 def test_terminal_interrupt_of_a_stalled_run_ends_the_shell_script(cluster, tmp_path, is_from_terminal):
     label = cluster.publish_files({"large": create_random_bytes(40 << 20, 1)}).label
     options = ["--max-fetch", "8MiB", "--report", str(tmp_path / "report")]
-    command = shlex.join([*PINCH_COMMAND, "run", label, *options, "md5sum", "{data}/large"])
+    # A fatal signal could withdraw the read before the launcher has failed it.
+    script = """
+import signal, sys
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT])
+try:
+    open(sys.argv[1], "rb").read()
+finally:
+    signal.signal(signal.SIGINT, signal.SIG_DFL)
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGINT])
+"""
+    command = shlex.join(
+        [*PINCH_COMMAND, "run", label, *options, sys.executable, "-c", script, "{data}/large"]
+    )
 
     def wait_for_stall(script):
         assert any(b"pinch limit" in line for line in script.stderr)

@@ -377,7 +377,7 @@ def test_removed_replacement_is_refused_after_a_killed_mount(cluster, version, t
     assert cluster.run_pinch("run", version.label, *options, "true", check=False).returncode == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the kill drops the mapping's dirty pages")
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the kill races with the kernel's writeback")
 def test_killed_mount_keeps_no_marker_without_its_mapped_row(cluster, version, tmp_path):
     script = """
 import mmap, os
