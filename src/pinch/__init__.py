@@ -11,7 +11,7 @@ from pinch.common.errors import (
     UnavailableError,
     UsageError,
 )
-from pinch.worker import dask_hook, exit_hook  # noqa: F401
+from pinch.worker import dask_hook, exit_hook, pool_hook  # noqa: F401
 
 if TYPE_CHECKING:
     from pinch.worker.client.dataset import Dataset

@@ -192,7 +192,8 @@ def test_allocation_fits_a_small_worker_without_the_agent_reacting(
 
 
 @pytest.mark.parametrize(
-    ("budget", "working_set_mib"), [("64MiB", 40), ("64MiB", 48), ("48MiB", 30), ("128MiB", 96)]
+    ("budget", "working_set_mib"),
+    [("16MiB", 12), ("32MiB", 24), ("64MiB", 40), ("64MiB", 48), ("48MiB", 30), ("128MiB", 96)],
 )
 def test_working_set_within_the_budget_stays_cached(cluster, tmp_path, budget, working_set_mib):
     version = cluster.publish_files({"data.bin": create_random_bytes(working_set_mib * MIB, 1)})

@@ -1,12 +1,17 @@
 """A run fails if a nested read lacks data because the token or the version is gone."""
 
 import shlex
+import subprocess
 import sys
 
+import msgspec
 import pytest
 
+from pinch.common.errors import AuthorizationError, ForbiddenError
+from pinch.worker.ipc.messages import Failure
 from tests.support.cluster import PINCH_COMMAND, create_dataset_name
-from tests.support.runs import Analysis
+from tests.support.runs import Analysis, write_script
+from tests.support.waiting import TIMEOUT_SECONDS
 
 IGNORE_STATUS = """
     import subprocess, sys
@@ -54,3 +59,33 @@ def test_ignored_refusal_fails_the_run(create_cluster, tmp_path, monkeypatch, co
 def test_probe_of_an_absent_or_forbidden_path_fails_no_run(cluster, tmp_path, monkeypatch, command):
     outcome = run_nested_command(cluster, tmp_path, monkeypatch, command, "scope").finish(0, "\n")
     assert outcome.stdout != "0\n"
+
+
+def test_script_that_catches_the_refusal_of_its_revoked_token_fails(cluster, tmp_path):
+    versions = [cluster.publish_files({"file": b"content"}) for _ in range(2)]
+    user, config_file = create_dataset_name(), tmp_path / "user.toml"
+    grant = [word for version in versions for word in ("--dataset", version.dataset_name)]
+    cluster.run_pinch("token", "create", "--role", "read", *grant, "--user", user, "--output", config_file)
+    code = """
+        import contextlib, sys, pinch
+        print(pinch.open(sys.argv[1]).version, flush=True)
+        input()
+        with contextlib.suppress(Exception):
+            pinch.open(sys.argv[2])
+    """
+    command = [sys.executable, write_script(tmp_path, code), *(version.label for version in versions)]
+    environment = cluster.environment | {"PINCH_CONFIG": str(config_file)}
+    pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+    with subprocess.Popen(command, env=environment, text=True, **pipes) as script:
+        assert script.stdout.readline() == f"{versions[0].label}\n"
+        cluster.run_pinch("token", "revoke", "--user", user)
+        stderr = script.communicate("\n", timeout=TIMEOUT_SECONDS)[1]
+    assert script.returncode == 69 and "revoked" in stderr
+
+
+def test_refusals_have_the_error_name_of_release_0_1():
+    for error_type in (AuthorizationError, ForbiddenError):
+        failure = Failure.from_error(error_type("refused"))
+        assert (failure.error_name, type(failure.create_error())) == ("AuthorizationError", error_type)
+    earlier_failure = msgspec.convert(["Failure", "AuthorizationError", "refused"], Failure)
+    assert type(earlier_failure.create_error()) is ForbiddenError  # It fails no run.

@@ -704,6 +704,51 @@ def test_client_reads_no_version_of_a_host_if_neither_imports_pinch(cluster, tmp
     assert stdout != "1\n"
 
 
+@pytest.mark.parametrize(
+    "expression",
+    [
+        "os.waitpid(os.posix_spawn(command[0], command, os.environ), 0)",
+        "os.spawnve(os.P_WAIT, command[0], command, os.environ)",
+    ],
+)
+def test_program_with_an_explicit_environment_reads_the_version_of_the_client(
+    cluster, tmp_path, name, scheduler_path, expression
+):
+    code = f"""
+        command = ["/bin/sh", "-c", f"{{sys.executable}} -m pinch cat {{name}}/number > {tmp_path}/output"]
+        pinch.open(f"{{name}}@1")
+        client.submit(lambda: {expression}).result()
+    """
+    result = run_script(cluster, create_client(code), tmp_path, name, scheduler_path)
+    assert (result.returncode, (tmp_path / "output").read_text()) == (0, "1"), result.stderr
+
+
+def submit_program_from_two_clients(cluster, tmp_path, name, scheduler_path, command):
+    """The first client has pinned version 1 and holds the result. The second has not imported pinch."""
+    statement = f"future = client.submit(subprocess.check_output, {command!r}); future.result()\n"
+    code = f"""
+        pinch.open(f"{{name}}@1")
+        {statement}
+        sys.exit(subprocess.call([sys.executable, "-c", sys.argv[3], name, scheduler_path], env={{}}))
+    """
+    arguments = name, scheduler_path, create_client(statement, "distributed")
+    return run_script(cluster, create_client(code), tmp_path, *arguments)
+
+
+def test_result_of_a_program_that_reads_a_name_is_not_shared(cluster, tmp_path, name, scheduler_path):
+    command = [sys.executable, "-m", "pinch", "cat", f"{name}/number"]
+    result = submit_program_from_two_clients(cluster, tmp_path, name, scheduler_path, command)
+    check_refusal(result, "has not resolved")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a worker cannot observe its programs' reads")
+def test_result_of_a_program_that_reads_no_dataset_is_shared(cluster, tmp_path, name, scheduler_path):
+    result = submit_program_from_two_clients(cluster, tmp_path, name, scheduler_path, ["echo"])
+    if result.returncode and not find_usage_error(result.stderr, "has not resolved"):
+        pytest.fail(f"the second client neither succeeded nor was refused: {result.stderr}")
+    assert result.returncode == 0
+
+
 EARLY_CLUSTER = """
     import ctypes, os, subprocess, sys, distributed, pinch
 

@@ -196,6 +196,8 @@ def test_mne_reads_no_part_from_outside_the_version(cluster, tmp_path, path, spl
         'path = path if os.path.exists(path) else "gain.txt"',
         'path = path if pathlib.Path(path).is_file() else "gain.txt"',
         'path = (glob.glob(os.path.dirname(path) + "/*.txt") or ["gain.txt"])[0]',
+        'path = (glob.glob("g*", root_dir=os.path.dirname(path)) or ["gain.txt"])[0]',
+        'path = (glob.glob(os.path.dirname(path) + "/**/*.txt", recursive=True) or ["gain.txt"])[0]',
         'path = (glob.glob(path) or ["gain.txt"])[0]',
         'path = next(pathlib.Path(path).parent.glob("*.txt"), "gain.txt")',
         'path = path if call_or_none(os.listdir, os.path.dirname(path)) else "gain.txt"',
@@ -298,3 +300,16 @@ def test_reading_a_name_leaves_open_and_pathlib_as_they_are(cluster, tmp_path):
     result = run_script(cluster, code, tmp_path, label)
     assert result.returncode == 0 and "Exception ignored" not in result.stderr, result.stderr
     assert (tmp_path / "analysis.py.log").exists()
+
+
+def test_search_for_a_file_that_the_version_lacks_fails_no_run(cluster, tmp_path):
+    label = cluster.publish_files({"a.bin": b"", "b.bin": b""}).label
+    code = """
+        import glob, pathlib, sys, pinch
+        file = pinch.open(sys.argv[1]).open("a.bin")
+        directory = pathlib.Path(file.name).parent
+        assert not list(directory.glob("*.json")) and not glob.glob(f"{directory}/*.json")
+        assert not glob.glob("*.json", root_dir=directory)
+    """
+    result = run_script(cluster, code, tmp_path, label)
+    assert result.returncode == 0, result.stderr

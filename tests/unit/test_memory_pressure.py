@@ -3,7 +3,8 @@
 import pytest
 
 from pinch.common.system import memory_headroom
-from pinch.policy.scheduler.memory_pressure import MIN_SAMPLE_SECONDS, MemoryPressure
+from pinch.policy.scheduler.budget import divide_budget
+from pinch.policy.scheduler.memory_pressure import MIN_SAMPLE_SECONDS, MemoryPressure, MemoryShare
 
 MIB = 1 << 20
 V1_FILES = {
@@ -62,3 +63,11 @@ def test_samples_are_frequent_only_near_the_limit():
     pressure = MemoryPressure(64 * MIB)
     assert pressure.get_sample_delay(20 * MIB) == MIN_SAMPLE_SECONDS
     assert pressure.get_sample_delay(8 << 30) > 0.5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the memory tier cannot pay for the process")
+@pytest.mark.parametrize(("limit_mib", "budget_mib"), [(256, 16), (192, 36)])
+def test_prediction_process_has_room_beside_a_small_tier_below_512_mib(limit_mib, budget_mib):
+    share = MemoryShare(divide_budget(budget_mib * MIB, budget_mib * MIB), limit_mib * MIB)
+    share.read_bytes = 1024 * MIB
+    assert share.has_room(24 * MIB)

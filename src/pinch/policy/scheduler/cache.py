@@ -114,6 +114,11 @@ class Cache:
         else:
             self._make_evictable(key)
 
+    def reset_avoidable_fetches(self) -> None:
+        """Call this when the tier grows, since the blocks that it has lost say nothing about its new size."""
+        self.avoidable_fetch_count = 0
+        self._displaced_keys.clear()
+
     def record_read(self, key: int, counts_reuse: bool) -> None:
         if key in self._displaced_keys:
             del self._displaced_keys[key]

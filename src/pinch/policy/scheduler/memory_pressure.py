@@ -39,6 +39,7 @@ class MemoryShare:
     def __init__(self, budget: Budget, limit_bytes: int) -> None:
         self.read_bytes = 0  # The distinct bytes that the run has read.
         self.prediction_bytes = 0  # Of the running prediction processes.
+        self.has_margin = True  # False once PROCESS_MARGIN_BYTES alone has caused refetches.
         self.is_bounded = limit_bytes < SMALL_WORKER_BYTES
         self._is_tiny = limit_bytes < TINY_WORKER_BYTES
         table_bytes = (budget.memory_slot_count + budget.disk_slot_count) * SLOT_OVERHEAD_BYTES
@@ -73,7 +74,8 @@ class MemoryShare:
         total_bytes = self._total_bytes
         if self._is_tiny and prediction_bytes:
             total_bytes = min(total_bytes, self.read_bytes)
-        return total_bytes - PROCESS_MARGIN_BYTES - prediction_bytes
+        margin_bytes = PROCESS_MARGIN_BYTES if self.has_margin or prediction_bytes else 0
+        return total_bytes - margin_bytes - prediction_bytes
 
 
 class MemoryPressure:

@@ -53,14 +53,16 @@ class MemoryMonitor:
         self._prediction_processes.pop(process_id, None)
 
     def check_refetches(self) -> None:
-        """End the prediction processes once the memory that the tier leaves to them doubles the traffic."""
+        """Once the smaller tier doubles the traffic, end the prediction processes, or else use the margin."""
         cache = self._scheduler.cache
         if self.share.is_bounded and cache.avoidable_fetch_count * BLOCK_BYTES > MAX_AVOIDABLE_FETCH_BYTES:
-            cache.avoidable_fetch_count = 0
+            if not self._prediction_processes:
+                self.share.has_margin = False
             self._suspend_prediction()
             self._resize_tier()
 
     def _suspend_prediction(self) -> None:
+        self._scheduler.cache.reset_avoidable_fetches()
         self.share.suspend_prediction()
         self.share.prediction_bytes = 0
         while self._prediction_processes:

@@ -22,9 +22,9 @@ from pinch.common.system.os_errors import is_from_signal_handler
 from pinch.common.system.procfs import iterate_ancestor_pids
 from pinch.model.names import parse_reference
 from pinch.worker.client import failures, own_record
-from pinch.worker.client.dask_pins import is_dask_service
+from pinch.worker.client.dask_pins import has_dask_worker, is_dask_service
 from pinch.worker.client.deferred_reader import DeferredReader
-from pinch.worker.client.process_tree import find_main_pid
+from pinch.worker.client.process_tree import find_main_pid, get_tree_address, has_had_agent
 from pinch.worker.client.reader import AgentClient, VersionReader
 from pinch.worker.client.received_pins import add_received_pin, find_received_pin
 from pinch.worker.client.submitted_jobs import is_submitted_job
@@ -34,7 +34,9 @@ from pinch.worker.client.task_workers import (
     check_conflicts,
     create_conflict_pins,
     export_initial_run,
+    export_run,
     get_run_address,
+    is_independent_worker,
     remove_resolved_conflicts,
 )
 from pinch.worker.ipc.channel import AgentLostError, Channel
@@ -171,9 +173,9 @@ def open_reader_with_retries(reference: str, options: AgentOptions) -> VersionRe
         try:
             reader = open_reader(reference, options)
         except AuthorizationError as error:
-            # The launcher has used the token, so it is revoked or expired, unless this is a ForbiddenError.
-            is_invalid_token = type(error) is AuthorizationError
-            if is_invalid_token and failures.is_under_launcher() and not _is_forwarding.get():
+            # A run with pins has used the token, which is now revoked or expired. A 403 is a subclass.
+            is_invalid_token = type(error) is AuthorizationError and not _is_forwarding.get()
+            if is_invalid_token and (failures.is_under_launcher() or get_run_pins()):
                 failures.record_failure(UnavailableError(f"cannot open {reference}: {error}"))
             raise
         except (UnavailableError, FormatError, AdmissionError) as error:
@@ -285,6 +287,12 @@ def reduce_reader(reader: VersionReader) -> tuple[Any, ...]:
 
 copyreg.pickle(VersionReader, reduce_reader)
 copyreg.pickle(DeferredReader, reduce_reader)
+
+
+def export_started_run() -> None:
+    """A dask worker's tasks may belong to other runs, so dask_programs.py decides for it."""
+    if not (has_dask_worker() or is_independent_worker()) and has_had_agent(main_pid := find_main_pid()):
+        export_run(main_pid, request_run_pins(get_tree_address(main_pid)))
 
 
 def inherit_submitter_pins() -> None:

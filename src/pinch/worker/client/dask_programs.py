@@ -5,6 +5,7 @@ import functools
 import os
 import shlex
 import subprocess
+import sys
 from collections.abc import Iterator, Mapping
 from typing import Any
 
@@ -80,18 +81,12 @@ def is_other_run(address: str) -> bool:
 
 
 def export_own_run(client: ClientPins) -> None:
-    """Give a worker that started before its script's agent the variables that a later one inherits."""
     address = client.address
-    if not client.pins or os.environ.get(AGENT_ADDRESS_VARIABLE) == address or is_other_run(address):
-        return
-    from pinch.worker.client.failures import MAIN_PID_VARIABLE
-    from pinch.worker.client.process_tree import find_main_pid
-    from pinch.worker.client.task_workers import export_initial_run
+    if client.pins and os.environ.get(AGENT_ADDRESS_VARIABLE) != address and not is_other_run(address):
+        from pinch.worker.client.process_tree import find_main_pid
+        from pinch.worker.client.task_workers import export_run
 
-    export_initial_run()
-    os.environ[MAIN_PID_VARIABLE] = str(find_main_pid())
-    os.environ[PINS_VARIABLE] = format_pins(address, read_inherited_pins() | client.pins)
-    os.environ[AGENT_ADDRESS_VARIABLE] = address
+        export_run(find_main_pid(), client.pins)
 
 
 def find_common_pins(clients: list[ClientPins | None]) -> Pins:
@@ -121,12 +116,7 @@ def wrap_process_creation() -> None:
     def initialize_popen_with_pins(process: Any, *arguments: Any, **options: Any) -> None:
         is_agent = bool(arguments) and isinstance(arguments[0], list) and AGENT_MODULE in arguments[0]
         if len(arguments) <= POPEN_ENV_INDEX and not is_agent:
-            record_client_references()
-            entries = os.environ.copy() if options.get("env") is None else options["env"]
-            environment = {os.fsdecode(name): os.fsdecode(value) for name, value in entries.items()}
-            if changes := get_environment_changes(environment):
-                merged = environment | changes
-                options["env"] = {name: value for name, value in merged.items() if value is not None}
+            options["env"] = prepare_environment(options.get("env"))
         initialize_popen(process, *arguments, **options)
 
     def run_shell_with_pins(command: Any) -> int:
@@ -140,6 +130,32 @@ def wrap_process_creation() -> None:
     run_shell_with_pins.__module__, run_shell_with_pins.__qualname__ = "os", "system"  # For pickle.
     popen_type.__init__, os.system = initialize_popen_with_pins, run_shell_with_pins
     os.register_at_fork(before=record_client_references)
+    for name in ("execve", "posix_spawn", "posix_spawnp"):  # `spawnve` and pexpect call the first.
+        wrap_program_start(name)
+
+
+def wrap_program_start(name: str) -> None:
+    """Replace a function of `os` whose third argument is the program's environment."""
+    function = getattr(os, name)
+
+    def start_program_with_pins(*arguments: Any, **options: Any) -> Any:
+        # The wrapper of Popen has decided for `subprocess`.
+        if len(arguments) == 3 and sys._getframe(1).f_globals.get("__name__") != "subprocess":
+            arguments = (*arguments[:2], prepare_environment(arguments[2]))
+        return function(*arguments, **options)
+
+    start_program_with_pins.__module__, start_program_with_pins.__qualname__ = "os", name  # For pickle.
+    setattr(os, name, start_program_with_pins)
+
+
+def prepare_environment(entries: Mapping[Any, Any] | None) -> Mapping[Any, Any] | None:
+    """Return the environment of a program that is about to start. None stands for that of this process."""
+    record_client_references()
+    items = (os.environ.copy() if entries is None else entries).items()
+    environment = {os.fsdecode(name): os.fsdecode(value) for name, value in items}
+    if not (changes := get_environment_changes(environment)):
+        return entries
+    return {name: value for name, value in (environment | changes).items() if value is not None}
 
 
 def get_environment_changes(environment: Mapping[str, str]) -> dict[str, str | None]:

@@ -42,6 +42,23 @@ PICKLE_OPTIONS = ("dataset_names", "pins")
 REDUNDANT_COMPONENT_PATTERN = re.compile(r"/\.?(?=/)")
 
 
+class PendingPins(dict[str, tuple[str, str]]):
+    """The option `pins` of a URL. It is empty, and pickles as the run's pins.
+
+    The outer file system of a chained URL pickles only the options of the inner one.
+    """
+
+    dataset_names: tuple[str, ...] = ()
+
+    def __ne__(self, other: object) -> bool:
+        """fsspec refuses a URL's option that differs from the caller's, which has a pickle's pins."""
+        return False
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        options = PinchFileSystem(dataset_names=self.dataset_names).__reduce__()[1][2]
+        return dict, (options["pins"],)
+
+
 class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
     """Read-only. Storage options are the keyword arguments of `pinch.open`.
 
@@ -71,7 +88,9 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
         self._dataset_names = set(dataset_names)  # Those that it was created for.
         self._datasets: dict[str, Dataset] = {}
         # Set if it was unpickled. They apply only to this instance, since a pickle can outlast its run.
-        self._pins: Pins | None = None if pins is None else {key: Pin(*pin) for key, pin in pins.items()}
+        self._pins: Pins | None = None
+        if pins is not None and not isinstance(pins, PendingPins):
+            self._pins = {key: Pin(*pin) for key, pin in pins.items()}
 
     @property
     def storage_options(self) -> dict[str, Any]:
@@ -86,7 +105,9 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def _get_kwargs_from_urls(path: str) -> dict[str, Any]:
         """Each dataset gets an instance, so that the pickle of a file or a store tells which one it reads."""
         reference = PinchFileSystem._strip_protocol(path).lstrip("/").partition("/")[0]
-        return {"dataset_names": (reference.partition("@")[0],)} if reference else {}
+        pins = PendingPins()
+        pins.dataset_names = (reference.partition("@")[0],)
+        return {"dataset_names": pins.dataset_names, "pins": pins} if reference else {}
 
     def get_mapper(self, root: str = "", *args: Any, **kwargs: Any) -> Any:
         if self._pins is None and not self._dataset_names and (options := self._get_kwargs_from_urls(root)):

@@ -3,7 +3,9 @@
 An audit hook sees opens and listings. `os.stat` and `os.lstat` raise no audit event, so they are wrapped.
 """
 
+import fnmatch
 import functools
+import glob
 import os
 import pathlib
 import sys
@@ -13,6 +15,7 @@ from collections.abc import Callable
 from typing import Any, NoReturn, Protocol
 
 from pinch.model.manifest import File
+from pinch.worker.client.callers import get_module_name
 from pinch.worker.client.paths import is_path_error, resolve_file
 from pinch.worker.client.reader import VersionReader
 
@@ -43,7 +46,7 @@ class ObservedFunction:
         try:
             return self._function(*arguments, **options)
         except FileNotFoundError as error:
-            check_lookup(error.filename, is_listing=False)
+            check_lookup(error.filename)
             raise
 
 
@@ -61,11 +64,32 @@ def observe_lookups() -> None:
 def check_audit_event(event: str, arguments: tuple[Any, ...]) -> None:
     """Events continue after the interpreter has set the globals of this module, and of others, to None."""
     if (
-        event in {"open", "os.listdir", "os.scandir", "pathlib.Path.glob", "pathlib.Path.rglob"}
-        and sys is not None
-        and not sys.is_finalizing()
+        event
+        not in {"open", "os.listdir", "os.scandir", "glob.glob/2", "pathlib.Path.glob", "pathlib.Path.rglob"}
+        or sys is None
+        or sys.is_finalizing()
     ):
-        check_lookup(arguments[0], is_listing=event != "open")
+        return
+    if event == "open":
+        check_lookup(arguments[0])
+    elif event == "glob.glob/2":
+        check_pattern(arguments[2], decode_path(arguments[0]))
+    elif event.startswith("pathlib."):
+        check_pattern(arguments[0], "**/" * event.endswith("rglob") + decode_path(arguments[1]))
+    elif get_module_name(sys._getframe().f_back) != "glob":  # Its pattern has been checked.
+        check_lookup(arguments[0], name_pattern="*")
+
+
+def decode_path(argument: object) -> str:
+    return os.fsdecode(argument) if isinstance(argument, str | bytes | pathlib.PurePath) else ""
+
+
+def check_pattern(root_directory: object, pattern: str) -> None:
+    """A pattern that has a wildcard above its last component counts as a listing of the first directory."""
+    directory, name_pattern = os.path.split(os.path.join(glob.escape(decode_path(root_directory)), pattern))
+    while glob.has_magic(directory):
+        directory, name_pattern = os.path.dirname(directory), "*"
+    check_lookup(directory, name_pattern or "*")
 
 
 def add_named_handle(handle: NamedHandle, reader: VersionReader, file: File) -> None:
@@ -76,12 +100,12 @@ def add_named_handle(handle: NamedHandle, reader: VersionReader, file: File) -> 
     _named_handles[handle] = reader
 
 
-def check_lookup(argument: object, is_listing: bool) -> None:
+def check_lookup(argument: object, name_pattern: str = "") -> None:
     """Refuse if a local copy would have a file at the path `argument`, and a handle of that version exists.
 
-    With `is_listing`, any entry of that directory counts.
+    With `name_pattern`, any entry of that directory counts that matches it.
     """
-    path = os.fsdecode(argument) if isinstance(argument, str | bytes | pathlib.PurePath) else ""
+    path = decode_path(argument)
     if not path.startswith(f"{NAME_PREFIX}/"):
         return
     label, _, relative_path = path.removeprefix(f"{NAME_PREFIX}/").partition("/")
@@ -95,10 +119,12 @@ def check_lookup(argument: object, is_listing: bool) -> None:
                 return
             raise
         flags = _named_files[label]
-        if is_listing and file.is_directory:
-            ordinals = reader.manifest.get_child_ordinals(file.path)
-            if not all(any(flags[ordinal : ordinal + 1]) for ordinal in ordinals):
-                handle.refuse_access(f"a library cannot list {relative_path or '.'} beside the name")
+        if name_pattern and file.is_directory:
+            for ordinal in reader.manifest.get_child_ordinals(file.path):
+                if not any(flags[ordinal : ordinal + 1]) and (child := reader.manifest.get_file(ordinal)):
+                    name = os.fsdecode(os.path.basename(child.path))
+                    if fnmatch.fnmatch(name, name_pattern):
+                        handle.refuse_access(f"a library cannot list {relative_path or '.'} beside the name")
         elif not file.is_directory and not any(flags[file.ordinal : file.ordinal + 1]):
             handle.refuse_access(f"a library cannot find {relative_path} beside the name")
         return

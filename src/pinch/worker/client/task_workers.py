@@ -15,10 +15,24 @@ from pinch.worker.client.dask_pins import (
     list_candidate_clients,
     record_resolved_references,
 )
-from pinch.worker.client.process_tree import find_main_pid, get_tree_address, may_serve_clients, read_command
+from pinch.worker.client.failures import MAIN_PID_VARIABLE
+from pinch.worker.client.process_tree import (
+    find_main_pid,
+    get_tree_address,
+    may_serve_clients,
+    read_command,
+)
 from pinch.worker.client.submitted_jobs import can_join_agent
 from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE
-from pinch.worker.ipc.pins import Pin, Pins, create_pin_key, format_pins, parse_pins, read_inherited_pins
+from pinch.worker.ipc.pins import (
+    PINS_VARIABLE,
+    Pin,
+    Pins,
+    create_pin_key,
+    format_pins,
+    parse_pins,
+    read_inherited_pins,
+)
 
 DASK_WORKER_PATTERN = re.compile(r"(^|[ /])(dask[ -](cuda[ -])?|distributed\.cli\.dask_)(worker|spec)( |$)")
 
@@ -49,6 +63,15 @@ def export_initial_run() -> None:
     """Call this before the run's variables change. setproctitle overwrites those in /proc/PID/environ."""
     if "distributed.worker" in sys.modules or own_record.is_multiprocessing_worker():
         os.environ[INITIAL_RUN_VARIABLE] = f"{find_main_pid()}/{format_pins(*get_initial_run())}"
+
+
+def export_run(main_pid: int, pins: Pins) -> None:
+    """Give a worker that started before its script's agent the variables that a later one inherits."""
+    address = get_tree_address(main_pid)
+    export_initial_run()
+    os.environ[MAIN_PID_VARIABLE] = str(main_pid)
+    os.environ[PINS_VARIABLE] = format_pins(address, read_inherited_pins() | pins)
+    os.environ[AGENT_ADDRESS_VARIABLE] = address
 
 
 @functools.cache

@@ -153,16 +153,23 @@ class Failure(Message):
     error_name: str
     text: str
     is_run_end: bool = False  # Only the agent of that run sets it. To any other run, the error is a failure.
+    is_invalid_token: bool = False  # Release 0.1 sends and expects AuthorizationError for a 403 too.
 
     @classmethod
     def from_error(cls, error: errors.PinchError) -> "Failure":
         error_type = errors.UnavailableError if isinstance(error, RunEndedError) else type(error)
+        is_invalid_token = error_type is errors.AuthorizationError
+        if error_type is errors.ForbiddenError:
+            error_type = errors.AuthorizationError
         # Paths may hold surrogates, which MessagePack strings cannot.
-        return cls(error_type.__name__, str(error).encode(errors="backslashreplace").decode())
+        text = str(error).encode(errors="backslashreplace").decode()
+        return cls(error_type.__name__, text, is_invalid_token=is_invalid_token)
 
     def create_error(self) -> errors.PinchError:
         if self.is_run_end:
             return RunEndedError(self.text)
+        if self.error_name == errors.AuthorizationError.__name__ and not self.is_invalid_token:
+            return errors.ForbiddenError(self.text)
         error: errors.PinchError = getattr(errors, self.error_name, errors.PinchError)(self.text)
         return error
 

@@ -1,0 +1,64 @@
+"""Imported by `import pinch`: a worker that started before its script's agent gets the run's variables.
+
+The programs that it starts then join the run. A task that follows the first open arrives through a
+`multiprocessing` connection, so the worker checks after each message.
+
+Every process of Pinch imports this module, so it imports little.
+"""
+
+import functools
+import os
+import resource
+import sys
+
+from pinch.common.system.os_errors import suppress_system_errors
+from pinch.common.system.procfs import iterate_ancestor_pids
+from pinch.worker.client import own_record
+from pinch.worker.ipc.run_marker import RLIMIT_LOCKS
+
+_is_wrapped = False
+
+
+@functools.cache
+def list_ancestor_pids(pid: int) -> list[int]:
+    return list(iterate_ancestor_pids(pid))
+
+
+def may_have_agent() -> bool:
+    """Whether an ancestor has the mark of `mark_agent_start`. Until then, the worker imports nothing."""
+    with suppress_system_errors:  # Above the script, an ancestor may be another user's.
+        for pid in list_ancestor_pids(os.getpid()):
+            soft_limit, hard_limit = resource.prlimit(pid, RLIMIT_LOCKS)
+            if soft_limit != hard_limit:
+                return True
+    return False
+
+
+def wrap_message_receipt() -> None:
+    global _is_wrapped
+    if _is_wrapped or "PINCH_AGENT" in os.environ:
+        return
+    _is_wrapped = True
+    from multiprocessing.connection import Connection
+
+    receive_bytes = Connection._recv_bytes  # type: ignore[attr-defined]
+
+    def receive_and_export(*arguments: object, **options: object) -> object:
+        message = receive_bytes(*arguments, **options)
+        if "PINCH_AGENT" not in os.environ and own_record.is_multiprocessing_worker() and may_have_agent():
+            from pinch.worker.client.attachment import export_started_run
+
+            export_started_run()
+        return message
+
+    Connection._recv_bytes = receive_and_export  # type: ignore[attr-defined]
+
+
+def wrap_in_fork() -> None:
+    if hasattr(sys.modules.get("multiprocessing.connection"), "Connection"):
+        wrap_message_receipt()
+
+
+os.register_at_fork(after_in_child=wrap_in_fork)
+if own_record.is_multiprocessing_worker():
+    wrap_message_receipt()
