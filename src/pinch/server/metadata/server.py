@@ -137,7 +137,7 @@ async def serve_metadata(settings: NodeSettings, bootstrap: bool, disk: DiskMoni
         reader = ChunkReader(pages, verifier, partial(create_missing_error, store))
         registry = RunRegistry(store, catalog)
         trace_endpoints = TraceEndpoints(traces, http, peer_addresses)
-        checkpoints = CheckpointFile(data_directory, fence, verifier)
+        checkpoints = CheckpointFile(disk, fence, verifier)
         tokens = TokenEndpoints(settings, store, catalog, signer, verifier, http)
         live_trace_endpoints = LiveTraceEndpoints(http, peer_addresses)
         caches = CacheEndpoints(settings, tokens)

@@ -105,6 +105,16 @@ class DiskMonitor:
             self.check_health()
 
     @contextlib.contextmanager
+    def open_data_directory(self) -> Iterator[Path]:
+        """Yield a path of the data directory that an unmount does not redirect to the empty mount point."""
+        descriptor = os.open(self.data_directory, os.O_PATH)
+        try:
+            self.check_directories()
+            yield Path(f"/proc/self/fd/{descriptor}")
+        finally:
+            os.close(descriptor)
+
+    @contextlib.contextmanager
     def track_operation(self, access: Access, path: str) -> Iterator[None]:
         """Detect a hang. One operation covers at most one file, one directory or one sync."""
         operation, started_at = self._stalls.start_operation(access, path), time.monotonic()

@@ -6,7 +6,6 @@ its epoch reveals metadata that has been rolled back.
 
 import asyncio
 import logging
-from pathlib import Path
 from typing import Literal
 
 import msgspec
@@ -16,8 +15,10 @@ from pinch.common.system.files import read_checked_file, write_checked_file
 from pinch.common.transport.tasks import repeat_forever
 from pinch.common.transport.tokens import Revocations, TokenVerifier
 from pinch.model.ownership import Placement
+from pinch.server.node.disk import DiskMonitor
 from pinch.server.storage.epoch import EpochFence
 
+CHECKPOINT_FILE_NAME = "checkpoint.bin"
 SAVE_INTERVAL_SECONDS = 1
 
 logger = logging.getLogger(__name__)
@@ -30,15 +31,15 @@ class Checkpoint(msgspec.Struct, frozen=True):
 
 
 class CheckpointFile:
-    def __init__(self, data_directory: Path, fence: EpochFence, verifier: TokenVerifier) -> None:
+    def __init__(self, disk: DiskMonitor, fence: EpochFence, verifier: TokenVerifier) -> None:
         """Add the saved revocations to `verifier`, and make `fence` refuse an epoch below the saved one."""
-        self._path = data_directory / "checkpoint.bin"
+        self._disk = disk
         self._fence = fence
         self._verifier = verifier
         self._lock = asyncio.Lock()
         self._saved = Checkpoint(Placement(), {})
         try:
-            self._saved = read_checked_file(self._path, Checkpoint)
+            self._saved = read_checked_file(disk.data_directory / CHECKPOINT_FILE_NAME, Checkpoint)
         except FileNotFoundError:
             pass
         except (OSError, FormatError) as error:
@@ -61,5 +62,9 @@ class CheckpointFile:
                 checkpoint.placement is not self._saved.placement
                 or checkpoint.revocations is not self._saved.revocations
             ):
-                await asyncio.to_thread(write_checked_file, self._path, checkpoint)
+                await asyncio.to_thread(self._write_checkpoint, checkpoint)
                 self._saved = checkpoint
+
+    def _write_checkpoint(self, checkpoint: Checkpoint) -> None:
+        with self._disk.open_data_directory() as directory:
+            write_checked_file(directory / CHECKPOINT_FILE_NAME, checkpoint)

@@ -35,7 +35,8 @@ def load_scrub_position(store: ChunkStore) -> ScrubPosition:
 
 def _save_scrub_position(store: ChunkStore, position: ScrubPosition) -> None:
     try:
-        write_private_file(store.data_directory / POSITION_FILE_NAME, msgspec.json.encode(position))
+        with store.disk.open_data_directory() as directory:
+            write_private_file(directory / POSITION_FILE_NAME, msgspec.json.encode(position))
     except OSError as error:
         if is_disk_fault(error):  # A full disk only makes a later process repeat some chunks.
             raise

@@ -81,7 +81,7 @@ async def serve_storage(settings: NodeSettings, disk: DiskMonitor) -> None:
             ),
         )
         endpoints = ChunkEndpoints(store, reader, fence, reconciler.describe_group)
-        checkpoints = CheckpointFile(data_directory, fence, verifier)
+        checkpoints = CheckpointFile(disk, fence, verifier)
 
         def list_peer_addresses() -> list[str]:
             members = checkpoints.get_checkpoint().placement.members
