@@ -7,7 +7,7 @@
 **Cause.** The tier always left 6 MiB to Pinch's other processes. Refetches only ended prediction processes.
 
 **Fix.** If the refetches occur without a prediction process, the tier takes those 6 MiB back. Blocks that an ended process had displaced no longer
-count: in a first version they did, and an allocation test had an OOM kill, probably since the margin was dropped without need.
+count, so that the margin is not dropped without need.
 
 **Cost.** The tier grows only during the second pass, which is still fetched again: 49 to 52 MiB for any of 2 to 30 passes. The tester's script allows 48, and so still
 exits with 1. Such a run then takes the 4 to 6 MiB more than at 585ef15 that K14 describes.

@@ -794,6 +794,22 @@ def test_subprocess_of_the_host_reads_its_version_without_importing_pinch(cluste
     assert (result.returncode, result.stdout) == (0, "1\n1 False\n"), result.stderr
 
 
+def test_subprocess_of_the_host_is_identified_when_it_connects(cluster, tmp_path, name):
+    """After `fire_and_forget`, the client's socket may be gone when the scheduler processes its graph."""
+    code = """
+        def hide_sockets():
+            import psutil
+            psutil.net_connections = lambda kind: []
+
+        client.run_on_scheduler(hide_sockets)
+        print(client.submit(read_url, url).result(), "pinch" in sys.modules)
+    """
+    expression = "subprocess.call([sys.executable, '-c', sys.argv[4], name, scheduler_path])"
+    arguments = name, tmp_path / "scheduler.json", expression, create_client(code, "distributed")
+    result = run_script(cluster, EARLY_CLUSTER, tmp_path, *arguments)
+    assert (result.returncode, result.stdout) == (0, "1 False\n"), result.stderr
+
+
 class TestWorkerWithBrokenInstallation:
     @pytest.fixture(params=["import absent_dependency", "raise OSError('incompatible library')"])
     def worker_variables(self, request, tmp_path):

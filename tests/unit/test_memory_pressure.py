@@ -1,10 +1,15 @@
 """The headroom of both cgroup versions, and the memory that the policy derives from it."""
 
+from unittest.mock import Mock
+
 import pytest
 
 from pinch.common.system import memory_headroom
+from pinch.model.digest import BLOCK_BYTES
 from pinch.policy.scheduler.budget import divide_budget
 from pinch.policy.scheduler.memory_pressure import MIN_SAMPLE_SECONDS, MemoryPressure, MemoryShare
+from pinch.policy.scheduler.scheduler import Scheduler
+from pinch.worker.agent import memory_monitor
 
 MIB = 1 << 20
 V1_FILES = {
@@ -71,3 +76,15 @@ def test_prediction_process_has_room_beside_a_small_tier_below_512_mib(limit_mib
     share = MemoryShare(divide_budget(budget_mib * MIB, budget_mib * MIB), limit_mib * MIB)
     share.read_bytes = 1024 * MIB
     assert share.has_room(24 * MIB)
+
+
+async def test_tier_shrinks_before_a_prediction_process_starts(monkeypatch):
+    """The agent may get no CPU time for a sample before the process and the analysis have allocated."""
+    gauge = Mock(limit_bytes=256 * MIB, read_headroom=lambda: 200 * MIB)
+    monkeypatch.setattr(memory_monitor, "HeadroomGauge", lambda: gauge)
+    budget = divide_budget(64 * MIB, 64 * MIB)
+    scheduler, arena = Scheduler(budget), Mock(slot_count=budget.memory_slot_count, get_allocated_bytes=int)
+    monitor = memory_monitor.MemoryMonitor(budget, scheduler, arena, Mock())
+    monitor.share.read_bytes = 48 * MIB
+    monitor.reserve_prediction_memory()
+    assert scheduler.cache.slot_count * BLOCK_BYTES == 18 * MIB and not scheduler.cache.excess_count

@@ -225,6 +225,7 @@ class InferenceHost:
         descriptors = {REQUEST_DESCRIPTOR: other_end.fileno(), READS_DESCRIPTOR: other_reads_end.fileno()}
         if self._access.resolve_scope() and self._access.descriptor is not None:
             descriptors[OWNER_DESCRIPTOR] = self._access.descriptor
+        self._memory.reserve_prediction_memory()
         with other_end, other_reads_end:
             process_id = self._process_id = spawn_process(descriptors)
         self._process_count += 1

@@ -45,9 +45,14 @@ class MemoryMonitor:
         self._loop = asyncio.get_running_loop()
         self._sample_memory()
 
+    def reserve_prediction_memory(self) -> None:
+        """Shrink the tier before a process starts. The reservation lasts until the next sample."""
+        self.share.prediction_bytes += PREDICTION_PROCESS_BYTES
+        self._resize_tier()
+        self._release_slots()
+
     def add_prediction_process(self, process_id: int, kill_process: Callable[[], None]) -> None:
         self._prediction_processes[process_id] = kill_process
-        self.share.prediction_bytes += PREDICTION_PROCESS_BYTES
 
     def remove_prediction_process(self, process_id: int) -> None:
         self._prediction_processes.pop(process_id, None)

@@ -50,6 +50,19 @@ def wrap_dask_methods() -> None:
     worker_type: Any = distributed.Worker
     execute_task, create_task_message = worker_type.execute, scheduler_type._task_to_msg
 
+    add_client = scheduler_type.add_client
+
+    @functools.wraps(add_client)
+    async def identify_and_add_client(
+        scheduler: Any, comm: Any, client: str, *rest: Any, **options: Any
+    ) -> Any:
+        # The client waits for the reply. It may have exited by the time that its graph is processed.
+        if is_client_in_other_process(scheduler, client):
+            from pinch.worker.client.dask_peers import identify_client
+
+            identify_client(client, comm)
+        return await add_client(scheduler, comm, client, *rest, **options)
+
     @functools.wraps(create_task_message)
     def create_task_message_with_import(scheduler: Any, task: Any, *arguments: Any, **options: Any) -> Any:
         message = create_task_message(scheduler, task, *arguments, **options)
@@ -94,7 +107,10 @@ def wrap_dask_methods() -> None:
     client_type._send_to_scheduler = send_message_with_pins
     scheduler_type._create_taskstate_from_graph = check_and_create_tasks
     scheduler_type._task_to_msg = create_task_message_with_import
+    scheduler_type.add_client = identify_and_add_client
     worker_type.execute = execute_task_in_context
+    for scheduler in list_instances("Scheduler"):
+        scheduler.handlers["register-client"] = scheduler.add_client
 
 
 def list_submitters(client: Any) -> list[ClientPins | None] | None:
