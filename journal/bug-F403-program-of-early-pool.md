@@ -11,7 +11,7 @@ then sets the run's variables.
 
 **Cost.** Until the agent exists, each message costs such a worker one `prlimit` for each ancestor. Then it imports the client.
 
-**Open.** The worker has not imported `pinch`, or has received no message since the first open.
+**Open.** The worker has not imported `pinch`, was forked during an import, or has received no message since the first open.
 
 ## Attempts
 

@@ -80,3 +80,25 @@ def test_pickle_of_a_chained_url_keeps_the_version(cluster, tmp_path, name, expr
     result = run_script(cluster, code, tmp_path, tmp_path / "pickle")
     result.check_returncode()
     assert result.stdout == "1\n"
+
+
+def test_worker_that_is_forked_during_an_import_serves_tasks_after_the_first_open(cluster, tmp_path, name):
+    code = """
+        import importlib, multiprocessing, sys, threading, pinch
+
+        is_locked, is_forked = threading.Event(), threading.Event()
+
+        def hold_import_lock():
+            with importlib._bootstrap._ModuleLockManager("pinch.worker.client.attachment"):
+                is_locked.set()
+                is_forked.wait()
+
+        threading.Thread(target=hold_import_lock).start()
+        is_locked.wait()
+        with multiprocessing.get_context("fork").Pool(1) as pool:
+            is_forked.set()
+            pinch.open(sys.argv[1])
+            print(pool.apply(abs, [-5]))
+    """
+    result = run_script(cluster, code, tmp_path, name)
+    assert (result.returncode, result.stdout) == (0, "5\n"), result.stderr

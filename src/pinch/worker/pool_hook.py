@@ -6,6 +6,7 @@ The programs that it starts then join the run. A task that follows the first ope
 Every process of Pinch imports this module, so it imports little.
 """
 
+import contextlib
 import functools
 import os
 import resource
@@ -17,6 +18,7 @@ from pinch.worker.client import own_record
 from pinch.worker.ipc.run_marker import RLIMIT_LOCKS
 
 _is_wrapped = False
+_can_import = True
 
 
 @functools.cache
@@ -45,16 +47,21 @@ def wrap_message_receipt() -> None:
 
     def receive_and_export(*arguments: object, **options: object) -> object:
         message = receive_bytes(*arguments, **options)
-        if "PINCH_AGENT" not in os.environ and own_record.is_multiprocessing_worker() and may_have_agent():
-            from pinch.worker.client.attachment import export_started_run
+        is_due = _can_import and "PINCH_AGENT" not in os.environ and own_record.is_multiprocessing_worker()
+        if is_due and may_have_agent():
+            with contextlib.suppress(ImportError), suppress_system_errors:  # An error would lose the message.
+                from pinch.worker.client.attachment import export_started_run
 
-            export_started_run()
+                export_started_run()
         return message
 
     Connection._recv_bytes = receive_and_export  # type: ignore[attr-defined]
 
 
 def wrap_in_fork() -> None:
+    """A module lock of another thread of the parent is never released here, so an import could hang."""
+    global _can_import
+    _can_import = not sys.modules["_frozen_importlib"]._module_locks
     if hasattr(sys.modules.get("multiprocessing.connection"), "Connection"):
         wrap_message_receipt()
 

@@ -24,7 +24,7 @@ from pinch.model.names import parse_reference
 from pinch.worker.client import failures, own_record
 from pinch.worker.client.dask_pins import has_dask_worker, is_dask_service
 from pinch.worker.client.deferred_reader import DeferredReader
-from pinch.worker.client.process_tree import find_main_pid, get_tree_address, has_had_agent
+from pinch.worker.client.process_tree import find_main_pid, has_had_agent
 from pinch.worker.client.reader import AgentClient, VersionReader
 from pinch.worker.client.received_pins import add_received_pin, find_received_pin
 from pinch.worker.client.submitted_jobs import is_submitted_job
@@ -292,7 +292,7 @@ copyreg.pickle(DeferredReader, reduce_reader)
 def export_started_run() -> None:
     """A dask worker's tasks may belong to other runs, so dask_programs.py decides for it."""
     if not (has_dask_worker() or is_independent_worker()) and has_had_agent(main_pid := find_main_pid()):
-        export_run(main_pid, request_run_pins(get_tree_address(main_pid)))
+        export_run(main_pid, {})  # A request for the pins could block the pool's queue.
 
 
 def inherit_submitter_pins() -> None:
