@@ -1,5 +1,6 @@
 """Known cases in which a mount gives no right answer and no failure, or outlives its use."""
 
+import contextlib
 import os
 import shlex
 import subprocess
@@ -7,7 +8,7 @@ import sys
 
 import pytest
 
-from pinch.worker.mount.mountpoint import is_mounted
+from pinch.worker.mount.mountpoint import detach_mount, is_mounted
 from pinch.worker.mount.processes import read_start_time
 from tests.faults.test_living_readers import remove_by_force, start_reader
 from tests.integration.test_concurrent_runs import InteractiveRun
@@ -30,6 +31,15 @@ def test_reader_finds_its_files_after_a_forced_unmount(cluster, tmp_path):
         (tmp_path / "data/first").read_bytes()
         unmount_by_force(tmp_path / "data")
         assert os.path.isfile(tmp_path / "data/second")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a mount gets no fallback links")
+def test_reader_finds_its_files_after_a_lazy_unmount_with_many_top_level_names(cluster, tmp_path):
+    version = cluster.publish_files({str(index): b"" for index in range(10_001)})
+    with start_mount(cluster, version, tmp_path):
+        (tmp_path / "data/0").read_bytes()
+        detach_mount(str(tmp_path / "data"))
+        assert os.path.isfile(tmp_path / "data/1")
 
 
 @pytest.mark.xfail(
@@ -121,6 +131,34 @@ def test_reader_from_outside_reads_while_a_failed_run_lasts(cluster, label, tmp_
     )
     end_run(analysis)
     assert result.stdout == b"one"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a live run's mount has no guard process")
+def test_reader_from_outside_finds_no_file_absent_after_a_kill_of_the_server(cluster, tmp_path):
+    """The reader may find the file, or block."""
+    run = InteractiveRun(
+        cluster, cluster.publish_files({"first": b"1", "second": b"2"}).label, tmp_path / "run"
+    )
+    code = "import os, sys; open(sys.argv[1]).read(); print(flush=True); input(); "
+    code += "sys.exit(not os.path.isfile(sys.argv[2]))"
+    command = [sys.executable, "-c", code, f"{run.path}/first", f"{run.path}/second"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as reader:
+        if not reader.stdout.readline():
+            pytest.fail("the reader failed before the kill")
+        run.kill_server()
+        end_run(run.analysis)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            reader.communicate(b"\n", timeout=TIMEOUT_SECONDS)
+        reader.kill()
+    assert reader.returncode != 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it sends the requests of a standing worker")
+def test_search_of_a_changed_file_fails_no_concurrent_run(cluster, label, tmp_path):
+    first, path = start_shell_run(cluster, label, tmp_path / "first", "echo changed > $PINCH_DATA/value")
+    second, _ = start_shell_run(cluster, label, tmp_path / "second")
+    subprocess.run(["grep", "-r", "absent", path], timeout=TIMEOUT_SECONDS, check=False)
+    assert [end_run(second), end_run(first)] == [0, 0]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the kernel refuses it without a request")

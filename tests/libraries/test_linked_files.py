@@ -215,12 +215,17 @@ def test_mne_reads_no_part_from_outside_the_version(cluster, tmp_path, path, spl
             'del file; path = path if os.path.exists(path) else "gain.txt"',
             marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no handle is in use"),
         ),
+        pytest.param(
+            'path = path if call_or_none(original_stat, path) else "gain.txt"',
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="that stat is not wrapped"),
+        ),
     ],
 )
 def test_unknown_library_takes_no_file_from_the_working_directory(cluster, tmp_path, statement):
     label = cluster.publish_files({"signal.bin": b"", "gain.txt": b"published"}).label
     (tmp_path / "gain.txt").write_text("unrelated")
     code = f"""
+        from os import stat as original_stat
         import contextlib, ctypes, glob, io, os, pathlib, sys, pinch
 
         original_open = open

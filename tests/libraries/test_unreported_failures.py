@@ -265,6 +265,21 @@ def test_native_exit_hides_no_failure(cluster, name, tmp_path, call, statement):
     assert (result.returncode, result.stdout) == (-signal.SIGSYS, "0\n"), result.stderr
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K7: only the main thread can set a handler")
+def test_native_exit_hides_no_failure_after_an_import_in_a_thread(cluster, name, tmp_path):
+    body = """
+        import ctypes, threading
+        (thread := threading.Thread(target=__import__, args=["pinch"])).start()
+        thread.join()
+        print(call_in_worker("fork", count_bytes, LIMITED), flush=True)
+        ctypes.CDLL(None)._exit(0)
+    """
+    result = run_script(cluster, create_script(body), tmp_path, name)
+    if result.stdout != "0\n":
+        pytest.fail(f"the worker swallowed no failure: {result}")
+    assert result.returncode != 0
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K7: a refusal installs no seccomp filter")
 @pytest.mark.parametrize("function_name", ["_exit", "exit"])
 def test_native_exit_hides_no_refusal(cluster, name, tmp_path, function_name):
