@@ -15,4 +15,4 @@
 Open: a reference file system, as kerchunk makes. fsspec derives no options from its references, so its pickle has only the caller's text and no object of
 Pinch. The loader cannot tell it from the same arguments in a new script, which must read the latest version. No fix is left to try.
 
-**Test.** `test_indirect_readers.py::test_pickle_of_a_chained_url_keeps_the_version`. Its last case is an expected failure.
+**Test.** `test_indirect_readers.py::test_pickle_of_a_chained_url_keeps_the_version`. Its case with references is an expected failure.

@@ -62,6 +62,10 @@ def test_program_of_a_worker_that_precedes_the_import_joins_the_run(cluster, tmp
             'fsspec.open("reference://a", fo={"a": [f"{root}/number"]}, remote_protocol="pinch")',
             marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="references are text"),
         ),
+        pytest.param(
+            'fsspec.core.OpenFile(fsspec.filesystem("zip", fo=f"{root}/data.zip"), "number")',
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the argument is text"),
+        ),
     ],
 )
 def test_pickle_of_a_chained_url_keeps_the_version(cluster, tmp_path, name, expression):
