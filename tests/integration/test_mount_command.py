@@ -360,10 +360,9 @@ def test_stop_waits_for_a_process_that_inherits_a_file_after_the_request(cluster
 
 def read_saved_modes(directory):
     state = json.loads((directory / "output/.pinch-overlay/changes.json").read_text())
-    return [change["mode"] & 0o777 for change in state["changes"]]
+    return [change.get("mode", 0) & 0o777 for change in state["changes"]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the state does not record the replacement")
 def test_removed_replacement_is_refused_after_a_killed_mount(cluster, version, tmp_path):
     with start_mount(cluster, version, tmp_path) as process:
         (tmp_path / "data/data.bin").unlink()
@@ -375,6 +374,40 @@ def test_removed_replacement_is_refused_after_a_killed_mount(cluster, version, t
     (tmp_path / "output/data.bin").unlink()
     options = ["--output-directory", tmp_path / "output"]
     assert cluster.run_pinch("run", version.label, *options, "true", check=False).returncode == 2
+
+
+@pytest.mark.parametrize("is_renamed", [False, True])
+def test_killed_mount_may_have_removed_a_recorded_replacement(cluster, version, tmp_path, is_renamed):
+    path = tmp_path / "data/data.bin"
+    with start_mount(cluster, version, tmp_path) as process:
+        path.unlink()
+        with open(path, "wb") as file:
+            os.fsync(file.fileno())
+        assert read_saved_modes(tmp_path) != [0]
+        server = get_helpers(process)[1]
+        if is_renamed:
+            path.rename(tmp_path / "data/renamed.bin")
+        else:
+            path.unlink()
+        server.kill()
+        process.kill()
+    detach_mount(str(tmp_path / "data"))
+    result = cluster.run_pinch(
+        "run", version.label, "--output-directory", tmp_path / "output", "ls", "{data}"
+    )
+    assert result.stdout == ("renamed.bin\n" if is_renamed else "")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the state does not record the replacement")
+def test_removed_replacement_of_an_earlier_release_is_refused(cluster, version, tmp_path):
+    run = ["run", version.label, "--output-directory", tmp_path / "output", "sh", "-c"]
+    cluster.run_pinch(*run, "echo new > {data}/data.bin")
+    state_path = tmp_path / "output/.pinch-overlay/changes.json"
+    state_path.write_text(
+        json.dumps(json.loads(state_path.read_text()) | {"changes": [{"path": "data.bin"}]})
+    )
+    (tmp_path / "output/data.bin").unlink()
+    assert cluster.run_pinch(*run, "true", check=False).returncode == 2
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="the kill races with the kernel's writeback")

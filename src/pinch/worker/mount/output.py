@@ -137,6 +137,7 @@ class OutputDirectory:
         self._is_resumed = False
         self._has_write_failure = False
         self.is_closing = False  # Whether the server has made its last change.
+        self._has_replacement_modes = False  # Whether this server's last `save_state` has written any.
         self._has_unknown_inputs = False
         self._is_default = path is None
         if path is None:
@@ -417,7 +418,18 @@ class OutputDirectory:
     ) -> None:
         state = State(FORMAT_VERSION, version.label, version.manifest_digest, changes)
         state.directory_times, state.pending_step = directory_times, pending_step
-        self._write_state(state if self.is_closing else remove_replacement_modes(state))
+        if pending_step or not (self.is_closing or self.is_standalone):
+            remove_replacement_modes(state)
+        has_modes = any(change.source is None and change.mode for change in changes)
+        self._has_replacement_modes |= has_modes  # `_write_state` can fail after its rename.
+        self._write_state(state)
+        self._has_replacement_modes = has_modes
+
+    def clear_replacement_modes(self) -> None:
+        """Call this before a replacement leaves its path on disk."""
+        if self._has_replacement_modes and (state := self.load_state()):
+            self._write_state(remove_replacement_modes(state))
+            self._has_replacement_modes = False
 
     def record_writer(self, version: Version) -> None:
         """Call this after `begin_writes`, so that a rollback restores the earlier writer."""

@@ -132,6 +132,7 @@ class Overlay:
             self._save_renames()
         self.begin_change(node)
         if node.is_stored:
+            self._prepare_unlink(parent, name)
             (self.remove_directory if node.is_directory else os.unlink)(self._get_child_path(parent, name))
         if node.has_patch:
             os.unlink(self.get_stored_path(node))
@@ -151,8 +152,10 @@ class Overlay:
         if node.is_stored:
             self._save_renames()
             self._store_directory(new_parent)
+            self._prepare_unlink(parent, name)
             removed_path = self._get_child_path(parent, name)
         elif replaced and (replaced.is_stored or replaced.has_patch):
+            self._prepare_unlink(new_parent, new_name)
             removed_path = self.get_stored_path(replaced) if replaced.has_patch else new_path
         is_recorded = has_version_node(node)
         is_pending = is_recorded and removed_path is not None and self.output.is_standalone
@@ -193,8 +196,25 @@ class Overlay:
         """Unless `includes_times`, the mtime of a directory alone is no reason to write the state."""
         self._sync_patches()
         if self.has_unsaved_changes or (includes_times and self.has_unsaved_times):
+            if self.output.is_standalone:  # After a power failure, a recorded replacement must exist.
+                for directory in filter(has_replacement, self.version_nodes.values()):
+                    self.sync_directory(directory)
             self.output.save_state(self.version, *self._list_records())
             self.has_unsaved_changes = self.has_unsaved_times = self._has_unsaved_renames = False
+
+    def sync_directory(self, directory: Node | None) -> None:
+        """Sync the changed names of `directory` and of its ancestors."""
+        while directory and directory.exists and self.has_state:
+            if directory in self.unsynced_directories and (directory.is_stored or not directory.links):
+                sync_path(self.get_stored_path(directory))
+                self.unsynced_directories.remove(directory)
+            directory = directory.links[0][0] if directory.links else None
+
+    def _prepare_unlink(self, parent: Node, name: bytes) -> None:
+        """After a kill, a replacement that this mount has deleted or renamed must not seem lost."""
+        if self.output.is_standalone and parent.source and name in parent.hidden_names:
+            self.output.clear_replacement_modes()
+            self.has_unsaved_changes = True
 
     def _list_records(self) -> tuple[list[Change], dict[str, int]]:
         nodes = self.version_nodes.values()
@@ -342,6 +362,8 @@ class Overlay:
             self.output.begin_writes()
             self.output.record_writer(self.version)
             self.has_unsaved_changes |= self.has_outdated_state
+            # `record_writer` has cleared the modes of an earlier mount's replacements.
+            self.has_unsaved_changes |= self.output.is_standalone and self.has_state
             self.has_changes = self.has_state = True
         self.has_unsaved_changes |= bool(node and node.source)
         if node and node.source and not node.is_directory:
@@ -390,6 +412,8 @@ class Overlay:
 
     def _link_node(self, parent: Node, name: bytes, node: Node) -> None:
         parent.attach_child(name, node)
+        if self.output.is_standalone and parent.source and name in parent.hidden_names:
+            self.has_unsaved_changes = True
         node.ctime_ns = self._touch_directory(parent)
 
     def _touch_directory(self, directory: Node) -> int:
@@ -468,6 +492,12 @@ def has_version_node(node: Node) -> bool:
     """Whether `node` is or contains an entry of the version, whose place the state records."""
     children = node.children.values() if node.is_directory else ()
     return node.source is not None or any(map(has_version_node, filter(None, children)))
+
+
+def has_replacement(node: Node) -> bool:
+    """Whether `node` is a directory in which a stored entry replaces one of the version."""
+    children = map(node.children.get, node.hidden_names) if node.is_directory else ()
+    return any(child and child.is_stored and not child.source for child in children)
 
 
 def undo_umask(path: bytes, mode: int) -> os.stat_result:

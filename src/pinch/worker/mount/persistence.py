@@ -22,12 +22,7 @@ SYNC_THREAD_COUNT = 16  # A file system commits concurrent syncs together.
 def sync_node(overlay: Overlay, node: Node) -> None:
     if not node.is_directory and (node.is_stored or node.has_patch):
         os.fsync(overlay.get_descriptor(node))
-    directory = node if node.is_directory else node.links[0][0] if node.links else None
-    while directory and directory.exists and overlay.has_state:
-        if directory in overlay.unsynced_directories and (directory.is_stored or not directory.links):
-            sync_path(overlay.get_stored_path(directory))
-            overlay.unsynced_directories.remove(directory)
-        directory = directory.links[0][0] if directory.links else None
+    overlay.sync_directory(node if node.is_directory else node.links[0][0] if node.links else None)
     overlay.save_changes()
 
 
