@@ -358,7 +358,7 @@ def test_background_process_reads_an_open_file_that_was_changed_and_deleted(run_
     assert (tmp_path / "content").read_bytes() == bytes(size).ljust(10_000, b"l")
 
 
-def test_late_writes_of_a_killed_server_are_moved_aside(run_shell, tmp_path):
+def test_late_writes_of_a_killed_server_are_moved_aside(cluster, run_shell, tmp_path):
     """The kill also drops dirty pages, for which a late marker may vouch."""
     os.mkfifo(resume := tmp_path / "resume")
     writer = f"(read line < {resume}; exec 3> marker; touch {tmp_path}/written; read line < {resume})"
@@ -369,8 +369,12 @@ def test_late_writes_of_a_killed_server_are_moved_aside(run_shell, tmp_path):
     for killed_pid in (server_pid, pid):
         os.kill(killed_pid, signal.SIGKILL)
     wait_until(lambda: not is_locked(tmp_path / "output"))
+    result = cluster.run_pinch("save", tmp_path / "output", "late-result", check=False)
+    assert result.returncode == 2 and "--output-directory DIRECTORY true" in result.stderr
     assert run_shell("cat early; [ ! -e marker ]").stdout == "early\n"
     assert list(tmp_path.glob("output/.pinch-overlay/failed-*/marker"))
+    cluster.run_pinch("save", tmp_path / "output", "late-result")
+    assert cluster.read_files("late-result") == {"early": b"early\n"}
 
 
 def test_no_late_write_follows_a_refused_late_open(label, start_late_writer, tmp_path):
@@ -385,6 +389,27 @@ except AdmissionError:
 """)
     start_late_writer("echo early > early", f"{sys.executable} {tmp_path}/step.py")()
     assert (tmp_path / "swallowed").exists() and not (tmp_path / "output/result").exists()
+
+
+@pytest.mark.parametrize("has_other_refusal", [False, True])
+def test_late_write_follows_a_handled_refusal(label, start_late_writer, tmp_path, has_other_refusal):
+    (tmp_path / "refused.py").write_text(f"""
+import contextlib, pinch
+with contextlib.suppress(pinch.AdmissionError):
+    pinch.open("{label}", cache_budget="1KiB")
+""")
+    (tmp_path / "step.py").write_text(f"""
+import runpy, subprocess, sys, pinch
+if {has_other_refusal}:
+    subprocess.run([sys.executable, "{tmp_path}/refused.py"])
+runpy.run_path("{tmp_path}/refused.py")
+pinch.open("{label}", cache_budget="64MiB")
+open("{tmp_path}/opened", "w").close()
+open("result", "w").close()
+""")
+    start_late_writer("echo early > early", f"{sys.executable} {tmp_path}/step.py")()
+    assert (tmp_path / "opened").exists()
+    assert (tmp_path / "output/result").exists() != has_other_refusal
 
 
 def test_no_late_write_follows_a_failure_of_a_handle_that_is_opened_late(label, start_late_writer, tmp_path):

@@ -301,6 +301,17 @@ def test_stop_waits_for_a_process_that_has_inherited_a_read_only_file(cluster, v
         assert process.wait(TIMEOUT_SECONDS) == 0
 
 
+def test_stop_ignores_a_deleted_local_file_at_the_mount_s_path(cluster, version, tmp_path):
+    (tmp_path / "data").mkdir()
+    with open(path := tmp_path / "data/data.bin", "wb") as file:
+        holder = subprocess.Popen(["cat"], stdin=subprocess.PIPE, stdout=file)
+    path.unlink()
+    with holder, start_mount(cluster, version, tmp_path) as process:
+        process.terminate()
+        assert "stays mounted" not in process.stderr.readline()
+        assert process.wait(TIMEOUT_SECONDS) == 0
+
+
 def test_stop_ignores_a_process_that_shares_the_sender_s_log(cluster, version, tmp_path):
     with (
         start_mount(cluster, version, tmp_path) as process,

@@ -37,6 +37,15 @@ def test_rewritten_file_that_the_user_has_removed_stays_in_the_dataset(
     assert cluster.read_files(version.dataset_name) == FILES | {"result": b"1\n"}
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the directory's mtime names no entry")
+def test_replaced_array_is_saved_after_the_user_has_removed_a_scratch_file(cluster, tmp_path):
+    version, output_directory = cluster.publish_files(FILES), tmp_path / "output"
+    script = "rm -r array; mkdir array; echo 1 | tee array/.zarray array/0 array/scratch"
+    run_shell(cluster, version, output_directory, script)
+    (output_directory / "array/scratch").unlink()
+    assert cluster.run_pinch("save", output_directory, version.dataset_name, check=False).returncode == 0
+
+
 @pytest.mark.parametrize("is_continued", [False, True])
 def test_deletions_apply_after_the_user_has_removed_a_new_file(cluster, tmp_path, is_continued):
     version, output_directory = cluster.publish_files(FILES), tmp_path / "output"

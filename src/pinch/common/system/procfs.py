@@ -44,6 +44,19 @@ def read_descriptor_flags(pid: int, descriptor: int) -> int:
     return int(line or b"0", 8)
 
 
+def read_descriptor_device(pid: int, descriptor: int) -> str | None:
+    """Return the "major:minor" of the descriptor's mount, or None if the process's namespace lacks it.
+
+    Unlike `stat`, this sends no request to a FUSE server.
+    """
+    mount_id = read_process_file(pid, f"fdinfo/{descriptor}").partition(b"mnt_id:")[2].split()[:1]
+    with suppress_system_errors, open(f"/proc/{pid}/mountinfo", "rb") as mounts:
+        return next(
+            (fields[2].decode() for fields in map(bytes.split, mounts) if fields[:1] == mount_id), None
+        )
+    return None
+
+
 def parse_process_status(data: bytes) -> ProcessStatus:
     """`data` is the content of /proc/PID/stat, or empty if the process is gone."""
     if not data:

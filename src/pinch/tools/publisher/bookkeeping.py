@@ -66,7 +66,9 @@ def load_output_state(directory: bytes) -> State | None:
         return None
     if has_unfinished_writes(directory):
         raise OutputError(
-            "it is an output directory with the writes of a run that has failed or not ended: run it again"
+            "it is an output directory with the writes of a run that has failed or not ended: run it again. "
+            "If the run has succeeded and only its background process was killed, first move that process's "
+            "unfinished writes aside with `pinch run DATASET@VERSION --output-directory DIRECTORY true`"
         )
     try:
         return OutputDirectory(os.fsdecode(directory), None, False).load_state()

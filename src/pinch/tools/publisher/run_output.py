@@ -143,7 +143,11 @@ class RunOutput(LocalSource):
                         )
                         raise create_source_error(self.root, path, problem)
                     if self._is_discarded_chunk(path):
-                        raise self._create_removal_error(path, root)
+                        advice = (
+                            ". If the run never wrote it, and only other entries of its directory have changed "
+                            f"since, use `pinch publish --base` with `--remove {os.fsdecode(root)}`"
+                        )
+                        raise self._create_removal_error(path, root, advice)
         for path in self._filter.dangling_links:
             await self._check_inherited_target(base, path)
         origin = history.find_tree(self._output.state.manifest_digest) if self._output else None
@@ -169,11 +173,11 @@ class RunOutput(LocalSource):
             for name in (b".zarray", b"zarr.json")
         )
 
-    def _create_removal_error(self, path: bytes, root: bytes) -> Exception:
+    def _create_removal_error(self, path: bytes, root: bytes, advice: str = "") -> Exception:
         problem = (
             f"it was removed from the output directory after run {self._run.run_id}, and the save "
             f"would remove it from the dataset: put it back, or exclude ./{os.fsdecode(root)} to keep it "
-            "as it is in the dataset"
+            f"as it is in the dataset{advice}"
         )
         return create_source_error(self.root, path, problem)
 

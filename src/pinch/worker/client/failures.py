@@ -118,7 +118,7 @@ def store_failure(error: PinchError, subject: str) -> bool:
     failure = Failure.from_error(error)
     # After their end, this process has its own agent, but may write to their mounts.
     for address in os.environ.get(RUNS_VARIABLE, "").split():
-        announce_failure(address)
+        announce_failure(address, key if subject else "")
     main_pid = find_main_pid()
     entry = Failed(key, error.exit_status, failure.text)
     records = [record for record in find_reporting_records(main_pid) if record.append_entry(entry)]
@@ -177,6 +177,8 @@ def flush_and_exit(exit_status: int) -> NoReturn:
 
 def withdraw_failure(subject: str) -> None:
     _recorded_keys.discard(key := create_failure_key(subject))
+    for address in os.environ.get(RUNS_VARIABLE, "").split():
+        announce_failure(address, key, is_withdrawn=True)
     for record in find_reporting_records(find_main_pid()):
         record.withdraw_failure(key)
 

@@ -11,7 +11,12 @@ from collections.abc import Callable
 import msgspec
 
 from pinch.common.system.notices import print_notice
-from pinch.common.system.procfs import read_descriptor_flags, read_descriptor_links, read_process_status
+from pinch.common.system.procfs import (
+    read_descriptor_device,
+    read_descriptor_flags,
+    read_descriptor_links,
+    read_process_status,
+)
 from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES
 from pinch.worker.mount.descendants import Descendants, kill_descendants
 from pinch.worker.mount.guard import MountGuard, is_standard_error_awaited
@@ -110,7 +115,10 @@ class MountLifetime:
         for pid in set(iterate_pids()) - {os.getpid()}:
             if any(
                 link.startswith(prefix)
-                for link in {*read_descriptor_links(pid).values()} - self._ignored_links
+                and link not in self._ignored_links
+                # A deleted local file, or a file in another mount namespace, can have such a path too.
+                and read_descriptor_device(pid, descriptor) in (None, self._mount_point.device)
+                for descriptor, link in read_descriptor_links(pid).items()
             ):
                 self._server.readers.add_thread(pid)
 
