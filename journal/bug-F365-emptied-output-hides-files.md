@@ -4,12 +4,17 @@
 
 **Cause.** A rewrite is a record of a deletion and an ordinary file. The record applied without the file.
 
-**Fix.** A mount refuses a directory that lacks a file which its state records as a replacement, with status 2. That mark is written only when a mount closes, so a kill between a deletion and its record refuses nothing.
+**Fix.** A mount refuses a directory that lacks a file which its state records as a replacement, with status 2. A run writes that mark when its mount closes. `pinch mount` writes it with every state,
+after a sync of the file's directories, and removes all marks before it deletes or renames a replacement, so a kill refuses nothing.
 
-**Test.** `tests/integration/test_mount_command.py::test_removed_replacement_is_absent_only_if_a_mount_has_removed_it`.
+**Tests.** `tests/integration/test_mount_command.py`: `test_removed_replacement_is_absent_only_if_a_mount_has_removed_it`, `test_removed_replacement_is_refused_after_a_killed_mount` and
+`test_killed_mount_may_have_removed_a_recorded_replacement`.
 
-**Cost.** The state of an earlier release, or of a killed `pinch mount`, has no such marks until the next writer. A missing file then still counts as deleted.
-`tests/integration/test_mount_command.py::test_removed_replacement_is_refused_after_a_killed_mount` is the expected failure.
+**Cost.** Under `pinch mount`, 300 rounds of deleting a replacement, creating it and `fsync` took 7.5 to 8.1 s instead of 1.6 to 2.1 s, on a busy machine. Without `fsync`, both took 0.1 to 0.3 s.
+Such a deletion also needs space for a state.
+
+**Still open.** The state of an earlier release has no marks until the next writer. Nor has that of a `pinch mount` that is killed before its next periodic save, about a second after its first change or such a deletion.
+A missing file then still counts as deleted. `test_removed_replacement_of_an_earlier_release_is_refused` is the expected failure.
 
 ## Proof
 
@@ -18,4 +23,4 @@ For a state without marks, such as that of an earlier release, a rewritten file 
 ## Attempts
 
 Marks were written with every state. That test passed, but `test_removed_replacement_is_absent_only_if_a_mount_has_removed_it[True]` failed: a directory was refused after a deletion in the mount and a kill.
-Removing the marks before each such deletion would narrow the case, at the price of a synced state per deletion and synced directories per state. It was not built.
+Removing the marks before each such deletion repaired that, and is the present design.
