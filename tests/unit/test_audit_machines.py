@@ -110,3 +110,17 @@ def test_damaged_holder_pulls_a_chunk_that_only_one_other_failure_domain_has(pee
     peers = {index: Member("n", "", item, machine_id=f"m{index}") for index, item in enumerate(peer_domains)}
     selected = select_single_copies(inventories, peers, Member("n", "", "b", machine_id="own"))
     assert selected[0].chunks == {"dataset": ["chunk"] * is_pulled}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the group does not record when its move began")
+def test_original_owners_stay_distinct_if_an_earlier_release_has_written_the_growth():
+    members = [Member(f"n{index}", f"a:{index}", f"n{index}", True, False, "a") for index in range(2)]
+    placement = update_placement(Placement(), list(members))
+    members += [Member(f"n{index}", f"b:{index}", "b") for index in (2, 3)]
+    placement = update_placement(placement, list(members))
+    for index in (2, 3):
+        members[index] = msgspec.structs.replace(members[index], is_live=True, machine_id="b")
+        placement = update_placement(placement, list(members))
+    for group in placement.groups:
+        earlier_group = msgspec.structs.replace(group, move_epoch=0)
+        assert [find_equivalent_holder(members, earlier_group, holder) for holder in (0, 1)] == [0, 1]
