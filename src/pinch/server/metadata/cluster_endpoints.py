@@ -150,7 +150,7 @@ class ClusterEndpoints:
         audit = await self._auditor.update_dataset(dataset, since, timeout_seconds, hashed_since)
         is_running = audit.started_at < since
         status = ReplicationStatus(
-            placement.epoch, 0, ChunkDamage(), ChunkDamage(), not is_running, is_running
+            placement.epoch, 0, ChunkDamage(), ChunkDamage(), audit.is_complete and not is_running, is_running
         )
         if damage := audit.damage.get(version.label):
             (await self._catalog.load_dataset(name)).find_version(str(version.number))  # Unless collected.

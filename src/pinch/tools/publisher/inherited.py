@@ -66,6 +66,8 @@ async def wait_for_inherited_chunks(
         elif allows_damage:
             return status.epoch
         elif status.is_audit_running:
+            if wait := waits.get(False):  # A restarted node hashes again, which may exceed timeout_seconds.
+                waits[False] = wait[0] + time.monotonic() - sent_at, wait[1]
             max_audit_age_ms = int(1000 * (time.monotonic() - since))
             continue
         elif status.error:

@@ -1,0 +1,60 @@
+"""An append waits for an audit in which every live holder has hashed its files."""
+
+import time
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+from aiohttp.test_utils import make_mocked_request
+
+from pinch.common.errors import UnavailableError
+from pinch.common.transport.client import decode_message
+from pinch.model.messages import ChunkDamage, ReplicationStatus
+from pinch.model.ownership import Placement
+from pinch.server.metadata import cluster_endpoints
+from pinch.server.metadata.auditor import DatasetAudit
+from pinch.tools.publisher import inherited
+
+
+@pytest.mark.parametrize("is_complete", [False, True])
+async def test_audit_without_damage_is_current_only_if_it_is_complete(monkeypatch, is_complete):
+    monkeypatch.setattr(cluster_endpoints, "get_claims", Mock())
+    endpoints = Mock(
+        _catalog=Mock(load_dataset=AsyncMock(return_value=Mock())),
+        _fence=Mock(refresh_placement=AsyncMock(return_value=Placement())),
+        _monitor=Mock(probe_nodes=AsyncMock(return_value={})),
+    )
+    endpoints._auditor.update_dataset = AsyncMock(
+        side_effect=lambda *_: DatasetAudit(time.monotonic(), {}, is_complete)
+    )
+    request = make_mocked_request("GET", "/?max_audit_age_ms=0", match_info={"name": "study", "number": "1"})
+    response = await cluster_endpoints.ClusterEndpoints._get_replication(endpoints, request)
+    status = decode_message(response.body, ReplicationStatus)
+    assert (status.is_audit_current, status.is_audit_running) == (is_complete, False)
+
+
+async def wait_for_audits(monkeypatch, outcomes):
+    """Each of `outcomes` answers one request, which takes 10 s of a simulated clock. The timeout is 25 s."""
+    clock = Mock(monotonic=Mock(return_value=0))
+    remaining_outcomes = iter(outcomes)
+
+    async def send_request(*arguments, **options):
+        clock.monotonic.return_value += 10
+        outcome = next(remaining_outcomes)
+        return ReplicationStatus(
+            7, 0, ChunkDamage(), ChunkDamage(), outcome == "complete", outcome == "running"
+        )
+
+    monkeypatch.setattr(inherited, "time", clock)
+    monkeypatch.setattr(inherited, "POLL_INTERVAL_SECONDS", 0)
+    monkeypatch.setattr(inherited, "decode_message", lambda status, _: status)
+    metadata = Mock(send_request=send_request, addresses=["replica"])
+    return await inherited.wait_for_inherited_chunks(metadata, Mock(), lambda path: True, False, 25)
+
+
+async def test_long_audit_between_two_restarts_does_not_use_the_timeout(monkeypatch):
+    assert await wait_for_audits(monkeypatch, ["incomplete", *["running"] * 9, "incomplete", "complete"]) == 7
+
+
+async def test_audits_that_stay_incomplete_time_out(monkeypatch):
+    with pytest.raises(UnavailableError, match="no audit has confirmed"):
+        await wait_for_audits(monkeypatch, ["running", "incomplete"] * 9)
