@@ -144,7 +144,7 @@ class RunOutput(LocalSource):
                         raise create_source_error(self.root, path, problem)
                     if self._is_discarded_chunk(path):
                         advice = (
-                            ". If the run never wrote it, and only other entries of its directory have changed "
+                            ". If the run never wrote it, and only other entries there have changed "
                             f"since, use `pinch publish --base` with `--remove {os.fsdecode(root)}`"
                         )
                         raise self._create_removal_error(path, root, advice)
