@@ -20,3 +20,10 @@ in which only some threads are deadlocked, or a hang before the analysis starts,
 
 **Cost.** Fewer concurrent misses under low limits, and one thread in the launcher. If more threads are stalled at `--max-fetch` than the agent has descriptors, `pinch limit`
 waits behind them.
+
+## Open: a helper that spins or is partly deadlocked
+
+A fix was **not attempted**. The detector counts any running or waking thread as progress. A limit on CPU time would also kill a busy, healthy helper, so a fix needs a heartbeat
+from the agent's event loop, and the age of the mount server's oldest request. No such hang has been reported in a real run.
+
+The expected failure is `unit/test_hang_detector.py::test_hung_process_with_a_running_thread_is_killed`, with small programs in the helpers' roles.

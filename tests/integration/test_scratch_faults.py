@@ -1,5 +1,6 @@
 """A scratch disk that fills or fails during a run, and `ulimit`."""
 
+import contextlib
 import hashlib
 import json
 import os
@@ -7,12 +8,16 @@ import resource
 import shutil
 import subprocess
 import sys
+import tempfile
 
 import pytest
 
+from pinch.worker.fetch.disk_copier import DISK_TIMEOUT_SECONDS
+from tests.faults.test_known_issues import check_symptom, mark_known_issue
+from tests.support.cluster import PINCH_COMMAND
 from tests.support.runs import Analysis
 from tests.support.trees import create_random_bytes
-from tests.support.waiting import wait_until
+from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
 MIB = 1 << 20
 CONTENT = create_random_bytes(96 * MIB, 1)
@@ -130,6 +135,40 @@ def test_run_ends_while_its_scratch_disk_hangs(cluster, tmp_path, scratch_direct
         subprocess.run(["fsfreeze", "--unfreeze", scratch_directory], check=True)
 
 
+@pytest.mark.parametrize(
+    ("variable", "options"),
+    [("PINCH_CACHE_DIR", []), ("PINCH_CACHE_DIR", ["--cache-budget", "200MiB"]), ("SLURM_TMPDIR", [])],
+)
+def test_run_starts_while_its_scratch_disk_hangs(
+    cluster, version, tmp_path, scratch_directory, variable, options
+):
+    variables = {"SLURM_MEM_PER_NODE": "64", "PINCH_CACHE_DIR": "", variable: str(scratch_directory)}
+    # An explicit budget above the version's size must still raise the default --max-fetch.
+    options = ["--stall-timeout", "5", *(options or ["--max-fetch", "100%"])]
+    subprocess.run(["fsfreeze", "--freeze", scratch_directory], check=True)
+    try:
+        outcome = Analysis(cluster, version.label, CHECKSUM, tmp_path, options, variables=variables).finish()
+    finally:
+        subprocess.run(["fsfreeze", "--unfreeze", scratch_directory], check=True)
+    assert outcome.stdout == hashlib.md5(CONTENT).hexdigest() + "\n"
+    assert "the cache has no disk tier" in outcome.stderr
+
+
+@mark_known_issue("only a run's agent probes the scratch disk with a timeout")
+def test_doctor_ends_while_the_scratch_disk_hangs(cluster, scratch_directory):
+    environment = cluster.environment | {"PINCH_CACHE_DIR": str(scratch_directory)}
+    subprocess.run(["fsfreeze", "--freeze", scratch_directory], check=True)
+    try:
+        process = subprocess.Popen([*PINCH_COMMAND, "doctor"], env=environment)
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            process.wait(3 * DISK_TIMEOUT_SECONDS)
+        is_running = process.poll() is None
+    finally:
+        subprocess.run(["fsfreeze", "--unfreeze", scratch_directory], check=True)
+    process.wait(TIMEOUT_SECONDS)
+    check_symptom(is_running, "pinch doctor ended only after the disk was unfrozen")
+
+
 def test_runs_of_a_shared_agent_return_their_shares_while_its_disk_hangs(
     cluster, version, tmp_path, scratch_directory
 ):
@@ -165,6 +204,20 @@ def test_overlay_is_a_disk_only_if_its_upper_layer_is(tmp_path, scratch_director
     """
     free_bytes = int(subprocess.check_output(["unshare", "--mount", "sh", "-c", script]))
     assert (free_bytes > 0) == (upper_type == "ext4")
+
+
+@mark_known_issue("FUSE hides the type of the file system below it")
+def test_fuse_overlay_on_tmpfs_is_no_disk(cluster, version, tmp_path):
+    """A run's own mount is a FUSE overlay, whose upper layer is the output directory."""
+    code = """
+        import os
+        from pinch.worker.agent.scratch import get_free_disk_bytes
+        print(get_free_disk_bytes(os.environ["PINCH_DATA"]))
+    """
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        options = ["--output-directory", f"{directory}/output"]
+        free_bytes = int(Analysis(cluster, version.label, code, tmp_path, options).finish().stdout)
+    check_symptom(free_bytes > 0, free_bytes)
 
 
 def test_budget_beyond_the_tables_is_lowered_openly_or_refused(cluster, version, tmp_path, scratch_directory):

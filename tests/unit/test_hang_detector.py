@@ -14,6 +14,7 @@ import pytest
 from pinch.common.system.procfs import read_process_file, read_thread_state
 from pinch.worker.run import hang_detector
 from pinch.worker.run.hang_detector import HangDetector
+from tests.faults.test_known_issues import check_symptom, mark_known_issue
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
 DEADLOCK = "import threading; threading.Event().wait()"
@@ -138,3 +139,23 @@ def test_signal_does_not_shorten_the_timeout_of_a_later_hang(notices):
             run_checks(detector, 1)
         run_checks(detector, 40)
         assert notices[0] == "the agent was killed after hanging for 30 s"
+
+
+@mark_known_issue("a running thread counts as progress")
+@pytest.mark.parametrize(
+    ("role", "code"),
+    [
+        ("agent", "while True: pass"),
+        ("mount server", "while True: pass"),
+        ("mount server", "threading.Thread(target=threading.Event().wait).start()\nwhile True: pass"),
+    ],
+    ids=["spinning agent", "spinning server", "partly deadlocked server"],
+)
+def test_hung_process_with_a_running_thread_is_killed(role, code, notices):
+    with subprocess.Popen([sys.executable, "-c", f"import threading\n{code}"]) as process:
+        try:
+            run_checks(create_detector(process, role), 2 * LONGEST_TIMEOUT_SECONDS)
+            assert notices or process.poll() is None
+        finally:
+            process.kill()
+    check_symptom(not notices, "no process was killed")

@@ -18,6 +18,7 @@ from pinch.policy.inference.protocol import FRAME_HEADER
 from pinch.policy.scheduler.budget import divide_budget
 from pinch.worker.agent.inference import InferenceHost
 from pinch.worker.agent.session import Services, Session
+from tests.faults.test_known_issues import check_symptom, mark_known_issue
 
 BUDGET = divide_budget(16 << 20, 16 << 20)
 DIRECTORY = Entry(stat.S_IFDIR | 0o755, 0, 0)
@@ -85,6 +86,18 @@ async def test_datasets_share_the_budget_for_pages_and_traces():
     assert sum(chunk.size for cache in caches for chunk in run.pages if chunk in cache) <= BUDGET.page_bytes
     segments = [item[2] for session in sessions for item in session.traces.library.get_loaded_segments()]
     assert sum(segment.memory_bytes for segment in segments) <= BUDGET.trace_bytes
+
+
+@mark_known_issue("each dataset has its own open trace segment")
+async def test_open_trace_segments_of_all_datasets_fit_the_budget():
+    run, used_bytes = Run(), 0
+    for index in range(40):
+        session = run.open_session([path := b"%d" % index])
+        file = await run.call_for_reader(session, session.manifest.find_file, path)
+        for number in range(MAX_ACCESS_COUNT - 1):
+            session.traces.library.record_access(Access(0, file, 0, 1, index + number / 10**6))
+        used_bytes += session.traces.library.open_segment.memory_bytes
+    check_symptom(used_bytes > BUDGET.metadata_bytes, f"{used_bytes} > {BUDGET.metadata_bytes}")
 
 
 async def test_guessed_pages_that_evict_each_other_cause_no_storm():

@@ -14,6 +14,7 @@ from pinch.model.digest import BLOCK_BYTES
 from pinch.model.manifest import PageMissingError
 from pinch.model.names import parse_reference
 from pinch.model.protocol import Admission
+from pinch.policy.scheduler.budget import Budget
 from pinch.policy.scheduler.limit import UNLIMITED_BYTES, resolve_max_fetch
 from pinch.policy.scheduler.scheduler import Scheduler
 from pinch.worker.agent.admission import AdmissionClient
@@ -29,7 +30,7 @@ from pinch.worker.agent.page_requests import PageRequests
 from pinch.worker.agent.reads import MIN_POLL_SECONDS, ReadTracker
 from pinch.worker.agent.record import RunRecord
 from pinch.worker.agent.report import create_report
-from pinch.worker.agent.scratch import ScratchFile, get_cache_directory, resolve_budget
+from pinch.worker.agent.scratch import ScratchFile, get_cache_directory
 from pinch.worker.agent.server import Reader, ReaderServer
 from pinch.worker.agent.session import Services, Session
 from pinch.worker.agent.suspension import SuspensionMeter
@@ -62,6 +63,7 @@ class Agent:
     def __init__(
         self,
         settings: AgentSettings,
+        budget: Budget,
         listener: socket.socket,
         admissions: AdmissionClient,
         lease: "Lease | None",
@@ -77,7 +79,6 @@ class Agent:
         self._is_finished = False
         self._poll_seconds = MIN_POLL_SECONDS
         self._admissions = admissions
-        budget = resolve_budget(settings.budget_bytes) if lease is None else lease.budget
         self._arena = GuardedArena(budget.memory_slot_count)
         self._scratch_file = None
         if budget.disk_slot_count:

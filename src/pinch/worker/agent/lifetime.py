@@ -115,11 +115,15 @@ async def serve(
             stack.push_async_callback(admissions.withdraw_unclaimed)
             await import_modules()
             from pinch.worker.agent.agent import Agent
+            from pinch.worker.agent.scratch import resolve_budget_with_timeout
 
+            budget = (
+                lease.budget if lease else await resolve_budget_with_timeout(launch.settings.budget_bytes)
+            )
             gc.freeze()
             gc.set_threshold(20_000)
             gc.enable()
-            agent = Agent(launch.settings, listener, admissions, lease, launch.memory_descriptor)
+            agent = Agent(launch.settings, budget, listener, admissions, lease, launch.memory_descriptor)
             stack.push_async_callback(agent.close, exit_status=1)
             if launch.unreported_script:
                 stack.callback(report_script, agent, launch.unreported_script)

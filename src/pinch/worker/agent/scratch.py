@@ -1,5 +1,6 @@
 """Scratch space: where it is, how much of it a cache takes by default, and the cache's file in it."""
 
+import asyncio
 import contextlib
 import errno
 import fcntl
@@ -18,6 +19,7 @@ from pinch.model.digest import BLOCK_BYTES
 from pinch.model.names import format_size
 from pinch.policy.scheduler.budget import MIN_BUDGET_BYTES, Budget, divide_budget
 from pinch.worker.fetch.block_file import BlockFile, get_free_bytes
+from pinch.worker.fetch.disk_copier import DISK_TIMEOUT_SECONDS
 
 MAX_DEFAULT_MEMORY_BYTES = 2 << 30
 # The tables of a disk tier this many times the memory take, with their margin, 28% of that memory.
@@ -85,6 +87,26 @@ def resolve_budget(budget_bytes: int | None) -> Budget:
             )
         print_notice(f"{limit}, so the lower budget is in force")
     return budget
+
+
+async def resolve_budget_with_timeout(budget_bytes: int | None) -> Budget:
+    """Like `resolve_budget`, but without a disk tier if creating a scratch file exceeds the disk's timeout.
+
+    The reservation of `budget_bytes` has no timeout, since a healthy disk may take long for it.
+    """
+    total_bytes = get_default_memory_bytes() if budget_bytes is None else budget_bytes
+    budget = divide_budget(total_bytes, get_max_memory_bytes())
+    if budget_bytes is None or budget.disk_slot_count:
+        probe = asyncio.to_thread(lambda: get_free_disk_bytes(create_cache_directory()))
+        try:
+            await asyncio.wait_for(probe, DISK_TIMEOUT_SECONDS)
+        except TimeoutError:
+            print_notice(
+                f"the scratch disk has not responded for {DISK_TIMEOUT_SECONDS} s, so the cache has no "
+                "disk tier. Set PINCH_CACHE_DIR to a directory on another disk"
+            )
+            return budget._replace(disk_slot_count=0)
+    return resolve_budget(budget_bytes)
 
 
 def get_free_disk_bytes(directory: Path) -> int:
