@@ -24,3 +24,5 @@ At 6056c53 and again at 0e3a15e, on a busy machine:
 
 At 6056c53, the second one first stopped in its second round, with an error of its own: it looks for the server's descriptor of `/dev/fuse` once, as the analysis starts, and found none. The server receives that
 descriptor while the analysis starts. Its results above are from a copy that waits for it. Unchanged, it had passed the same 60 rounds a few fixes earlier.
+
+At a8f31f1, both ran unchanged: seeds 100 to 114 showed no difference, and 30 rounds of seed 2 no violation.

@@ -24,6 +24,8 @@ exclusions, deletes versions, and exports versions, directories and files to one
 | The testers' saves | 34 equal, 6 refused | 18 equal, 2 refused |
 | The testers' derivations | 15 versions, one dataset begun by 820a07a | 7 versions |
 
+At a8f31f1, from seed 100, they ran 30 saves (20 with exclusions), 44 exports and 29 refusals, 17 equal and 3 refused saves, and 6 derived versions.
+
 None found a violation. The export's model checks no refusal for being needed, and a run of 200 s did not find F314 at f88f234, so that bug rests on its own tests.
 
 The testers' load of appends and exports under kills and pauses once reported that four exports of version 14 differed from its model. The model is wrong. It credits a change to the version that the command

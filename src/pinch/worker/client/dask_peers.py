@@ -1,6 +1,7 @@
 """Finds the process of a dask client that has not imported pinch, by its connection to the scheduler."""
 
 import os
+import time
 from typing import Any
 from urllib.parse import urlsplit
 
@@ -12,7 +13,10 @@ from pinch.worker.client.process_tree import find_creator_pid, find_main_pid
 from pinch.worker.client.task_workers import get_run_address
 from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE
 
+SCAN_LIFETIME_SECONDS = 1  # Later, another process may have a closed connection's port.
+
 _is_own_client: dict[str, bool] = {}  # By client ID.
+_last_scan: tuple[float, dict[object, int | None]] = 0.0, {}  # Its time, and each connection's process.
 
 
 def identify_client(client_id: str, connection: Any) -> None:
@@ -38,10 +42,14 @@ def is_process_of_own_run(pid: int | None) -> bool:
 
 
 def find_client_pid(client_address: str, scheduler_address: str) -> int | None:
-    """Return None for another user or machine."""
+    """Return None for another user or machine. Concurrent clients share a scan, which is slow."""
+    global _last_scan
     client, scheduler_port = urlsplit(client_address), urlsplit(scheduler_address).port
-    with suppress_system_errors:
-        for item in psutil.net_connections("tcp"):
-            if item.laddr == (client.hostname, client.port) and item.raddr[1:] == (scheduler_port,):
-                return item.pid
-    return None
+    key = (client.hostname, client.port), (scheduler_port,)
+    scan_time, pids = _last_scan
+    if key not in pids or time.monotonic() - scan_time > SCAN_LIFETIME_SECONDS:
+        pids = {}
+        with suppress_system_errors:
+            pids = {(item.laddr, item.raddr[1:]): item.pid for item in psutil.net_connections("tcp")}
+        _last_scan = time.monotonic(), pids
+    return pids.get(key)
