@@ -215,8 +215,9 @@ def test_mne_reads_no_part_from_outside_the_version(cluster, tmp_path, path, spl
             'del file; path = path if os.path.exists(path) else "gain.txt"',
             marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no handle is in use"),
         ),
+        'path = path if call_or_none(original_stat, path) else "gain.txt"',
         pytest.param(
-            'path = path if call_or_none(original_stat, path) else "gain.txt"',
+            'path = path if call_or_none(stored_functions["stat"], path) else "gain.txt"',
             marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="that stat is not wrapped"),
         ),
     ],
@@ -229,6 +230,7 @@ def test_unknown_library_takes_no_file_from_the_working_directory(cluster, tmp_p
         import contextlib, ctypes, glob, io, os, pathlib, sys, pinch
 
         original_open = open
+        stored_functions = dict(stat=os.stat)
 
         def call_or_none(function, *arguments):
             with contextlib.suppress(OSError):
@@ -245,6 +247,24 @@ def test_unknown_library_takes_no_file_from_the_working_directory(cluster, tmp_p
         pytest.fail(f"the script neither succeeded nor was refused: {result}")
     assert (result.returncode, result.stdout) == (2, "")
     assert "cannot find gain.txt" in result.stderr or "cannot list ." in result.stderr
+
+
+def test_reading_a_name_loads_no_lazy_module_and_keeps_stat_picklable(cluster, tmp_path):
+    label = cluster.publish_files({"signal.bin": b""}).label
+    code = """
+        from os import stat
+        import importlib.util, pickle, sys, pinch
+
+        spec = importlib.util.find_spec("this")  # It prints when it is loaded.
+        spec.loader = importlib.util.LazyLoader(spec.loader)
+        sys.modules["this"] = module = importlib.util.module_from_spec(spec)
+        file = pinch.open(sys.argv[1]).open("signal.bin")
+        spec.loader.exec_module(module)
+        file.name
+        print(pickle.loads(pickle.dumps(stat))("/").st_ino == stat("/").st_ino)
+    """
+    result = run_script(cluster, code, tmp_path, label)
+    assert (result.returncode, result.stdout) == (0, "True\n"), result.stderr
 
 
 def test_lookup_beside_the_filename_of_h5py_is_refused(cluster, tmp_path):

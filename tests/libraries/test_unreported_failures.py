@@ -265,19 +265,34 @@ def test_native_exit_hides_no_failure(cluster, name, tmp_path, call, statement):
     assert (result.returncode, result.stdout) == (-signal.SIGSYS, "0\n"), result.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K7: only the main thread can set a handler")
-def test_native_exit_hides_no_failure_after_an_import_in_a_thread(cluster, name, tmp_path):
-    body = """
-        import ctypes, threading
-        (thread := threading.Thread(target=__import__, args=["pinch"])).start()
-        thread.join()
-        print(call_in_worker("fork", count_bytes, LIMITED), flush=True)
-        ctypes.CDLL(None)._exit(0)
-    """
+# The main thread waits for another thread, which imports pinch and executes `statement`.
+THREAD_IMPORT = """
+    import ctypes, threading
+
+    def import_and_execute():
+        import pinch
+        {statement}
+        lock.release()
+
+    (lock := threading.Lock()).acquire()
+    threading.Thread(target=import_and_execute).start()
+    lock.acquire()
+"""
+
+
+@pytest.mark.parametrize("fails_in_thread", [False, True])
+def test_native_exit_hides_no_failure_after_an_import_in_a_thread(cluster, name, tmp_path, fails_in_thread):
+    statement = "print(call_in_worker('fork', count_bytes, LIMITED), flush=True)"
+    body = THREAD_IMPORT.format(statement=statement if fails_in_thread else "pass")
+    body += f"    {'pass' if fails_in_thread else statement}; ctypes.CDLL(None)._exit(0)"
     result = run_script(cluster, create_script(body), tmp_path, name)
-    if result.stdout != "0\n":
-        pytest.fail(f"the worker swallowed no failure: {result}")
-    assert result.returncode != 0
+    assert (result.returncode, result.stdout) == (-signal.SIGSYS, "0\n"), result.stderr
+
+
+def test_refusal_can_be_withdrawn_after_an_import_in_a_thread(cluster, name, tmp_path):
+    body = THREAD_IMPORT.format(statement="print(count_bytes({'cache_budget': '1kB'}))")
+    result = run_script(cluster, create_script(f"{body}    print(count_bytes({{}}))"), tmp_path, name)
+    assert (result.returncode, result.stdout) == (0, f"0\n{FILE_BYTES}\n"), result.stderr
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K7: a refusal installs no seccomp filter")

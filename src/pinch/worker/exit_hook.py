@@ -5,7 +5,6 @@ Every process of Pinch imports this module, so it imports little.
 
 import _thread
 import atexit
-import contextlib
 import os
 import signal
 import sys
@@ -74,11 +73,50 @@ def handle_failure_signal(*_: object) -> None:
         forbid_successful_exit()
 
 
+def install_failure_handler() -> None:
+    """Raises ValueError in any thread but the main one."""
+    if signal.getsignal(own_record.FAILURE_SIGNAL) == signal.SIG_DFL:
+        signal.signal(own_record.FAILURE_SIGNAL, handle_failure_signal)
+
+
+def has_permanent_failure() -> bool:
+    """Whether this script has no launcher, and a failure without a subject, which cannot be withdrawn."""
+    from pinch.worker.client.failures import is_under_launcher
+    from pinch.worker.client.script_record import find_open_failures, find_record
+
+    record = None if is_under_launcher() else find_record(os.getpid())
+    open_failures = find_open_failures(record.read_entries()) if record else {}
+    return any(not key.partition(" ")[2] for key in open_failures)
+
+
+class PendingInstallation:
+    """Has the main thread install the handler when it next executes Python.
+
+    The pending call is `PyObject_IsTrue`, since a ctypes callback would swallow a KeyboardInterrupt.
+    """
+
+    def schedule_call(self) -> None:
+        import ctypes
+
+        self._pid = os.getpid()
+        ctypes.pythonapi.Py_IncRef(ctypes.py_object(self))  # The queue of calls holds no reference.
+        ctypes.pythonapi.Py_AddPendingCall(ctypes.pythonapi.PyObject_IsTrue, ctypes.py_object(self))
+
+    def __bool__(self) -> bool:
+        if self._pid == os.getpid():
+            install_failure_handler()
+            # A worker that has failed meanwhile has sent no signal.
+            if own_record.get_marked_status() and has_permanent_failure():
+                handle_failure_signal()
+        return False  # The call's status.
+
+
 script_status.start_tracking()
 atexit.register(ExitHook())
 if own_record.name == own_record.SCRIPT_RECORD_NAME:
     for function_name in ("_exit", "execv", "execve"):  # The other exec functions call these.
         guard_abrupt_exit(function_name)
-    if signal.getsignal(own_record.FAILURE_SIGNAL) == signal.SIG_DFL:
-        with contextlib.suppress(ValueError):  # Only the main thread can set a handler.
-            signal.signal(own_record.FAILURE_SIGNAL, handle_failure_signal)
+    try:
+        install_failure_handler()
+    except ValueError:
+        PendingInstallation().schedule_call()

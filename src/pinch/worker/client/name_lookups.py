@@ -12,6 +12,7 @@ import sys
 import weakref
 from collections import defaultdict
 from collections.abc import Callable
+from types import ModuleType
 from typing import Any, NoReturn, Protocol
 
 from pinch.model.manifest import File
@@ -58,7 +59,21 @@ def observe_lookups() -> None:
             if function in functions:
                 functions.add(observed_function)
         setattr(os, name, observed_function)
+        replace_imported_function(function, observed_function)
     sys.addaudithook(check_audit_event)
+
+
+def replace_imported_function(function: Callable[..., Any], replacement: ObservedFunction) -> None:
+    """Give each module that has imported `function` by name what a later import would give it.
+
+    The module that defines `function` keeps it, since pickle looks for it there.
+    """
+    for module_name, module in sys.modules.copy().items():
+        if issubclass(type(module), ModuleType) and module_name != getattr(function, "__module__", None):
+            namespace = object.__getattribute__(module, "__dict__")  # `vars` would load a lazy module.
+            for name, value in namespace.copy().items():
+                if value is function:
+                    namespace[name] = replacement
 
 
 def check_audit_event(event: str, arguments: tuple[Any, ...]) -> None:
