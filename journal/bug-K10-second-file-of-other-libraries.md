@@ -13,7 +13,10 @@ exists. So does a listing of a directory with such an entry. A handle's own name
 **Cost.** `os.stat` then takes 2.1 µs instead of 1.7. A process that holds such a handle is also refused if it checks the name of another
 process's handle, or searches the directory for an optional file that the version lacks.
 
-**Open.** Native code, an `os.stat` that was imported by name earlier, and a lookup after the last handle has gone.
+**A `stat` that was imported by name.** A review found status 0 and the working directory's file after `from os import stat`. The wrapper now also replaces
+that function in the globals of each loaded module. With 1,358 modules, the first read of a name takes 6 ms for all of its wrapping.
+
+**Open.** Native code, an `os.stat` that was stored earlier outside a module's globals, as in a dictionary or a default argument, and a lookup after the last handle has gone.
 
 ## Attempts
 
@@ -21,12 +24,13 @@ process's handle, or searches the directory for an optional file that the versio
 | --- | --- |
 | Only an audit hook | `os.path.exists` and `isfile` raise no event, nor does native code |
 | Wrappers of `open` and of the listings | They changed unrelated code (F397) |
+| Replace `stat` in the globals of all modules | It was kept, but misses a reference in a dictionary. Searching the heap with `gc.get_referrers` was not attempted: it cannot change a tuple or a running function's variable |
 | Keep a handle of each version, so that a lookup is refused also without a live one | The expected failure was refused. So was a script that had read one handle's name and later called `os.path.exists` on the name that a pool's worker had returned, which is right today |
 
 ## Proof
 
 Native code asks the kernel, which reports a lookup below an absent directory to no unprivileged process. The other ways to change its answer conflict
 with ordinary use: h5py, tifffile and MNE read the name of every file, a script that reads its own `config.json` opens the working directory's file as
-the library does, and a name below a mount needs FUSE, which handles must not. No fix is left to try.
+the library does, and a name below a mount needs FUSE, which handles must not. No fix is left to try for native code.
 
-**Test.** `test_linked_files.py::test_unknown_library_takes_no_file_from_the_working_directory`. Its last two cases are expected failures.
+**Test.** `test_linked_files.py::test_unknown_library_takes_no_file_from_the_working_directory`. Its last three cases are expected failures.

@@ -15,7 +15,11 @@ would make every `fork` warn.
 
 **Test.** `test_unreported_failures.py`: `test_bypassing_the_exit_handler_*` and `test_native_exit_hides_no_failure`.
 
-**Open.** The handler needs the main thread to have imported `pinch`, and to execute Python before the exit. A refusal at admission sends no
+**After an import in a thread.** A review found status 0 if a thread had imported `pinch` first, since only the main thread can set a handler. The import now
+schedules that with `Py_AddPendingCall`. The call also installs the filter if a worker has failed meanwhile, but not for a refusal.
+`test_native_exit_hides_no_failure_after_an_import_in_a_thread` fails without it. Such an import loads `ctypes`.
+
+**Open.** The handler needs the main thread to execute Python between the failure and the exit. A refusal at admission sends no
 signal, since it can be withdrawn and the filter cannot.
 
 A task worker without a socket also keeps its status 0.

@@ -29,3 +29,12 @@ guard could be killed with them. `tests/faults/test_mount_limits.py::test_reader
 
 No request reaches a process after an abort, and a reader's next system call may follow it at once, so neither a new mount nor a kill can come in time.
 The remainder after a lazy unmount is [F283](bug-F283-tree-walk-after-lazy-unmount.md).
+
+## Attempts
+
+For a mount with over 10,000 top-level names, `MAX_LINK_COUNT` was raised to 10 million.
+`tests/faults/test_mount_limits.py::test_reader_finds_its_files_after_a_lazy_unmount_with_many_top_level_names` then passed. But the links are created whenever the
+mount gets its first reader. With 50,000 names, each of three `cat` commands of one empty file, 1.5 s apart, took 1.8 to 3.1 s, instead of 5 to 110 ms. That delays ordinary
+use for the sake of a rare unmount, so it was not kept, and the test is an expected failure.
+
+Not attempted: creating the links once, and keeping them while there is no reader. They would outlast a plain unmount for a moment, and so could fail `umount data && rmdir data`.

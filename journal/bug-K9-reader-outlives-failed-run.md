@@ -32,3 +32,15 @@ Instead of `EIO` after 10 s, the server killed the failed analysis, and the outs
 after 45 s, with the run long ended, as it would be on a lost chunk. A standing cluster would lose a thread for each such task, although its error goes only to a run that exits with 69. It was not kept.
 
 The third way to end the request, killing the reader, is in [K31](bug-K31-read-waits-forever.md).
+
+## After a kill of a live run's mount server
+
+A review found that an outside reader then gets `ENOTCONN`, and `ENOENT` once the launcher has removed the mount, so `isfile` is false. The run exits with 69.
+`tests/faults/test_mount_limits.py::test_reader_from_outside_finds_no_file_absent_after_a_kill_of_the_server` is an expected failure. Two attempts used the guard process of `pinch mount`:
+
+| What was built | What broke |
+| --- | --- |
+| `serve_run` starts the guard at once | The expected failure still failed. The launcher removes the mount of a failed server |
+| Also, `Mount._stop_server` leaves a killed server's mount, and the guard gives `ENOTCONN` to the run's own processes and blocks the others | An analysis that waited for an outside reader, as for a dask worker, had not ended after 20 s. Without the guard, that run exits with 69. The expected failure still failed too, for a cause that was not determined |
+
+Neither was kept. Not attempted: a guard that fails the blocked requests after 10 s, as the server does. It would avoid the hang, but only delay the wrong answer.
