@@ -584,5 +584,8 @@ Each used a load script and a checker of its own, on one machine. None showed wr
 | f88f234 | Seeds 9101 to 9104 and 9106 to 9109, 220 to 480 s each, on 3 to over 64 storage nodes | 256, with partitions during appends, drains and 8 restores, full and damaged disks, and ext4 shutdowns | 7,758 commands, 1,653 commits, 97,534 reads. The tester relaxed four of its rules after examining their reports. Seed 9105 erased two replicas at once, and is void |
 | a9c4f53, 4eef3be, 19b5aa7 | Rolling upgrades from 820a07a: seeds 9201, 9203 and 9205 | 92, with the upgrades' restarts | 395 commits, 18,537 reads. Seed 9202, a restore during an upgrade, is void: the old replicas crashed (F13) |
 | 4eef3be | Seed 9204, 360 s | 21, with restores and kills of all nodes | 193 commits, 8,711 reads |
+| f6c07f5 | Seed 9301, on 34 storage nodes, with 18 added and 4 removed | 30, with drains and partitions | 216 commits, 10,617 reads |
+| f6c07f5 | Seed 9302: a rolling upgrade from 820a07a, with groups moving under mixed releases | 15, and 8 upgrades | 240 commits, 12,931 reads |
+| 5355bf1 | Seed 9303, 120 s | 9 | 108 commits, 5,150 reads |
 
 These records cover versions, tags, appends, deletion, collection and plain reads. They do not cover budgets, imports, exports, output directories, access or real power cuts.
