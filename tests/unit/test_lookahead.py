@@ -27,6 +27,26 @@ LIST_IMAGES = (
     "f'/data/images/class-{i % 4}/{hashlib.md5(bytes(i)).hexdigest()[:10]}.png' for i in range(3000))\n"
     "ranked = sorted(paths, key=lambda path: path[::-1])[:300]\n"
 )
+# The threads overtake each other in a seeded order, and not in that of the machine's scheduler.
+THREAD_POOL = """
+from concurrent.futures import ThreadPoolExecutor
+rows = draw_rows().tolist()
+order = (
+    start + step
+    for start in range(0, 300, 4)
+    for step in (range(4) if start % shuffle_interval else random.sample(range(4), 4))
+)
+gates, indexes = [threading.Event() for _ in rows], {row: index for index, row in enumerate(rows)}
+assert len(indexes) == len(rows)
+def read_row(row):
+    gates[indexes[row]].wait()
+    read(770 * row)
+    gates[next(order, 0)].set()
+with ThreadPoolExecutor(4) as pool:
+    results = pool.map(read_row, rows)
+    gates[next(order)].set()
+    list(results)
+"""
 
 LOOPS = {
     "array": "for row in draw_rows(): read(128 + 770 * row)",
@@ -123,11 +143,7 @@ LOOPS = {
             day = starts.searchsorted(index, "right") - 1
             read(128 + 100_000 * (index - starts[day]), 100_000, f"sessions/day-{day}.bin")
     """,
-    "thread pool": """
-        from concurrent.futures import ThreadPoolExecutor
-        rows = draw_rows().tolist()
-        with ThreadPoolExecutor(4) as pool: list(pool.map(lambda row: read(770 * row), rows))
-    """,
+    "thread pool": "shuffle_interval = 32\n" + THREAD_POOL,
     "batches of a parent": """
         def read_batch(rows):
             for row in rows: read(770 * row)
@@ -145,6 +161,12 @@ def test_loop_is_forecast(name):
     assert outcome.read_count >= 300
     assert outcome.miss_count <= outcome.read_count * (0.2 if is_approximate else 0.1)
     assert is_approximate or outcome.unused_share < 0.4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="No order of the reads is that of the list")
+def test_pool_whose_threads_always_overtake_each_other_is_forecast():
+    outcome = run_loop("shuffle_interval = 4\n" + THREAD_POOL, FILE_SIZES)
+    assert outcome.miss_count <= outcome.read_count * 0.1
 
 
 @pytest.fixture
