@@ -143,7 +143,7 @@ LOOPS = {
             day = starts.searchsorted(index, "right") - 1
             read(128 + 100_000 * (index - starts[day]), 100_000, f"sessions/day-{day}.bin")
     """,
-    "thread pool": "shuffle_interval = 32\n" + THREAD_POOL,
+    "thread pool": "shuffle_interval = 8\n" + THREAD_POOL,
     "batches of a parent": """
         def read_batch(rows):
             for row in rows: read(770 * row)
