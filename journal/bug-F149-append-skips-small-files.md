@@ -6,8 +6,8 @@
 
 **Fix.** Only the chunks' sizes count.
 
-**Test.** `tests/faults/test_unknown_health.py::test_append_finds_damage_that_leaves_the_status_unchanged`. Its expected failure
-now exceeds the limit in bytes: before, it exceeded only the number of files.
+**Test.** `tests/faults/test_unknown_health.py::test_append_finds_damage_that_leaves_the_status_unchanged`. [K1](bug-K1-append-inherits-damage.md)
+has since removed the limit.
 
 **Cost.** An append reads every chunk file of such a dataset from the disk. That was not measured on a rotating disk, where each
 costs a seek.

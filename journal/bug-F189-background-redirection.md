@@ -10,5 +10,5 @@ change counts until its end. The last check and the closing share the overlay's 
 
 **Test.** `tests/integration/test_output_integrity.py::test_background_redirection_finishes_its_file`.
 
-**Remaining.** A process that has used over 50 ms of CPU, or sleeps, before it opens its file cannot be told from a daemon
-that only reads. `tests/faults/test_mount_limits.py` shows it.
+A process that has used over 50 ms of CPU, or sleeps, before it opens its file cannot be told from a daemon
+that only reads. It is a late writer, which [F55](bug-F55-background-writer-cut-off.md) covers.

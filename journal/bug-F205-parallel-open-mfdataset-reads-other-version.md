@@ -1,6 +1,6 @@
 # `open_mfdataset(parallel=True)` read the version of another script's dask cluster
 
-**Found by.** The tester of the second round of fixes.
+**Found by.** The second tester of the handles' fixes.
 
 **Symptom.** A script of version 2 got the values of version 1, with status 0, on the cluster of a script of version 1. 820a07a refused.
 

@@ -1,6 +1,6 @@
 # A saved pickle mixed versions on a standing dask worker
 
-**Found by.** The tester of the second round of fixes.
+**Found by.** The second tester of the handles' fixes.
 
 **Symptom.** A script read version 2, and computed a saved array of version 1 on a `dask worker`, with status 0. 820a07a refused.
 

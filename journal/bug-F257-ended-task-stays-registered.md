@@ -8,4 +8,4 @@
 
 **Test.** `integration/test_concurrent_runs.py::test_kill_of_an_ended_run_s_server_leaves_no_registration`.
 
-**Remaining.** That kill gives status 69 to the tasks that have followed a stored path into the mount ([F188](bug-F188-stored-path-vanishes.md)).
+**Later fixed.** That kill gave status 69 to the tasks that had followed a stored path into the mount, until a successor took over its server ([F188](bug-F188-stored-path-vanishes.md)).

@@ -9,6 +9,6 @@
 **Test.** `integration/test_memory_pressure.py::test_prediction_process_starts_beside_a_small_memory_tier`, and the script `small_share_disables_lookahead`.
 
 **Cost.** With a small budget, the process adds to the tier again, as at 820a07a. A 16 MiB budget cannot hold a process of 19 MiB, so the allocation of 186 MiB that fitted beside it at 585ef15
-must wait for the monitor. That case of `test_allocation_fits_a_small_worker_without_the_agent_reacting` is an expected failure, and passes with `--no-prefetch`.
+must wait for the monitor. That case of `test_allocation_fits_a_small_worker_without_the_agent_reacting` was an expected failure, and passed with `--no-prefetch`.
 
-**Narrowed** by the last fix of K14: this holds from 512 MiB. Below that, fitting the worker outranks lookahead, and the 16 MiB case passes.
+**Narrowed** by the last fix of K14: this holds from 512 MiB. Below that, fitting the worker outranks lookahead, and the 16 MiB case passes. The remainder is [F417](bug-F417-no-prediction-with-small-budget.md).

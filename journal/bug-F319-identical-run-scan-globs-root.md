@@ -1,6 +1,6 @@
 # F319: the scan for an identical run listed the whole machine
 
-**Found by** the tester of the second round of the worker's fixes. A regression of [K32](bug-K32-identical-runs.md)'s fix for globs.
+**Found by** the second tester of the worker's fixes. A regression of [K32](bug-K32-identical-runs.md)'s fix for globs.
 
 **Symptom.** With `"$PINCH_DATA"/*/*/*/*/*/*/*.bin` in its script, a run's start took 30 s.
 

@@ -17,9 +17,9 @@
 | C7 | A notebook's handle returns the right bytes or waits, or raises | It waits for unavailable data. After a dead agent or a linked file it raises past `except Exception` | [The wait has no end](bug-K31-read-waits-forever.md) |
 | C8 | A caught failure gives 69, 159 or no status | 69, [also for a worker's failure, and after `os._exit` or `exec`](bug-K7-abrupt-exit.md) | 159 after an exit from native code |
 | C9 | What 69, 75 and 77 mean | A run that has started and cannot read gets 69, whatever the cause. One that cannot start gets 77 for its token, 75 for a refusal or a busy or silent cluster, and 69 for a lost manifest or [replicas that refuse connections](bug-F367-run-while-replicas-restart.md) | A run does not wait for stopped replicas |
-| C10 | Revocation takes 20 s, but tickets outlast it | 20 s on every node that reaches a quorum, since [a ticket lasts 10 s](bug-K27-cache-token-and-tickets.md) | |
+| C10 | Revocation takes 20 s, but tickets outlast it | 20 s, also during a metadata outage, since [a ticket lasts 10 s](bug-K27-cache-token-and-tickets.md) | [A storage node that no other node reaches](bug-F219-revocation-misses-nodes.md) |
 | C11 | A lost chunk fails `--check`, or is reported 244 s late | [`--check`](bug-F19-stale-audit-passes-check.md) and appends wait for a new audit. The 244 s were the background audit's | |
-| C12 | 1,500 workers had no failed run, or 72 were stopped | Two benchmarks of two builds. The README gives [both, with their commits](bug-F96-unsupported-claims.md) | [The saturation](bug-K19-study-start.md) |
+| C12 | 1,500 workers had no failed run, or 72 were stopped | Two benchmarks of two builds. The README gives [both, with their commits](bug-F96-unsupported-claims.md) | [The fixes of the saturation](bug-K19-study-start.md) were not measured at that scale |
 | C13 | The cluster holds only hashes of arguments, or `save` stores the command | A slip: it was meant of traces. Provenance is the purpose of `save` | |
 | C14 | `FileNotFoundError` always means an absent path, but MNE 1.12 raises it | That error is MNE's own. The table now names MNE 1.14, which the tests use | |
 | C15 | An upgrade begins with the replicas, or the administrator's machine | The administrator's machine, the replicas, storage and cache nodes, workers, publishers. The changelog keeps the order that 820a07a gave for its own upgrade | |
