@@ -4,25 +4,27 @@ import os
 import subprocess
 import sys
 
-import pytest
-
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
-# The writeback starts once every thread holds a request that waits for it.
+# The writeback starts once the server has read as many MKDIR requests as it has threads.
 EXHAUSTED_THREADS = """
 import os, runpy, threading
-from pinch.worker.mount import server, threads
+from pinch.worker.mount import kernel, polling, server, threads
 threads.MAX_THREAD_COUNT = 4
+requests, read_request = threading.Semaphore(0), polling.RequestReader.read_request
+def count_request(self, buffers):
+    length = read_request(self, buffers)
+    if kernel.IN_HEADER.unpack_from(buffers[0])[0] == kernel.Opcode.MKDIR and os.path.exists("paused"):
+        requests.release()
+    return length
+polling.RequestReader.read_request = count_request
 invalidate_open_files = server.FuseServer.invalidate_open_files
 def start_writeback(self):
     if not self._writeback_end.is_set() and not os.path.exists("paused"):
         open("paused", "w").close()
-        wait, waiters, is_started = self._writeback_end.wait, threading.Semaphore(0), threading.Event()
-        self._writeback_end.wait = lambda timeout: waiters.release() or (is_started.wait() and wait(2))
         open("resume", "w").close()
         for _ in range(threads.MAX_THREAD_COUNT):
-            waiters.acquire()
-        is_started.set()
+            requests.acquire()
     invalidate_open_files(self)
 server.FuseServer.invalidate_open_files = start_writeback
 runpy.run_module("pinch", run_name="__main__")
@@ -46,7 +48,6 @@ os.rename("errors.new", "errors")
 """
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the writeback races for a free thread")
 def test_more_late_writers_than_threads_continue_the_output(cluster, tmp_path):
     label = cluster.publish_files({"value": b"one\n"}).label
     os.mkfifo(tmp_path / "resume")
@@ -59,3 +60,4 @@ def test_more_late_writers_than_threads_continue_the_output(cluster, tmp_path):
     )
     wait_until((tmp_path / "errors").exists)
     assert (tmp_path / "errors").read_text() == ""
+    assert len(list(tmp_path.glob("output/*/new"))) == 8

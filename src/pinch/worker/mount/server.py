@@ -12,6 +12,7 @@ import resource
 import signal
 import threading
 import time
+from collections import deque
 from collections.abc import Callable
 
 from pinch.common.errors import PinchError
@@ -143,7 +144,10 @@ class FuseServer:
             )
         self._writeback_end, self._writeback_deadline = threading.Event(), 0.0
         self._writeback_end.set()
-        for opcode in {Opcode.OPEN, *self._writes.table} - DATA_OPCODES:
+        self._queued_changes: deque[bytes] = deque()
+        self._queue_lock = threading.Lock()  # Held by the thread that answers `_queued_changes`.
+        self._delayed_opcodes = {Opcode.OPEN, *self._writes.table} - DATA_OPCODES
+        for opcode in self._delayed_opcodes:
             self._operations[opcode] = functools.partial(
                 self._wait_for_writeback, opcode, self._operations[opcode]
             )
@@ -295,7 +299,28 @@ class FuseServer:
                     if error.errno != errno.ENOENT:  # The request was withdrawn.
                         raise
                 else:
-                    self._answer_request(buffer, length)
+                    if not self._writeback_end.is_set() and self._is_delayed_change(
+                        unpack_in_header(buffer)[0], buffer[IN_HEADER_BYTES:length]
+                    ):
+                        self._queue_change(bytes(buffer[:length]))
+                        state.request = buffer
+                    else:
+                        self._answer_request(buffer, length)
+
+    def _is_delayed_change(self, opcode: int, arguments: memoryview) -> bool:
+        """Whether the request must wait while `close` writes back dirty pages."""
+        if opcode == Opcode.OPEN:
+            return bool(kernel.OPEN_IN.unpack_from(arguments)[0] & os.O_ACCMODE)
+        return opcode in self._delayed_opcodes
+
+    def _queue_change(self, request: bytes) -> None:
+        """One thread answers all requests that wait for the writeback, which needs the other threads."""
+        self._queued_changes.append(request)
+        while self._queued_changes and self._queue_lock.acquire(blocking=False):
+            if self._queued_changes:
+                buffer = self._state.request = memoryview(self._queued_changes.popleft())
+                self._answer_request(buffer, len(buffer))
+            self._queue_lock.release()
 
     def _answer_request(self, buffer: memoryview, length: int) -> None:
         opcode, unique, node_id, thread_id = unpack_in_header(buffer)
@@ -356,9 +381,7 @@ class FuseServer:
 
         The writeback misses a page that is written behind it. It needs a free thread, hence the timeout.
         """
-        if not self._writeback_end.is_set() and (
-            opcode != Opcode.OPEN or kernel.OPEN_IN.unpack_from(arguments)[0] & os.O_ACCMODE
-        ):
+        if not self._writeback_end.is_set() and self._is_delayed_change(opcode, arguments):
             self.threads.pass_lead()
             if not self._writeback_end.wait(self._writeback_deadline - time.monotonic()):
                 raise OperationError(errno.EROFS)
