@@ -20,7 +20,7 @@ from typing import NamedTuple
 from pinch.common.errors import PinchError
 from pinch.common.system.threads import try_start_thread
 from pinch.model.manifest import File, join_path
-from pinch.worker.client.reader import AgentClient, VersionReader
+from pinch.worker.client.reader import AgentClient, ThreadState, VersionReader
 from pinch.worker.ipc.channel import AgentLostError
 from pinch.worker.ipc.messages import RunEndedError
 from pinch.worker.mount import kernel
@@ -50,6 +50,18 @@ class ForeignFile(NamedTuple):
     source: RequestSource
     reader: VersionReader
     inner_handle: int
+
+
+class ForeignClient(AgentClient):
+    """A client of a concurrent run's agent, which may be suspended while this server's run continues."""
+
+    def __init__(self, address: str, on_wait: Callable[[], None], pass_lead: Callable[[], None]) -> None:
+        self._pass_lead = pass_lead
+        super().__init__(address, on_wait)
+
+    def create_thread_state(self) -> ThreadState:
+        self._pass_lead()  # A new connection waits for the agent's greeting, without calling `on_wait`.
+        return super().create_thread_state()
 
 
 class ForeignReaders:
@@ -301,7 +313,8 @@ class ForeignReaders:
         if entry := self._readers.get(agent_address):
             reader = entry[0]
         else:
-            reader = VersionReader(AgentClient(agent_address, self._on_wait), self._overlay.version.label)
+            client = ForeignClient(agent_address, self._on_wait, self._threads.pass_lead)
+            reader = VersionReader(client, self._overlay.version.label)
         self._readers[agent_address] = reader, time.monotonic()
         return reader
 

@@ -2,6 +2,7 @@
 
 import itertools
 import os
+import socket
 import time
 from collections.abc import Callable
 from typing import NamedTuple
@@ -9,6 +10,7 @@ from typing import NamedTuple
 from pinch.common.errors import PinchError, UnavailableError
 from pinch.common.system.procfs import iterate_ancestor_pids
 from pinch.worker.ipc.channel import Channel
+from pinch.worker.ipc.credentials import is_same_user
 from pinch.worker.ipc.messages import Done, Failure, ReportFailure
 from pinch.worker.ipc.run_marker import has_run_marker
 from pinch.worker.mount.descendants import (
@@ -108,9 +110,7 @@ class OtherRuns:
             return RequestSource()
         if not addresses or addresses[-1] == self._enclosing_address:
             return RequestSource(is_outside=True)
-        try:
-            connect_agent(addresses[-1])
-        except PinchError:  # Its run has ended.
+        if not is_agent_listening(addresses[-1]):  # Its run has ended.
             return RequestSource(is_outside=True)
         return RequestSource(False, addresses[-1], self._find_own_directory(environment))
 
@@ -131,6 +131,13 @@ def report_failure(agent_address: str, error: PinchError) -> bool:
     except PinchError:
         return False
     return True
+
+
+def is_agent_listening(address: str) -> bool:
+    """Wait for no greeting, which the agent of a suspended run would not send."""
+    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as probe:
+        probe.settimeout(None)
+        return not probe.connect_ex("\0" + address) and is_same_user(probe)
 
 
 def connect_agent(address: str) -> Channel:
