@@ -13,7 +13,7 @@ from pinch.worker.mount.processes import read_start_time
 from tests.faults.test_living_readers import remove_by_force, start_reader
 from tests.integration.test_concurrent_runs import InteractiveRun
 from tests.integration.test_default_paths import start_run, start_shell_run, start_standing_worker  # noqa: F401
-from tests.integration.test_mount_command import start_mount
+from tests.integration.test_mount_command import get_helpers, start_mount
 from tests.integration.test_mount_server import unmount_by_force
 from tests.integration.test_mount_succession import count_fuse_descriptors, suspend_process
 from tests.support.cluster import PINCH_COMMAND
@@ -25,12 +25,47 @@ from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 FAILURE_TIMEOUT_SECONDS = 3  # After the reader has been told that its read cannot complete.
 
 
+@contextlib.contextmanager
+def start_outside_reader(directory):
+    """The process reads `first`. After the block, it exits with 1 if it finds `second` absent."""
+    code = "import os, sys; open(sys.argv[1]).read(); print(flush=True); input(); "
+    code += "sys.exit(not os.path.isfile(sys.argv[2]))"
+    command = [sys.executable, "-c", code, f"{directory}/first", f"{directory}/second"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as reader:
+        if not reader.stdout.readline():
+            pytest.fail("the reader failed before the kill")
+        yield reader
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            reader.communicate(b"\n", timeout=TIMEOUT_SECONDS)
+        reader.kill()
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the kernel has aborted the connection")
 def test_reader_finds_its_files_after_a_forced_unmount(cluster, tmp_path):
     with start_mount(cluster, cluster.publish_files({"first": b"1", "second": b"2"}), tmp_path):
         (tmp_path / "data/first").read_bytes()
         unmount_by_force(tmp_path / "data")
         assert os.path.isfile(tmp_path / "data/second")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no process is left to hold the connection")
+def test_reader_finds_no_file_absent_after_a_kill_of_the_server_and_the_guard(cluster, tmp_path):
+    """The reader may find the file, or block."""
+    with (
+        start_mount(cluster, cluster.publish_files({"first": b"1", "second": b"2"}), tmp_path) as mount,
+        start_outside_reader(tmp_path / "data") as reader,
+    ):
+        server = get_helpers(mount)[1]
+        (guard,) = wait_until(server.children)
+        suspend_process(server)  # It would replace the guard.
+        for process in (guard, server):
+            process.kill()
+            wait_until(lambda pid=process.pid: read_start_time(pid) is None)
+        wait_until(lambda: "the mount server has died" in mount.stderr.readline())
+        mount.terminate()  # It has the last descriptor of the connection.
+        mount.wait(TIMEOUT_SECONDS)
+    detach_mount(str(tmp_path / "data"))
+    assert reader.returncode != 1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a mount gets no fallback links")
@@ -139,17 +174,9 @@ def test_reader_from_outside_finds_no_file_absent_after_a_kill_of_the_server(clu
     run = InteractiveRun(
         cluster, cluster.publish_files({"first": b"1", "second": b"2"}).label, tmp_path / "run"
     )
-    code = "import os, sys; open(sys.argv[1]).read(); print(flush=True); input(); "
-    code += "sys.exit(not os.path.isfile(sys.argv[2]))"
-    command = [sys.executable, "-c", code, f"{run.path}/first", f"{run.path}/second"]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as reader:
-        if not reader.stdout.readline():
-            pytest.fail("the reader failed before the kill")
+    with start_outside_reader(run.path) as reader:
         run.kill_server()
         end_run(run.analysis)
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            reader.communicate(b"\n", timeout=TIMEOUT_SECONDS)
-        reader.kill()
     assert reader.returncode != 1
 
 
@@ -260,3 +287,57 @@ def test_run_in_a_namespace_finds_the_path_of_another_run_s_nested_run(label, st
     second, _ = start_run(prefix, label, f"{script}; cat {path}/value || true")
     outputs = [run.communicate("\n", timeout=TIMEOUT_SECONDS)[0] for run in (second, first)]
     assert outputs[0] == "one" or second.returncode != 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its symlink leads into a sibling namespace")
+def test_run_in_a_namespace_finds_the_path_of_a_run_beyond_the_fixed_names(label, start_run, monkeypatch):  # noqa: F811
+    """With 1 fixed name in place of 256, the third concurrent run gets a unique path."""
+    code = "import runpy; from pinch.worker.mount import default_paths; "
+    code += "default_paths.TEMPORARY_LINK_NAMES = ('1',); runpy.run_module('pinch', run_name='__main__')"
+    monkeypatch.setattr("tests.integration.test_default_paths.PINCH_COMMAND", [sys.executable, "-c", code])
+    prefix = create_user_prefix(has_user_namespaces=True)
+    script = "echo $PINCH_DATA; read path; cat $path/value || true"
+    runs, paths = zip(*(start_run(prefix, label, script) for _ in range(3)), strict=True)
+    outputs = [
+        run.communicate(f"{path}\n", timeout=TIMEOUT_SECONDS)[0]
+        for run, path in zip(runs, (paths[2], paths[1], paths[1]), strict=True)
+    ]
+    if outputs[1:] != ["one", "one"]:
+        pytest.fail("the path with a fixed name was not readable")
+    assert outputs[0] == "one" or runs[0].returncode != 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it sends the requests of `du` and `ls -l`")
+@pytest.mark.parametrize(
+    "expression, expected_output",
+    [("os.listdir(path)", "['value']"), ("os.stat(f'{path}/value').st_size", "3")],
+    ids=["list", "stat"],
+)
+def test_worker_that_opens_no_file_passes_on_no_change_of_an_ended_run(
+    cluster, label, tmp_path, expression, expected_output
+):
+    script = "echo changed > $PINCH_DATA/value; touch $PINCH_DATA/new"
+    first, path = start_shell_run(cluster, label, tmp_path / "first", script)
+    second, _ = start_shell_run(cluster, label, tmp_path / "second")
+    end_run(first)
+    code = f"import os; path = {path!r}; print({expression})"
+    output = subprocess.check_output([sys.executable, "-c", code], text=True, timeout=TIMEOUT_SECONDS)
+    assert end_run(second) != 0 or output.strip() == expected_output
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no other run holds that path's connection")
+def test_temporary_path_has_no_absent_files_after_the_kill_of_an_ended_run_s_server(cluster, label, tmp_path):
+    """A reader from outside keeps that server beyond its run, and a batch system kills what a task leaves."""
+    first, second, third = (InteractiveRun(cluster, label, tmp_path / str(index)) for index in range(3))
+    server = second.analysis.get_children()[1]
+    with start_standing_worker() as read_file:
+        read_file(f"{second.path}/value")
+        end_run(second.analysis)
+        suspend_process(server)
+        for process in (*server.children(), server):
+            process.kill()
+            wait_until(lambda pid=process.pid: read_start_time(pid) is None)
+        output = third.evaluate(f"os.path.isfile('{second.path}/value')")
+    statuses = [end_run(run.analysis) for run in (third, first)]
+    detach_mount(second.path)
+    assert statuses[0] != 0 or output == "True"

@@ -14,6 +14,7 @@ from pinch.worker.mount.descendants import add_children
 from pinch.worker.mount.processes import read_start_time
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
+from tests.support.writeback import DELAYED_WRITEBACK
 
 
 def create_pinch_command(lock_timeout_seconds):
@@ -446,6 +447,23 @@ def test_refusal_names_the_logger_of_a_failed_run(run_shell, tmp_path):
         (tmp_path / "stop").write_text("")
 
 
+def test_refusal_omits_the_writer_of_a_deleted_local_file_at_the_mount_s_path(cluster, label, tmp_path):
+    for name in ("resume", "written", "stop"):
+        os.mkfifo(tmp_path / name)
+    (data := tmp_path / "data").mkdir()
+    run = ["run", label, "--mount-path", data, "--output-directory", tmp_path / "output"]
+    logger = f"cat {tmp_path}/resume; echo > {tmp_path}/written; read line < {tmp_path}/stop"
+    with open(data / "local", "w"):
+        (data / "local").unlink()
+        script = f"exec 3> {data}/log; ({logger}) >&3 2>&3 & echo $!; kill $$"
+        pid = int(cluster.run_pinch(*run, "bash", "-c", script, check=False).stdout)
+        (tmp_path / "resume").write_text("line")
+        (tmp_path / "written").read_text()
+        result = cluster.run_pinch(*run[:2], *run[4:], "true", check=False)
+    (tmp_path / "stop").write_text("")
+    assert f"`kill {pid}`" in result.stderr
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the open file may be an unfinished result")
 def test_retry_starts_beside_the_logger_of_a_failed_run(run_shell, tmp_path):
     for name in ("resume", "written", "stop"):
@@ -500,9 +518,7 @@ signal.pause()
         "new file",
         pytest.param(
             "open file",
-            marks=pytest.mark.xfail(
-                strict=False, raises=AssertionError, reason="a WRITE races with writeback"
-            ),
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a WRITE is not delayed"),
         ),
     ],
 )
@@ -512,7 +528,7 @@ def test_output_at_the_run_s_end_has_no_marker_without_its_mapped_row(
     os.mkfifo(tmp_path / "resume")
     run = ["run", label, "--output-directory", "output", sys.executable, "-c", MAPPED_WRITER, marker_kind]
     with open(tmp_path / "pids", "w") as file:
-        command = [sys.executable, "-c", PAUSED_WRITEBACK, *run]
+        command = [sys.executable, "-c", DELAYED_WRITEBACK + PAUSED_WRITEBACK, *run]
         options = {"env": cluster.environment, "cwd": tmp_path, "timeout": TIMEOUT_SECONDS}
         subprocess.run(command, stdout=file, stderr=subprocess.DEVNULL, check=False, **options)
     pid, _, server_pid, *_ = map(int, (tmp_path / "pids").read_text().split())

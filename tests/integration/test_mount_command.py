@@ -14,6 +14,7 @@ from pinch.worker.mount.processes import read_start_time
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.trees import create_random_bytes
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
+from tests.support.writeback import DELAYED_WRITEBACK
 
 CONTENT = create_random_bytes(300_000, 1)
 STALLED_READER = """
@@ -421,8 +422,10 @@ def test_removed_replacement_of_an_earlier_release_is_refused(cluster, version, 
     assert cluster.run_pinch(*run, "true", check=False).returncode == 2
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="the kill races with the kernel's writeback")
-def test_killed_mount_keeps_no_marker_without_its_mapped_row(cluster, version, tmp_path):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the kill precedes the kernel's writeback")
+def test_killed_mount_keeps_no_marker_without_its_mapped_row(cluster, version, tmp_path, monkeypatch):
+    code = DELAYED_WRITEBACK + "import runpy; runpy.run_module('pinch', run_name='__main__')"
+    monkeypatch.setattr(f"{__name__}.PINCH_COMMAND", [sys.executable, "-c", code])
     script = """
 import mmap, os
 os.ftruncate(descriptor := os.open("data/rows", os.O_RDWR | os.O_CREAT), 1)

@@ -3,7 +3,8 @@
 import contextlib
 import os
 
-from pinch.common.system.procfs import read_descriptor_flags, read_descriptor_links
+from pinch.common.system.procfs import read_descriptor_device, read_descriptor_flags, read_descriptor_links
+from pinch.worker.mount.mountpoint import get_mount_device
 from pinch.worker.mount.processes import describe_processes, iterate_pids
 from pinch.worker.mount.snapshot import STATE_DIRECTORY_NAME
 
@@ -14,9 +15,16 @@ def record_lock_holder(lock_descriptor: int, mount_directory: str) -> None:
         os.pwrite(lock_descriptor, os.fsencode(f"{os.getpid()}\0{mount_directory}\0"), 0)
 
 
-def has_writable_file(pid: int, directory: str) -> bool:
+def has_writable_file(pid: int, directory: str, device: str | None) -> bool:
+    """Whether `pid` has a file open for writing in the mount on `directory`.
+
+    A deleted local file, or a file in another mount namespace, can have such a path too. `device` is that of
+    the mount, or None if this process's namespace lacks it.
+    """
     return any(
-        link.startswith(f"{directory}/") and read_descriptor_flags(pid, descriptor) & os.O_ACCMODE
+        link.startswith(f"{directory}/")
+        and read_descriptor_flags(pid, descriptor) & os.O_ACCMODE
+        and (device is None or read_descriptor_device(pid, descriptor) in (None, device))
         for descriptor, link in read_descriptor_links(pid).items()
     )
 
@@ -27,7 +35,8 @@ def find_late_writers(output_directory: str) -> list[int]:
     with contextlib.suppress(OSError, ValueError), open(lock_path, "rb") as file:
         holder_pid, mount_directory, *_ = os.fsdecode(file.read()).split("\0")
         if lock_path in read_descriptor_links(int(holder_pid)).values():
-            return sorted(pid for pid in iterate_pids() if has_writable_file(pid, mount_directory))
+            device = get_mount_device(mount_directory)
+            return sorted(pid for pid in iterate_pids() if has_writable_file(pid, mount_directory, device))
     return []
 
 
