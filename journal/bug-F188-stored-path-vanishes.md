@@ -58,10 +58,12 @@ job, and requests wait for its start. A run waits up to 3 s at its start for a s
 
 **Remaining.**
 
-- Before Linux 6.9, the kernel cannot repeat a request. The successor fails each lost one, and with it all dependents, since the caller is unknown. That step
-  has a test, but no such kernel was run.
+- Before Linux 6.9, the kernel cannot repeat a request. The successor fails each lost one, and with it all dependents, since the caller is unknown.
+  `tests/faults/test_mount_without_resend.py::test_run_outlives_a_kill_of_the_path_s_server_during_its_read[False]` makes the kernel refuse the notification, and is the
+  expected failure. No such kernel was run. Keeping the requests in shared memory [was tried for the guard](bug-K25-gc-during-migration.md#attempts).
 - No run holds the connection of a *temporary* path. After its server's kill, a run that had not used the path before finds files absent
-  (`tests/faults/test_mount_limits.py::test_temporary_path_of_a_killed_run_has_no_absent_files`).
+  (`tests/faults/test_mount_limits.py::test_temporary_path_of_a_killed_run_has_no_absent_files`). That includes a server that stays for a reader after its run's end, and that a batch
+  system kills (`test_temporary_path_has_no_absent_files_after_the_kill_of_an_ended_run_s_server`). Then the next run that starts turns the path into a symlink.
 - A forced unmount of the path fails its dependents. An earlier form of this fix mounted it again instead, and in one of 115 runs a read got `ECONNABORTED`
   with status 0. The cause was not found, and it did not recur.
 

@@ -12,10 +12,16 @@ listed a directory while the run lasted. `du`, `find` and `ls` do neither.
 **Remaining.** `cat` or `grep -r` on a changed file there cannot be told from a worker, and fails those runs. A worker that first touches the
 mount after its run's end, and only lists it or calls `stat`, is not noticed.
 
-`tests/faults/test_mount_limits.py::test_search_of_a_changed_file_fails_no_concurrent_run` is the expected failure for `grep -r`.
+`tests/faults/test_mount_limits.py::test_search_of_a_changed_file_fails_no_concurrent_run` is the expected failure for `grep -r`, and
+`test_worker_that_opens_no_file_passes_on_no_change_of_an_ended_run` there for such a worker.
 
 ## Attempts
 
 `_check_outside_use` ignored a process that has no socket, since a dask worker has one and `grep` has none. The expected failure passed. But
 `tests/integration/test_default_paths.py::test_standing_worker_passes_on_no_changes_of_an_ended_run[True-True]` failed: a worker that takes tasks through pipes
 read the other run's change, and the run exited with 0. That trades a refusal for a wrong answer, so it was not kept.
+
+## Proof
+
+A worker that only lists or calls `stat` sends the requests of `du` and `ls -l`: LOOKUP, GETATTR, OPENDIR and READDIRPLUS, from a process outside any run. Counting them is this bug again.
+The test for a socket, above, would not separate them either, since a worker may have none.

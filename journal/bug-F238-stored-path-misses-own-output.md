@@ -20,8 +20,8 @@ Each was built, and run with a continued output directory beside a run that had 
 | --- | --- |
 | The path's server answers the lookup of a name that only the reader's mount has with an uncached symlink into that mount | `cat` gave the file. But `stat` gave "69 symbolic link" for a file of 4 bytes, and `find -type f` nothing, both with status 0. If both runs had the name, as the tasks of an array do, the status was still 69 |
 | The continuing run's analysis gets a mount namespace, with its own mount bound over the version's path | All of those gave the local answer. But `/tmp` propagated no mounts, as in any container, so the analysis found the files under a later run's path absent, with status 0. Without root, it also needs a user namespace, in which `sudo` and `ssh` fail depending on other runs |
+| In place of the symlink, the path's server forwards `stat`, `open` and `read` of such a file to the reader's mount | The expected failure passed, and `stat` gave the size. But the file then has two page caches: a run that mapped it under the stored path, and wrote `LATER` under its own `{data}`, still read `early` from the mapping, with status 0 in place of 69. If both runs had the name, the status was still 69 |
 
-Serving the reader's files in place of the symlink would correct `stat`, but not the common case of equal names: the kernel has one directory entry for a name, and replacing it for
-each caller detaches the working directory of the run that owns the path. That was not built.
+Equal names, the common case, cannot be forwarded: the kernel has one directory entry for a name, and replacing it for each caller detaches the working directory of the run that owns the path.
 
 `tests/faults/test_mount_limits.py::test_continued_run_reads_its_earlier_output_under_a_stored_path` is the expected failure.

@@ -16,4 +16,5 @@ paths of runs that start after it. Outside, each starting run turns the stale sy
 A run that is nested in a run of the same version, or that finds all 256 names taken, has a unique path. Other runs can read it only if they start after it has ended.
 The nested run cannot take a fixed name: in the enclosing namespace, each of them must lead to the enclosing run's mount, and its analysis may use either path.
 A name that is unknown at a run's start cannot be covered, and the kernel refuses `/proc/PID/root` of a sibling user namespace without a request.
-`tests/faults/test_mount_limits.py::test_run_in_a_namespace_finds_the_path_of_another_run_s_nested_run` is the expected failure.
+`tests/faults/test_mount_limits.py::test_run_in_a_namespace_finds_the_path_of_another_run_s_nested_run` is the expected failure for the nested run, and
+`test_run_in_a_namespace_finds_the_path_of_a_run_beyond_the_fixed_names` there for the other, with 1 fixed name in place of 256.

@@ -6,9 +6,10 @@
 
 **Fix.** During that writeback, requests that change a directory or open a file for writing wait, and then count as late writes.
 
-**Test.** `tests/integration/test_late_writes.py::test_output_at_the_run_s_end_has_no_marker_without_its_mapped_row`. Its case `open file` is an expected failure.
+**Test.** `tests/integration/test_late_writes.py::test_output_at_the_run_s_end_has_no_marker_without_its_mapped_row`. Its case `open file` is a strict expected failure:
+`tests/support/writeback.py` delays any writeback that the server has not requested.
 
-**Cost.** They fail with `EROFS` if the writeback exceeds 18 s, since it needs a server thread and they may hold all of them.
+**Cost.** They fail with `EROFS` if the writeback exceeds 18 s. They [share one server thread](bug-F426-writeback-waiters-exhaust-threads.md).
 
 ## Proof
 

@@ -4,7 +4,8 @@
 
 **Cause.** A mapping's dirty pages reach the server only at `msync`, `munmap` or the kernel's writeback. The output of `pinch mount` stays valid after a kill.
 
-**Test.** `tests/integration/test_mount_command.py::test_killed_mount_keeps_no_marker_without_its_mapped_row`, an expected failure.
+**Test.** `tests/integration/test_mount_command.py::test_killed_mount_keeps_no_marker_without_its_mapped_row`, a strict expected failure:
+`tests/support/writeback.py` delays any writeback that the server has not requested.
 
 ## Attempts
 

@@ -4,6 +4,6 @@
 
 **Cause.** Only the text of the descriptor's link was compared with the mount's path.
 
-**Fix.** A descriptor does not count if its mount has another device. `lock_holders.has_writable_file` still compares only the text, but only a message depends on it.
+**Fix.** A descriptor does not count if its mount has another device. [F433](bug-F433-refusal-names-deleted-local-file.md) was the same mistake in a message.
 
 **Test.** `tests/integration/test_mount_command.py::test_stop_ignores_a_deleted_local_file_at_the_mount_s_path`.

@@ -25,7 +25,8 @@ After the unmount, top-level entries are symlinks, which `os.walk` does not ente
 
 `umount -f` as root, and the death of all processes that hold `/dev/fuse` (the server, the guard and `pinch mount`), abort the connection.
 The kernel then fails each request by itself, the dead mount hides the links, and in the second case no process of Pinch is left to stop a reader. A further
-guard could be killed with them. `tests/faults/test_mount_limits.py::test_reader_finds_its_files_after_a_forced_unmount` is expected to fail.
+guard could be killed with them. `tests/faults/test_mount_limits.py::test_reader_finds_its_files_after_a_forced_unmount` is expected to fail, and so is
+`test_reader_finds_no_file_absent_after_a_kill_of_the_server_and_the_guard` there.
 
 No request reaches a process after an abort, and a reader's next system call may follow it at once, so neither a new mount nor a kill can come in time.
 The remainder after a lazy unmount is [F283](bug-F283-tree-walk-after-lazy-unmount.md).
@@ -37,4 +38,6 @@ For a mount with over 10,000 top-level names, `MAX_LINK_COUNT` was raised to 10 
 mount gets its first reader. With 50,000 names, each of three `cat` commands of one empty file, 1.5 s apart, took 1.8 to 3.1 s, instead of 5 to 110 ms. That delays ordinary
 use for the sake of a rare unmount, so it was not kept, and the test is an expected failure.
 
-Not attempted: creating the links once, and keeping them while there is no reader. They would outlast a plain unmount for a moment, and so could fail `umount data && rmdir data`.
+A second attempt also created the links only once, and kept them while there was no reader, with the number of their descriptor reserved. That test passed, and with 50,000 names only the first
+`cat` was slow (2.2 to 2.9 s, then 0.02 s). But the links then outlast a plain unmount until the server notices it: `umount data && rmdir data` failed with "Directory not empty" in
+all 12 trials, with 100, 5,000 and 50,000 names. Without the change it failed in none of 10, with 100 and 5,000 names. It was not kept.

@@ -36,11 +36,12 @@ The third way to end the request, killing the reader, is in [K31](bug-K31-read-w
 ## After a kill of a live run's mount server
 
 A review found that an outside reader then gets `ENOTCONN`, and `ENOENT` once the launcher has removed the mount, so `isfile` is false. The run exits with 69.
-`tests/faults/test_mount_limits.py::test_reader_from_outside_finds_no_file_absent_after_a_kill_of_the_server` is an expected failure. Two attempts used the guard process of `pinch mount`:
+`tests/faults/test_mount_limits.py::test_reader_from_outside_finds_no_file_absent_after_a_kill_of_the_server` is an expected failure. Three attempts used the guard process of `pinch mount`:
 
 | What was built | What broke |
 | --- | --- |
 | `serve_run` starts the guard at once | The expected failure still failed. The launcher removes the mount of a failed server |
-| Also, `Mount._stop_server` leaves a killed server's mount, and the guard gives `ENOTCONN` to the run's own processes and blocks the others | An analysis that waited for an outside reader, as for a dask worker, had not ended after 20 s. Without the guard, that run exits with 69. The expected failure still failed too, for a cause that was not determined |
+| Also, `Mount._stop_server` leaves a killed server's mount, and the guard gives `ENOTCONN` to the run's own processes and blocks the others | An analysis that waited for an outside reader, as for a dask worker, had not ended after 20 s. Without the guard, that run exits with 69. The expected failure still failed too |
+| The guard starts at once, the launcher leaves the mount, and the guard fails all blocked requests after 10 s, as the server does | At first the reader failed at once, since the launcher kills the guard with the failed run's orphans. Without that kill, the run exited with 69, and the reader blocked for 10.2 s and then found its file absent. The expected failure still failed |
 
-Neither was kept. Not attempted: a guard that fails the blocked requests after 10 s, as the server does. It would avoid the hang, but only delay the wrong answer.
+None was kept. Any reply but the file's is an absent chunk to zarr 2, and no reply hangs a run that waits for that reader.

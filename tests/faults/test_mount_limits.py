@@ -8,7 +8,8 @@ import sys
 
 import pytest
 
-from pinch.worker.mount.mountpoint import detach_mount, is_mounted
+from pinch.worker.mount.mountpoint import detach_mount, is_mounted, remove_mount
+from pinch.worker.mount.path_locks import PathLocks
 from pinch.worker.mount.processes import read_start_time
 from tests.faults.test_living_readers import remove_by_force, start_reader
 from tests.integration.test_concurrent_runs import InteractiveRun
@@ -329,15 +330,18 @@ def test_worker_that_opens_no_file_passes_on_no_change_of_an_ended_run(
 def test_temporary_path_has_no_absent_files_after_the_kill_of_an_ended_run_s_server(cluster, label, tmp_path):
     """A reader from outside keeps that server beyond its run, and a batch system kills what a task leaves."""
     first, second, third = (InteractiveRun(cluster, label, tmp_path / str(index)) for index in range(3))
-    server = second.analysis.get_children()[1]
+    server, locks = second.analysis.get_children()[1], PathLocks()
     with start_standing_worker() as read_file:
         read_file(f"{second.path}/value")
         end_run(second.analysis)
+        # Any starting run, as of another test, would replace the dead mount with a symlink.
+        wait_until(lambda: locks.reserve_path(second.path))
         suspend_process(server)
         for process in (*server.children(), server):
             process.kill()
             wait_until(lambda pid=process.pid: read_start_time(pid) is None)
         output = third.evaluate(f"os.path.isfile('{second.path}/value')")
     statuses = [end_run(run.analysis) for run in (third, first)]
-    detach_mount(second.path)
+    remove_mount(second.path)
+    locks.release_path(second.path)
     assert statuses[0] != 0 or output == "True"
