@@ -12,8 +12,7 @@ import tempfile
 
 import pytest
 
-from pinch.worker.fetch.disk_copier import DISK_TIMEOUT_SECONDS
-from tests.faults.test_known_issues import check_symptom, mark_known_issue
+from pinch.worker.agent import scratch
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.runs import Analysis
 from tests.support.trees import create_random_bytes
@@ -154,19 +153,61 @@ def test_run_starts_while_its_scratch_disk_hangs(
     assert "the cache has no disk tier" in outcome.stderr
 
 
-@mark_known_issue("only a run's agent probes the scratch disk with a timeout")
-def test_doctor_ends_while_the_scratch_disk_hangs(cluster, scratch_directory):
-    environment = cluster.environment | {"PINCH_CACHE_DIR": str(scratch_directory)}
-    subprocess.run(["fsfreeze", "--freeze", scratch_directory], check=True)
+@contextlib.contextmanager
+def freeze_disk(directory):
+    subprocess.run(["fsfreeze", "--freeze", directory], check=True)
     try:
-        process = subprocess.Popen([*PINCH_COMMAND, "doctor"], env=environment)
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            process.wait(3 * DISK_TIMEOUT_SECONDS)
-        is_running = process.poll() is None
+        yield
     finally:
-        subprocess.run(["fsfreeze", "--unfreeze", scratch_directory], check=True)
-    process.wait(TIMEOUT_SECONDS)
-    check_symptom(is_running, "pinch doctor ended only after the disk was unfrozen")
+        subprocess.run(["fsfreeze", "--unfreeze", directory], check=True)
+
+
+def call_pinch(environment, *arguments):
+    """Read both pipes to their end. Unlike `subprocess.run`, a timeout does not wait for the exit."""
+    pipes = dict.fromkeys(("stdout", "stderr"), subprocess.PIPE)
+    process = subprocess.Popen([*PINCH_COMMAND, *arguments], env=environment, text=True, **pipes)
+    stdout, stderr = process.communicate(timeout=TIMEOUT_SECONDS)
+    assert process.returncode == 0, (stdout, stderr)
+    return stdout, stderr
+
+
+@pytest.mark.parametrize("variable", ["PINCH_CACHE_DIR", "TMPDIR"])
+def test_doctor_ends_while_the_scratch_disk_hangs(cluster, scratch_directory, variable):
+    environment = cluster.environment | {"PINCH_CACHE_DIR": "", variable: str(scratch_directory)}
+    with freeze_disk(scratch_directory):
+        stdout, _ = call_pinch(environment, "doctor")
+    assert "warning Scratch space: the scratch disk has not responded" in stdout
+    assert "ok      FUSE" in stdout
+
+
+def test_plan_ends_while_the_scratch_disk_hangs(cluster, scratch_directory):
+    label = cluster.publish_files({"data.bin": CONTENT[:MIB]}).label
+    command = ["--", "sh", "-c", 'md5sum "$PINCH_DATA/data.bin"']
+    call_pinch(cluster.environment, "run", label, *command)
+    variables = {"SLURM_MEM_PER_NODE": "64", "PINCH_CACHE_DIR": str(scratch_directory)}
+    with freeze_disk(scratch_directory):
+        stdout, stderr = call_pinch(cluster.environment | variables, "plan", label, "--json", *command)
+    assert json.loads(stdout)["cache_budget_bytes"] == 16 * MIB
+    assert "the estimate has no disk tier" in stderr
+
+
+@pytest.mark.parametrize("options", [[], ["--cache-budget", "200MiB"]])
+def test_shared_agent_starts_while_its_scratch_disk_hangs(
+    cluster, version, tmp_path, scratch_directory, options
+):
+    variables = {"PINCH_CACHE_DIR": str(scratch_directory)}
+    environment = cluster.environment | variables
+    try:
+        with freeze_disk(scratch_directory):
+            _, stderr = call_pinch(environment, "agent", "serve", "--detach", *options)
+            assert "the agent has no disk cache" in stderr
+            status = json.loads(call_pinch(environment, "agent", "status", "--json")[0])
+            outcome = Analysis(cluster, version.label, CHECKSUM, tmp_path, variables=variables).finish()
+    finally:
+        cluster.run_pinch("agent", "stop", "--force", environment=environment, check=False)
+    assert outcome.stdout == hashlib.md5(CONTENT).hexdigest() + "\n"
+    assert outcome.report["cache_budget_bytes"] == status["cache_budget_bytes"]
+    assert "no disk tier" not in outcome.stderr  # A private agent would print that.
 
 
 def test_runs_of_a_shared_agent_return_their_shares_while_its_disk_hangs(
@@ -206,7 +247,16 @@ def test_overlay_is_a_disk_only_if_its_upper_layer_is(tmp_path, scratch_director
     assert (free_bytes > 0) == (upper_type == "ext4")
 
 
-@mark_known_issue("FUSE hides the type of the file system below it")
+@pytest.mark.parametrize("upper_type", ["tmpfs", "ext4"])
+def test_fuse_file_system_is_a_disk_only_if_the_one_below_it_is(scratch_directory, monkeypatch, upper_type):
+    """As through fuse-overlayfs, `stat` shows the upper layer, but seals and the type do not."""
+    monkeypatch.setattr(scratch, "get_file_system_type", lambda descriptor: 0x65735546)
+    monkeypatch.setattr(scratch, "F_GET_SEALS", -1)
+    with tempfile.TemporaryDirectory(dir="/dev/shm" if upper_type == "tmpfs" else scratch_directory) as path:
+        assert (scratch.get_free_disk_bytes(path) > 0) == (upper_type == "ext4")
+        assert not os.listdir(path)
+
+
 def test_fuse_overlay_on_tmpfs_is_no_disk(cluster, version, tmp_path):
     """A run's own mount is a FUSE overlay, whose upper layer is the output directory."""
     code = """
@@ -217,7 +267,7 @@ def test_fuse_overlay_on_tmpfs_is_no_disk(cluster, version, tmp_path):
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
         options = ["--output-directory", f"{directory}/output"]
         free_bytes = int(Analysis(cluster, version.label, code, tmp_path, options).finish().stdout)
-    check_symptom(free_bytes > 0, free_bytes)
+    assert free_bytes == 0
 
 
 def test_budget_beyond_the_tables_is_lowered_openly_or_refused(cluster, version, tmp_path, scratch_directory):

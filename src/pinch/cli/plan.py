@@ -10,6 +10,7 @@ from pinch.cli._analysis import AnalysisCommand, analysis_argument
 from pinch.cli._output import print_json
 from pinch.common.config import load_client_config
 from pinch.common.errors import FormatError, UsageError
+from pinch.common.system.notices import print_notice
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.names import format_size, parse_size
 from pinch.model.timeline import decode_timeline
@@ -18,7 +19,14 @@ from pinch.policy.scheduler.limit import resolve_max_fetch
 from pinch.policy.scheduler.link import INITIAL_BLOCKS_PER_SECOND
 from pinch.worker.agent.earlier_runs import describe_inputs
 from pinch.worker.agent.identity import create_trace_query
-from pinch.worker.agent.scratch import get_max_memory_bytes, resolve_budget
+from pinch.worker.agent.scratch import (
+    HUNG_DISK_MESSAGE,
+    HUNG_DISK_REMEDY,
+    create_budget_without_disk,
+    get_max_memory_bytes,
+    is_scratch_disk_hung,
+    resolve_budget,
+)
 from pinch.worker.ipc.enclosing_run import pin_reference
 from pinch.worker.reports.formatting import format_duration, format_share, print_fields
 from pinch.worker.reports.history import iterate_runs
@@ -67,10 +75,13 @@ def command(
     from pinch.tools.planning.download import download_trace
     from pinch.tools.planning.estimate import create_estimate
 
-    if cache_budget is None:
-        budget = resolve_budget(None)
-    else:  # It may be for another machine, so this one's scratch space does not matter.
+    if cache_budget is not None:  # It may be for another machine, so this one's disk does not matter.
         budget = divide_budget(parse_size(cache_budget), get_max_memory_bytes())
+    elif is_scratch_disk_hung():
+        print_notice(f"{HUNG_DISK_MESSAGE}, so the estimate has no disk tier. {HUNG_DISK_REMEDY}")
+        budget = create_budget_without_disk(None)
+    else:
+        budget = resolve_budget(None)
     resolve_max_fetch(max_fetch, 0, 0)
     bytes_per_second = parse_size(bandwidth.removesuffix("/s")) if bandwidth else find_measured_bandwidth()
     if bandwidth and bytes_per_second < MIN_BYTES_PER_SECOND:

@@ -10,7 +10,15 @@ from pinch.common.system.resources import get_kernel_version, get_memory_limit
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.names import format_size
 from pinch.tools.doctor.finding import Finding
-from pinch.worker.agent.scratch import ScratchFile, get_cache_directory, resolve_budget
+from pinch.worker.agent.scratch import (
+    HUNG_DISK_MESSAGE,
+    HUNG_DISK_REMEDY,
+    ScratchFile,
+    create_budget_without_disk,
+    get_cache_directory,
+    is_scratch_disk_hung,
+    resolve_budget,
+)
 from pinch.worker.ipc.memory_access import LOOKAHEAD_VARIABLE, is_lookahead_enabled, read_ptrace_scope
 from pinch.worker.mount.mountpoint import create_mount
 from pinch.worker.reports.history import create_history_directory, get_history_directory
@@ -76,7 +84,6 @@ def probe_child_memory() -> None:
 
 
 def check_cache(budget_bytes: int | None) -> Finding:
-    directory = get_cache_directory()
     try:
         if budget_bytes is None and (connection := connect_to_shared_agent()):
             with connection:
@@ -85,7 +92,11 @@ def check_cache(budget_bytes: int | None) -> Finding:
                 f"runs share an agent's {format_size(status.cache_budget_bytes)} in {status.cache_directory}"
             )
             return Finding("Scratch space", "ok", detail)
-        budget = resolve_budget(budget_bytes)
+        if is_scratch_disk_hung():
+            create_budget_without_disk(budget_bytes)  # It raises if a run would be refused.
+            detail = f"{HUNG_DISK_MESSAGE}, so a run has no disk tier"
+            return Finding("Scratch space", "warning", detail, HUNG_DISK_REMEDY)
+        directory, budget = get_cache_directory(), resolve_budget(budget_bytes)
         if disk_bytes := budget.disk_slot_count * BLOCK_BYTES:
             ScratchFile(directory, disk_bytes, is_reserved=budget_bytes is not None).close()
     except AdmissionError as error:

@@ -12,8 +12,10 @@ import tempfile
 from pathlib import Path
 
 from pinch.common.errors import AdmissionError
+from pinch.common.system.disk_probe import is_disk_hung
 from pinch.common.system.linux import F_GET_SEALS, get_file_system_type
 from pinch.common.system.notices import print_notice
+from pinch.common.system.procfs import read_descriptor_device, read_process_file
 from pinch.common.system.resources import get_file_size_limit, get_memory_limit
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.names import format_size
@@ -27,8 +29,12 @@ MAX_DEFAULT_DISK_RATIO = 16
 DIRECTORY_VARIABLES = ("SLURM_TMPDIR", "TMPDIR")
 FALLBACK_DIRECTORY = Path("/var/tmp")
 OVERLAYFS_TYPE = 0x794C7630
+FUSE_TYPE = 0x65735546
+TMPFS_ENTRY_BYTES = 20  # What each entry adds to the `st_size` of a directory, whatever its name.
 FS_IOC_FIEMAP = 0xC020660B
 FIEMAP_REQUEST = struct.pack("QQ4I", 0, 1, 0, 0, 0, 0)  # Count the extents of the first byte.
+HUNG_DISK_MESSAGE = f"the scratch disk has not responded for {DISK_TIMEOUT_SECONDS} s"
+HUNG_DISK_REMEDY = "Set PINCH_CACHE_DIR to a directory on another disk"
 
 
 def get_cache_directory() -> Path:
@@ -89,41 +95,75 @@ def resolve_budget(budget_bytes: int | None) -> Budget:
     return budget
 
 
+def probe_scratch_disk() -> None:
+    get_free_disk_bytes(create_cache_directory())
+
+
+def is_scratch_disk_hung() -> bool:
+    """For commands, whose exit must not wait for the disk."""
+    return is_disk_hung(probe_scratch_disk, DISK_TIMEOUT_SECONDS)
+
+
+def create_budget_without_disk(budget_bytes: int | None) -> Budget:
+    total_bytes = get_default_memory_bytes() if budget_bytes is None else budget_bytes
+    return divide_budget(total_bytes, get_max_memory_bytes())._replace(disk_slot_count=0)
+
+
 async def resolve_budget_with_timeout(budget_bytes: int | None) -> Budget:
     """Like `resolve_budget`, but without a disk tier if creating a scratch file exceeds the disk's timeout.
 
     The reservation of `budget_bytes` has no timeout, since a healthy disk may take long for it.
     """
-    total_bytes = get_default_memory_bytes() if budget_bytes is None else budget_bytes
-    budget = divide_budget(total_bytes, get_max_memory_bytes())
-    if budget_bytes is None or budget.disk_slot_count:
-        probe = asyncio.to_thread(lambda: get_free_disk_bytes(create_cache_directory()))
+    if budget_bytes is None or divide_budget(budget_bytes, get_max_memory_bytes()).disk_slot_count:
         try:
-            await asyncio.wait_for(probe, DISK_TIMEOUT_SECONDS)
+            await asyncio.wait_for(asyncio.to_thread(probe_scratch_disk), DISK_TIMEOUT_SECONDS)
         except TimeoutError:
-            print_notice(
-                f"the scratch disk has not responded for {DISK_TIMEOUT_SECONDS} s, so the cache has no "
-                "disk tier. Set PINCH_CACHE_DIR to a directory on another disk"
-            )
-            return budget._replace(disk_slot_count=0)
+            print_notice(f"{HUNG_DISK_MESSAGE}, so the cache has no disk tier. {HUNG_DISK_REMEDY}")
+            return create_budget_without_disk(budget_bytes)
     return resolve_budget(budget_bytes)
 
 
 def get_free_disk_bytes(directory: Path) -> int:
-    """Return 0 if the directory is not writable or is in memory."""
+    """Return 0 if the directory is not writable, is in memory or is in a mount of a dataset."""
     try:
         with tempfile.TemporaryFile(dir=directory, buffering=0) as file:
-            return 0 if is_in_memory(file.fileno()) else get_free_bytes(file.fileno())
+            is_disk = not (is_in_memory(file.fileno(), directory) or is_in_dataset_mount(file.fileno()))
+            return get_free_bytes(file.fileno()) if is_disk else 0
     except OSError:
         return 0
 
 
-def is_in_memory(descriptor: int) -> bool:
+def is_in_dataset_mount(descriptor: int) -> bool:
+    """Such a mount hides the file system of its output directory, which may be a tmpfs."""
+    if get_file_system_type(descriptor) != FUSE_TYPE:
+        return False
+    device = (read_descriptor_device(os.getpid(), descriptor) or "").encode()
+    lines = read_process_file(os.getpid(), "mountinfo").splitlines()
+    return any(line.split()[2] == device for line in lines if b" - fuse.pinch " in line)
+
+
+def is_in_memory(descriptor: int, directory: Path) -> bool:
+    """`descriptor` is a file in `directory`."""
     try:
         fcntl.fcntl(descriptor, F_GET_SEALS)  # Only tmpfs and hugetlbfs have seals.
     except OSError:
+        if get_file_system_type(descriptor) == FUSE_TYPE:
+            return is_fuse_overlay_on_tmpfs(directory)
         return is_overlay_on_tmpfs(descriptor)
     return True
+
+
+def is_fuse_overlay_on_tmpfs(directory: Path) -> bool:
+    """A FUSE overlay passes on the `stat` of its upper layer, whose directory sizes identify a tmpfs."""
+    with contextlib.suppress(OSError):
+        status = os.stat(directory)
+        if status.st_size and not status.st_size % TMPFS_ENTRY_BYTES and not status.st_blocks:
+            # XFS and Btrfs can have such a size by chance, but there it grows by the name's length.
+            with tempfile.TemporaryDirectory(dir=directory) as path:
+                initial_size = os.stat(path).st_size
+                Path(path, "a").touch()
+                return os.stat(path).st_size == initial_size + TMPFS_ENTRY_BYTES
+    return False
 
 
 def is_overlay_on_tmpfs(descriptor: int) -> bool:
@@ -158,7 +198,7 @@ class ScratchFile(BlockFile):
                 raise OSError(0, f"only {format_size(free_bytes)} are free")
             if (max_file_bytes := get_file_size_limit()) < size and is_reserved:
                 raise OSError(0, f"`ulimit -f` allows a file of {format_size(max_file_bytes)}")
-            if is_in_memory(self.descriptor) and size > get_memory_limit() // 4:
+            if size > get_memory_limit() // 4 and is_in_memory(self.descriptor, directory):
                 raise OSError(0, "it is a tmpfs, whose files count towards the memory limit")
             if is_reserved:
                 os.posix_fallocate(self.descriptor, 0, size)

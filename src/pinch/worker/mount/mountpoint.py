@@ -4,12 +4,14 @@ import contextlib
 import ctypes
 import errno
 import fcntl
+import functools
 import os
 import re
 import socket
 from typing import NamedTuple
 
 from pinch.common.errors import AdmissionError, UsageError
+from pinch.common.system.disk_probe import is_disk_hung
 from pinch.common.system.linux import MS_NODEV, MS_NOSUID, MS_RDONLY, mount_file_system
 from pinch.common.system.procfs import has_single_user_namespace
 from pinch.worker.mount.fallback_links import parse_link, remove_dangling_links
@@ -19,6 +21,7 @@ DIRECTORY_PREFIX = "pinch-mount-"
 NAMESPACE_VARIABLE = "PINCH_MOUNT_NAMESPACE"
 FUSE_CONFIG_PATH = "/etc/fuse.conf"
 MNT_DETACH = 2
+PARENT_TIMEOUT_SECONDS = 10
 IDLE_BLOCK_BYTES = 512  # The block size in statfs that marks a mount as replaceable.
 FUSE_REMEDY = (
     "Install fuse3 and make /dev/fuse readable and writable "
@@ -93,13 +96,21 @@ def open_mount(path: str | None, is_read_only: bool, label: str) -> tuple[MountP
     return MountPoint(directory, get_mount_device(directory), keeps_directory), descriptor
 
 
+def probe_directory(path: str) -> None:
+    os.mkdir(path, 0o700)
+    os.rmdir(path)
+
+
 def mount_private_directory(is_read_only: bool, label: str) -> tuple[str, MountDescriptors]:
     """fusermount3 refuses some file systems, and its AppArmor profile allows only a few directories."""
     candidates = (os.environ.get("TMPDIR"), "/tmp", os.environ.get("XDG_RUNTIME_DIR"), os.environ.get("HOME"))
     errors = []
-    for parent in dict.fromkeys(os.path.realpath(item) for item in candidates if item):
-        directory = f"{parent}/{DIRECTORY_PREFIX}{os.getpid()}-{os.urandom(4).hex()}"
+    for parent in dict.fromkeys(filter(None, candidates)):
+        name = f"{DIRECTORY_PREFIX}{os.getpid()}-{os.urandom(4).hex()}"
         try:
+            if is_disk_hung(functools.partial(probe_directory, f"{parent}/{name}"), PARENT_TIMEOUT_SECONDS):
+                raise TimeoutError(f"{parent} has not responded for {PARENT_TIMEOUT_SECONDS} s")
+            directory = f"{os.path.realpath(parent)}/{name}"
             os.mkdir(directory, 0o700)
         except OSError as error:
             remedy = "Set TMPDIR to a writable directory"

@@ -15,7 +15,7 @@ from typing import NamedTuple
 from blake3 import blake3
 
 from pinch.model.digest import BLOCK_BYTES
-from pinch.worker.agent.scratch import ScratchFile
+from pinch.worker.fetch.block_file import BlockFile
 
 SEAL_BYTES = 24
 BUCKET_ROW_COUNT = 8
@@ -53,7 +53,7 @@ def create_table(item_count: int, item_bytes: int) -> memoryview:
 
 
 class BlockStore:
-    def __init__(self, file: ScratchFile, max_slot_count: int, lane_count: int) -> None:
+    def __init__(self, file: BlockFile, max_slot_count: int, lane_count: int) -> None:
         self.file = file
         self.segment_slot_count = max(MIN_SEGMENT_SLOT_COUNT, -(-max_slot_count // MAX_SEGMENT_COUNT))
         segment_count = max_slot_count // self.segment_slot_count

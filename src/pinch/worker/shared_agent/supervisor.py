@@ -11,23 +11,29 @@ import selectors
 import signal
 import socket
 import time
+from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 
 from pinch.common.errors import AdmissionError, PinchError, UsageError
 from pinch.common.system.child import Child
+from pinch.common.system.notices import print_notice
 from pinch.common.system.procfs import read_process_status
 from pinch.common.system.signals import ignore_job_signals
 from pinch.model.digest import BLOCK_BYTES
 from pinch.worker.agent.lifetime import run_agent
 from pinch.worker.agent.scratch import (
+    HUNG_DISK_MESSAGE,
+    HUNG_DISK_REMEDY,
     ScratchFile,
     get_cache_directory,
     get_default_budget_bytes,
     get_default_memory_bytes,
     get_max_memory_bytes,
+    is_scratch_disk_hung,
 )
+from pinch.worker.fetch.block_file import BlockFile
 from pinch.worker.ipc.credentials import get_peer_credentials, is_same_user
 from pinch.worker.ipc.launch import MAX_DESCRIPTOR_COUNT, PROTOCOL_VERSION, Launch, create_listener
 from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES, Done, Failure, encode_packet
@@ -64,13 +70,22 @@ class Supervisor:
             self._listener = create_listener(get_address())
         except OSError:
             raise UsageError("a shared agent is already running: see `pinch agent status`") from None
+        has_disk = not is_scratch_disk_hung()
         if budget_bytes is None:
-            limits = get_default_budget_bytes(), get_default_memory_bytes()
+            memory_bytes = get_default_memory_bytes()
+            limits = get_default_budget_bytes() if has_disk else memory_bytes, memory_bytes
         else:
             limits = budget_bytes, get_max_memory_bytes()
         self._layout = layout = create_layout(*limits, max_run_count)
-        self._directory = get_cache_directory().absolute()
-        file = ScratchFile(self._directory, layout.disk_slot_count * BLOCK_BYTES, budget_bytes is not None)
+        self._scratch_file = None
+        if has_disk:
+            self._directory = get_cache_directory().absolute()
+            size, is_reserved = layout.disk_slot_count * BLOCK_BYTES, budget_bytes is not None
+            self._scratch_file = ScratchFile(self._directory, size, is_reserved)
+        else:
+            print_notice(f"{HUNG_DISK_MESSAGE}, so the agent has no disk cache. {HUNG_DISK_REMEDY}")
+            self._directory = Path(os.devnull)
+        file = self._scratch_file or BlockFile(os.open(os.devnull, os.O_RDONLY), 0)  # No lease uses that one.
         self._store = BlockStore(file, layout.disk_slot_count, layout.max_run_count)
         self._runs: dict[int, Run] = {}  # By lane.
         self._hung_pids: set[int] = set()  # Agents that have ended, but have a thread blocked on the disk.
@@ -96,7 +111,8 @@ class Supervisor:
             run.agent.connection.shutdown(socket.SHUT_WR)
         for lane_index in list(self._runs):
             self._end_run(lane_index)
-        self._store.file.close()
+        if self._scratch_file:
+            self._scratch_file.close()
         if self._stop_requester is not None:
             send_reply(self._stop_requester, Done())
 
@@ -105,7 +121,7 @@ class Supervisor:
             os.getpid(),
             self._layout.total_bytes,
             os.fsencode(self._directory).decode(errors="backslashreplace"),
-            self._store.slot_count * BLOCK_BYTES,
+            self._store.slot_count * BLOCK_BYTES if self._scratch_file else 0,
             self._store.count_blocks() * BLOCK_BYTES,
             self._layout.run_bytes,
             self._layout.max_run_count,
@@ -191,9 +207,8 @@ class Supervisor:
         def main(supervisor_descriptor: int) -> None:
             os.environb.update(launch.variables)
             lane = Lane(self._store, lane_index)
-            lease = Lease(
-                self._layout.create_run_budget(), lane, supervisor_descriptor, bool(self._hung_pids)
-            )
+            is_disk_hung = bool(self._hung_pids) or not self._scratch_file
+            lease = Lease(self._layout.create_run_budget(), lane, supervisor_descriptor, is_disk_hung)
             run_agent(owner, launch, descriptors, lease)
 
         with socket.fromfd(descriptors[0], socket.AF_UNIX, socket.SOCK_SEQPACKET) as listener:
