@@ -1,4 +1,4 @@
-"""Only a process that is stopped or deadlocked is killed. Each check stands for one second."""
+"""Only a process that is stopped, deadlocked or spinning is killed. Each check stands for one second."""
 
 import contextlib
 import fcntl
@@ -9,12 +9,12 @@ import subprocess
 import sys
 import termios
 
+import psutil
 import pytest
 
 from pinch.common.system.procfs import read_process_file, read_thread_state
-from pinch.worker.run import hang_detector
+from pinch.worker.run import hang_detector, spin_meter
 from pinch.worker.run.hang_detector import HangDetector
-from tests.faults.test_known_issues import check_symptom, mark_known_issue
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
 DEADLOCK = "import threading; threading.Event().wait()"
@@ -141,21 +141,65 @@ def test_signal_does_not_shorten_the_timeout_of_a_later_hang(notices):
         assert notices[0] == "the agent was killed after hanging for 30 s"
 
 
-@mark_known_issue("a running thread counts as progress")
+@contextlib.contextmanager
+def start_busy_process(code, monkeypatch):
+    """Each tick of its CPU time stands for ten seconds."""
+    monkeypatch.setattr(spin_meter, "TICKS_PER_SECOND", 0.1)
+    command = [sys.executable, "-c", f"import os, threading, time; print(flush=True)\n{code}"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
+        try:
+            process.stdout.readline()
+            yield process
+        finally:
+            process.kill()
+
+
+def wait_for_user_time(process, seconds):
+    get_times = psutil.Process(process.pid).cpu_times
+    end_seconds = get_times().user + seconds
+    wait_until(lambda: get_times().user >= end_seconds)
+
+
 @pytest.mark.parametrize(
     ("role", "code"),
     [
         ("agent", "while True: pass"),
         ("mount server", "while True: pass"),
         ("mount server", "threading.Thread(target=threading.Event().wait).start()\nwhile True: pass"),
+        (
+            "mount server",
+            "threading.Thread(target=exec, args=['while True: pass', {}]).start()\n"
+            "while True: time.sleep(0.2); open('/proc/self/stat').read()",
+        ),
     ],
-    ids=["spinning agent", "spinning server", "partly deadlocked server"],
+    ids=["spinning agent", "spinning server", "partly deadlocked server", "spinning request"],
 )
-def test_hung_process_with_a_running_thread_is_killed(role, code, notices):
-    with subprocess.Popen([sys.executable, "-c", f"import threading\n{code}"]) as process:
-        try:
-            run_checks(create_detector(process, role), 2 * LONGEST_TIMEOUT_SECONDS)
-            assert notices or process.poll() is None
-        finally:
-            process.kill()
-    check_symptom(not notices, "no process was killed")
+def test_hung_process_with_a_running_thread_is_killed(role, code, notices, monkeypatch):
+    with start_busy_process(code, monkeypatch) as process:
+        detector = create_detector(process, role)
+        wait_until(lambda: run_checks(detector, 1) or notices)
+        assert process.wait(TIMEOUT_SECONDS) == -signal.SIGKILL
+
+
+@pytest.mark.parametrize(
+    ("role", "statement"),
+    [
+        ("agent", "os.read(descriptor, 1)"),
+        ("mount server", "os.write(descriptor, b'reply')"),
+        ("mount server", "[os.stat('/proc/self/fd/0') for _ in range(1000)]"),
+    ],
+)
+def test_saturated_process_that_does_io_is_no_hang(role, statement, notices, monkeypatch):
+    code = f"descriptor = os.open(os.devnull, os.O_RDWR)\nwhile True: sum(range(10_000)); {statement}"
+    with start_busy_process(code, monkeypatch) as process:
+        detector = create_detector(process, role)
+        for _ in range(3):
+            wait_for_user_time(process, 0.4)
+            run_checks(detector, 1)
+    assert not notices
+
+
+def test_runnable_process_that_gets_no_cpu_time_is_no_hang(notices, monkeypatch):
+    monkeypatch.setattr(hang_detector, "read_thread_state", lambda thread_id: b"R")
+    with start_sleeping_process(DEADLOCK) as process:
+        assert_never_killed(process, "agent", notices)

@@ -18,6 +18,7 @@ from pinch.common.system.procfs import (
     read_process_status,
 )
 from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES
+from pinch.worker.mount.deadlocks import DeadlockDetector
 from pinch.worker.mount.descendants import Descendants, kill_descendants
 from pinch.worker.mount.guard import MountGuard, is_standard_error_awaited
 from pinch.worker.mount.messages import Accept, Detach, Reject, Stop
@@ -126,6 +127,7 @@ class MountLifetime:
         """Serve until the analysis and its descendants have exited. Return False after a foreign unmount."""
         server, message, launcher_pid = self._server, None, os.getppid()
         caller_pid = read_process_status(launcher_pid).parent_pid
+        deadlocks = DeadlockDetector(server.threads)
         while message is None and self._has_owner and not server.is_unmounted:
             message = self._receive_message(SAVE_INTERVAL_SECONDS)
             server.save_changes()
@@ -133,6 +135,7 @@ class MountLifetime:
                 server.foreign_readers.release_idle_readers()
             if message is None:
                 self._end_failed_runs()
+                deadlocks.check_threads()
             if message is None and len(server.readers.thread_ids) > MAX_UNPRUNED_THREAD_COUNT:
                 server.readers.list_running()
         pids, is_needed, has_active_writers, exit_time = [], False, False, time.monotonic()

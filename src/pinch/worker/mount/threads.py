@@ -30,6 +30,7 @@ class LeaderPool:
     def __init__(self, serve_requests: Callable[[], None]) -> None:
         self.state = ThreadState()
         self.thread_ids: set[int] = set()  # Of the threads that may themselves use the mount.
+        self.active_thread_ids: set[int] = set()  # The leader, and each thread that has a request.
         self._serve_requests = serve_requests
         self._lead = threading.Lock()
         self._idle_threads = threading.Semaphore(0)
@@ -45,9 +46,11 @@ class LeaderPool:
         return is_started
 
     def wait_for_lead(self, is_new_thread: bool) -> None:
+        self.active_thread_ids.discard(thread_id := threading.get_native_id())
         if not is_new_thread:
             self._idle_threads.release()
         self._lead.acquire()
+        self.active_thread_ids.add(thread_id)
         self.state.is_leader = True
 
     def pass_lead(self) -> None:

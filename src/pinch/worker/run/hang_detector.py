@@ -18,6 +18,7 @@ from pinch.common.system.procfs import (
     read_thread_state,
 )
 from pinch.common.system.threads import try_start_thread
+from pinch.worker.run.spin_meter import SpinMeter
 
 CHECK_SECONDS = 1
 END_TIMEOUT_SECONDS = 30  # After the analysis's exit.
@@ -69,10 +70,12 @@ class WatchedProcess:
         self.name = name
         self.pid = pid
         self.idle_seconds = 0  # It counts checks, so a suspension of the whole job adds nothing.
+        self.spin_seconds = 0
         self.timeout_factor = 1
         self._is_event_loop = is_event_loop
         self._start_ticks = read_process_status(pid).start_ticks
         self._switch_count = -1
+        self._spin_meter = SpinMeter(pid, is_event_loop)
 
     def check_progress(self) -> None:
         status = read_process_status(self.pid)
@@ -97,8 +100,19 @@ class WatchedProcess:
         )
         is_alive = status.is_running and status.start_ticks == self._start_ticks
         self.idle_seconds = self.idle_seconds + CHECK_SECONDS if is_idle and is_alive else 0
+        self.spin_seconds = self._spin_meter.measure_spin_seconds(b"R" in states)
+        if not is_alive or (self._is_event_loop and count != self._switch_count):
+            self._reset_spin_seconds()
         self._switch_count = count
         self.timeout_factor = 1 if self._is_event_loop or is_stopped else SLEEPING_SERVER_FACTOR
+
+    def reset_timeout(self) -> None:
+        self.idle_seconds = 0
+        self._reset_spin_seconds()
+
+    def _reset_spin_seconds(self) -> None:
+        self.spin_seconds = 0
+        self._spin_meter.reset_count()
 
 
 class HangDetector:
@@ -125,13 +139,14 @@ class HangDetector:
         self._seconds_since_signal += CHECK_SECONDS
         for process in self._processes:
             process.check_progress()
-            was_signaled = self._seconds_since_signal <= process.idle_seconds + SIGNAL_GRACE_SECONDS
+            hang_seconds = max(process.idle_seconds, process.spin_seconds)
+            was_signaled = self._seconds_since_signal <= hang_seconds + SIGNAL_GRACE_SECONDS
             timeout_seconds = SIGNAL_TIMEOUT_SECONDS if was_signaled else self._timeout_seconds
-            if process.idle_seconds >= timeout_seconds * process.timeout_factor:
+            if hang_seconds >= timeout_seconds * process.timeout_factor:
                 with contextlib.suppress(OSError):
                     os.kill(process.pid, signal.SIGKILL)
-                print_notice(f"the {process.name} was killed after hanging for {process.idle_seconds} s")
-                process.idle_seconds = 0
+                print_notice(f"the {process.name} was killed after hanging for {hang_seconds} s")
+                process.reset_timeout()
 
     def _watch_processes(self) -> None:
         while True:

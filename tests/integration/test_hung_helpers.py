@@ -1,0 +1,59 @@
+"""An agent or a mount server with an injected hang. The timeouts are shortened in the same way."""
+
+import os
+import textwrap
+
+import pytest
+
+from tests.support.runs import Analysis
+
+SHORT_TIMEOUTS = """
+    import os, threading, time
+    from pinch.worker.agent.reads import ReadTracker
+    from pinch.worker.mount import deadlocks, lifetime
+    from pinch.worker.mount.read_counts import CountingReader
+    from pinch.worker.run import spin_meter
+
+    lifetime.SAVE_INTERVAL_SECONDS = 0.1
+    deadlocks.MAX_CHECK_COUNT = 20
+
+    def spin(*arguments):
+        while True:
+            pass
+"""
+READ = """
+    import os
+    print(len(open(os.environ["PINCH_DATA"] + "/data.bin", "rb").read()))
+"""
+
+
+def start_analysis(cluster, tmp_path, injected_code):
+    label = cluster.publish_files({"data.bin": os.urandom(10_000)}).label
+    (site_directory := tmp_path / "site").mkdir()
+    code = textwrap.dedent(SHORT_TIMEOUTS) + textwrap.dedent(injected_code)
+    (site_directory / "sitecustomize.py").write_text(code)
+    options = ["--stall-timeout", "30", "--no-prefetch"]
+    return Analysis(cluster, label, READ, tmp_path, options, variables={"PYTHONPATH": str(site_directory)})
+
+
+@pytest.mark.parametrize(
+    ("injected_code", "expected_notice"),
+    [
+        ("spin_meter.TICKS_PER_SECOND = 5; ReadTracker.add_miss = spin", "the agent was killed"),
+        ("spin_meter.TICKS_PER_SECOND = 1; CountingReader.read = spin", "the mount server was killed"),
+        ("CountingReader.read = lambda *arguments: threading.Event().wait()", "requests were deadlocked"),
+    ],
+    ids=["spinning agent", "spinning request", "deadlocked request"],
+)
+def test_run_ends_after_a_partial_hang(cluster, tmp_path, injected_code, expected_notice):
+    assert expected_notice in start_analysis(cluster, tmp_path, injected_code).finish(69).stderr
+
+
+def test_request_that_waits_for_a_slow_agent_is_no_deadlock(cluster, tmp_path):
+    """The delay is several times the timeout for a deadlock."""
+    injected_code = """
+        from asyncio import get_running_loop
+        add_miss = ReadTracker.add_miss
+        ReadTracker.add_miss = lambda *arguments: get_running_loop().call_later(8, add_miss, *arguments)
+    """
+    assert start_analysis(cluster, tmp_path, injected_code).finish().stdout == "10000\n"
