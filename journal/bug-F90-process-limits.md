@@ -13,17 +13,27 @@
 Making readers wait for a descriptor is not enough: threads keep theirs until they end, and may wait for each other. The first version counted only the readers, and
 hung under `ulimit -n 32`, where the agent's own files took the rest. It now also goes by the descriptor's number, and fails after 30 s without any.
 
-The detector reads context switches from `/proc`, so it needs no message and works with a shared agent of any release. It does not see a helper that spins, a mount server
-in which only some threads are deadlocked, or a hang before the analysis starts, when a signal still ends the launcher.
+The detector reads context switches from `/proc`, so it needs no message and works with a shared agent of any release. It does not see a
+hang before the analysis starts, when a signal still ends the launcher.
 
 **Test.** `integration/test_process_limits.py`, and the scripts `address_space_limit_crashes_run` and `descriptor_limit_crashes_agent`.
 
 **Cost.** Fewer concurrent misses under low limits, and one thread in the launcher. If more threads are stalled at `--max-fetch` than the agent has descriptors, `pinch limit`
 waits behind them.
 
-## Open: a helper that spins or is partly deadlocked
+## A helper that spins or is partly deadlocked
 
-A fix was **not attempted**. The detector counts any running or waking thread as progress. A limit on CPU time would also kill a busy, healthy helper, so a fix needs a heartbeat
-from the agent's event loop, and the age of the mount server's oldest request. No such hang has been reported in a real run.
+**Cause.** The detector counted any running or waking thread as progress. No such hang has been reported in a real run, so both rules need positive evidence, and neither uses wall time.
 
-The expected failure is `unit/test_hang_detector.py::test_hung_process_with_a_running_thread_is_killed`, with small programs in the helpers' roles.
+| Hang | Fix |
+| --- | --- |
+| A spin | `SpinMeter` counts user CPU time since the last write system call, and for the agent also since the last read or sleep. It counts nothing if 2% of that time was in the kernel, as when a server answers sockets or renames files. The timeouts are those of a deadlock |
+| Deadlocked requests, while the server's main thread wakes up | That thread ends the server if, for 300 checks, every thread that has a request sleeps in `futex` without a context switch |
+
+The age of the oldest request is no evidence: a healthy one waits without a bound at `--max-fetch` or for the output directory.
+
+**Not seen.** A loop that itself does I/O looks like work. Where the kernel hides `wchan` or `/proc/PID/io`, the respective rule does nothing.
+
+**Tests.** `integration/test_hung_helpers.py` injects each hang into a real run. `unit/test_hang_detector.py` has saturated and starved processes that must survive.
+
+**Cost.** Two more reads of `/proc` a second for each helper, and one for each waiting request.

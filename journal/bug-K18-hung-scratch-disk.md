@@ -24,6 +24,16 @@ during the run, so the default `--max-fetch` is unchanged. The reservation has n
 
 **Test.** `integration/test_scratch_faults.py::test_run_starts_while_its_scratch_disk_hangs`.
 
-**Open, not attempted.** `pinch doctor` still waits for a hung disk: `test_doctor_ends_while_the_scratch_disk_hangs` is an expected failure. By their code, so do `pinch plan`,
-the start of `pinch agent serve`, a run whose disk hangs between the probe and the reservation, and one that needs a mount point in a hung `TMPDIR`. A thread does not suffice for a command, since a process cannot be
-reaped while one of its threads is blocked on the disk. A detached process for the probe is untried.
+## `pinch doctor`, `pinch plan` and `pinch agent serve`
+
+**Cause.** They used the disk in their own process. A thread does not suffice for a command, since a process cannot be reaped while one of its threads is blocked on the disk.
+
+**Fix.** `is_disk_hung` makes the probe in a process that is no child and has none of the command's pipes. After 10 s, `doctor` warns, `plan` estimates a run without a disk tier, and
+the shared agent serves without a disk cache. A refusal would end a batch script whose healthy network disk is merely slow. A private mount point, as in `doctor`'s check of FUSE,
+skips a hung `TMPDIR` in the same way.
+
+**Cost.** Two forks for each probe. The probe stays blocked until the disk responds. The reservation of an explicit budget still has no timeout, for the reason above, so a hang
+that begins between the probe and the reservation's end is waited for.
+
+**Tests.** In `integration/test_scratch_faults.py`: `test_doctor_ends_while_the_scratch_disk_hangs`, `test_plan_ends_while_the_scratch_disk_hangs` and
+`test_shared_agent_starts_while_its_scratch_disk_hangs`.

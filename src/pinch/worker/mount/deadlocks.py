@@ -25,9 +25,7 @@ class DeadlockDetector:
         self._check_count = self._check_count + 1 if counts and counts == self._switch_counts else 0
         self._switch_counts = counts
         if self._check_count >= MAX_CHECK_COUNT:
-            print_notice(
-                f"the mount server exits: its requests were deadlocked for {MAX_CHECK_COUNT} s"
-            )
+            print_notice(f"the mount server exits: its requests were deadlocked for {MAX_CHECK_COUNT} s")
             os._exit(os.EX_SOFTWARE)
 
     def _read_blocked_threads(self) -> dict[int, int]:
