@@ -23,6 +23,7 @@ from pinch.tools.publisher.run_output import (
     lock_output,
 )
 from pinch.tools.publisher.save_conflicts import record_save
+from pinch.tools.publisher.virtual_datasets import check_virtual_datasets
 
 
 @click.command()
@@ -74,6 +75,8 @@ def command(
             check_commit=source.check_commit,
             check_base=source.check_base,
         )
+        run_dataset_name = (run.version or "").partition("@")[0]
+        check_virtual_datasets(source, output and output.path, run_dataset_name, name, directory)
         result = publish_and_print(source, name, options, as_json)
         if result.is_new and options.derivation and options.derivation.removed_paths and output:
             record_save(output.path, result.version)

@@ -1,0 +1,19 @@
+# F445: a saved HDF5 virtual dataset gave fill values
+
+**Found by** the tester of the clients. Rank 2. A run stacked `{data}/sub-*/session.h5` in a virtual dataset, and was saved into its dataset. A run of the new version summed it to 0
+instead of 1501500, with status 0. A regression of F48's fix: at 820a07a, `{data}` was the same for every version.
+
+**Cause.** The file stores the path of the run's version. Nothing is there in a run of another version, no process of Pinch sees that lookup, and HDF5 fills a missing source.
+
+**Fix.** `save` searches each HDF5 file of the result for a virtual dataset's mapping with a default mount path, and refuses it. The message names two remedies that give the right answer: relative source
+paths, and a `--mount-path`. HDF5 also looks for a source's base name beside the file, so a source that will be there is accepted. A path in a log or an attribute is not a mapping.
+
+| Rejected | Why |
+| --- | --- |
+| A symlink from the earlier version's path to the run's mount | That path would name two versions, which was F48 |
+| Refusing any file that contains the path | Logs and provenance records do |
+
+**Test.** `tests/libraries/test_saved_virtual_datasets.py`. The tester's script now ends with the refusal, and its control with `--mount-path` still gives 1501500.
+
+**Cost.** One more scan of the result, and a read of each file's first 4 KiB (13 microseconds when cached) and of each HDF5 file (0.4 s for 512 MiB). A result that is only ever read
+with `--with` of that exact version, by that user, gave the right answer and is refused too. `pinch publish` stores such a file as it is, like any other with an absolute path.

@@ -1,0 +1,74 @@
+"""Refuses to save an HDF5 virtual dataset whose source is under a default mount path.
+
+That path names one version and one user, and HDF5 returns fill values for a source that it does not find.
+"""
+
+import os
+import re
+import stat
+from collections.abc import Iterator
+
+from pinch.tools.publisher.local_source import LocalSource
+from pinch.tools.publisher.source import create_source_error
+
+SIGNATURE = b"\x89HDF\r\n\x1a\n"
+SIGNATURE_OFFSETS = (0, 512, 1024, 2048, 4096)  # A user block may precede it.
+READ_BYTES, MAX_MAPPING_BYTES = 4 << 20, 16 << 10
+# A mapping has the source's file name, its dataset name or (from HDF5 2.0) the index of a mapping with that
+# name, and then the type and the version of a selection.
+MAPPING_PATTERN = re.compile(
+    rb"/pinch-mounts-\d+/(?P<name>[^/\0]+)-v\d+-[0-9a-f]{12}(?:-[0-9a-f]{8})?(?:-namespace/\w+/data)?"
+    rb"/(?P<path>[^\0]+)\0(?:[^\0]+\0|(?s:.{4})\0{4})[\0-\3]\0\0\0[\1-\3]\0\0\0"
+)
+
+
+def has_signature(local_path: bytes) -> bool:
+    with open(local_path, "rb") as file:
+        header = file.read(SIGNATURE_OFFSETS[-1] + len(SIGNATURE))
+    return any(header.startswith(SIGNATURE, offset) for offset in SIGNATURE_OFFSETS)
+
+
+def iterate_mounted_sources(local_path: bytes) -> Iterator[tuple[str, bytes]]:
+    """Yield the dataset name and the path in the mount of each such source of an HDF5 file."""
+    with open(local_path, "rb") as file:
+        data = b""
+        while block := file.read(READ_BYTES):
+            data = data[-MAX_MAPPING_BYTES:] + block
+            for match in MAPPING_PATTERN.finditer(data):
+                yield os.fsdecode(match["name"]), os.path.normpath(match["path"].lstrip(b"/"))
+
+
+def check_virtual_datasets(
+    source: LocalSource, output_path: bytes | None, run_dataset_name: str, dataset_name: str, prefix: bytes
+) -> None:
+    """Raise SourceError if a virtual dataset would miss a source in the saved version of `dataset_name`.
+
+    HDF5 also looks for a source's base name beside the virtual dataset's file, so such a source is found.
+    `output_path` is the output directory that is or contains `source`. `prefix` is the value of --into.
+    """
+    path = b""
+    try:
+        hdf5_paths = set()
+        for file in LocalSource.scan_files(source):  # Without the checks that a subclass adds.
+            if stat.S_ISREG(file.mode) and has_signature(os.path.join(source.root, path := file.path)):
+                hdf5_paths.add(path)
+        root_in_mount = os.path.relpath(os.path.realpath(source.root), output_path) if output_path else None
+        for path in sorted(hdf5_paths):
+            for name, mounted_path in iterate_mounted_sources(os.path.join(source.root, path)):
+                sibling = os.path.join(os.path.dirname(path), os.path.basename(mounted_path))
+                is_sibling = (
+                    root_in_mount is not None
+                    and name == run_dataset_name
+                    and mounted_path == os.path.normpath(os.path.join(root_in_mount, sibling))
+                )
+                is_inherited = name == dataset_name and mounted_path == os.path.join(prefix, sibling)
+                if not (is_inherited or (is_sibling and sibling in hdf5_paths)):
+                    problem = (
+                        f"its virtual dataset has an absolute path to {os.fsdecode(mounted_path)} in a mount "
+                        f"of {name}. That path changes with the version, and HDF5 then returns fill values. "
+                        "Create the file again, with source paths that are relative to its directory or "
+                        "under a --mount-path that its readers use too, or pass --exclude"
+                    )
+                    raise create_source_error(source.root, path, problem)
+    except OSError as error:
+        raise create_source_error(source.root, path, str(error.strerror)) from None

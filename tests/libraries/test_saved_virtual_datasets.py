@@ -1,0 +1,83 @@
+"""A saved HDF5 virtual dataset has its sources in the new version, or the save is refused."""
+
+import sys
+
+import h5py
+import pytest
+
+from pinch.tools.publisher import virtual_datasets
+
+# The arguments are the virtual dataset's file, its source, and a source file to create first, if any.
+CREATE_DATASET = """
+import sys, h5py
+for path in sys.argv[3:]:
+    with h5py.File(path, "w") as file:
+        file["x"] = [1, 2, 3]
+layout = h5py.VirtualLayout((3,), "i8")
+layout[:] = h5py.VirtualSource(sys.argv[2], "x", (3,))
+with h5py.File(sys.argv[1], "w") as file:
+    file.create_virtual_dataset("x", layout)
+    for index in range(8):
+        file.attrs[f"origin{index}"] = sys.argv[1] + "x" * index
+"""
+SUM_DATASET = "import sys, h5py; print(h5py.File(sys.argv[1])['x'][:].sum())"
+
+
+@pytest.fixture
+def name(cluster, tmp_path):
+    (tmp_path / "source/sub").mkdir(parents=True)
+    with h5py.File(tmp_path / "source/sub/raw.h5", "w") as file:
+        file["x"] = [1, 2, 3]
+    return cluster.publish_directory(tmp_path / "source").dataset_name
+
+
+@pytest.mark.parametrize(
+    "arguments, suffix, options, saved_path",
+    [
+        ("{data}/all.h5 {data}/sub/raw.h5", "", [], None),
+        ("{data}/sub/all.h5 {data}/sub/raw.h5", "-derived", [], None),
+        ("{data}/sub/all.h5 {data}/sub/raw.h5", "", ["--into", "moved"], None),
+        ("{data}/all.h5 {data}/new.h5 {data}/new.h5", "-derived", ["--exclude", "new.h5"], None),
+        ("{data}/all.h5 sub/raw.h5", "", [], "all.h5"),
+        ("{data}/sub/all.h5 {data}/sub/raw.h5", "", [], "sub/all.h5"),
+        ("{data}/all.h5 {data}/new.h5 {data}/new.h5", "-derived", ["--into", "moved"], "moved/all.h5"),
+    ],
+)
+def test_saved_virtual_dataset_finds_its_source(
+    cluster, name, tmp_path, arguments, suffix, options, saved_path
+):
+    """`saved_path` is None if the save must be refused."""
+    run = ["run", name, "--output-directory", tmp_path / "output", "--", sys.executable, "-c"]
+    cluster.run_pinch(*run, CREATE_DATASET, *arguments.split())
+    result = cluster.run_pinch("save", tmp_path / "output", name + suffix, *options, check=False)
+    if saved_path is None:
+        assert result.returncode == 2 and "its virtual dataset has an absolute path" in result.stderr
+    else:
+        assert result.returncode == 0, result.stderr
+        command = [sys.executable, "-c", SUM_DATASET, f"{{data}}/{saved_path}"]
+        assert cluster.run_pinch("run", name + suffix, "--", *command).stdout == "6\n"
+
+
+def test_result_outside_the_mount_with_a_source_in_another_dataset_is_refused(cluster, name, tmp_path):
+    (results := tmp_path / "results").mkdir()
+    label = cluster.publish_files({"value": b"1"}).label
+    run = ["run", label, "--with", name, "--report", tmp_path / "report", "--", sys.executable, "-c"]
+    cluster.run_pinch(*run, CREATE_DATASET, results / "all.h5", f"{{data:{name}}}/sub/raw.h5")
+    result = cluster.run_pinch("save", tmp_path / "report", f"{name}-derived", "--from", results, check=False)
+    assert result.returncode == 2 and f"sub/raw.h5 in a mount of {name}" in result.stderr
+
+
+@pytest.mark.parametrize("libver", ["earliest", "latest"])
+@pytest.mark.parametrize("suffix", ["", "-0123abcd", "-namespace/mount/data", "-namespace/17/data"])
+def test_source_is_found_under_each_default_path(tmp_path, monkeypatch, libver, suffix):
+    """Reads of 50 bytes split each mapping."""
+    monkeypatch.setattr(virtual_datasets, "READ_BYTES", 50)
+    layout, expected_sources = h5py.VirtualLayout((3, 3), "i8"), set()
+    for index in range(3):
+        path = f"/tmp/pinch-mounts-7/a-v2-v10-0123456789ab{suffix}/sub-{index}/raw.h5"
+        layout[index] = h5py.VirtualSource(path, "acquisition/signal", (3,))
+        expected_sources.add(("a-v2", b"sub-%d/raw.h5" % index))
+    with h5py.File(tmp_path / "all.h5", "w", libver=libver, userblock_size=512) as file:
+        file.create_virtual_dataset("x", layout)
+    assert virtual_datasets.has_signature(bytes(tmp_path / "all.h5"))
+    assert set(virtual_datasets.iterate_mounted_sources(bytes(tmp_path / "all.h5"))) == expected_sources
