@@ -11,6 +11,7 @@ import pytest
 from pinch.common.transport.tokens import CAPABILITY_LIFETIME_SECONDS, Claims, TokenSigner, TokenVerifier
 from pinch.model.protocol import AdmissionRequest, Renewal
 from tests.support.cluster import Cluster
+from tests.support.runs import Analysis
 from tests.support.waiting import wait_until
 from tests.support.wire import Run, call_metadata, send_request
 
@@ -190,3 +191,23 @@ def test_user_revocation_covers_node_tokens_except_a_storage_nodes_own(cluster):
     assert [get_status(token) for token in (unlisted_token, *listed_tokens)] == [401] * 3
     settings = msgspec.toml.decode((cluster.directory / "nodes/storage-0/node.toml").read_bytes())
     assert get_status(settings["token"]) == get_status(create_config(cluster, "grace", "node").token) == 200
+
+
+def test_revoked_job_exits_while_a_replica_is_down(create_cluster, tmp_path):
+    cluster = create_cluster(2)
+    label = cluster.publish_files({"data": bytes(range(256)) * 100}, "study").label
+    arguments = ["--role", "read", "--dataset", "study", "--user", "ada", "--output", tmp_path / "ada.toml"]
+    cluster.run_pinch("token", "create", *arguments)
+    code = """
+        import os
+        print(flush=True)
+        input()
+        open(os.environ["PINCH_DATA"] + "/data", "rb").read()
+    """
+    options = ["--no-prefetch", "--stall-timeout", "3600"]
+    variables = {"PINCH_CONFIG": str(tmp_path / "ada.toml")}
+    analysis = Analysis(cluster, label, code, tmp_path, options, variables=variables)
+    assert analysis.process.stdout.readline() == "\n"
+    cluster.run_pinch("token", "revoke", "--user", "ada")
+    cluster.kill_nodes("storage-0")
+    assert "the token has been revoked" in analysis.finish(69, "\n").stderr

@@ -2,6 +2,8 @@
 
 import os
 
+REVOKED_TOKEN_MESSAGE = "the token has been revoked"  # Workers recognize it in a node's response.
+
 
 class PinchError(Exception):
     """Base class. It is neither an OSError nor a KeyError, which libraries turn into fill values."""

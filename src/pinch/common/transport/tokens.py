@@ -15,7 +15,7 @@ from blake3 import blake3
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from jwt.algorithms import OKPAlgorithm
 
-from pinch.common.errors import AuthorizationError, UnavailableError
+from pinch.common.errors import REVOKED_TOKEN_MESSAGE, AuthorizationError, UnavailableError
 from pinch.common.transport.clock import ClusterClock
 from pinch.common.transport.status import ForbiddenError
 from pinch.model.messages import Role
@@ -168,7 +168,7 @@ class TokenVerifier:
             raise AuthorizationError("the request has no bearer token")
         claims = self.decode_token(token)
         if claims.is_revoked(self.revocations):
-            raise AuthorizationError("the token has been revoked")
+            raise AuthorizationError(REVOKED_TOKEN_MESSAGE)
         return claims
 
     def decode_token(self, token: str) -> Claims:

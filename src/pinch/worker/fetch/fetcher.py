@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable
 from typing import TYPE_CHECKING
 
+from pinch.common.errors import REVOKED_TOKEN_MESSAGE
 from pinch.common.transport.connection import Connection
 from pinch.common.transport.corruption import CorruptionReporter
 from pinch.common.transport.retries import (
@@ -301,9 +302,11 @@ class Fetcher:
         is_grace_over = (
             now - transfer.start_time > FINAL_ERROR_GRACE_SECONDS and self._stall_timeout < math.inf
         )
+        # A revocation is permanent and applies to every node. An expiry may be one node's wrong clock.
+        is_revoked = f"status 401: {REVOKED_TOKEN_MESSAGE}" in transfer.errors.values()
         if not transfer.is_awaited:
             self.end_transfer(transfer)
-        elif not transfer.has_transient_error and is_grace_over:
+        elif (is_revoked or not transfer.has_transient_error) and is_grace_over:
             self._report_stall(transfer, is_final=True)
             self.end_transfer(transfer)
         else:
