@@ -10,7 +10,18 @@ the agent stayed at 32 to 33 MiB once the disk tier was full.
 The mount server also kept manifest pages of its own, up to 1/64 of the memory tier for each dataset.
 
 **Fix.** The memory tier leaves 512 more bytes for each disk slot, which is 20 MiB in that run. The mount server keeps only its 16 decoded pages, and asks the agent for others.
-The long run was not repeated afterwards.
+
+**Measured afterwards**, at be68c76: 35 minutes in a 256 MiB cgroup with the default budget of 1,088 MiB, on a busy machine. One thread scanned a version of 19.5 GiB in 2,000 files four times through the mount,
+while another read random blocks of shuffled files. They read 106.9 GiB with the right checksums, and 118 GiB were transferred. The status was 0, without an OOM kill. The peaks of samples every 5 s, in MiB:
+
+| Minutes | 0-5 | 5-10 | 10-15 | 15-20 | 20-25 | 25-30 | 30-35 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The agent's private memory | 42.3 | 45.1 | 48.5 | 48.9 | 51.4 | 51.4 | 50.2 |
+| The cgroup's anonymous and shared memory | 111 | 114 | 118 | 118 | 121 | 121 | 119 |
+| Both tiers' allocated bytes | 1,041 | 1,040 | 1,040 | 1,040 | 1,040 | 1,040 | 1,040 |
+
+The agent stopped growing after 25 minutes. Beyond its own 20 MiB or so it had 31, which with the tiers is 1,072 MiB of the budget's 1,088. The launcher stayed at 13 MiB, the mount server at 19 and the
+prediction process at 24 to 25. The agent kept at most 40 descriptors and 6 threads throughout.
 
 **Test.** `unit/test_scheduler.py::test_budget_has_room_for_the_private_memory_of_a_long_run` holds the measured figure. `integration/test_mount_server.py::test_mount_keeps_only_its_decoded_manifest_pages`
 fails if the mount keeps other pages.
