@@ -1,22 +1,24 @@
 # Index of bugs
 
-K1 to K32 were known at 820a07a, and F1 to F431 were found since. F97 to F100 and F115 are unused. Each of the other 458 has a file `bug-ID-*.md`.
+K1 to K32 were known at 820a07a, and those from F1 on were found since. F97 to F100 and F115 are unused. This page covers the 461 that have a file `bug-ID-*.md`.
 Each open bug has an expected failure below `tests/`, and a line in the README's [known issues](../README.md#known-issues). Most are the remainder of a bug that is otherwise fixed.
 
-## Fixed: 388
+## Fixed: 394
 
-K1–K4, K6, K13, K15, K17, K19–K22, K24–K27, K29, K30, F1, F3–F36, F38, F39, F41–F54, F56–F85, F87–F89, F92–F96, F101–F114, F116, F117, F119–F158,
-F160–F163, F165–F170, F172–F175, F177–F184, F186, F187, F189–F192, F195–F197, F199–F204, F206–F209, F211–F218, F220–F234, F236, F237, F240–F252, F254,
-F256–F274, F276–F278, F280–F282, F284–F286, F289–F309, F311, F312, F314, F317–F322, F325–F327, F329, F331–F342, F344–F364, F366, F368–F388, F390,
-F392–F395, F397–F401, F404, F405, F407–F410, F414–F416, F418–F424, F429, F430.
+K1–K4, K6, K13, K15, K17–K22, K24, K26, K27, K29, K30, F1, F3–F36, F38, F39, F41–F54, F56–F85, F87–F96, F101–F114, F116, F117, F119–F158, F160–F163,
+F165–F170, F172–F175, F177–F184, F186, F187, F189–F192, F195–F197, F199–F204, F206–F209, F211–F218, F220–F234, F236, F237, F240–F252, F254, F256–F274,
+F276–F278, F280–F282, F284–F286, F289–F309, F311, F312, F314, F317–F322, F325–F327, F329, F331–F342, F344–F364, F366, F368–F388, F390, F392–F395,
+F397–F401, F404, F405, F407–F410, F414–F416, F418–F424, F426, F429, F430, F432, F433, F445.
 
 These have a remainder in their file, with no expected failure and no known issue:
 
 | Bug | Remainder |
 | --- | --- |
+| [K18](bug-K18-hung-scratch-disk.md) | A scratch disk that hangs during the reservation of an explicit budget is waited for |
 | [K19](bug-K19-study-start.md) | The fixes were not measured with 1,500 workers |
 | [F3](bug-F3-disk-from-before-a-restore.md), [F368](bug-F368-outdated-catalog-catches-up.md) | Two rolled-back metadata disks can go unnoticed, as the guarantees say |
 | [F72](bug-F72-pins-of-pickles-and-jobs.md) | A submitted job lacks a pin that only another process of the run has made since the submitter's last open |
+| [F90](bug-F90-process-limits.md) | A spin that does I/O is not detected |
 | [F116](bug-F116-full-disk-blocks-recovery.md) | The replicas wait if another program fills the space that a recovery has freed |
 | [F161](bug-F161-large-backup-cannot-be-restored.md) | One revocation of over about 3,300 `node` tokens is refused |
 | [F191](bug-F191-child-with-own-environment.md) | With a finite hard `ulimit -x`, a child with an environment of its own survives the kill of its run |
@@ -28,6 +30,7 @@ These have a remainder in their file, with no expected failure and no known issu
 | [F320](bug-F320-open-fails-while-temporary-path-closes.md) | By reading, a file that is opened just before a temporary path's unmount can give status 69 |
 | [F354](bug-F354-flipped-revision-loses-versions.md) | A replica with a flipped bit can answer reads from its own copy until its peers or its scrub contradict it |
 | [F409](bug-F409-margin-causes-refetches.md) | Below 512 MiB, a working set of 75% of the budget is fetched twice |
+| [F445](bug-F445-saved-virtual-dataset-gives-fill-values.md) | `pinch publish` still stores a virtual dataset with sources under `{data}` |
 
 ## Closed without a change of the code: 2
 
@@ -39,13 +42,14 @@ These have a remainder in their file, with no expected failure and no known issu
 | --- | --- | --- | --- | --- |
 | [K5](bug-K5-mmap-write-that-is-undone.md) | On tmpfs, a publish stores a torn file if a mapped write is undone between its reads | Wrong answer | Attempt, proof | `integration/test_publish.py::test_write_through_mapping_that_is_undone_is_refused` |
 | [K7](bug-K7-abrupt-exit.md) | Without a launcher, status 0 for a task worker without a socket, or for a refusal before a native exit | Wrong answer | Attempt, proof | `faults/test_known_issues.py::test_task_worker_without_a_socket_returns_no_result_after_a_failure`, `libraries/test_unreported_failures.py::test_native_exit_hides_no_refusal` |
-| [K8](bug-K8-lazy-unmount.md) | Fill values after a forced unmount, a kill of both server and guard, or a lazy unmount with over 10,000 top-level names | Wrong answer | Attempt, proof, one idea untried | `faults/test_mount_limits.py::test_reader_finds_its_files_after_a_forced_unmount`, `faults/test_mount_limits.py::test_reader_finds_its_files_after_a_lazy_unmount_with_many_top_level_names` |
-| [K9](bug-K9-reader-outlives-failed-run.md) | A reader from outside a failed run gets errors after 10 s, and absent files if the run's server is killed | Wrong answer | Attempt, one idea untried | `faults/test_mount_limits.py::test_reader_from_outside_reads_while_a_failed_run_lasts`, `faults/test_mount_limits.py::test_reader_from_outside_finds_no_file_absent_after_a_kill_of_the_server` |
+| [K8](bug-K8-lazy-unmount.md) | Fill values after a forced unmount, a kill of both server and guard, or a lazy unmount with over 10,000 top-level names | Wrong answer | Attempt, proof | `faults/test_mount_limits.py::test_reader_finds_its_files_after_a_forced_unmount`, `faults/test_mount_limits.py::test_reader_finds_no_file_absent_after_a_kill_of_the_server_and_the_guard`, `faults/test_mount_limits.py::test_reader_finds_its_files_after_a_lazy_unmount_with_many_top_level_names` |
+| [K9](bug-K9-reader-outlives-failed-run.md) | A reader from outside a failed run gets errors after 10 s, and absent files if the run's server is killed | Wrong answer | Attempt | `faults/test_mount_limits.py::test_reader_from_outside_reads_while_a_failed_run_lasts`, `faults/test_mount_limits.py::test_reader_from_outside_finds_no_file_absent_after_a_kill_of_the_server` |
 | [K10](bug-K10-second-file-of-other-libraries.md) | A library takes a handle's second file from the working directory, by native code, a stored `os.stat` or after releasing the handle | Wrong answer | Attempt, proof | `libraries/test_linked_files.py::test_unknown_library_takes_no_file_from_the_working_directory` |
 | [K11](bug-K11-names-sent-as-text.md) | A name that is sent as text to a task system other than dask reads the latest version | Wrong answer | Proof | `libraries/test_travelling_pins.py::test_name_that_reaches_another_task_system_as_text_mixes_no_versions` |
 | [K12](bug-K12-http-import-omits-unlisted-files.md) | An HTTP import lacks files that the listing hides, other than Zarr's | Wrong answer | Attempt, proof | `integration/test_import_sources.py::test_file_that_the_listing_hides_is_imported`, `integration/test_import_sources.py::test_index_file_of_links_does_not_hide_a_file` |
 | [K14](bug-K14-memory-kills.md) | A very fast allocation is killed before the cache shrinks. Pinch's processes take 4 to 6 MiB more than at 585ef15 | Kill | Attempt | `integration/test_worker_limits.py::test_cache_yields_to_a_very_fast_allocation`, `integration/test_memory_pressure.py::test_allocation_fits_a_small_worker_without_the_agent_reacting` |
 | [K23](bug-K23-two-replicas-without-quorum.md) | Two replicas serve nothing after one has crashed while the third is down | Wait | Proof | `faults/test_replica_restart.py::test_replica_restarts_after_a_crash_while_another_is_down` |
+| [K25](bug-K25-gc-during-migration.md) | Before Linux 6.9, a reader whose request a killed mount server had taken cannot be killed | Wait | Attempt | `faults/test_mount_without_resend.py::test_reader_whose_request_the_killed_server_had_read_can_be_killed` |
 | [K28](bug-K28-background-fetch-count.md) | Refetches have no bound. They are announced | Traffic | Proof | `integration/test_worker_limits.py::test_max_fetch_bounds_refetches` |
 | [K31](bug-K31-read-waits-forever.md) | Without a launcher's status, a read of a lost chunk waits | Wait | Attempt | `faults/test_mount_limits.py::test_read_of_a_removed_chunk_fails` |
 | [K32](bug-K32-identical-runs.md) | A run is refused as identical although a file whose path it computes has changed | Refusal | Attempt, proof | `integration/test_identical_runs.py::test_run_with_an_input_that_no_argument_names_is_admitted` |
@@ -53,21 +57,20 @@ These have a remainder in their file, with no expected failure and no known issu
 | [F37](bug-F37-export-mixes-versions.md) | An export keeps another dataset's file in a copy without extended attributes | Wrong answer | Attempt, proof | `integration/test_export_versions.py::test_copy_without_a_record_is_not_mixed_with_another_dataset` |
 | [F40](bug-F40-save-keeps-stale-chunks.md), [F171](bug-F171-save-refuses-regions-of-one-array.md) | A saved rerun keeps earlier files that look like another task's | Wrong answer | Attempt, proof | `integration/test_save.py::test_rerun_is_not_merged_with_the_earlier_result` |
 | [F55](bug-F55-background-writer-cut-off.md) | A background process that first writes after another run has written gets `EROFS` | Lost write | Attempt, proof | `faults/test_mount_limits.py::test_idle_background_writer_keeps_its_file_after_a_later_run` |
-| [F91](bug-F91-overlay-on-tmpfs.md) | A FUSE overlay over tmpfs is taken for a disk | Kill | Attempt, one idea untried | `integration/test_scratch_faults.py::test_fuse_overlay_on_tmpfs_is_no_disk` |
 | [F118](bug-F118-restore-revives-ended-runs.md) | For 30 days after a restore, `delete` needs `--force` | Refusal | Proof | `faults/test_restore_faults.py::test_restored_version_without_a_job_is_deleted_without_force` |
 | [F159](bug-F159-cut-off-publisher-stays-registered.md) | A run that reaches no replica at its end blocks `delete` | Refusal | Proof | `faults/test_known_issues.py::test_run_that_is_cut_off_at_its_end_does_not_block_deletion` |
 | [F164](bug-F164-old-backup-replaces-later-survivor.md) | An earlier release's backup is refused if it differs from a surviving disk only in tags | Refusal | Proof | `faults/test_restore_faults.py::test_later_backup_without_a_revision_is_restored_if_only_tags_differ` |
 | [F176](bug-F176-http-import-refuses-zarr-3-store.md) | Numeric file names are not imported from a server that forbids dot files | Refusal | Attempt, proof | `faults/test_known_issues.py::test_numeric_file_names_are_imported_from_a_server_that_forbids_dot_files` |
 | [F185](bug-F185-page-allowance-disables-lookahead.md) | Lookahead hardly prefetches paths if the manifest exceeds the cache's share for pages | Speed | Attempt | `unit/test_session_pages.py::test_lookahead_gets_an_evicted_page_that_a_guess_does_not` |
-| [F188](bug-F188-stored-path-vanishes.md) | Files are absent under the temporary path of a killed run. Before Linux 6.9, the kill of a path's server fails concurrent runs, which has no expected failure | Wrong answer | Attempt | `faults/test_mount_limits.py::test_temporary_path_of_a_killed_run_has_no_absent_files` |
+| [F188](bug-F188-stored-path-vanishes.md) | Files are absent under the temporary path of a killed run. Before Linux 6.9, the kill of a path's server fails concurrent runs | Wrong answer | Attempt | `faults/test_mount_limits.py::test_temporary_path_of_a_killed_run_has_no_absent_files`, `faults/test_mount_limits.py::test_temporary_path_has_no_absent_files_after_the_kill_of_an_ended_run_s_server`, `faults/test_mount_without_resend.py::test_run_outlives_a_kill_of_the_path_s_server_during_its_read` |
 | [F193](bug-F193-standing-worker-reads-ended-run.md) | A standing worker sees a concurrent run's new files under a stored path | Wrong answer | Attempt, proof | `faults/test_mount_limits.py::test_standing_worker_passes_on_no_new_file_of_a_concurrent_run` |
 | [F194](bug-F194-standing-worker-keeps-mounts.md) | A standing worker keeps each mount that it has read | Memory | Attempt | `faults/test_mount_limits.py::test_standing_worker_keeps_at_most_one_mount` |
 | [F198](bug-F198-allow-damage-commits-lost-chunks.md) | A removal with `--allow-damage` prints a version that inherits lost chunks | Damaged version | Attempt | `faults/test_known_issues.py::test_no_removal_commits_a_version_with_a_lost_chunk` |
 | [F205](bug-F205-parallel-open-mfdataset-reads-other-version.md) | A dask client that has not imported `pinch` reads the version of the run that owns the workers | Wrong answer | Attempt, proof | `libraries/test_dask_clients.py::test_client_reads_no_version_of_a_host_if_neither_imports_pinch` |
-| [F210](bug-F210-listing-fails-concurrent-runs.md) | Reading another run's changed file fails the concurrent runs | Refusal | Attempt | `faults/test_mount_limits.py::test_search_of_a_changed_file_fails_no_concurrent_run` |
+| [F210](bug-F210-listing-fails-concurrent-runs.md) | Reading another run's changed file fails the concurrent runs. A worker that only lists or calls `stat` passes its changes on unnoticed | Wrong answer | Attempt, proof | `faults/test_mount_limits.py::test_search_of_a_changed_file_fails_no_concurrent_run`, `faults/test_mount_limits.py::test_worker_that_opens_no_file_passes_on_no_change_of_an_ended_run` |
 | [F219](bug-F219-revocation-misses-nodes.md) | A storage node that no other node reaches serves a revoked token | Access | Proof | `faults/test_revocation_faults.py::test_storage_node_that_reaches_no_other_node_refuses_a_revoked_token` |
 | [F235](bug-F235-other-group-finds-no-files.md) | A process with another group ID finds no files | Wrong answer | Attempt, proof | `faults/test_mount_limits.py::test_process_with_another_group_finds_its_files_under_a_mount_path` |
-| [F238](bug-F238-stored-path-misses-own-output.md) | A changed file under a concurrent run's path gives status 69 | Refusal | Attempt, one idea untried | `faults/test_mount_limits.py::test_continued_run_reads_its_earlier_output_under_a_stored_path` |
+| [F238](bug-F238-stored-path-misses-own-output.md) | A changed file under a concurrent run's path gives status 69 | Refusal | Attempt | `faults/test_mount_limits.py::test_continued_run_reads_its_earlier_output_under_a_stored_path` |
 | [F239](bug-F239-stored-temporary-path.md) | A stored temporary path is absent on other machines, and once `/tmp` is cleaned | Wrong answer | Attempt | `faults/test_mount_limits.py::test_temporary_path_leads_to_the_version_after_tmp_is_cleaned` |
 | [F253](bug-F253-find-outside-namespace.md) | `realpath` fails from outside a run's namespace | Refusal | Proof | `faults/test_mount_limits.py::test_real_path_of_a_namespace_s_mount_is_found_from_outside` |
 | [F255](bug-F255-exec-differs.md) | An ignored SIGPIPE or SIGXFSZ is reset for the analysis | Kill | Attempt, proof | `faults/test_mount_limits.py::test_analysis_inherits_an_ignored_sigpipe` |
@@ -80,7 +83,7 @@ These have a remainder in their file, with no expected failure and no known issu
 | [F313](bug-F313-save-from-accepts-copy-after-chmod.md) | `save --from` accepts a later run's copy if that run has changed all modes | Wrong answer | Attempt, proof | `integration/test_save_conflicts.py::test_later_runs_copy_is_refused_if_it_changes_other_ctimes` |
 | [F315](bug-F315-shorter-rerun-keeps-named-part.md) | A shorter rerun keeps parts with a custom prefix that start at 1 | Wrong answer | Attempt, proof | `integration/test_save_conflicts.py::test_rerun_with_fewer_named_parts_is_refused` |
 | [F316](bug-F316-intact-tar-gz-is-refused.md) | An intact tar file with an unusual, large record is refused | Refusal | Attempt, proof | `integration/test_import_archives.py::test_compressed_tar_with_an_unaligned_large_record_is_imported` |
-| [F323](bug-F323-namespace-temporary-path-gives-absent-files.md) | Without `fusermount3`, files are absent under the path of a nested run, or of one beyond 256 | Wrong answer | Proof | `faults/test_mount_limits.py::test_run_in_a_namespace_finds_the_path_of_another_run_s_nested_run` |
+| [F323](bug-F323-namespace-temporary-path-gives-absent-files.md) | Without `fusermount3`, files are absent under the path of a nested run, or of one beyond 256 | Wrong answer | Proof | `faults/test_mount_limits.py::test_run_in_a_namespace_finds_the_path_of_another_run_s_nested_run`, `faults/test_mount_limits.py::test_run_in_a_namespace_finds_the_path_of_a_run_beyond_the_fixed_names` |
 | [F324](bug-F324-killed-suspended-job-fails-unrelated-run.md) | Where `pidfd_getfd` is refused, the kill of a suspended job fails another run | Refusal | Attempt | `faults/test_mount_limits.py::test_run_that_may_not_trace_outlives_the_kill_of_a_suspended_server` |
 | [F328](bug-F328-pickle-saved-in-outage-stays-refused.md) | A worker other than dask's refuses a pickle that was saved again in an outage | Refusal | Proof | `libraries/test_forwarded_pickles.py::test_other_worker_reads_a_refused_pickle_from_a_run_of_its_version` |
 | [F330](bug-F330-save-refuses-corrections-and-continued-tasks.md) | `save` refuses a correction of only the first numbered Parquet file from 0 | Refusal | Attempt, proof | `integration/test_save_conflicts.py::test_first_numbered_file_of_a_partition_is_corrected` |
@@ -100,14 +103,11 @@ These have a remainder in their file, with no expected failure and no known issu
 | [F427](bug-F427-growth-before-upgrade-blocks-appends.md) | A growth to a second machine under an earlier release fails appends until it ends | Refusal | Attempt, one idea untried | `unit/test_audit_machines.py::test_original_owners_stay_distinct_if_an_earlier_release_has_written_the_growth` |
 | [F428](bug-F428-url-as-file-system-argument.md) | A pickled file system that was given a URL as text reads the latest version | Wrong answer | Proof | `libraries/test_indirect_readers.py::test_pickle_of_a_chained_url_keeps_the_version` |
 
-## Not reached: 5
+## Not reached: 2
 
 | Bug | What remains | Effect | Expected failure |
 | --- | --- | --- | --- |
-| [K18](bug-K18-hung-scratch-disk.md) | `doctor`, `plan` and `agent serve` wait for a hung scratch disk | Wait | `integration/test_scratch_faults.py::test_doctor_ends_while_the_scratch_disk_hangs` |
 | [F86](bug-F86-budget-for-each-dataset.md) | Each dataset of a run takes memory outside the budget | Memory | `unit/test_session_pages.py::test_open_trace_segments_of_all_datasets_fit_the_budget` |
-| [F90](bug-F90-process-limits.md) | An agent or a mount server that spins or is partly deadlocked is not detected | Wait | `unit/test_hang_detector.py::test_hung_process_with_a_running_thread_is_killed` |
-| [F426](bug-F426-writeback-waiters-exhaust-threads.md) | About 128 background writers at a run's end get `EROFS` | Lost write | `integration/test_writeback_threads.py::test_more_late_writers_than_threads_continue_the_output` |
 | [F431](bug-F431-overtaking-threads.md) | Lookahead loses a pool whose threads always overtake each other | Speed | `unit/test_lookahead.py::test_pool_whose_threads_always_overtake_each_other_is_forecast` |
 
 ## Promises that have changed
@@ -128,7 +128,7 @@ The open bugs above are exceptions to the promises that they name, and [K30](bug
 | P25 | An append takes time for its change, and directories keep the base's time | The nodes hash the whole dataset first (K1). A directory that changes gets the current time (F43) |
 | P26 | An append fails only for a conflict | A replacement also fails if its first base is collected meanwhile (F242) |
 | P29 | An import resumes, from any fsspec URL | Not from a web server without digests (F103). Refused: a directory's URL with a query, a page that is no listing, links in archives, caching URLs and unusual tar padding (F31, K12, F44, F316) |
-| P31, P32 | Concurrent saves all succeed | Not those that replace one part of a table, or look like a shorter rerun. The table of refusals in docs/datasets.md has the further cases (F24, F39, F40, F215, F228, F346) |
+| P31, P32 | Concurrent saves all succeed | Not those that replace one part of a table, or look like a shorter rerun. The table of refusals in docs/datasets.md has the further cases (F24, F39, F40, F215, F228, F346, F445) |
 | P36, P37 | An export updates any copy | It asks for `--delete` or `--keep-extra` in more cases, and keeps the last copy of a lost chunk (F37, F101, F237, F314) |
 | P38 | `verify` of one file ignored the directory's other paths | They are `extra` (F35) |
 | P40, P115 | `delete` needs `--force` only for a registered reader | Also for 30 days after a restore (F11). `restore FILE` refuses a backup that may be older than a surviving disk (F5, F164) |
@@ -168,7 +168,7 @@ The open bugs above are exceptions to the promises that they name, and [K30](bug
 | P4, P117, L6 | Repair copies from a failed disk, across a cut link and during a migration. The audit counts no truncated or overwritten file (K2, K3, F302, F338) |
 | P10, L4 | Copies of the records are compared, and two replicas confirm each change. A replica restarts beside a silent one. One wrong clock fails nothing (F2, F354, F12, K24) |
 | P35, P51 | A revoked token gives an export 77. It, or a deleted version, fails the run of a nested reader. `save` and nested runs fail inside a failed run (K29, F366, F52, F53) |
-| P47, P48, P83 | A stopped or deadlocked agent or mount server gives 69. A read times out only without progress. A hung scratch disk costs only the disk tier (F90, F89, K18) |
+| P47, P48, P83 | A stopped, deadlocked or spinning agent or mount server gives 69. A read times out only without progress. A hung scratch disk costs only the disk tier (F90, F89, K18) |
 | P56, P57, P85 | A script has its real status or `unknown`, and a summary even if only its workers import `pinch` (F27, F247) |
 | P64, P65, P66 | Output is synced before a run ends, and the stop of `pinch mount` waits for inherited descriptors (F51, F361) |
 | P67, L13, L14 | Exact paths survive a lazy unmount. All descendants are killed, and outside readers keep the mount (K8, K9, F191) |
