@@ -112,10 +112,13 @@ def test_damaged_holder_pulls_a_chunk_that_only_one_other_failure_domain_has(pee
     assert selected[0].chunks == {"dataset": ["chunk"] * is_pulled}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the group does not record when its move began")
-def test_original_owners_stay_distinct_if_an_earlier_release_has_written_the_growth():
+@pytest.mark.parametrize(
+    "initial_epoch",
+    [0, pytest.param(1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no move_epoch"))],
+)
+def test_original_owners_stay_distinct_if_an_earlier_release_has_written_the_growth(initial_epoch):
     members = [Member(f"n{index}", f"a:{index}", f"n{index}", True, False, "a") for index in range(2)]
-    placement = update_placement(Placement(), list(members))
+    placement = update_placement(Placement(initial_epoch), list(members))
     members += [Member(f"n{index}", f"b:{index}", "b") for index in (2, 3)]
     placement = update_placement(placement, list(members))
     for index in (2, 3):

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from pinch.model.ownership import REPLICA_COUNT, Group, Member
 
+EARLIEST_MOVE_EPOCH = 2  # The placement of epoch 1 has no sources.
 _KEY_FUNCTIONS: dict[str, Callable[[Member], str]] = {
     "machine": lambda member: member.machine_id,
     "host": lambda member: member.address.rpartition(":")[0].lower().rstrip("."),
@@ -74,7 +75,8 @@ def find_equivalent_holder(members: list[Member], group: Group, holder: int) -> 
     Their copies count as one. An owner from before the move stays distinct, since any such source was its
     co-owner, as in a cluster that grows from one machine. So do holders in a domain that has both owners.
     """
-    if group.owners.get(holder, group.move_epoch) < group.move_epoch:
+    move_epoch = group.move_epoch or EARLIEST_MOVE_EPOCH
+    if group.owners.get(holder, move_epoch) < move_epoch:
         return holder
     holder = _find_source_on_machine(members, group, holder)
     domain = members[holder].failure_domain
