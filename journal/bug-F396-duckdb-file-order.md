@@ -14,9 +14,12 @@ in a pattern, and refuses a second `**`.
 
 The expansion returned its files by directory, as DuckDB does locally. The tester's script still got them sorted by their whole path.
 
+A pattern with `**` was refused only if its order by directory differs from the sorted one. With DuckDB 2.0.1, flat directories and hive partitions have the same order either way, and were still read.
+But `SELECT sum(x)` over `sub-*/**/*.csv` failed for a BIDS subject with `sub-01_scans.csv` beside `eeg/`, which 820a07a answers correctly. The file system does not see whether a query depends on the order, so it was not kept.
+
 ## Proof
 
 DuckDB sorts what any fsspec file system returns: a `glob` that returned `b, c, a` gave `a, b, c`. Other names would change the `filename` column and
-hive partitions, and a refusal would stop ordinary queries over partitioned tables, which do not depend on the order. No fix is left to try.
+hive partitions, and a refusal stops ordinary queries that do not depend on the order. No fix is left to try.
 
 **Test.** `test_urls.py::test_duckdb_reads_a_path_with_brackets_and_no_file_twice`. Expected failure: `test_duckdb_reads_files_in_the_local_order`.

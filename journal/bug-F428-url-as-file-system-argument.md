@@ -1,12 +1,12 @@
-# A pickled file system that was given a URL as an argument reads the latest version
+# A pickled file system that was given a URL as an argument read the latest version
 
-**Found by.** The second tester of the handles' fixes. The remainder of [F402](bug-F402-chained-url-pickle.md). It is open.
+**Found by** the second tester of the handles' fixes. A run of version 1 pickled `fsspec.filesystem("zip", fo=URL)`, its equivalent for tar, or a `simplecache` with `target_protocol="pinch"`. Another run read version 2.
 
-**Symptom.** A run of version 1 pickles `fsspec.filesystem("zip", fo=URL)`, its equivalent for tar, or a `simplecache` with `target_protocol="pinch"`. Another run reads version 2.
+**Cause.** fsspec pickles only the constructor's arguments, which are the caller's text. That was once taken for a proof that no fix exists, but the process that pickles has Pinch loaded and knows the version.
 
-## Proof
+**Fix.** `client/outer_filesystems.py` wraps fsspec's `__reduce__` and `to_dict`. For an archive, a cache, a directory or a reference file system that reads through Pinch, it adds the run's pins to the inner options.
 
-fsspec pickles only the constructor's arguments. These are the caller's text, with no object of Pinch, so the loader cannot tell them from the same call in a new
-script, which must read the latest version.
+**Test.** `tests/libraries/test_indirect_readers.py::test_serialized_filesystem_keeps_the_version`, `test_pickle_of_a_chained_url_keeps_the_version` and `test_serialization_of_unrelated_filesystems_is_unchanged`.
 
-**Test.** Expected failure: the last case of `test_indirect_readers.py::test_pickle_of_a_chained_url_keeps_the_version`.
+**Cost and limits.** As for a chained URL, a run of another version gets `UsageError` from such a pickle. Each pickle of a reference file system scans its references. One whose templates name several protocols gets no pins, since fsspec gives
+its options to all of them. References in Parquet files are pinned only if the run has opened their dataset.

@@ -24,13 +24,14 @@ that function in the globals of each loaded module. With 1,358 modules, the firs
 | --- | --- |
 | Only an audit hook | `os.path.exists` and `isfile` raise no event, nor does native code |
 | Wrappers of `open` and of the listings | They changed unrelated code (F397) |
-| Replace `stat` in the globals of all modules | It was kept, but misses a reference in a dictionary. Searching the heap with `gc.get_referrers` was not attempted: it cannot change a tuple or a running function's variable |
+| Replace `stat` in the globals of all modules | It was kept, but misses a reference in a dictionary |
+| Replace it in each dictionary, list and cell that `gc.get_referrers` finds | The dictionary's test case and a class attribute were refused. A default argument, an instance's attribute, a tuple, a `partial` and a dictionary after `gc.freeze` still gave status 0. The first read of a name took 0.30 s instead of 2 ms with 5 million lists. It also writes to the program's containers, and to a class's dictionary without invalidating the interpreter's cache, so it was not kept |
 | Keep a handle of each version, so that a lookup is refused also without a live one | The expected failure was refused. So was a script that had read one handle's name and later called `os.path.exists` on the name that a pool's worker had returned, which is right today |
 
 ## Proof
 
 Native code asks the kernel, which reports a lookup below an absent directory to no unprivileged process. The other ways to change its answer conflict
 with ordinary use: h5py, tifffile and MNE read the name of every file, a script that reads its own `config.json` opens the working directory's file as
-the library does, and a name below a mount needs FUSE, which handles must not. No fix is left to try for native code.
+the library does, and a name below a mount needs FUSE, which handles must not. No fix is left to try.
 
 **Test.** `test_linked_files.py::test_unknown_library_takes_no_file_from_the_working_directory`. Its last three cases are expected failures.

@@ -21,6 +21,7 @@ from pinch.worker.client.attachment import forward_pins, get_reader, get_run_pin
 from pinch.worker.client.callers import (
     ListedPath,
     follows_local_symlinks,
+    get_module_name,
     get_package_name,
     is_duckdb_glob,
     is_zarr_key_listing,
@@ -31,6 +32,7 @@ from pinch.worker.client.dask_pins import has_dask_worker
 from pinch.worker.client.dataset import Dataset, convert_to_seconds, parse_options
 from pinch.worker.client.duckdb_glob import expand_duckdb_pattern
 from pinch.worker.client.file import LazyFile
+from pinch.worker.client.outer_filesystems import wrap_serializers
 from pinch.worker.client.paths import create_os_error, is_path_error
 from pinch.worker.client.reader import VersionReader
 from pinch.worker.client.zarr2_pickles import register_reducers
@@ -38,6 +40,7 @@ from pinch.worker.ipc.pins import Pin, Pins, create_pins
 
 # A path up to the end of its last component with a wildcard.
 WILDCARD_PREFIX_PATTERN = re.compile(r".*[*?\[][^/]*", re.DOTALL)
+CACHE_MODULE_NAME = "fsspec.implementations.cached"
 PICKLE_OPTIONS = ("dataset_names", "pins")
 REDUNDANT_COMPONENT_PATTERN = re.compile(r"/\.?(?=/)")
 
@@ -55,7 +58,7 @@ class PendingPins(dict[str, tuple[str, str]]):
         return False
 
     def __reduce__(self) -> tuple[Any, ...]:
-        options = PinchFileSystem(dataset_names=self.dataset_names).__reduce__()[1][2]
+        options = PinchFileSystem(dataset_names=self.dataset_names).create_pickle_options()
         return dict, (options["pins"],)
 
 
@@ -115,6 +118,22 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
         return super().get_mapper(root, *args, **kwargs)
 
     def __reduce__(self) -> tuple[Any, ...]:
+        options = self.create_pickle_options()
+        pins = (options["pins"].get(name) for name in options["dataset_names"])
+        state = dict(pin for pin in pins if pin and Pin(*pin).manifest_digest)
+        return make_instance, (type(self), self.storage_args, options), state
+
+    def to_dict(self, **kwargs: Any) -> dict[str, Any]:
+        """`to_json` calls this. zarr 3 copies some outer file systems that way, with this one in them."""
+        options = self.create_pickle_options()
+        pins = {key: list(pin) for key, pin in options["pins"].items()}
+        return {**super().to_dict(**kwargs), "dataset_names": options["dataset_names"], "pins": pins}
+
+    def mention_paths(self, paths: Iterable[str]) -> None:
+        """Make `create_pickle_options` resolve the references of `paths`."""
+        self._strip_protocol(list(paths))
+
+    def create_pickle_options(self) -> dict[str, Any]:
         """A worker on another machine must not resolve a name or a tag to a later version."""
         names = self._dataset_names | {reference.partition("@")[0] for reference in self._datasets.copy()}
         if self._pins is None:
@@ -134,8 +153,7 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
         options = self.storage_options | {"skip_instance_cache": True, "dataset_names": sorted(names)}
         # A worker of release 0.1 has no class Pin. It ignores the option, and opens the state's versions.
         options["pins"] = {key: tuple(pin) for key, pin in pins.items()}
-        state = dict(pins[name] for name in sorted(names) if name in pins and pins[name].manifest_digest)
-        return make_instance, (type(self), self.storage_args, options), state
+        return options
 
     def __setstate__(self, state: dict[str, str]) -> None:
         """A pickle of release 0.1 has only this state: the manifest digest of each label."""
@@ -304,6 +322,8 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def _open(self, path: str, mode: str = "rb", **kwargs: Any) -> LazyFile:
         if mode != "rb":
             raise create_os_error(errno.EROFS, path)
+        if "cache_type" in kwargs and get_module_name(sys._getframe().f_back) == CACHE_MODULE_NAME:
+            raise UsageError(f"blockcache:: cannot read {path}: use pinch:// alone, which has its own cache")
         dataset, _, relative_path = self._resolve_path(path)
         return dataset.open(relative_path)
 
@@ -377,3 +397,6 @@ def describe_file(name: str, file: File) -> dict[str, Any]:
         "mode": file.entry.mode,
         "mtime": convert_to_seconds(file.entry.mtime_ns),
     }
+
+
+wrap_serializers()
