@@ -1,6 +1,7 @@
 """A run's version reaches the programs of its pools, and file systems that wrap a URL."""
 
 import io
+import json
 import zipfile
 
 import pytest
@@ -36,6 +37,41 @@ def test_program_of_a_pool_that_precedes_the_first_open_joins_the_run(cluster, t
     assert (result.returncode, result.stdout) == (0, "1\n"), result.stderr
 
 
+@pytest.mark.parametrize("start_method", ["fork", "spawn", "forkserver"])
+@pytest.mark.parametrize(
+    ("prefix", "environment", "expected_number"),
+    [
+        ([], "None", 1),
+        (["env", "-u", "PINCH_AGENT", "-u", "PINCH_VERSION"], "None", 2),
+        pytest.param(
+            [],
+            "earlier_environment",
+            1,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it lacks PINCH_AGENT"),
+        ),
+    ],
+)
+def test_program_of_the_main_process_joins_the_run_that_a_worker_has_started(
+    cluster, tmp_path, name, start_method, prefix, environment, expected_number
+):
+    code = f"""
+        import multiprocessing, os, subprocess, sys, pinch
+
+        def read_number(reference):
+            return int(pinch.open(reference).open("number").read())
+
+        if __name__ == "__main__":
+            earlier_environment = os.environ.copy()
+            with multiprocessing.get_context("{start_method}").Pool(1) as pool:
+                pool.apply(read_number, ["{name}@1"])
+            command = [*{prefix}, sys.executable, "-m", "pinch", "cat", "{name}/number"]
+            print(int(subprocess.check_output(command, env={environment})), read_number("{name}"))
+    """
+    result = run_script(cluster, code, tmp_path)
+    result.check_returncode()
+    assert result.stdout == f"{expected_number} 1\n"
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no code of Pinch runs in the worker")
 def test_program_of_a_worker_that_precedes_the_import_joins_the_run(cluster, tmp_path, name):
     code = """
@@ -58,14 +94,8 @@ def test_program_of_a_worker_that_precedes_the_import_joins_the_run(cluster, tmp
         'fsspec.open(f"zip://number::{root}/data.zip")',
         'fsspec.open(f"simplecache::{root}/number")',
         'fsspec.open(f"zip://number::simplecache::{root}/data.zip")',
-        pytest.param(
-            'fsspec.open("reference://a", fo={"a": [f"{root}/number"]}, remote_protocol="pinch")',
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="references are text"),
-        ),
-        pytest.param(
-            'fsspec.core.OpenFile(fsspec.filesystem("zip", fo=f"{root}/data.zip"), "number")',
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the argument is text"),
-        ),
+        'fsspec.open("reference://a", fo={"a": [f"{root}/number"]}, remote_protocol="pinch")',
+        'fsspec.core.OpenFile(fsspec.filesystem("zip", fo=f"{root}/data.zip"), "number")',
     ],
 )
 def test_pickle_of_a_chained_url_keeps_the_version(cluster, tmp_path, name, expression):
@@ -84,6 +114,87 @@ def test_pickle_of_a_chained_url_keeps_the_version(cluster, tmp_path, name, expr
     result = run_script(cluster, code, tmp_path, tmp_path / "pickle")
     result.check_returncode()
     assert result.stdout == "1\n"
+
+
+FILESYSTEMS_SOURCE = """
+import copy, fsspec, json, pathlib, pickle, sys
+from fsspec.implementations.zip import ZipFileSystem
+
+path, reference = pathlib.Path(sys.argv[1]), sys.argv[2]
+root = f"pinch://{reference}"
+references = {"number": [f"{root}/number"]}
+"""
+
+
+@pytest.mark.parametrize(
+    ("dump", "load"),
+    [
+        ("pickle.dumps(item).hex()", "pickle.loads(bytes.fromhex(item))"),
+        ("pickle.dumps(item).hex()", "copy.deepcopy(pickle.loads(bytes.fromhex(item)))"),
+        ("item.to_json()", "fsspec.AbstractFileSystem.from_json(item)"),
+    ],
+    ids=["pickle", "second_pickle", "json"],
+)
+def test_serialized_filesystem_keeps_the_version(cluster, tmp_path, name, dump, load):
+    code = f"""
+import pinch
+pinch.open(f"{{reference}}@1")
+filesystems = [
+    (fsspec.filesystem("pinch"), f"{{root}}/number"),
+    (fsspec.filesystem("simplecache", target_protocol="pinch"), f"{{root}}/number"),
+    (fsspec.filesystem("filecache", target_protocol="pinch"), f"{{root}}/number"),
+    (fsspec.filesystem("dir", path=reference, target_protocol="pinch"), "number"),
+    (ZipFileSystem(f"{{root}}/data.zip"), "number"),
+    (ZipFileSystem(f"{{reference}}/data.zip", "r", "pinch", {{}}), "number"),
+    (fsspec.filesystem("zip", fo=f"simplecache::{{root}}/data.zip"), "number"),
+    (fsspec.filesystem("reference", fo=references), "number"),
+    (fsspec.filesystem("reference", fo=references, fs={{"pinch": {{}}}}), "number"),
+    (fsspec.filesystem("reference", fo=references, fs=fsspec.filesystem("pinch")), "number"),
+    fsspec.url_to_fs(f"zip://number::{{root}}/data.zip"),
+    fsspec.url_to_fs(f"zip://number::simplecache::{{root}}/data.zip"),
+]
+path.write_text(json.dumps([({dump}, member) for item, member in filesystems]))
+"""
+    arguments = tmp_path, tmp_path / "filesystems", name
+    result = run_script(cluster, FILESYSTEMS_SOURCE + code, *arguments)
+    assert result.returncode == 0, result.stderr
+    # A run has one version, so each file system is loaded by a run of its own.
+    code = (
+        f"item, member = json.loads(path.read_text())[int(sys.argv[3])]; print(int({load}.cat_file(member)))"
+    )
+    for index in range(len(json.loads((tmp_path / "filesystems").read_text()))):
+        result = run_script(cluster, FILESYSTEMS_SOURCE + code, *arguments, str(index))
+        assert (index, result.returncode, result.stdout) == (index, 0, "1\n"), result.stderr
+
+
+def test_pickle_of_unread_references_resolves_their_dataset(cluster, tmp_path, name):
+    code = 'path.write_bytes(pickle.dumps(fsspec.filesystem("reference", fo=references)))'
+    arguments = tmp_path, tmp_path / "pickle", name
+    run_script(cluster, FILESYSTEMS_SOURCE + code, *arguments).check_returncode()
+    cluster.publish_files({"number": b"3"}, name)
+    code = 'print(int(pickle.loads(path.read_bytes()).cat_file("number")))'
+    result = run_script(cluster, FILESYSTEMS_SOURCE + code, *arguments)
+    assert (result.returncode, result.stdout) == (0, "2\n"), result.stderr
+
+
+def test_serialization_of_unrelated_filesystems_is_unchanged(cluster, tmp_path, name):
+    code = """
+filesystems = [
+    fsspec.filesystem("file"),
+    fsspec.filesystem("simplecache", target_protocol="file"),
+    fsspec.filesystem("reference", fo={"number": [str(path)]}),
+]
+expected = [(pickle.dumps(item), item.to_json()) for item in filesystems]
+fsspec.filesystem("pinch").cat(f"{root}/number")
+print([(pickle.dumps(item), item.to_json()) for item in filesystems] == expected)
+"""
+    result = run_script(cluster, FILESYSTEMS_SOURCE + code, tmp_path, tmp_path / "file", name)
+    assert (result.returncode, result.stdout) == (0, "True\n"), result.stderr
+
+
+def test_blockcache_is_refused_by_name(cluster, tmp_path, name):
+    code = f'import fsspec; fsspec.open("blockcache::pinch://{name}/number").open()'
+    assert "UsageError: blockcache:: cannot read" in run_script(cluster, code, tmp_path).stderr
 
 
 def test_worker_that_is_forked_during_an_import_serves_tasks_after_the_first_open(cluster, tmp_path, name):

@@ -1,7 +1,8 @@
 """Imported by `import pinch`: a worker that started before its script's agent gets the run's variables.
 
 The programs that it starts then join the run. A task that follows the first open arrives through a
-`multiprocessing` connection, so the worker checks after each message.
+`multiprocessing` connection, so the worker checks after each message. So does the main process, since a
+worker may have started the agent.
 
 Every process of Pinch imports this module, so it imports little.
 """
@@ -12,6 +13,7 @@ import os
 import resource
 import sys
 
+from pinch.common.system.import_hook import call_after_import
 from pinch.common.system.os_errors import suppress_system_errors
 from pinch.common.system.procfs import iterate_ancestor_pids
 from pinch.worker.client import own_record
@@ -36,6 +38,17 @@ def may_have_agent() -> bool:
     return False
 
 
+def is_export_due() -> bool:
+    if not _can_import or "PINCH_AGENT" in os.environ:
+        return False
+    if own_record.is_multiprocessing_worker():
+        return may_have_agent()
+    # A main process that has joined its run manages the variables itself.
+    attachment = getattr(sys.modules.get("pinch.worker.client.attachment"), "_attachment", None)
+    soft_limit, hard_limit = resource.getrlimit(RLIMIT_LOCKS)
+    return soft_limit != hard_limit and not (attachment and attachment.client)
+
+
 def wrap_message_receipt() -> None:
     global _is_wrapped
     if _is_wrapped or "PINCH_AGENT" in os.environ:
@@ -47,8 +60,7 @@ def wrap_message_receipt() -> None:
 
     def receive_and_export(*arguments: object, **options: object) -> object:
         message = receive_bytes(*arguments, **options)
-        is_due = _can_import and "PINCH_AGENT" not in os.environ and own_record.is_multiprocessing_worker()
-        if is_due and may_have_agent():
+        if is_export_due():
             with contextlib.suppress(ImportError), suppress_system_errors:  # An error would lose the message.
                 from pinch.worker.client.attachment import export_started_run
 
@@ -69,3 +81,5 @@ def wrap_in_fork() -> None:
 os.register_at_fork(after_in_child=wrap_in_fork)
 if own_record.is_multiprocessing_worker():
     wrap_message_receipt()
+elif "PINCH_AGENT" not in os.environ:
+    call_after_import("multiprocessing.connection", wrap_message_receipt)
