@@ -36,6 +36,13 @@ def test_interrupt_during_an_import_ends_the_run(cluster, module_name):
     assert (result.returncode, result.stdout, result.stderr) == (-signal.SIGINT, b"", b"")
 
 
+def test_interrupt_during_an_import_ends_the_export(cluster, tmp_path):
+    version, directory = cluster.publish_files({"file": b"content"}), tmp_path / "copy"
+    command = [sys.executable, "-c", INTERRUPT_IN_FINALIZER, "uvloop", "export", version.label, directory]
+    result = subprocess.run(command, env=cluster.environment, capture_output=True, timeout=TIMEOUT_SECONDS)
+    assert (result.returncode, result.stderr.strip(), directory.exists()) == (1, b"Aborted!", False)
+
+
 # The agent gets the answer to its second request for admission only after its owner has gone.
 DELAYED_ADMISSION = """
 import asyncio, os, sys

@@ -2,6 +2,7 @@
 
 import importlib
 import os
+import signal
 
 import click
 
@@ -25,7 +26,13 @@ class LazyGroup(click.Group):
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
         if cmd_name not in self.list_commands(ctx):
             return None
-        command: click.Command = importlib.import_module(f"pinch.cli.{cmd_name}").command
+        # An import may swallow a KeyboardInterrupt, so SIGINT is delivered after it.
+        is_raised = signal.getsignal(signal.SIGINT) is signal.default_int_handler
+        mask = signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGINT] if is_raised else [])
+        try:
+            command: click.Command = importlib.import_module(f"pinch.cli.{cmd_name}").command
+        finally:
+            signal.pthread_sigmask(signal.SIG_SETMASK, mask)
         command.short_help = command.get_short_help_str(limit=200)  # Wrap it, rather than cut it off.
         return command
 
