@@ -455,6 +455,28 @@ def test_resumed_data_is_written_again_after_a_failed_sync(cluster, tmp_path, mo
     assert synced_mtimes[str(partial_path)] > 0
 
 
+@pytest.mark.parametrize("size", [None, 0, 3000, 9000, CHUNK_BYTES + 1])  # None stands for equal content.
+@pytest.mark.parametrize("is_present", [False, True])
+def test_export_of_one_file_leaves_no_partial_file_of_another_version(
+    cluster, tmp_path, monkeypatch, size, is_present
+):
+    def interrupt_rename(download):
+        raise KeyError
+
+    data = create_random_bytes(5000, 0)
+    version = cluster.publish_files({"a": data})
+    monkeypatch.setattr(export, "_finish_file", interrupt_rename)
+    with pytest.raises(KeyError):
+        export_version(cluster, version.label, tmp_path, path=b"a")
+    assert list(tmp_path.glob(".pinch-*.partial"))
+    data = data if size is None else create_random_bytes(size, 1)
+    cluster.publish_files({"a": data, "b": bytes(10_000)}, version.dataset_name)
+    if is_present:
+        (tmp_path / "a").write_bytes(data)
+    cluster.run_pinch("export", f"{version.dataset_name}/a", tmp_path)
+    assert {path.name: path.read_bytes() for path in tmp_path.iterdir()} == {"a": data}
+
+
 def test_last_copy_of_a_lost_chunk_is_removed_only_with_delete(cluster, tmp_path):
     data = create_random_bytes(5000, 0)
     version = cluster.publish_files({"a/lost": data, "a/other": data[::-1], "kept": b""})

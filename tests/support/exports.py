@@ -21,11 +21,11 @@ def describe_tree(directory):
 
 
 def export_version(
-    cluster, label, destination, process_count=1, report_progress=lambda *_: None, overwrites=False
+    cluster, label, destination, process_count=1, report_progress=lambda *_: None, overwrites=False, path=b""
 ):
     async def export(metadata):
         async with open_fetcher(metadata, label, 60) as fetcher:
-            selection = await create_selection(VersionTree(fetcher), b"", (), bytes(destination))
+            selection = await create_selection(VersionTree(fetcher), path, (), bytes(destination))
             pool = ProcessPool(cluster.config, metadata, process_count)
             return await export_selection(pool, selection, ExportOptions(overwrites), report_progress)
 

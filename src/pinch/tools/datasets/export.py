@@ -105,6 +105,10 @@ class _Export:
         self._selection = selection
         self._destination = selection.directory.path
         self._is_directory = selection.root == selection.directory.base
+        # With the manifest digest in it, a partial name cannot be that of one of the version's own files.
+        # An export of one file lists no other names, so its partial name is the same for all versions.
+        version = selection.tree.version
+        self._partial_key = version.root.chunk.digest if self._is_directory else version.dataset_id.encode()
         self._report_progress = report_progress
         self._is_new = is_new
         self._states = bytearray()  # A FileState for each entry, in manifest order.
@@ -186,6 +190,11 @@ class _Export:
         self.result.replaced_count = len(modified_paths)
         self.result.removed_count = len(self._leftovers.removals)
         self.result.kept_paths = self._leftovers.kept_paths
+        if not self._is_directory:
+            # Earlier releases use the manifest digest.
+            for key in (self._partial_key, self._selection.tree.version.root.chunk.digest):
+                if os.path.lexists(path := _get_partial_path(self._destination, key, self._selection.root)):
+                    self._leftovers.partial_paths.append(path)
 
     async def write_files(self) -> None:
         convert_errors = partial(convert_os_errors, "write in", self._destination)
@@ -350,12 +359,11 @@ class _Export:
     def _plan_download(
         self, piece: VersionPiece, local_path: bytes, directory: bytes, is_committing: bool
     ) -> Download:
-        # With the manifest digest in it, the name cannot be that of one of the version's own files.
-        name = blake3(self._selection.tree.version.root.chunk.digest + piece.path).hexdigest(12)
-        partial_path = b"%b/.pinch-%b.partial" % (directory, name.encode())
+        partial_path = _get_partial_path(directory, self._partial_key, piece.path)
         if is_resumed := not (self._is_new or is_committing) and os.path.lexists(partial_path):
             status = os.lstat(partial_path)
-            if is_resumed := stat.S_ISREG(status.st_mode) and 0 < status.st_size <= piece.entry.size:
+            is_regular = stat.S_ISREG(status.st_mode) and not piece.entry.is_symlink
+            if is_resumed := is_regular and 0 < status.st_size <= piece.entry.size:
                 os.chmod(partial_path, 0o600)
             else:
                 os.unlink(partial_path)
@@ -363,6 +371,10 @@ class _Export:
         if not (self._is_directory or piece.entry.is_symlink):
             record = ExportRecord(version.dataset_id, version.number, piece.path)
         return Download(piece, local_path, partial_path, is_resumed, self._is_staged, record)
+
+
+def _get_partial_path(directory: bytes, key: bytes, path: bytes) -> bytes:
+    return b"%b/.pinch-%b.partial" % (directory, blake3(key + path).hexdigest(12).encode())
 
 
 def _check_name_length(destination: bytes, local_path: bytes) -> None:
