@@ -4,7 +4,7 @@
 
 **Cause.** A replaced directory was saved as it is, but Zarr reads an absent chunk without an error.
 
-**Fix.** A chunk of the dataset that the output's array lacks is refused if its directory has changed since the run.
+**Fix.** A chunk of the dataset that the output's array lacks is refused if the array has changed since the run, which [F425](bug-F425-save-blames-unwritten-chunk.md) detects.
 
 **Test.** `tests/integration/test_save_outputs.py`: the case with `.zarray` of `test_rewritten_file_that_the_user_has_removed_stays_in_the_dataset`.
 

@@ -37,13 +37,109 @@ def test_rewritten_file_that_the_user_has_removed_stays_in_the_dataset(
     assert cluster.read_files(version.dataset_name) == FILES | {"result": b"1\n"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the directory's mtime names no entry")
 def test_replaced_array_is_saved_after_the_user_has_removed_a_scratch_file(cluster, tmp_path):
     version, output_directory = cluster.publish_files(FILES), tmp_path / "output"
     script = "rm -r array; mkdir array; echo 1 | tee array/.zarray array/0 array/scratch"
     run_shell(cluster, version, output_directory, script)
     (output_directory / "array/scratch").unlink()
     assert cluster.run_pinch("save", output_directory, version.dataset_name, check=False).returncode == 0
+    assert cluster.read_files(version.dataset_name) == {
+        "array/.zarray": b"1\n",
+        "array/0": b"1\n",
+        "raw": b"0\n",
+    }
+
+
+@pytest.mark.parametrize(("marker", "chunk_directory"), [(".zarray", ""), ("zarr.json", "c/0/")])
+def test_removed_chunk_is_detected_whatever_the_mtime(cluster, tmp_path, marker, chunk_directory):
+    """The mtime stays before the run's end if the file server's clock is behind."""
+    paths = [f"group/{array}/{name}" for array in "ab" for name in (marker, f"{chunk_directory}0")]
+    version = cluster.publish_files(dict.fromkeys([*paths, f"group/b/{chunk_directory}1"], b"0\n"))
+    output_directory = tmp_path / "output"
+    run_shell(cluster, version, output_directory, f"rm -r group; {create_write_script(*paths)}")
+    chunk_path = output_directory / paths[1]
+    status = chunk_path.parent.stat()
+    chunk_path.rename(tmp_path / "moved")
+    os.utime(chunk_path.parent, ns=(status.st_atime_ns, status.st_mtime_ns))
+    assert_refused(cluster, f"{paths[1]}: it was removed", output_directory, version.dataset_name)
+    (tmp_path / "moved").rename(chunk_path)
+    cluster.run_pinch("save", output_directory, version.dataset_name)
+    assert cluster.read_files(version.dataset_name) == dict.fromkeys(paths, b"1\n")
+
+
+@pytest.mark.parametrize("last_script", ["", "echo 1 > later"])
+def test_second_save_does_not_keep_results_that_a_run_has_deleted(cluster, tmp_path, last_script):
+    version, output_directory = cluster.publish_files(FILES), tmp_path / "output"
+    name = version.dataset_name
+    run_shell(cluster, version, output_directory, create_write_script("array/2", "new/a/b", "old", "moved"))
+    cluster.run_pinch("save", output_directory, name)
+    (output_directory / "moved").unlink()  # Not by a run, so it stays in the dataset.
+    for script in filter(None, ["rm -r array/2 new; mv old renamed", last_script]):
+        run_shell(cluster, version, output_directory, script)
+    assert_refused(cluster, "pass --overwrite to remove it", output_directory, name)
+    expected = FILES | dict.fromkeys(["moved", "renamed", *last_script.split()[-1:]], b"1\n")
+    cluster.run_pinch("save", output_directory, name, "--overwrite", "--exclude", "./old")
+    assert cluster.read_files(name) == expected | {"old": b"1\n"}
+    for options in (["--overwrite"], []):
+        cluster.run_pinch("save", output_directory, name, *options)
+        assert cluster.read_files(name) == expected
+    assert "new" not in cluster.run_pinch("ls", name).stdout
+
+
+def test_deleted_results_do_not_remove_those_of_another_task(cluster, tmp_path):
+    version, output_directory = cluster.publish_files(FILES), tmp_path / "output"
+    name = version.dataset_name
+    for script in (create_write_script("shared/own", "scratch"), "rm -r shared scratch; echo 1 > result"):
+        run_shell(cluster, version, output_directory, script)
+    cluster.run_pinch("save", output_directory, name)
+    save_script(cluster, version, tmp_path / "other", create_write_script("shared/other"))
+    assert_refused(cluster, "another result there, shared/other", output_directory, name, "--overwrite")
+    cluster.run_pinch("save", output_directory, name, "--overwrite", "--exclude", "./shared")
+    assert cluster.read_files(name) == FILES | dict.fromkeys(["result", "shared/other"], b"1\n")
+
+
+@pytest.mark.parametrize(("marker", "type_field"), [(".zarray", "dtype"), ("zarr.json", "data_type")])
+@pytest.mark.parametrize("change", ["type", "scale", "removal", "shape"])
+def test_chunks_are_saved_only_into_an_array_with_the_same_encoding(
+    cluster, tmp_path, marker, type_field, change
+):
+    def create_files(data_type, length, attributes):
+        metadata = {type_field: data_type, "shape": [length], "padding": "x" * 1000 * length}
+        if marker == "zarr.json":
+            return {"array/zarr.json": json.dumps(metadata | {"attributes": attributes}).encode()}
+        return {
+            "array/.zarray": json.dumps(metadata).encode(),
+            "array/.zattrs": json.dumps(attributes).encode(),
+        }
+
+    version = cluster.publish_files(create_files("f4", 1, {}) | {"raw": bytes(20_000), "a": b"", "b": b""})
+    name, output_directory = version.dataset_name, tmp_path / "output"
+    run_shell(cluster, version, output_directory, "echo 1 > array/0")
+    files = {
+        "type": create_files("i4", 1, {}),
+        "scale": create_files("f4", 1, {"scale_factor": 2}),
+        "removal": {},
+        "shape": create_files("f4", 3, {"note": "longer"}),
+    }[change] | {"raw": bytes(20_000), "a": b"", "b": b""}
+    cluster.publish_files(files, name)
+    if change == "shape":
+        cluster.run_pinch("save", output_directory, name)
+        assert cluster.read_files(name) == files | {"array/0": b"1\n"}
+    else:
+        assert_refused(cluster, "encodes it differently", output_directory, name, "--overwrite")
+
+
+def test_empty_file_that_runs_have_truncated_is_saved(cluster, tmp_path):
+    version = cluster.publish_files({"errors.log": b""})
+    for name in "ab":
+        save_script(cluster, version, tmp_path / name, f"echo 1 > {name} 2> errors.log")
+    assert cluster.read_files(version.dataset_name) == {"errors.log": b"", "a": b"1\n", "b": b"1\n"}
+
+
+def test_replaced_array_may_have_a_symlink_into_the_mount(cluster, tmp_path):
+    version, output_directory = cluster.publish_files(FILES), tmp_path / "output"
+    run_shell(cluster, version, output_directory, 'rm -r array; mkdir array; ln -s "$PINCH_DATA/new" array/0')
+    assert os.listdir(output_directory / "array") == ["0"]
 
 
 @pytest.mark.parametrize("is_continued", [False, True])

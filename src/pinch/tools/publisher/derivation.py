@@ -47,6 +47,7 @@ class Derivation(NamedTuple):
     creates_dataset: bool = False
     origin_digest: str = ""  # The manifest digest that `origin` must have, if it is known.
     spared_paths: frozenset[bytes] = frozenset()  # They and their ancestors stay, despite removed_paths.
+    optional_paths: frozenset[bytes] = frozenset()  # Those of removed_paths that the base may lack.
     directory_modes: tuple[
         tuple[bytes, int], ...
     ] = ()  # The path and the new mode of the base's directories.
@@ -74,7 +75,7 @@ class ManifestEditor(ManifestWriter):
 
     async def check_removed_paths(self, trees: list[VersionTree]) -> None:
         """Raise NotFoundError for a removed path that none of `trees` has."""
-        keys = set(map(create_entry_key, self.derivation.removed_paths))
+        keys = set(map(create_entry_key, self.derivation.removed_paths - self.derivation.optional_paths))
         for tree in trees:
             keys -= (await tree.find_items(keys)).keys()
         if keys:

@@ -18,11 +18,11 @@ from pinch.tools.publisher.numbered_files import get_series_numbers, get_series_
 from pinch.tools.publisher.save_history import BaseHistory
 from pinch.tools.publisher.source import create_source_error
 from pinch.tools.publisher.table_parts import TABLE_SUFFIXES, is_numbered_part, is_part_series
+from pinch.worker.mount.chunk_digests import is_chunk_name
 
 TABLE_MARKER_NAMES = (b"_SUCCESS", b"_metadata", b"_common_metadata")
 ZARR_METADATA_NAMES = (b".zarray", b".zattrs", b".zmetadata", b"zarr.json")
 MERGE_REMEDY = "choose another --into, or first remove that result with `pinch publish --base --remove`"
-CHUNK_NAME_PATTERN = re.compile(rb"(c\.)?\d+(\.\d+)*")
 # pyarrow and pandas write no marker, and name each part by a UUID, so a rerun replaces no file.
 # Outside a directory KEY=VALUE or NAME.parquet, a UUID after a custom prefix identifies a whole table.
 RANDOM_PART_PATTERN = re.compile(
@@ -237,10 +237,6 @@ class MergeChecker:
             "If both are parts of one result, add this one with `pinch publish --base`"
         )
         return create_source_error(self._root, directory, problem)
-
-
-def is_chunk_name(path: bytes) -> bool:
-    return bool(CHUNK_NAME_PATTERN.fullmatch(os.path.basename(path)))
 
 
 async def iterate_files(tree: VersionTree, root: bytes) -> AsyncIterator[bytes]:

@@ -12,19 +12,22 @@ from typing import NamedTuple
 from urllib.parse import unquote_to_bytes
 
 from pinch.common.errors import NotFoundError, UsageError
+from pinch.model.manifest import create_entry_key, parse_entry_key
 from pinch.model.protocol import MAX_COMMAND_CHARACTERS, Provenance
 from pinch.model.symlinks import resolve_path
 from pinch.tools.datasets.tree import VersionTree
+from pinch.tools.publisher.array_encodings import check_array_encodings
 from pinch.tools.publisher.bookkeeping import OutputError, load_output_state
 from pinch.tools.publisher.derivation import Derivation
 from pinch.tools.publisher.exclusions import iterate_ancestors
 from pinch.tools.publisher.local_source import LocalSource
 from pinch.tools.publisher.output_deletions import DeletionChecker
 from pinch.tools.publisher.path_filter import is_git_repository
-from pinch.tools.publisher.result_merge import MergeChecker, is_chunk_name, iterate_files
+from pinch.tools.publisher.result_merge import MergeChecker, iterate_files
 from pinch.tools.publisher.save_conflicts import ReplacementChecker, check_directory_modes
 from pinch.tools.publisher.save_history import BaseHistory
 from pinch.tools.publisher.source import SourceFile, create_source_error
+from pinch.worker.mount.chunk_digests import ARRAY_METADATA_NAMES, compute_chunk_digests, is_chunk_name
 from pinch.worker.mount.lock_holders import describe_lock_conflict
 from pinch.worker.mount.output import FORMAT_VERSION, Change, OutputDirectory, State, is_replacement_discarded
 from pinch.worker.mount.snapshot import STATE_DIRECTORY_NAME
@@ -61,6 +64,7 @@ class RunOutput(LocalSource):
         self._filter.requires_own_targets = output is not None
         self._hidden_paths: set[bytes] = set()  # What the run has deleted or replaced in its own dataset.
         self._removed_paths: frozenset[bytes] = frozenset()  # Those that the save applies.
+        self._deleted_results: frozenset[bytes] = frozenset()  # Of earlier runs, which may have been saved.
         self._guarded_modes: list[
             tuple[bytes, int]
         ] = []  # Of directories. A later version's may not be lost.
@@ -117,10 +121,22 @@ class RunOutput(LocalSource):
         derivation = derivation._replace(
             spared_paths=frozenset(spared_paths), directory_modes=tuple(directory_modes)
         )
+        self._deleted_results = frozenset(
+            path
+            for path in map(unquote_to_bytes, state.deleted_paths)
+            if not (self._is_hidden(path) or self.has_path(path) or self._is_skipped(path))
+        )
+        if derivation.overwrites:
+            self._hidden_paths |= self._deleted_results
+            derivation = derivation._replace(
+                removed_paths=self._deleted_results, optional_paths=self._deleted_results
+            )
         if not self._removed_paths:
             return derivation
         return derivation._replace(
-            removed_paths=self._removed_paths, origin=number, origin_digest=state.manifest_digest
+            removed_paths=derivation.removed_paths | self._removed_paths,
+            origin=number,
+            origin_digest=state.manifest_digest,
         )
 
     def check_commit(self) -> None:
@@ -133,6 +149,7 @@ class RunOutput(LocalSource):
         base, self._has_base = history.base, True
         if self._deletion_checker:
             await self._deletion_checker.check_base(history)
+        changed_arrays = self._compare_chunk_digests()
         for root in self._removed_paths:
             if os.path.isdir(os.path.join(self.root, root)):
                 async for path in iterate_files(base, root):
@@ -142,7 +159,7 @@ class RunOutput(LocalSource):
                             f"./{os.fsdecode(root)} to keep that directory as it is in the dataset"
                         )
                         raise create_source_error(self.root, path, problem)
-                    if self._is_discarded_chunk(path):
+                    if self._is_discarded_chunk(path, changed_arrays):
                         advice = (
                             ". If the run never wrote it, and only other entries there have changed "
                             f"since, use `pinch publish --base` with `--remove {os.fsdecode(root)}`"
@@ -157,20 +174,53 @@ class RunOutput(LocalSource):
             )
         await check_directory_modes(self.root, self._guarded_modes, origin, base)
         await self._merge_checker.check_base(history)
+        await self._check_deleted_results(base)
         if origin or not self._removed_paths:
             await self._merge_checker.check_inherited_arrays(
                 history, origin if self._filter.inherits_targets else None, self._is_hidden
             )
+        if origin and self._filter.inherits_targets:
+            chunk_paths = list(filter(self.has_path, self._merge_checker.chunk_paths))
+            await check_array_encodings(self.root, chunk_paths, origin, base, self._is_replaced)
 
-    def _is_discarded_chunk(self, path: bytes) -> bool:
-        """Return whether the output's Zarr array lacks `path`, in a directory that changed after the run."""
+    async def _check_deleted_results(self, base: VersionTree) -> None:
+        """Raise SourceError if the save would keep a deleted result, or remove another file along with it."""
+        roots = (path for path in self._deleted_results if os.path.dirname(path) not in self._deleted_results)
+        for root in map(parse_entry_key, await base.find_items(map(create_entry_key, roots))):
+            async for path in iterate_files(base, root):
+                if path not in self._deleted_results:
+                    remedy = f"{base.version.label} has another result there, {os.fsdecode(path)}: exclude"
+                elif not self._merge_checker.overwrites:
+                    remedy = f"{base.version.label} has it: pass --overwrite to remove it there, or exclude"
+                else:
+                    continue
+                problem = f"a run has deleted this result of an earlier run, but {remedy}"
+                raise create_source_error(self.root, root, f"{problem} ./{os.fsdecode(root)} to keep it")
+
+    def _compare_chunk_digests(self) -> dict[bytes, bool]:
+        """Return for each recorded array whether the names of its chunks have changed since the run."""
+        changed_arrays: dict[bytes, bool] = {}
+        if self._output is None or self._output.state.writer_run_id != self._run.run_id:
+            return changed_arrays  # A run of an earlier release adds chunks without a write of the state.
+        for change in self._output.state.changes:
+            if change.chunk_digests and (root := unquote_to_bytes(change.path)) in self._removed_paths:
+                digests = compute_chunk_digests(self.root, root)
+                for array, digest in change.chunk_digests.items():
+                    changed_arrays[unquote_to_bytes(array)] = digests.get(array) != digest
+        return changed_arrays
+
+    def _is_discarded_chunk(self, path: bytes, changed_arrays: dict[bytes, bool]) -> bool:
+        """Return whether the output's Zarr array lacks `path`, and its chunks have changed since the run."""
         if not is_chunk_name(path) or self.has_path(path):
             return False
         parents = list(filter(self.has_path, iterate_ancestors(path)))
-        return os.lstat(os.path.join(self.root, parents[0])).st_mtime > self._ended_at and any(
-            self.has_path(os.path.join(parent, name))
-            for parent in parents
-            for name in (b".zarray", b"zarr.json")
+        is_changed = next(
+            (changed_arrays[item] for item in iterate_ancestors(path) if item in changed_arrays), None
+        )
+        if is_changed is None:  # Earlier releases record no digests.
+            is_changed = os.lstat(os.path.join(self.root, parents[0])).st_mtime > self._ended_at
+        return is_changed and any(
+            self.has_path(os.path.join(parent, name)) for parent in parents for name in ARRAY_METADATA_NAMES
         )
 
     def _create_removal_error(self, path: bytes, root: bytes, advice: str = "") -> Exception:
@@ -209,6 +259,9 @@ class RunOutput(LocalSource):
 
     def _is_hidden(self, path: bytes) -> bool:
         return not self._hidden_paths.isdisjoint(iterate_ancestors(path))
+
+    def _is_replaced(self, path: bytes) -> bool:
+        return self._is_hidden(path) and not self._is_skipped(path)
 
     def _is_skipped(self, path: bytes) -> bool:
         return self._filter.is_path_excluded(path) or any(map(is_git_repository, iterate_ancestors(path)))

@@ -5,6 +5,7 @@ import errno
 import fcntl
 import mmap
 import os
+import stat
 import time
 from collections.abc import Iterator
 from urllib.parse import unquote_to_bytes
@@ -15,6 +16,8 @@ from pinch.common.errors import UsageError
 from pinch.common.system.notices import print_notice
 from pinch.model.protocol import Version
 from pinch.worker.mount import snapshot
+from pinch.worker.mount.chunk_digests import compute_chunk_digests
+from pinch.worker.mount.deleted_outputs import update_deleted_paths
 from pinch.worker.mount.lock_holders import describe_lock_conflict, record_lock_holder
 from pinch.worker.mount.snapshot import STATE_DIRECTORY_NAME, sync_path
 
@@ -36,6 +39,7 @@ class Change(msgspec.Struct, omit_defaults=True):
     mtime_ns: int = 0
     inherited: list[int] = []  # Start and end offsets of the ranges that still come from `source`.
     has_patch: bool = False
+    chunk_digests: dict[str, str] = {}  # Of a directory that replaces `path`, when its writer ended.
 
 
 class PendingStep(msgspec.Struct):
@@ -60,13 +64,14 @@ class State(msgspec.Struct, omit_defaults=True):
     directory_times: dict[str, int] = {}  # The changed mtime_ns of the version's directories, by path.
     pending_step: PendingStep | None = None
     late_writes_ended_at: float = 0  # Unix time, if a background process has written after its run's end.
+    deleted_paths: list[str] = []  # Entries that one mount has stored and a later one has deleted.
 
 
 def remove_replacement_modes(state: State) -> State:
     """For a mount that is writing: after its kill, a replacement that it has deleted must not seem lost."""
     for change in (*state.changes, *(state.pending_step.changes if state.pending_step else ())):
         if change.source is None:
-            change.mode = 0
+            change.mode, change.chunk_digests = 0, {}
     return state
 
 
@@ -359,12 +364,27 @@ class OutputDirectory:
 
     def accept_writes(self) -> None:
         if self._has_own_state[0]:
+            self._record_deletions()
             snapshot.delete_snapshot(self.path)
         elif not self.has_state:  # Nothing differs from the version.
             snapshot.delete_snapshot(self.path)
             self._remove_state_directory()
         else:  # A killed `pinch mount` leaves it.
             snapshot.remove_tree(f"{self.state_directory}/{snapshot.TEMPORARY_NAME}")
+
+    def _record_deletions(self) -> None:
+        """Set the state's `deleted_paths`. The snapshot has the earlier content and the earlier state."""
+        for name in (snapshot.SNAPSHOT_NAME, snapshot.TEMPORARY_NAME):
+            directory = f"{self.state_directory}/{name}"
+            earlier_state = OutputDirectory(directory, None, False).load_state()
+            if earlier_state and (state := self.load_state()):
+                paths = update_deleted_paths(
+                    earlier_state.deleted_paths, os.fsencode(directory), os.fsencode(self.path)
+                )
+                if paths != state.deleted_paths:
+                    state.deleted_paths = paths
+                    self._write_state(state)
+                return
 
     def _remove_state_directory(self) -> None:
         while len(self.locks) > 1:
@@ -421,6 +441,10 @@ class OutputDirectory:
         if pending_step or not (self.is_closing or self.is_standalone):
             remove_replacement_modes(state)
         has_modes = any(change.source is None and change.mode for change in changes)
+        for change in changes if self.is_closing else ():
+            if change.source is None and stat.S_ISDIR(change.mode):
+                root = unquote_to_bytes(change.path)
+                change.chunk_digests = compute_chunk_digests(os.fsencode(self.path), root)
         self._has_replacement_modes |= has_modes  # `_write_state` can fail after its rename.
         self._write_state(state)
         self._has_replacement_modes = has_modes

@@ -280,7 +280,7 @@ class Overlay:
         self._finish_write(node, max(node.size, end))
 
     def truncate_file(self, node: Node, size: int) -> None:
-        if size != node.size:
+        if size != node.size or (node.source and not size):  # That rewrites an empty file of the version.
             is_recorded_first = node.has_patch and size < node.size and self.output.is_standalone
             self._prepare_write(node, node.size if is_recorded_first else min(size, node.size))
             if is_recorded_first:  # Otherwise a kill would leave zeros in place of the patch's end.
