@@ -4,7 +4,7 @@
 
 **Cause.** The end of the whole URL selected the compression.
 
-**Fix.** The archive's first bytes select it, unless its name has a suffix that fsspec knows.
+**Fix.** The archive's first bytes select it. [F437](bug-F437-tar-suffix-overrides-content.md) extends that to the suffixes that fsspec knows.
 
 **Test.** `tests/integration/test_import_archives.py`: `test_compression_is_detected_by_content`.
 

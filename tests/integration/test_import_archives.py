@@ -6,6 +6,8 @@ import gzip
 import io
 import lzma
 import os
+import shutil
+import socket
 import subprocess
 import tarfile
 import zipfile
@@ -14,9 +16,11 @@ import pytest
 
 from pinch.common.errors import UsageError
 from pinch.model.digest import CHUNK_BYTES
+from pinch.tools.publisher.publish import PublishOptions, publish_source
 from pinch.tools.publisher.remote_source import RemoteSource
 from tests.integration.test_export_versions import assert_refused
 from tests.integration.test_import_sources import DATA, import_url
+from tests.support.cluster import create_dataset_name
 from tests.support.trees import create_random_bytes, create_random_files, write_tree
 
 FILES = create_random_files(4, 100_000, 0)
@@ -91,7 +95,17 @@ def test_compressed_tar_with_a_decimal_record_size_is_imported(cluster, tmp_path
     assert import_url(cluster, f"tar://study::{path}") == FILES
 
 
-@pytest.mark.parametrize(("compression", "name"), [("", "a.tgz"), ("gz", "download"), ("xz", "a.tgz")])
+@pytest.mark.parametrize(
+    ("compression", "name"),
+    [
+        ("", "a.tgz"),
+        ("gz", "download"),
+        ("xz", "a.tgz"),
+        ("", "a.tar.gz"),
+        ("gz", "a.tar"),
+        ("bz2", "a.tar.gz"),
+    ],
+)
 def test_compression_is_detected_by_content(cluster, tmp_path, compression, name):
     (tmp_path / name).write_bytes(data := create_tar(tmp_path, compression))
     assert import_url(cluster, f"tar://study::{tmp_path / name}") == FILES
@@ -141,6 +155,75 @@ def test_compressed_tar_is_imported_only_if_it_is_intact(cluster, tmp_path, comp
         path.write_bytes(damaged_data)
         with pytest.raises(UsageError):
             import_url(cluster, f"tar://study::{path}")
+
+
+@pytest.mark.parametrize("protocol", ["tar", "zip"])
+@pytest.mark.parametrize("added_name", ["0", "z"])  # It precedes or follows the other members.
+def test_archive_that_is_rewritten_during_the_import_is_refused(cluster, tmp_path, protocol, added_name):
+    def write_archive(files):
+        write_tree(tmp_path / "study", files)
+        if protocol == "tar":
+            with tarfile.open(path, "w") as archive:
+                archive.add(tmp_path / "study", "study")
+        else:
+            with zipfile.ZipFile(path, "w") as archive:
+                for name in sorted(os.listdir(tmp_path / "study")):
+                    archive.write(tmp_path / "study" / name, f"study/{name}")
+
+    path, files = tmp_path / "archive", {name: create_random_bytes(100_000, ord(name)) for name in "abc"}
+    write_archive(files)
+    source = RemoteSource(f"{protocol}://study::{path}", [], False, b"", 60)
+    write_archive({added_name: DATA})
+    with pytest.raises(UsageError, match="cannot publish"):
+        publish_source(cluster.config, source, create_dataset_name(), PublishOptions(process_count=1))
+    assert import_url(cluster, f"{protocol}://study::{path}") == files | {added_name: DATA}
+
+
+@pytest.mark.parametrize("protocol", ["tar", "zip"])
+@pytest.mark.parametrize("root", ["", "study", "study/sourcedata"])
+def test_uninstalled_submodule_in_an_archive_is_refused(cluster, tmp_path, protocol, root):
+    files = {".gitmodules": b'[submodule "raw"]\n\tpath = sourcedata/raw\n', "sourcedata/notes": DATA}
+    source = write_tree(tmp_path / "tree/study", files)
+    for name in ("raw", "empty"):
+        (source / "sourcedata" / name).mkdir()
+    url = f"{protocol}://{root}::{shutil.make_archive(tmp_path / 'a', protocol, source.parent, 'study')}"
+    with pytest.raises(UsageError, match="raw: it is a git submodule without its content"):
+        import_url(cluster, url)
+    assert DATA in import_url(cluster, url, "raw").values()
+    (source / "sourcedata/raw/file").write_bytes(b"installed")
+    shutil.make_archive(tmp_path / "a", protocol, source.parent, "study")
+    assert b"installed" in import_url(cluster, url).values()
+
+
+@pytest.mark.parametrize("excluded_name", ["a", "z"])  # It has the data, or the link.
+def test_hard_link_to_an_excluded_member_is_refused(cluster, tmp_path, excluded_name):
+    source = write_tree(tmp_path / "study", {f"{excluded_name}/names": b"private", "other": DATA})
+    os.link(source / excluded_name / "names", source / "link")
+    with tarfile.open(tmp_path / "a.tar", "w") as archive:
+        archive.add(source, "./study")
+    url, pattern = f"tar://study::{tmp_path}/a.tar", f"{excluded_name}/"
+    with pytest.raises(UsageError, match=f"link: it is a hard link to {excluded_name}/names"):
+        import_url(cluster, url, pattern)
+    assert import_url(cluster, url, pattern, "link") == {"other": DATA}
+
+
+@pytest.mark.parametrize("protocol", ["tar", "zip"])
+def test_archive_on_a_stalled_server_fails_after_the_timeout(cluster, protocol):
+    with socket.create_server(("127.0.0.1", 0)) as listener:  # It never accepts.
+        url = f"{protocol}://::http://127.0.0.1:{listener.getsockname()[1]}/archive"
+        result = cluster.run_pinch("publish", url, create_dataset_name(), "--timeout", "2", check=False)
+    assert result.returncode == 69, result.stderr
+
+
+@pytest.mark.parametrize("protocol", ["tar", "zip"])
+def test_file_entry_that_hides_members_is_refused(cluster, tmp_path, protocol):
+    names = ["sub-01", "sub-01/ses-01/trials.csv"]
+    with tarfile.open(tmp_path / "a.tar", "w") as tar, zipfile.ZipFile(tmp_path / "a.zip", "w") as archive:
+        for name in names:
+            tar.addfile(tarfile.TarInfo(name))
+            archive.writestr(name, b"")
+    with pytest.raises(UsageError, match="sub-01: it is both a file and a directory"):
+        import_url(cluster, f"{protocol}://::{tmp_path}/a.{protocol}")
 
 
 def test_zip_member_of_several_chunks_is_checked(cluster, tmp_path):

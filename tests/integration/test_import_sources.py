@@ -14,6 +14,7 @@ import zipfile
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qs, unquote, urlsplit
 
+import fsspec
 import pytest
 
 from pinch.common.errors import UsageError
@@ -135,6 +136,25 @@ def test_zarr_metadata_that_the_listing_hides_is_imported(cluster):
         import_site(cluster, site | {"/study/": create_listing("a/"), "/study/a/": create_listing("0")})
         == files
     )
+
+
+@pytest.mark.parametrize("marker", [".zarray", "zarr.json", None])
+def test_zarr_directory_without_a_group_needs_an_array(cluster, marker):
+    listings = {"": ["r.zarr/"], "r.zarr/": ["a/"], "r.zarr/a/": ["b/"], "r.zarr/a/b/": ["0"]}
+    listings["r.zarr/a/b/"] += ["zarr.json"] * (marker == "zarr.json")
+    files = {f"r.zarr/a/b/{name}": DATA for name in filter(None, ["0", marker])}
+    site = {f"/study/{path}": create_listing(*names) for path, names in listings.items()}
+    site |= {f"/study/{path}": content for path, content in files.items()}
+    with contextlib.nullcontext() if marker else pytest.raises(UsageError, match="looks like a Zarr store"):
+        assert import_site(cluster, site) == files
+
+
+@pytest.mark.parametrize("key", ["headers", "client_kwargs"])
+def test_configured_headers_are_sent(cluster, monkeypatch, key):
+    options = {"headers": {"Authorization": "Bearer test"}}
+    monkeypatch.setitem(fsspec.config.conf, "http", options if key == "headers" else {key: options})
+    with serve_responses(lambda request: DATA if "Authorization" in request.headers else None) as port:
+        assert import_url(cluster, f"http://127.0.0.1:{port}/a") == {"a": DATA}
 
 
 def test_hidden_zarr_2_metadata_beside_zarr_json_is_imported(cluster):

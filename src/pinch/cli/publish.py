@@ -112,7 +112,7 @@ def command(
     elif URL_PATTERN.match(locations[0]):
         from pinch.tools.publisher.remote_source import RemoteSource
 
-        source = RemoteSource(locations[0], exclude, include_git, prefix, timeout)
+        source = RemoteSource(locations[0], exclude, include_git, prefix, timeout, allow_hard_links)
     elif path := locations[0].removeprefix("file://"):
         source = LocalSource(Path(path), exclude, include_git, allow_hard_links, prefix)
     else:  # An unset shell variable must not mean the working directory.

@@ -2,6 +2,7 @@
 
 import errno
 import gzip
+import inspect
 import lzma
 import math
 import os
@@ -9,33 +10,65 @@ import re
 import tarfile
 import zipfile
 import zlib
+from collections import defaultdict
+from typing import Any
 
+import aiohttp
 import fsspec
+from fsspec.compression import register_compression
+from fsspec.config import apply_config
+from fsspec.core import split_protocol
 from fsspec.implementations.local import LocalFileOpener
 
 from pinch.model.digest import CHUNK_BYTES
 
+ARCHIVE_URL_PATTERN = re.compile(r"(tar|zip)://.*::", re.DOTALL)
 ARCHIVE_ERRORS = (tarfile.TarError, zipfile.BadZipFile, gzip.BadGzipFile, lzma.LZMAError, zlib.error)
 # tar pads an archive to a whole record, by default of 10 KiB. A larger record must divide a round size.
 MAX_UNALIGNED_TAR_RECORD_BYTES = 64 << 10
 MAX_TAR_RECORD_BYTES = 8 << 20
 MAX_DECIMAL_TAR_RECORD_BYTES = 10_000 * tarfile.BLOCKSIZE
-COMPRESSION_SIGNATURES = {"gzip": rb"\x1f\x8b\x08", "bz2": rb"BZh\d1AY&SY", "xz": rb"\xfd7zXZ\0"}
-MAX_SIGNATURE_BYTES = 10
-INFERRED_TAR_SUFFIXES = (".tar", ".gz", ".bz2", ".xz")  # fsspec infers the compression from these.
+NO_COMPRESSION = "uncompressed"  # With None, fsspec infers the compression from the name.
+COMPRESSION_SIGNATURES = {
+    NO_COMPRESSION: rb"(?s).{257}ustar(\x0000|  \0)",
+    "gzip": rb"\x1f\x8b\x08",
+    "bz2": rb"BZh\d1AY&SY",
+    "xz": rb"\xfd7zXZ\0",
+}
+MAX_SIGNATURE_BYTES = 265
 ZIP_UTF8_FLAG = 0x800
 ZIP_DOS_SYSTEM = 0
 ZIP_UNIX_SYSTEM = 3
 
+register_compression(NO_COMPRESSION, lambda file, **options: file, [], force=True)
 
-def get_tar_options(url: str) -> dict[str, dict[str, str]]:
+
+def create_timeout_options(url: str, stall_seconds: float) -> dict[str, dict[str, Any]]:
+    """Return the arguments of `url_to_fs` that limit a request for the archive in the chained `url`."""
+    protocol = split_protocol(url.rpartition("::")[2])[0] if ARCHIVE_URL_PATTERN.match(url) else None
+    defaults: dict[str, Any]
+    if protocol in ("http", "https"):
+        timeout = aiohttp.ClientTimeout(sock_connect=stall_seconds, sock_read=stall_seconds)
+        key, defaults = "client_kwargs", {"timeout": timeout}
+    elif protocol in ("s3", "s3a"):
+        key, defaults = "config_kwargs", {"connect_timeout": stall_seconds, "read_timeout": stall_seconds}
+        defaults["retries"] = {"total_max_attempts": 1}
+    else:
+        return {}
+    file_system_type = fsspec.get_filesystem_class(protocol)
+    options: dict[str, Any] = {key: defaults | (apply_config(file_system_type, {}).get(key) or {})}
+    # The caller retries. Earlier releases of fsspec do not, and lack this parameter.
+    if key == "client_kwargs" and "retries" in inspect.signature(file_system_type.__init__).parameters:
+        options["retries"] = 0
+    return {protocol: options}
+
+
+def get_tar_options(url: str, inner_options: dict[str, dict[str, Any]]) -> dict[str, dict[str, str]]:
     """Return the arguments of `url_to_fs` that select the compression of a tar file in the chained `url`."""
     archive_url = url.partition("::")[2]
-    if not (url.startswith("tar://") and archive_url) or archive_url.partition("::")[0].endswith(
-        INFERRED_TAR_SUFFIXES
-    ):
+    if not (url.startswith("tar://") and archive_url):
         return {}
-    with fsspec.open(archive_url) as file:
+    with fsspec.open(archive_url, **inner_options) as file:
         header = file.read(MAX_SIGNATURE_BYTES)
     names = [name for name, signature in COMPRESSION_SIGNATURES.items() if re.match(signature, header)]
     return {"tar": {"compression": names[0]}} if names else {}
@@ -75,6 +108,24 @@ def _is_hole_to_end(file: object, offset: int) -> bool:
             except OSError as error:
                 return error.errno == errno.ENXIO
     return False
+
+
+def normalize_member_name(name: str) -> str:
+    """Return the path from the archive's root, which is empty for the root."""
+    return os.path.normpath(f"/{name}").lstrip("/")
+
+
+def group_hard_links(archive: tarfile.TarFile) -> list[list[str]]:
+    """Return the normalized names of each file that has several."""
+    first_names: dict[str, str] = {}
+    for member in archive.getmembers():
+        if member.islnk():
+            target = normalize_member_name(member.linkname)
+            first_names[normalize_member_name(member.name)] = first_names.setdefault(target, target)
+    groups = defaultdict(list)
+    for name, first_name in first_names.items():
+        groups[first_name].append(name)
+    return list(groups.values())
 
 
 def decode_zip_names(archive: zipfile.ZipFile) -> None:

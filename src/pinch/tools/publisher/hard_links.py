@@ -11,6 +11,13 @@ from pinch.tools.publisher.source import SourceFile, create_source_error
 OBJECT_STORE_NAMES = {b".git", b".dvc"}
 
 
+def describe_excluded_link(excluded_path: bytes) -> str:
+    return (
+        f"it is a hard link to {os.fsdecode(excluded_path)}, which is excluded: "
+        "exclude it too, or pass --allow-hard-links to publish its content"
+    )
+
+
 class ExcludedFiles:
     """The excluded files that have several names. Paths are relative to `root`."""
 
@@ -31,11 +38,7 @@ class ExcludedFiles:
         """Excluded directories are scanned only if one of `files` has several names."""
         for file in files if self._paths or self._unscanned_directories else ():
             if file.link_count > 1 and stat.S_ISREG(file.mode) and (other := self._find_other_name(file)):
-                problem = (
-                    f"it is a hard link to {os.fsdecode(other)}, which is excluded: "
-                    "exclude it too, or pass --allow-hard-links to publish its content"
-                )
-                raise create_source_error(self._root, file.path, problem)
+                raise create_source_error(self._root, file.path, describe_excluded_link(other))
 
     def _find_other_name(self, file: SourceFile) -> bytes | None:
         while self._unscanned_directories:

@@ -9,6 +9,7 @@ from urllib.parse import quote, unquote_to_bytes, urldefrag, urlsplit
 import aiohttp
 import fsspec
 from fsspec.asyn import sync
+from fsspec.config import apply_config
 
 from pinch.model.digest import CHUNK_BYTES
 from pinch.model.manifest import join_path
@@ -41,7 +42,10 @@ class HttpFiles(RemoteFiles):
     def _location(self) -> tuple[Any, str]:
         """fsspec provides the session and its settings. Its `ls` and `info` misread what servers send."""
         timeout = aiohttp.ClientTimeout(sock_connect=self._stall_seconds, sock_read=self._stall_seconds)
-        file_system = fsspec.filesystem("http", client_kwargs={"timeout": timeout, "trust_env": True})
+        configured = apply_config(fsspec.get_filesystem_class("http"), {}).get("client_kwargs") or {}
+        file_system = fsspec.filesystem(
+            "http", client_kwargs={"trust_env": True, **configured, "timeout": timeout}
+        )
         return file_system, urldefrag(self.url).url
 
     @cached_property
@@ -106,7 +110,7 @@ class HttpFiles(RemoteFiles):
         if HTTPStatus.OK in statuses.values():
             statuses |= {name: self._probe_name(url, name.decode(), False) for name in ZARR_ATTRIBUTE_NAMES}
         elif self._zarr_3_directories.isdisjoint({b"", *iterate_ancestors(path)}) and (
-            (children and url.endswith(".zarr/"))
+            (children and url.endswith(".zarr/") and not self._has_inner_zarr_node(path, children))
             or (HTTPStatus.FORBIDDEN in statuses.values() and _has_only_chunks(children))
         ):
             problem = (
@@ -115,6 +119,15 @@ class HttpFiles(RemoteFiles):
             )
             raise create_source_error(self.root, path, problem)
         return [name for name, status in statuses.items() if status == HTTPStatus.OK]
+
+    def _has_inner_zarr_node(self, path: bytes, children: dict[bytes, bool]) -> bool:
+        """zarr writes no group above an array that is created by its path."""
+        for child in (join_path(path, name) for name, is_directory in children.items() if is_directory):
+            inner_children = self._request_children(child)
+            has_metadata = not inner_children.keys().isdisjoint({*ZARR_NODE_NAMES, b"zarr.json"})
+            if has_metadata or self._has_inner_zarr_node(child, inner_children):
+                return True
+        return False
 
     def _probe_name(self, url: str, name: str, allows_html: bool) -> int:
         """Return the status of an unlisted name in the directory `url`, or 403 if the server drops it.
@@ -257,7 +270,8 @@ class HttpFiles(RemoteFiles):
     async def _open(self, method: str, url: str, **headers: str) -> aiohttp.ClientResponse:
         file_system = self._location[0]
         session: aiohttp.ClientSession = await file_system.set_session()
-        options = file_system.kwargs | {"headers": {"Accept-Encoding": "identity", **headers}}
+        headers = {**(file_system.kwargs.get("headers") or {}), "Accept-Encoding": "identity", **headers}
+        options = file_system.kwargs | {"headers": headers}
         response = await session.request(method, file_system.encode_url(url), **options)
         response.raise_for_status()
         return response

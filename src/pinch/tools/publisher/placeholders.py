@@ -22,6 +22,10 @@ POINTER_PATTERN = re.compile(
 )
 DVC_OUTPUT_PATTERN = re.compile(rb"(?m)^[- ] path: ['\"]?(.+?)['\"]?\r?$")
 SUBMODULE_PATH_PATTERN = re.compile(rb'(?mi)^\s*path\s*=\s*"?(.+?)/?"?\s*$')
+SUBMODULE_PROBLEM = (
+    "it is a git submodule without its content: "
+    "run `datalad get` or `git submodule update --init --recursive`, or pass --exclude"
+)
 
 
 def describe_placeholder(path: bytes, data: bytes, has_path: Callable[[bytes], bool]) -> str | None:

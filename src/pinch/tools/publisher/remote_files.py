@@ -16,6 +16,7 @@ from typing import Any, TypeVar
 
 import aiohttp
 import fsspec
+from fsspec.archive import AbstractArchiveFileSystem
 from fsspec.implementations.cached import CachingFileSystem
 from fsspec.implementations.ftp import FTPFileSystem
 from fsspec.implementations.tar import TarFileSystem
@@ -25,7 +26,18 @@ from pinch.common.errors import PinchError, UnavailableError
 from pinch.common.transport.retries import draw_backoff_seconds
 from pinch.model.digest import CHUNK_BYTES
 from pinch.model.manifest import join_path
-from pinch.tools.publisher.archives import ARCHIVE_ERRORS, check_tar_end, decode_zip_names, get_tar_options
+from pinch.tools.publisher.archives import (
+    ARCHIVE_ERRORS,
+    check_tar_end,
+    create_timeout_options,
+    decode_zip_names,
+    get_tar_options,
+    group_hard_links,
+    normalize_member_name,
+)
+from pinch.tools.publisher.exclusions import iterate_ancestors
+from pinch.tools.publisher.ftp_listing import list_ftp_directory, reconnect_ftp
+from pinch.tools.publisher.placeholders import SUBMODULE_PATH_PATTERN
 from pinch.tools.publisher.source import (
     TIME_RANGE_NS,
     Piece,
@@ -75,11 +87,15 @@ class RemoteFiles:
 
     @cached_property
     def _location(self) -> tuple[Any, str]:
+        options = create_timeout_options(self.url, self._stall_seconds)
+        options |= get_tar_options(self.url, options)
         file_system, path = fsspec.core.url_to_fs(
-            self.url, use_listings_cache=False, skip_instance_cache=True, **get_tar_options(self.url)
+            self.url, use_listings_cache=False, skip_instance_cache=True, **options
         )
         if isinstance(file_system, CachingFileSystem):
             raise ValueError("a cache may return an object's earlier content: name the source itself")
+        if isinstance(file_system, FTPFileSystem):
+            file_system.ls = partial(list_ftp_directory, file_system)
         if isinstance(file_system, ZipFileSystem):
             decode_zip_names(file_system.zip)
         if "s3" in file_system.protocol:  # Its own 25 attempts would precede the first retry of `_call`.
@@ -99,10 +115,69 @@ class RemoteFiles:
         members = (item for item in file_system.tar if not (item.isreg() or item.isdir() or item.islnk()))
         return {os.path.normpath(member.name).lstrip("/") for member in members}
 
+    @cached_property
+    def _member_parents(self) -> set[str]:
+        """The directories above an archive's members. fsspec lets a file's entry hide one."""
+        if isinstance(file_system := self._location[0], TarFileSystem):
+            names = file_system.tar.getnames()
+        else:
+            names = file_system.zip.namelist() if isinstance(file_system, ZipFileSystem) else []
+        parents = {os.path.dirname(normalize_member_name(name)) for name in names}
+        return {path for parent in parents for path in iterate_ancestors(parent)}
+
     def check_archive(self) -> None:
         """Raise SourceError if the URL is in a tar file that is damaged."""
         if isinstance(file_system := self._call(b"", lambda: self._location[0]), TarFileSystem):
             self._call(b"", partial(check_tar_end, file_system.tar))
+
+    def reopen_archive(self) -> None:
+        """Index the URL's archive again, if it has one: a replacement has other members and offsets."""
+        if isinstance(self._call(b"", lambda: self._location[0]), AbstractArchiveFileSystem):
+            with self._lock:
+                del self._location
+                for name in ("_special_members", "_member_parents"):
+                    vars(self).pop(name, None)
+            self.check_archive()
+
+    def list_hard_links(self) -> list[list[bytes]]:
+        """Return the paths below the URL of each tar member that has several names."""
+        file_system, root = self._call(b"", lambda: self._location)
+        if self.file_name or not isinstance(file_system, TarFileSystem):
+            return []
+        prefix = os.path.join(normalize_member_name(root), "")
+        return [
+            [os.fsencode(name.removeprefix(prefix)) for name in names if name.startswith(prefix)]
+            for names in self._call(b"", partial(group_hard_links, file_system.tar))
+        ]
+
+    def list_submodules(self, directory: bytes) -> list[bytes]:
+        """Return the paths that the .gitmodules in `directory` lists."""
+        try:
+            file = self.fetch_file(join_path(directory, b".gitmodules"))
+        except SourceError:  # It may be excluded for that reason.
+            return []
+        if file.is_directory or not 0 < file.size <= CHUNK_BYTES:
+            return []
+        data = self._read_piece(self._read_range, Piece(file, 0, file.size))
+        return [join_path(directory, name) for name in SUBMODULE_PATH_PATTERN.findall(data)]
+
+    def list_outer_submodules(self) -> list[bytes]:
+        """Return the paths that a .gitmodules above the URL's directory lists, if both are in an archive."""
+        file_system, root = self._call(b"", lambda: self._location)
+        if not isinstance(file_system, AbstractArchiveFileSystem):
+            return []
+        paths, directory = [], root.lstrip("/")
+        while directory:
+            directory = os.path.dirname(directory)
+            if self._call(b"", partial(file_system.isfile, name := os.path.join(directory, ".gitmodules"))):
+                for item in SUBMODULE_PATH_PATTERN.findall(
+                    self._call(b"", partial(file_system.cat_file, name))
+                ):
+                    path = os.path.relpath(
+                        os.path.join("/", directory, os.fsdecode(item)), f"/{root.lstrip('/')}"
+                    )
+                    paths.append(os.fsencode(path))
+        return paths
 
     def find_file_name(self) -> bytes:
         """Return the name of the object at the URL, which is empty for a directory."""
@@ -198,7 +273,8 @@ class RemoteFiles:
     def _read_range(self, piece: Piece) -> bytes:
         remote_path, offset = self._get_remote_path(piece.file.path), piece.chunk_index * CHUNK_BYTES
         if isinstance(self._location[0], FTPFileSystem):
-            return _read_ftp_range(self._location[0], remote_path, offset, piece.size)
+            is_last = offset + piece.size == piece.file.size
+            return _read_ftp_range(self._location[0], remote_path, offset, piece.size, is_last)
         if isinstance(self._location[0], ZipFileSystem) and offset + piece.size == piece.file.size:
             with self._location[0].open(remote_path) as file:  # Since Python 3.12, a seek disables the CRC.
                 for _ in range(piece.chunk_index):
@@ -221,12 +297,16 @@ class RemoteFiles:
             return create_directory(path)
         with self._lock:
             is_special = os.path.normpath(details["name"]).lstrip("/") in self._special_members
+            is_parent = normalize_member_name(details["name"]) in self._member_parents
+        if is_parent:
+            problem = "it is both a file and a directory: extract the archive, and publish that directory"
+            raise create_source_error(self.root, path, problem)
         is_link = details.get("islink") or stat.S_ISLNK(
             (details.get("external_attr") or 0) >> 16
         )  # Of a zip.
         # Some releases of fsspec give a hard link in a tar file the size 0.
         if is_special or is_link or (details.get("linkname") and not details["size"]):
-            problem = "it is a link or a special file: unpack the source and publish that, or pass --exclude"
+            problem = "it is a link or a special file: unpack or download the source, or pass --exclude"
             raise create_source_error(self.root, path, problem)
         if details["type"] != "file" or details["size"] is None:
             raise create_source_error(self.root, path, "it is no regular file, or the server gives no size")
@@ -273,7 +353,7 @@ class RemoteFiles:
             retry_count += 1
 
 
-def _read_ftp_range(file_system: FTPFileSystem, path: str, offset: int, size: int) -> bytes:
+def _read_ftp_range(file_system: FTPFileSystem, path: str, offset: int, size: int, is_last: bool) -> bytes:
     """fsspec ends a range with ABOR and awaits two replies, which not every server sends."""
     try:
         file_system.ftp.voidcmd("TYPE I")
@@ -285,15 +365,12 @@ def _read_ftp_range(file_system: FTPFileSystem, path: str, offset: int, size: in
             file_system.ftp.voidresp()
             return data
     except Exception:  # Also the AttributeError after a failed connection.
-        _reconnect_ftp(file_system)
+        reconnect_ftp(file_system)
         raise
-    _reconnect_ftp(file_system)  # Servers differ in their replies to an unfinished transfer.
+    reconnect_ftp(file_system)  # Servers differ in their replies to an unfinished transfer.
+    if is_last:
+        raise ValueError(f"it is longer than its listed size of {offset + size} bytes, as a link may be")
     return data
-
-
-def _reconnect_ftp(file_system: FTPFileSystem) -> None:
-    file_system.ftp.close()
-    file_system._connect()
 
 
 def _get_tracking(piece: Piece) -> Tracking:

@@ -21,7 +21,12 @@ from pinch.model.digest import CHUNK_BYTES
 from pinch.model.manifest import MAX_FILE_BYTES, MAX_INLINE_BYTES, MAX_PATH_BYTES
 from pinch.tools.publisher.bookkeeping import CLUSTER_KEYS_PATTERN, search_text
 from pinch.tools.publisher.path_filter import PathFilter
-from pinch.tools.publisher.placeholders import MAX_PLACEHOLDER_BYTES, describe_placeholder, is_git_submodule
+from pinch.tools.publisher.placeholders import (
+    MAX_PLACEHOLDER_BYTES,
+    SUBMODULE_PROBLEM,
+    describe_placeholder,
+    is_git_submodule,
+)
 from pinch.tools.publisher.symlinks import ExcludedTargetError
 
 MAX_LISTED_PLACEHOLDER_COUNT = 20
@@ -109,6 +114,9 @@ class Source(abc.ABC):
     def prepare_reads(self, files: Iterable[SourceFile], latest_ctime_ns: int) -> None:
         """Called between the first scan and the first read."""
 
+    def prepare_verification(self) -> None:  # noqa: B027
+        """Called before the second reads and the second scan, which must use nothing that is cached."""
+
 
 def create_directory(path: bytes) -> SourceFile:
     return SourceFile(path, stat.S_IFDIR | 0o755, 0, 0, 0, 0, 0)
@@ -163,11 +171,7 @@ def scan_tree(
             raise create_source_error(root, path, problem) from None
         check_limits(root, path, status.st_size)
         if names == [] and is_git_submodule(full_path):
-            problem = (
-                "it is a git submodule without its content: "
-                "run `datalad get` or `git submodule update --init --recursive`, or pass --exclude"
-            )
-            raise create_source_error(root, path, problem)
+            raise create_source_error(root, path, SUBMODULE_PROBLEM)
         if names is not None:
             identity = (status.st_dev, status.st_ino)
             if identity in ancestors:

@@ -131,6 +131,7 @@ class Transfer:
         await self._pool.run_batches(create_handler, batches, record_result)
 
     async def verify_source(self) -> None:
+        await call_in_daemon_thread(self._source.prepare_verification)
         await self._verify_untracked_pieces()
         earlier_scan, later_scan = self._files.iterate_in_scan_order(), self._source.scan_files()
         while True:

@@ -1,0 +1,9 @@
+# F450: an FTP import cut a linked file to the length of the link
+
+**Found by** the operator tester. The version had 10 of 50,000 bytes, with status 0.
+
+**Cause.** fsspec describes a link as a file with the link's size, and the last read ignored the data that followed it.
+
+**Fix.** `publisher/ftp_listing.py` replaces fsspec's listing. A link is refused, as in an archive, and so is a file that is longer than its listed size.
+
+**Test.** `tests/integration/test_import_ftp.py::test_entry_that_would_be_incomplete_is_refused`.
