@@ -28,9 +28,32 @@ A plan whose reader skips over a fifth of its entries is exempt: with the bound,
 **Result.** Simulated shards of scans, files and Zarr chunks fetch 1.08 times their size at 2 and at 20 ms. A strided one fetches 1.33 times, since its first chunk is fetched whole.
 
 **Test.** The case `earlier_traces` of the test above, and the tests of shards in `unit/test_prefetch_waste.py`. Both had been strict expected failures.
-`test_a_loop_over_chunk_files_continues_in_the_next_row` allowed 15 misses in 60 rows. The slow start takes 29 in the first 20, so it now allows 2 in the other 40.
+`test_a_loop_over_chunk_files_continues_in_the_next_row` failed with 30 misses of the 14 allowed, and was loosened until the next section's fix.
 
 **Cost.** `python -m benchmarks.simulate` stalls 110.3 s instead of 109.4. A first run over files stalls about 0.3 s longer at 20 ms.
 
 **On the real system.** 30 workers on 36 nodes, on four saturated cores, had no failure in three trials, and fetched a median of 37, 42 and 37 MB for 32. The largest run fetched 61 to 63 MB,
-against 38 at f88f234 and 61 there with `PINCH_LOOKAHEAD=off`. That is a cost of [K14](bug-K14-memory-kills.md): in 256 MiB, so short a run has no lookahead. Which guess fetches the excess was not traced.
+against 38 at f88f234 and 61 there with `PINCH_LOOKAHEAD=off`.
+
+## Loops over small files
+
+**Found by** the second reader of the worker's tests.
+
+**Cause.** A loop over files of 300 KiB needs a window of about 40 blocks at 20 ms, which the twelfth allows only after 30 MiB.
+
+**Fix.** A loop whose reads are all at most 512 KiB starts with 48 blocks instead of 8. The test has its limit of 14 misses again, and takes 2. A minimum of 16 to 32 blocks gave 23 to 28 misses,
+and one of 48 for all plans made a shard of 1 MiB files fetch 1.25 times its size.
+
+**Cost.** Such a loop wastes up to 3 MiB at its end, so a 12 MiB shard of small files fetches 1.25 times its size instead of 1.08 (`test_shard_of_small_files_wastes_at_most_3_mib`).
+No rule avoids both, since nothing tells the end of a shard from the middle of a loop.
+
+## The run that fetched 61 MB
+
+**Cause.** It was no guess. In `python -m benchmarks.scale.local --storage-nodes 12 herd --dataset-chunks 400 --workers 30` on four cores, all runs had 33 to 35 MiB of distinct blocks,
+but 14 received 52 to 55. After its 40th miss, a run requested 1.5 MiB of [padding](transport.md#padding) from every node, of up to 48.
+
+**Fix.** That burst is removed. The initial padding stays, at no more than 0.1% of the version.
+
+**Test.** `unit/test_warmup.py`.
+
+**Cost.** The burst had been measured to save about 1.3 ms of 26 on a miss of 462 KB.

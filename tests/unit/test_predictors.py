@@ -274,10 +274,7 @@ def test_random_reads_cost_no_more_than_without_prefetch(length):
 
 
 def test_a_loop_over_chunk_files_continues_in_the_next_row():
-    """The window grows during the first 20 rows. The other 40 must cost hardly any miss."""
-    reads = FIRST_RUNS["rows of a grid in one directory"][1]
-    start_count, total_count = (simulate(reads[:count], ["replay"])[0].miss_count for count in (100, 300))
-    assert start_count < 35 and total_count - start_count < 3
+    assert simulate(FIRST_RUNS["rows of a grid in one directory"][1], ["replay"])[0].miss_count < 15
 
 
 def test_paths_are_related_by_numbers_and_by_names():

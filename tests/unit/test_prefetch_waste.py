@@ -80,6 +80,15 @@ def test_shard_of_whole_files_fetches_little_more_than_it_needs(create_path, rou
 
 
 @pytest.mark.parametrize("round_trip_seconds", [0.002, 0.02])
+@pytest.mark.parametrize("file_bytes", [MIB // 8, MIB // 2])
+def test_shard_of_small_files_wastes_at_most_3_mib(file_bytes, round_trip_seconds):
+    paths = [b"chunks/%04d.bin" % index for index in range(2000)]
+    reads = [Read(path, 0, file_bytes, 0.0005) for path in paths[500:][: 12 * MIB // file_bytes]]
+    budget, sizes = divide_budget(128 * MIB, 64 * MIB), dict.fromkeys(paths, file_bytes)
+    assert measure_traffic_ratio(sizes, [reads], budget, round_trip_seconds) <= 15 / 12
+
+
+@pytest.mark.parametrize("round_trip_seconds", [0.002, 0.02])
 def test_shard_of_strided_reads_fetches_little_more_than_it_needs(round_trip_seconds):
     """The first chunk is fetched whole, before the stride is known."""
     reads = [Read(b"data.bin", (100 + index) * MIB, MIB // 4, 0.001) for index in range(48)]

@@ -31,12 +31,15 @@ from pinch.policy.predictors.paths import (
     shift_path,
 )
 from pinch.policy.predictors.run_length import is_start_of_whole_read
-from pinch.policy.scheduler.plan import Prediction
+from pinch.policy.scheduler.plan import MIN_OPEN_ENDED_BLOCKS, Prediction
 
 SEARCHED_PATH_COUNT = 128
 MAX_STRUCTURE_READ_BYTES = 4 * BLOCK_BYTES
 MAX_STRUCTURE_DISTANCE_BYTES = CHUNK_BYTES // 4
 STRUCTURE_BLOCKS = 64
+# Each small read costs a round trip and adds little to an open-ended window, so theirs starts larger.
+MAX_SMALL_READ_BYTES = 8 * BLOCK_BYTES
+SMALL_READ_WINDOW_BLOCKS = 48
 MAX_INTERLEAVED_COUNT = 8
 MAX_PERSISTENT_DEPTH = 3
 MAX_TOKENS = 8.0
@@ -111,6 +114,7 @@ def predict_reads(
 ) -> Proposals:
     """`loop` is the depth of the substituted name, and the kind of its directory."""
     if structure := [read for read in template if read.is_structural]:
+        is_small = all(read.length <= MAX_SMALL_READ_BYTES for read in structure)
         yield Prediction(
             source,
             Priority.SUBSTITUTION,
@@ -121,6 +125,7 @@ def predict_reads(
             min_reorder_count=12,
             min_window_blocks=STRUCTURE_BLOCKS,
             is_open_ended=source == "replay.loop",
+            min_open_ended_blocks=SMALL_READ_WINDOW_BLOCKS if is_small else MIN_OPEN_ENDED_BLOCKS,
             waste_penalty=1,
             # Popular chunks keep confirming another subject's order.
             max_waste_ratio=1 if source == "replay.subject" else math.inf,

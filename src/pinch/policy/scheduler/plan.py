@@ -16,6 +16,7 @@ SPARSE_WASTE_RATIO = 0.25
 PACE_WINDOW_SECONDS = 0.25
 CREDIT_PER_USED_BLOCK = 3
 MAX_EMPTY_EXTENT_COUNT = 256
+MIN_OPEN_ENDED_BLOCKS = 8
 
 
 @dataclass(slots=True)
@@ -35,6 +36,7 @@ class Prediction:
     is_persistent: bool = False  # Keep it however long the reader does something else.
     is_confident: bool = False  # It gets `initial_blocks` even if the last plans of its source were wrong.
     is_open_ended: bool = False  # Nothing indicates where the reader stops, so its last window is wasted.
+    min_open_ended_blocks: int = MIN_OPEN_ENDED_BLOCKS  # Its window however little the run has read.
     min_reorder_count: int = 3  # An entry expires after this many accesses have matched later entries.
     initial_accuracy: float = 1
     min_window_blocks: int = 0  # Prefetch this far, credit permitting, however slow the reader is.

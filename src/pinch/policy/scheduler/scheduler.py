@@ -34,7 +34,6 @@ BATCH_READ_COUNT = 64  # What one worker of a pool may read while the others wai
 LEAD_LATENCY_MULTIPLE = 3
 IDLE_LINK_SHARE = 0.5
 OPEN_ENDED_WINDOW_SHARE = 1 / 12  # Of the blocks that the run has read.
-MIN_OPEN_ENDED_BLOCKS = 8
 REUSE_RESERVE_MULTIPLE = 3  # Where blocks are read again, so are many that were read only once so far.
 RETAINED_NEXT_USE = 1 << 62  # After every use that a plan predicts.
 
@@ -445,7 +444,8 @@ class Scheduler:
             room = max(room, min(spare_count, share - plan.pinned_count))
         credit = plan.credit
         if plan.prediction.is_open_ended and not plan.is_sparse:
-            credit = min(credit, max(OPEN_ENDED_WINDOW_SHARE * self._block_clock, MIN_OPEN_ENDED_BLOCKS))
+            share_blocks = OPEN_ENDED_WINDOW_SHARE * self._block_clock
+            credit = min(credit, max(share_blocks, plan.prediction.min_open_ended_blocks))
         room = min(room, credit - plan.pinned_count)
         # Waiting for a batch lets adjacent blocks share a request.
         min_room = max(1, min(BATCH_BLOCKS, lead_count // 4))

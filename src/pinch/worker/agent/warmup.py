@@ -1,13 +1,12 @@
 """Brings the connections to a small cluster, or to caches, up to speed with padding (journal/transport.md).
 
 A new connection needs about eight round trips to open its congestion window. Misses would pay for that one
-node at a time; padding pays for all nodes at once, while the analysis is still starting. A sender also paces
-small responses at the highest rate that it has seen, so a run that keeps missing gets one larger burst.
+node at a time; padding pays for all nodes at once, while the analysis is still starting.
 """
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Coroutine, Iterator
+from collections.abc import Callable, Coroutine
 
 from pinch.common.transport.connection import Connection, DiscardedResponse, ResponseError
 from pinch.model.chunk_request import RangeRequest
@@ -18,11 +17,8 @@ from pinch.worker.fetch.transfer import Origin
 
 INITIAL_STEP_BLOCKS = (2, 4, 12)
 OPENING_MISS_COUNT = 4
-BURST_BLOCKS = 24
-BURST_CONCURRENCY = 3
-BURST_MISS_COUNT = 40
 MIN_ROUND_TRIP_SECONDS = 0.004
-# An analysis reads 1% of its version or more, so the initial padding is at most a tenth of that.
+# An analysis reads 1% of its version or more, so the padding is at most a tenth of that.
 MAX_SHARE_OF_VERSION = 0.001
 
 
@@ -53,30 +49,20 @@ class ConnectionWarmer:
         self._miss_count += 1
         if self._miss_count == OPENING_MISS_COUNT:
             self.open_windows()
-        elif self._miss_count == BURST_MISS_COUNT:
-            # A few at a time, so that the worker's link does not limit the bursts.
-            remaining = iter(self._connections)
-            for _ in range(BURST_CONCURRENCY):
-                self._start_task(self._send_bursts(remaining))
-
-    async def _send_bursts(self, connections: Iterator[Connection]) -> None:
-        for connection in connections:
-            # A connection that has carried much data has had its bursts.
-            await self._request_padding(connection, BURST_BLOCKS, 4 * BURST_BLOCKS)
 
     async def _open_window(self, connection: Connection) -> None:
         await connection.wait_until_settled()
         for index, block_count in enumerate(INITIAL_STEP_BLOCKS, 1):
             if sum(INITIAL_STEP_BLOCKS[:index]) <= self._max_blocks:
-                await self._request_padding(connection, block_count, sum(INITIAL_STEP_BLOCKS))
+                await self._request_padding(connection, block_count)
 
-    async def _request_padding(self, connection: Connection, block_count: int, warm_blocks: int) -> None:
-        """Wait until the connection is idle. Do nothing if it has received `warm_blocks` by then."""
+    async def _request_padding(self, connection: Connection, block_count: int) -> None:
+        """Wait until the connection is idle. Do nothing if it has received INITIAL_STEP_BLOCKS by then."""
         if connection.connect_seconds < MIN_ROUND_TRIP_SECONDS:
             return
         while connection.handlers:
             await asyncio.sleep(connection.connect_seconds / 2)
-        if connection.is_connected and connection.received_bytes < warm_blocks * BLOCK_BYTES:
+        if connection.is_connected and connection.received_bytes < sum(INITIAL_STEP_BLOCKS) * BLOCK_BYTES:
             response = DiscardedResponse(block_count * BLOCK_BYTES)
             origin = self._origin
             request = RangeRequest(

@@ -1,0 +1,28 @@
+"""Padding adds little to a run's traffic, whatever the number of nodes."""
+
+import asyncio
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from pinch.worker.agent.warmup import ConnectionWarmer
+
+
+@pytest.mark.parametrize("version_bytes", [2 << 30, 20 << 30])
+@pytest.mark.parametrize("node_count", [4, 36])
+async def test_padding_is_at_most_a_thousandth_of_the_version(node_count, version_bytes):
+    def send_request(method, target, capability, body, response):
+        response.future.set_result((200, b""))
+
+    connections = [
+        AsyncMock(connect_seconds=0.02, handlers=[], is_connected=True, received_bytes=0, send=send_request)
+        for _ in range(node_count)
+    ]
+    origin, record, coroutines = Mock(dataset_id="0" * 32), Mock(bytes_fetched=0), []
+    origin.cluster_map.epoch = 1
+    warmer = ConnectionWarmer(connections, origin, record, version_bytes, coroutines.append)
+    for _ in range(300):
+        warmer.note_miss()
+    await asyncio.gather(*coroutines)
+    assert record.bytes_fetched <= version_bytes / 1000
+    assert record.bytes_fetched > 0 or version_bytes / node_count < 125 << 20
