@@ -40,8 +40,10 @@ gates, indexes = [threading.Event() for _ in rows], {row: index for index, row i
 assert len(indexes) == len(rows)
 def read_row(row):
     gates[indexes[row]].wait()
-    read(770 * row)
-    gates[next(order, 0)].set()
+    try:
+        read(770 * row)
+    finally:
+        gates[next(order, 0)].set()
 with ThreadPoolExecutor(4) as pool:
     results = pool.map(read_row, rows)
     gates[next(order)].set()
