@@ -9,7 +9,14 @@
 **Fix.** If the refetches occur without a prediction process, the tier takes those 6 MiB back. Blocks that an ended process had displaced no longer
 count, so that the margin is not dropped without need.
 
-**Cost.** The tier grows only during the second pass, which is still fetched again: 49 to 52 MiB for any of 2 to 30 passes. The tester's script allows 48, and so still
-exits with 1. Such a run then takes the 4 to 6 MiB more than at 585ef15 that K14 describes.
+**The remainder.** The second pass was still fetched again as a whole, 49 to 52 MiB in all, of the 48 that the tester's script allows. Refetches were counted when they were read,
+and by then the scan's window had evicted the rest. A prefetch now counts when it starts, and the script fetches 40 MiB. Counting all fetches at their start gave the same there,
+but raised shuffled passes over 48 MiB from about 78 to 85 MiB, and was not kept.
 
-**Test.** `integration/test_memory_pressure.py::test_working_set_within_the_budget_stays_cached`, with budgets of 16 and 32 MiB.
+**A budget with a disk tier** also lost the 6 MiB, for which the lower bound of `test_open_file_of_ten_budgets_stays_within_the_budget` had been lowered from 32 to 29 MiB.
+Its disk tier now gets those slots, and the bound is 32 MiB again.
+
+**Cost.** Without a disk tier, such a run refetches up to 16 MiB once, and then takes the 4 to 6 MiB more than at 585ef15 that K14 describes. With one, it reserves up to 6 MiB more scratch space, within its budget.
+
+**Test.** `integration/test_memory_pressure.py`: `test_working_set_within_the_budget_stays_cached` and `test_scans_of_a_working_set_within_the_budget_fetch_it_less_than_twice`.
+`unit/test_memory_pressure.py`: `test_refetches_count_as_avoidable_before_they_are_read` and `test_disk_tier_gets_the_slots_that_the_margin_displaces`.

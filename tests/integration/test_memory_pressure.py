@@ -215,6 +215,23 @@ def test_working_set_within_the_budget_stays_cached(cluster, tmp_path, budget, w
     assert outcome.report["bytes_fetched"] <= (working_set_mib + 48) * MIB
 
 
+def test_scans_of_a_working_set_within_the_budget_fetch_it_less_than_twice(cluster, tmp_path):
+    version = cluster.publish_files({"data.bin": create_random_bytes(24 * MIB, 1)})
+    code = """
+        import pinch
+        with pinch.open().open("data.bin") as file:
+            for _ in range(30):
+                file.seek(0)
+                while file.read(1 << 18):
+                    pass
+    """
+    with create_memory_cgroup(256 * MIB) as cgroup:
+        outcome = Analysis(
+            cluster, version.label, code, tmp_path, ["--cache-budget", "32MiB"], (), cgroup.build_prefix()
+        ).finish()
+    assert outcome.report["bytes_fetched"] <= 48 * MIB
+
+
 @pytest.mark.parametrize(("limit_mib", "budget"), [(900, "32MiB"), (512, "16MiB"), (244, None)])
 def test_prediction_process_starts_beside_a_small_memory_tier(cluster, tmp_path, limit_mib, budget):
     version = cluster.publish_files({"data.bin": create_random_bytes(CONTENT_BYTES, 1)})

@@ -96,7 +96,7 @@ def test_open_file_of_ten_budgets_stays_within_the_budget(cluster, large_file, l
     outcome, peak_bytes = run_in_cgroup(
         cluster, large_version, code, tmp_path, 40 * MIB, [large_file], 128 * MIB
     )
-    assert 29 * MIB < peak_bytes <= 40 * MIB  # The memory tier alone has at most 23 MiB.
+    assert 32 * MIB < peak_bytes <= 40 * MIB
     assert outcome.report["distinct_bytes_read"] == LARGE_FILE_BYTES
 
 

@@ -7,7 +7,12 @@ import pytest
 from pinch.common.system import memory_headroom
 from pinch.model.digest import BLOCK_BYTES
 from pinch.policy.scheduler.budget import divide_budget
-from pinch.policy.scheduler.memory_pressure import MIN_SAMPLE_SECONDS, MemoryPressure, MemoryShare
+from pinch.policy.scheduler.memory_pressure import (
+    MIN_SAMPLE_SECONDS,
+    MemoryPressure,
+    MemoryShare,
+    move_margin_to_disk,
+)
 from pinch.policy.scheduler.scheduler import Scheduler
 from pinch.worker.agent import memory_monitor
 
@@ -78,6 +83,25 @@ def test_prediction_process_has_room_beside_a_small_tier_below_512_mib(limit_mib
     assert share.has_room(24 * MIB)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the memory tier cannot pay for the process")
+def test_prediction_process_has_room_after_the_first_reads_below_512_mib():
+    share = MemoryShare(divide_budget(128 * MIB, 64 * MIB), 256 * MIB)
+    share.read_bytes = MIB
+    assert share.has_room(24 * MIB)
+
+
+@pytest.mark.parametrize(
+    ("limit_mib", "budget_mib", "moved_mib"),
+    [(128, 40, 6), (256, 128, 5.5), (256, 64, 0), (256, 1024, 0), (512, 160, 0), (24, 8, 0)],
+)
+def test_disk_tier_gets_the_slots_that_the_margin_displaces(limit_mib, budget_mib, moved_mib):
+    budget = divide_budget(budget_mib * MIB, limit_mib * MIB // 4)
+    fitted = move_margin_to_disk(budget, limit_mib * MIB)
+    moved_count = fitted.disk_slot_count - budget.disk_slot_count
+    assert moved_count == budget.memory_slot_count - fitted.memory_slot_count
+    assert moved_count * BLOCK_BYTES / MIB == pytest.approx(moved_mib, abs=0.1)
+
+
 async def test_tier_shrinks_before_a_prediction_process_starts(monkeypatch):
     """The agent may get no CPU time for a sample before the process and the analysis have allocated."""
     gauge = Mock(limit_bytes=256 * MIB, read_headroom=lambda: 200 * MIB)
@@ -88,3 +112,20 @@ async def test_tier_shrinks_before_a_prediction_process_starts(monkeypatch):
     monitor.share.read_bytes = 48 * MIB
     monitor.reserve_prediction_memory()
     assert scheduler.cache.slot_count * BLOCK_BYTES == 18 * MIB and not scheduler.cache.excess_count
+
+
+def test_refetches_count_as_avoidable_before_they_are_read():
+    """Otherwise a scan's window evicts the whole working set before the tier takes its margin back."""
+    scheduler = Scheduler(divide_budget(32 * MIB, 32 * MIB))
+    cache = scheduler.cache
+    scheduler.resize_memory(300)
+    scheduler.retire_slots(1000)
+    for key in range(364):
+        cache.start_transfer(key, is_demand=True)
+        cache.complete_transfer(key)
+    for key in [key for key in range(364) if key not in cache.slots]:
+        cache.start_transfer(key, is_demand=False)
+    assert cache.avoidable_fetch_count == 64
+    for key in list(cache.unread):
+        cache.record_read(key, counts_reuse=True)
+    assert cache.avoidable_fetch_count == 64

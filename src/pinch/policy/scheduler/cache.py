@@ -33,6 +33,7 @@ class Cache:
         # Of the reads that needed a fetch: those that a tier of the budget's size would hold, less the rest.
         self.avoidable_fetch_count = 0
         self._displaced_keys: OrderedDict[int, None] = OrderedDict()  # Read blocks that it would hold.
+        self._refetched_keys: set[int] = set()  # Unread blocks that were counted at their prefetch.
         self._budget = budget
         self._get_next_use = get_next_use
         self._on_unread_drop = on_unread_drop
@@ -123,6 +124,8 @@ class Cache:
         if key in self._displaced_keys:
             del self._displaced_keys[key]
             self.avoidable_fetch_count += 1
+        elif key in self._refetched_keys:
+            self._refetched_keys.remove(key)
         elif self.avoidable_fetch_count and self.is_uncached(key):
             self.avoidable_fetch_count -= 1
         if key in self.unread or not counts_reuse:
@@ -157,6 +160,10 @@ class Cache:
         self._fetch_count_since_load += 1
         if not is_demand:
             self.unread.add(key)
+            if key in self._displaced_keys:  # Before its read, the window would evict further blocks.
+                del self._displaced_keys[key]
+                self._refetched_keys.add(key)
+                self.avoidable_fetch_count += 1
         last = self.instructions[-1] if self.instructions else None
         if (
             isinstance(last, Fetch)
@@ -242,6 +249,7 @@ class Cache:
 
     def _forget(self, key: int) -> None:
         self._frequent.discard(key)
+        self._refetched_keys.discard(key)
         if key in self.unread:
             self.unread.remove(key)
             self._on_unread_drop(key)

@@ -78,6 +78,18 @@ class MemoryShare:
         return total_bytes - margin_bytes - prediction_bytes
 
 
+def move_margin_to_disk(budget: Budget, limit_bytes: int) -> Budget:
+    """Below TINY_WORKER_BYTES, give an existing disk tier the slots that PROCESS_MARGIN_BYTES displaces."""
+    if limit_bytes >= TINY_WORKER_BYTES or not budget.disk_slot_count:
+        return budget
+    tier_slot_count = int(MemoryShare(budget, limit_bytes).max_tier_bytes) // BLOCK_BYTES
+    moved_count = max(budget.memory_slot_count - tier_slot_count, 0)
+    return budget._replace(
+        memory_slot_count=budget.memory_slot_count - moved_count,
+        disk_slot_count=budget.disk_slot_count + moved_count,
+    )
+
+
 class MemoryPressure:
     def __init__(self, tier_bytes: int) -> None:
         self._essential_bytes = min(ESSENTIAL_TIER_BYTES, tier_bytes)

@@ -24,7 +24,7 @@ from pinch.worker.agent.earlier_runs import SCAN_TIMEOUT_SECONDS, check_earlier_
 from pinch.worker.agent.guarded_arena import GuardedArena
 from pinch.worker.agent.limit_stalls import LimitStalls
 from pinch.worker.agent.lookahead_access import LookaheadAccess
-from pinch.worker.agent.memory_monitor import MemoryMonitor
+from pinch.worker.agent.memory_monitor import MemoryMonitor, fit_budget_to_cgroup
 from pinch.worker.agent.metadata_client import FINAL_TIMEOUT_SECONDS
 from pinch.worker.agent.page_requests import PageRequests
 from pinch.worker.agent.reads import MIN_POLL_SECONDS, ReadTracker
@@ -79,6 +79,7 @@ class Agent:
         self._is_finished = False
         self._poll_seconds = MIN_POLL_SECONDS
         self._admissions = admissions
+        nominal_budget, budget = budget, fit_budget_to_cgroup(budget)
         self._arena = GuardedArena(budget.memory_slot_count)
         self._scratch_file = None
         if budget.disk_slot_count:
@@ -86,7 +87,7 @@ class Agent:
             self._scratch_file = ScratchFile(get_cache_directory(), size, is_reserved)
         disk_file = self._scratch_file if lease is None else lease.lane.store.file
         scheduler = Scheduler(budget)
-        self._memory = MemoryMonitor(budget, scheduler, self._arena, self._schedule_step)
+        self._memory = MemoryMonitor(nominal_budget, scheduler, self._arena, self._schedule_step)
         self._fetch_processes = ProcessPool(
             settings.config.ca_certificate,
             self._arena,

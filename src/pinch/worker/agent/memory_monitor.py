@@ -11,7 +11,12 @@ from collections.abc import Callable
 from pinch.common.system.memory_headroom import HeadroomGauge
 from pinch.model.digest import BLOCK_BYTES
 from pinch.policy.scheduler.budget import Budget
-from pinch.policy.scheduler.memory_pressure import MAX_AVOIDABLE_FETCH_BYTES, MemoryPressure, MemoryShare
+from pinch.policy.scheduler.memory_pressure import (
+    MAX_AVOIDABLE_FETCH_BYTES,
+    MemoryPressure,
+    MemoryShare,
+    move_margin_to_disk,
+)
 from pinch.policy.scheduler.scheduler import Scheduler
 from pinch.worker.ipc.arena import ArenaWriter
 
@@ -28,6 +33,10 @@ def measure_prediction_bytes(process_id: int) -> int:
     except OSError:  # The agent has no descriptor left, or /proc hides the process.
         return PREDICTION_PROCESS_BYTES
     return max((resident_count - shared_count) * mmap.PAGESIZE, PREDICTION_PROCESS_BYTES)
+
+
+def fit_budget_to_cgroup(budget: Budget) -> Budget:
+    return move_margin_to_disk(budget, HeadroomGauge().limit_bytes)
 
 
 class MemoryMonitor:
