@@ -1,14 +1,14 @@
 # Index of bugs
 
-K1 to K32 were known at 820a07a, and those from F1 on were found since. F97 to F100 and F115 are unused. This page covers the 461 that have a file `bug-ID-*.md`.
+K1 to K32 were known at 820a07a, and those from F1 on were found since. F97 to F100 and F115 are unused. This page covers the 483 that have a file `bug-ID-*.md`.
 Each open bug has an expected failure below `tests/`, and a line in the README's [known issues](../README.md#known-issues). Most are the remainder of a bug that is otherwise fixed.
 
-## Fixed: 394
+## Fixed: 418
 
 K1–K4, K6, K13, K15, K17–K22, K24, K26, K27, K29, K30, F1, F3–F36, F38, F39, F41–F54, F56–F85, F87–F96, F101–F114, F116, F117, F119–F158, F160–F163,
 F165–F170, F172–F175, F177–F184, F186, F187, F189–F192, F195–F197, F199–F204, F206–F209, F211–F218, F220–F234, F236, F237, F240–F252, F254, F256–F274,
 F276–F278, F280–F282, F284–F286, F289–F309, F311, F312, F314, F317–F322, F325–F327, F329, F331–F342, F344–F364, F366, F368–F388, F390, F392–F395,
-F397–F401, F404, F405, F407–F410, F414–F416, F418–F424, F426, F429, F430, F432, F433, F445.
+F397–F402, F404, F405, F407–F410, F414–F416, F418–F426, F428–F430, F432–F455.
 
 These have a remainder in their file, with no expected failure and no known issue:
 
@@ -29,14 +29,13 @@ These have a remainder in their file, with no expected failure and no known issu
 | [F286](bug-F286-tasks-that-remove-one-file.md) | Two runs that replace a file with others of new names are both saved, unless those look like a table's parts |
 | [F320](bug-F320-open-fails-while-temporary-path-closes.md) | By reading, a file that is opened just before a temporary path's unmount can give status 69 |
 | [F354](bug-F354-flipped-revision-loses-versions.md) | A replica with a flipped bit can answer reads from its own copy until its peers or its scrub contradict it |
-| [F409](bug-F409-margin-causes-refetches.md) | Below 512 MiB, a working set of 75% of the budget is fetched twice |
 | [F445](bug-F445-saved-virtual-dataset-gives-fill-values.md) | `pinch publish` still stores a virtual dataset with sources under `{data}` |
 
 ## Closed without a change of the code: 2
 
 [K16](bug-K16-long-run.md) was not reproduced. For [F367](bug-F367-run-while-replicas-restart.md), the runbook was corrected: a run that starts while all replicas are stopped exits with 69.
 
-## Tried and failed, or proved: 63
+## Tried and failed, or proved: 62
 
 | Bug | What remains | Effect | Evidence | Expected failure |
 | --- | --- | --- | --- | --- |
@@ -92,23 +91,21 @@ These have a remainder in their file, with no expected failure and no known issu
 | [F389](bug-F389-earlier-release-removes-rewrite.md) | An output directory is refused after an earlier release's deletion on another machine | Refusal | Proof | `integration/test_save_outputs.py::test_rewrite_that_an_earlier_release_has_removed_is_a_deletion` |
 | [F391](bug-F391-leftover-logger-blocks-retry.md) | A failed run's leftover logger blocks the retry | Refusal | Proof | `integration/test_late_writes.py::test_retry_starts_beside_the_logger_of_a_failed_run` |
 | [F396](bug-F396-duckdb-file-order.md) | DuckDB reads a pattern's files in another order through a URL | Wrong answer | Attempt, proof | `libraries/test_urls.py::test_duckdb_reads_files_in_the_local_order` |
-| [F402](bug-F402-chained-url-pickle.md) | A pickled reference file system reads the latest version | Wrong answer | Proof | `libraries/test_indirect_readers.py::test_pickle_of_a_chained_url_keeps_the_version` |
 | [F403](bug-F403-program-of-early-pool.md) | A program of a worker that precedes the import of `pinch` reads the latest version | Wrong answer | Attempt | `libraries/test_indirect_readers.py::test_program_of_a_worker_that_precedes_the_import_joins_the_run` |
 | [F406](bug-F406-unrelated-dask-task.md) | A dask task that starts a program is refused to a second client | Refusal | Attempt | `libraries/test_dask_clients.py::test_result_of_a_program_that_reads_no_dataset_is_shared` |
 | [F411](bug-F411-marker-overtakes-final-writeback.md) | A marker in an open file can precede its mapped row at a run's end | Wrong answer | Attempt, proof | `integration/test_late_writes.py::test_output_at_the_run_s_end_has_no_marker_without_its_mapped_row` |
 | [F412](bug-F412-stop-misses-later-inheritor.md) | The stop of `pinch mount` cuts off a process that has inherited the sender's file | Wrong answer | Proof | `integration/test_mount_command.py::test_stop_waits_for_a_process_that_shares_the_sender_s_input` |
 | [F413](bug-F413-killed-mount-loses-mapped-rows.md) | A killed `pinch mount` keeps markers without their mapped rows | Wrong answer | Attempt | `integration/test_mount_command.py::test_killed_mount_keeps_no_marker_without_its_mapped_row` |
-| [F417](bug-F417-no-prediction-with-small-budget.md) | Below 512 MiB, a small budget has no lookahead or index inference | Speed | Attempt | `unit/test_memory_pressure.py::test_prediction_process_has_room_beside_a_small_tier_below_512_mib` |
-| [F425](bug-F425-save-blames-unwritten-chunk.md) | `save` refuses a replaced Zarr array from which the user has removed a scratch file | Refusal | Attempt, proof, one idea untried | `integration/test_save_outputs.py::test_replaced_array_is_saved_after_the_user_has_removed_a_scratch_file` |
-| [F427](bug-F427-growth-before-upgrade-blocks-appends.md) | A growth to a second machine under an earlier release fails appends until it ends | Refusal | Attempt, one idea untried | `unit/test_audit_machines.py::test_original_owners_stay_distinct_if_an_earlier_release_has_written_the_growth` |
-| [F428](bug-F428-url-as-file-system-argument.md) | A pickled file system that was given a URL as text reads the latest version | Wrong answer | Proof | `libraries/test_indirect_readers.py::test_pickle_of_a_chained_url_keeps_the_version` |
+| [F417](bug-F417-no-prediction-with-small-budget.md) | Below 512 MiB, lookahead and index inference start late, and with a small budget never | Speed | Attempt, proof | `unit/test_memory_pressure.py::test_prediction_process_has_room_after_the_first_reads_below_512_mib`, `unit/test_memory_pressure.py::test_prediction_process_has_room_beside_a_small_tier_below_512_mib` |
+| [F427](bug-F427-growth-before-upgrade-blocks-appends.md) | A growth to a second machine under an earlier release fails appends until it ends, if the storage nodes have changed before | Refusal | Attempt | `unit/test_audit_machines.py::test_original_owners_stay_distinct_if_an_earlier_release_has_written_the_growth` |
+| [F431](bug-F431-overtaking-threads.md) | Lookahead loses a pool whose threads always overtake each other | Speed | Attempt | `unit/test_lookahead.py::test_pool_whose_threads_always_overtake_each_other_is_forecast` |
+| [F456](bug-F456-program-of-script-reads-later-version.md) | Without a launcher, a program reads the latest version if its environment was copied before the first open, or if only workers have opened the dataset | Wrong answer | Attempt | `libraries/test_indirect_readers.py::test_program_of_the_main_process_joins_the_run_that_a_worker_has_started` |
 
-## Not reached: 2
+## Not reached: 1
 
 | Bug | What remains | Effect | Expected failure |
 | --- | --- | --- | --- |
 | [F86](bug-F86-budget-for-each-dataset.md) | Each dataset of a run takes memory outside the budget | Memory | `unit/test_session_pages.py::test_open_trace_segments_of_all_datasets_fit_the_budget` |
-| [F431](bug-F431-overtaking-threads.md) | Lookahead loses a pool whose threads always overtake each other | Speed | `unit/test_lookahead.py::test_pool_whose_threads_always_overtake_each_other_is_forecast` |
 
 ## Promises that have changed
 
@@ -127,8 +124,8 @@ The open bugs above are exceptions to the promises that they name, and [K30](bug
 | P24 | A name's wildcards also matched slashes | They match within one name (F29) |
 | P25 | An append takes time for its change, and directories keep the base's time | The nodes hash the whole dataset first (K1). A directory that changes gets the current time (F43) |
 | P26 | An append fails only for a conflict | A replacement also fails if its first base is collected meanwhile (F242) |
-| P29 | An import resumes, from any fsspec URL | Not from a web server without digests (F103). Refused: a directory's URL with a query, a page that is no listing, links in archives, caching URLs and unusual tar padding (F31, K12, F44, F316) |
-| P31, P32 | Concurrent saves all succeed | Not those that replace one part of a table, or look like a shorter rerun. The table of refusals in docs/datasets.md has the further cases (F24, F39, F40, F215, F228, F346, F445) |
+| P29 | An import resumes, from any fsspec URL | Not from a web server without digests (F103). Refused: a directory's URL with a query, a page that is no listing, links in archives or on FTP servers, caching URLs and unusual tar padding (F31, K12, F44, F450, F316) |
+| P31, P32 | Concurrent saves all succeed | Not those that replace one part of a table, or look like a shorter rerun. The table of refusals in docs/datasets.md has the further cases (F24, F39, F40, F215, F228, F346, F444, F445, F451) |
 | P36, P37 | An export updates any copy | It asks for `--delete` or `--keep-extra` in more cases, and keeps the last copy of a lost chunk (F37, F101, F237, F314) |
 | P38 | `verify` of one file ignored the directory's other paths | They are `extra` (F35) |
 | P40, P115 | `delete` needs `--force` only for a registered reader | Also for 30 days after a restore (F11). `restore FILE` refuses a backup that may be older than a surviving disk (F5, F164) |
