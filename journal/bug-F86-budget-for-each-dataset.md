@@ -7,14 +7,29 @@
 **Fix.** The sessions share one `PageCache`, with its decoded pages, and a new session preloads only into free space. The trace libraries share one capacity,
 and the dataset that was read longest ago gives way first. The script now measures 10 MiB of growth for the 40 datasets.
 
-**Not covered.** Each dataset still has its root page, 256 file entries and the trace segment that is being recorded, and each reader has 16 decoded pages of it.
-
 **Test.** `unit/test_session_pages.py::test_datasets_share_the_budget_for_pages_and_traces`, and the script `datasets_multiply_cache_budget`.
 
-## Open: memory for each dataset
+## What the agent remembers of each dataset
 
-A fix of what is not covered was **not attempted**. The open segments could count towards the trace libraries' capacity and be closed early, and the sessions could share one
-cache of file entries.
+**Reproduced** with 40 datasets of 3,000 small files, each read once through handles under a 64 MiB budget: the agent grew from 24 to 162 MiB. The predictors' history was the largest part,
+before the open trace segment, the sets that `--max-fetch` counts with, file entries and the root page. In a rerun, ended plans also kept their entries and trace segments.
 
-The expected failure is `unit/test_session_pages.py::test_open_trace_segments_of_all_datasets_fit_the_budget`: with 40 datasets and a budget of 16 MiB, the open segments alone
-exceed the budget's whole share for metadata.
+**Fix.** With several datasets, the agent estimates each session's memory every 50 ms. The largest session counts as the agent's own, as in a run of one dataset. Once the caches of the others exceed a quarter
+of the memory tier, the largest are released: history, file entries, the decoded root page, and the open segment, which is stored early. The tier shrinks by all that remains. The arbiter refers to plans weakly.
+The agent now ends that run at 72 MiB. About 19 MiB of that are the sets, for which the tier pays.
+
+**Tests.** `integration/test_many_datasets.py`, where the agent grows by 15 MiB instead of 46, and `unit/test_session_pages.py::test_state_of_all_datasets_fits_the_budget`.
+
+**Cost.** A released dataset's predictors start anew, and the smaller tier prefetches less. Reading 40 datasets in turn transferred 40.5 MiB instead of 18.3 under a 16 MiB budget, and the same under 64 MiB.
+A rerun over 8 datasets under 4 MiB had about 650 misses instead of 380. A run of one dataset is unchanged.
+
+## Attempts
+
+**Open: the reader's pages.** A reading process keeps 16 decoded pages of each dataset, which was 1 MiB each in the run above. One cache of 64 pages for the whole process was built. With 40 datasets
+read in turn, each lookup then evicted the pages of the next: 1,200 reads of `pinch run --no-mount --cache-budget 64MiB` did not end within 25 s instead of taking 8, and had transferred 17.8 MiB instead of 13.6.
+Any fixed bound fails in that way for more datasets than it holds, so it was not kept. The expected failure is `test_decoded_pages_of_a_reading_process_do_not_grow_with_its_datasets`.
+
+## Proof
+
+**Open: a tier at its minimum.** A session cannot release its root page, which it needs to find any other, nor the exact sets of `--max-fetch`. With its tasks, that measured about 0.3 MiB. The tier pays until it has only
+the slots that reads need. Beyond that, the only remedy is to refuse a further dataset in the middle of a run that earlier releases completed.

@@ -5,6 +5,7 @@ import contextlib
 import random
 import stat
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -16,8 +17,11 @@ from pinch.model.protocol import Admission, Version
 from pinch.model.trace import MAX_ACCESS_COUNT
 from pinch.policy.inference.protocol import FRAME_HEADER
 from pinch.policy.scheduler.budget import divide_budget
+from pinch.policy.scheduler.scheduler import Scheduler
 from pinch.worker.agent.inference import InferenceHost
 from pinch.worker.agent.session import Services, Session
+from pinch.worker.agent.session_memory import limit_session_memory
+from pinch.worker.client.reader import DECODED_PAGE_COUNT, VersionReader
 from tests.faults.test_known_issues import check_symptom, mark_known_issue
 
 BUDGET = divide_budget(16 << 20, 16 << 20)
@@ -88,16 +92,43 @@ async def test_datasets_share_the_budget_for_pages_and_traces():
     assert sum(segment.memory_bytes for segment in segments) <= BUDGET.trace_bytes
 
 
-@mark_known_issue("each dataset has its own open trace segment")
-async def test_open_trace_segments_of_all_datasets_fit_the_budget():
-    run, used_bytes = Run(), 0
+async def test_state_of_all_datasets_fits_the_budget():
+    run, sessions = Run(), []
+    run.services.scheduler = scheduler = Scheduler(BUDGET)
     for index in range(40):
-        session = run.open_session([path := b"%d" % index])
+        sessions.append(session := run.open_session([path := b"%d" % index]))
         file = await run.call_for_reader(session, session.manifest.find_file, path)
+        session.last_read_time = index
         for number in range(MAX_ACCESS_COUNT - 1):
             session.traces.library.record_access(Access(0, file, 0, 1, index + number / 10**6))
-        used_bytes += session.traces.library.open_segment.memory_bytes
-    check_symptom(used_bytes > BUDGET.metadata_bytes, f"{used_bytes} > {BUDGET.metadata_bytes}")
+        for stream in range(300):  # Each is a visit.
+            session.predictors.observe(Access(stream, file, 0, 1, index), None)
+        paid_bytes = limit_session_memory(sessions, BUDGET)
+    segment_sizes = [session.traces.library.open_segment.memory_bytes for session in sessions]
+    assert segment_sizes[-1] and sum(segment_sizes) < BUDGET.metadata_bytes
+    assert sum(len(session.predictors._history.all_visits) for session in sessions) < 40 * 300 / 2
+    assert sum(segment_sizes[:-1]) < paid_bytes < BUDGET.total_bytes
+    for session in sessions:  # No access is lost, and a released session still works.
+        assert session.traces.library.closed_segment_count or len(session.traces.library.open_segment)
+        file = await run.call_for_reader(session, session.get_file, 1)
+        session.predictors.observe(Access(0, file, 0, 1, 40), scheduler.record_read(0, range(1)))
+
+
+@mark_known_issue("each reader has its own decoded pages of each dataset")
+def test_decoded_pages_of_a_reading_process_do_not_grow_with_its_datasets(monkeypatch):
+    run, readers = Run(), []
+    monkeypatch.setattr(VersionReader, "_fetch_page_data", lambda self, chunk: run.pages[chunk])
+    for index in range(20):
+        paths = [b"%d-%06d" % (index, number) for number in range(4000)]
+        version = run.open_session(paths).version
+        client = Mock()
+        client.get_thread_state().channel.call.return_value = SimpleNamespace(
+            version=version, run_id="", file_id_base=0
+        )
+        readers.append(VersionReader(client, "study"))
+        assert all(map(readers[-1].manifest.find_file, paths[::100]))
+    page_count = sum(reader.manifest._get_page.cache_info().currsize for reader in readers)
+    check_symptom(page_count > 4 * DECODED_PAGE_COUNT, page_count)
 
 
 async def test_guessed_pages_that_evict_each_other_cause_no_storm():

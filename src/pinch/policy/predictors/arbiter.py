@@ -2,6 +2,7 @@
 
 from collections import OrderedDict
 from collections.abc import Hashable
+from weakref import WeakValueDictionary
 
 from pinch.model.access import Access, get_block_keys
 from pinch.policy.predictors.base import MAX_INITIAL_BLOCKS, Observation, Priority, Retention
@@ -32,7 +33,8 @@ class Arbiter:
     def __init__(self, scheduler: Scheduler, file_id_base: int) -> None:
         self._scheduler = scheduler
         self._file_id_base = file_id_base
-        self._plans: dict[Hashable, Plan] = {}  # By the key of their prediction.
+        # By the key of their prediction. A plan that has ended must not keep its entries and trace segment.
+        self._plans: WeakValueDictionary[Hashable, Plan] = WeakValueDictionary()
         self._search_balance_seconds = MAX_SEARCH_BALANCE_SECONDS
         # For each file or array, the share of its recent reads that a known sequence has explained.
         self._coverages: OrderedDict[bytes, float] = OrderedDict()
@@ -106,8 +108,6 @@ class Arbiter:
             scheduler.cancel_plan(previous)
         plan = scheduler.start_plan(prediction, self._file_id_base)
         if prediction.key is not None:
-            if len(self._plans) > 2 * len(scheduler.plans):
-                self._plans = {key: other for key, other in self._plans.items() if other.is_active}
             self._plans[prediction.key] = plan
         accuracy = scheduler.statistics.get(prediction.source, SourceStatistics()).accuracy
         # What a plan has prefetched when the reader leaves it is wasted, so short-lived plans grow slowly.

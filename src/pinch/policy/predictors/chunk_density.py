@@ -134,14 +134,15 @@ class ChunkDensityPredictor:
             extents = iter([(file, chunk[1] * CHUNK_BYTES, CHUNK_BYTES)])
             yield create_prediction("density.chunk", extents, BLOCKS_PER_CHUNK, BLOCKS_PER_CHUNK, value)
 
-    def propose_releases(self) -> Proposals:
+    def propose_releases(self, releases_all: bool = False) -> Proposals:
         """Forget the oldest chunk if the reader has left it. Call this for every access."""
         if self._candidates and self._is_file_idle(next(iter(self._candidates))[0]):
             self._candidates.popitem(last=False)
         while self._retained:
             chunk, read_count = next(iter(self._retained.items()))
             if not (
-                self._is_file_idle(chunk[0])
+                releases_all
+                or self._is_file_idle(chunk[0])
                 or (self._read_count - read_count) * self._chunk_probability > IDLE_INTERVAL_COUNT
                 or len(self._retained) > self._history.max_retained_chunk_count + 1
             ):

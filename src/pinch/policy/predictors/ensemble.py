@@ -21,6 +21,8 @@ from pinch.policy.predictors.traces import TraceLibrary
 from pinch.policy.scheduler.scheduler import NewBlocks, Scheduler
 
 PREDICTOR_NAMES = ("replay", "lookahead", "shift", "run-length", "density")
+VISIT_BYTES = 800  # With its file's entry, and its share of the predictors' tables.
+QUEUED_READ_BYTES = 250
 
 
 class Ensemble:
@@ -39,6 +41,26 @@ class Ensemble:
         self.index = IndexPredictor(history, scheduler, self._arbiter)
         self.table = TablePredictor(history)
         self._replay = ReplayPredictor(history)
+        self._predictor_names = predictor_names
+        self._failed_types: set[type] = set()
+        self._create_predictors()
+
+    @property
+    def memory_bytes(self) -> int:
+        return VISIT_BYTES * len(self._history.all_visits) + QUEUED_READ_BYTES * self.index.queued_read_count
+
+    def forget_reads(self) -> None:
+        """Free what was learned from the reads so far. Plans go on."""
+        for release in self._chunk_density.propose_releases(releases_all=True):
+            self._arbiter.accept_proposal(release)
+        self._history.forget_reads()
+        self.index.forget_reads()
+        read_cached, self.table = self.table.read_cached, TablePredictor(self._history)
+        self.table.read_cached = read_cached
+        self._create_predictors()
+
+    def _create_predictors(self) -> None:
+        history = self._history
         self._chunk_density = ChunkDensityPredictor(history)
         predictors: list[tuple[str, Predictor]] = [
             ("replay", self._replay),
@@ -50,7 +72,11 @@ class Ensemble:
             ("density", FileDensityPredictor(history)),
             ("density", self._chunk_density),
         ]
-        self._predictors = [predictor for name, predictor in predictors if name in predictor_names]
+        self._predictors = [
+            predictor
+            for name, predictor in predictors
+            if name in self._predictor_names and type(predictor) not in self._failed_types
+        ]
 
     def start_trace(self, summary: TraceSummary, is_same_command: bool) -> None:
         """Follow the best matching trace from its start."""
@@ -77,6 +103,7 @@ class Ensemble:
                             read = read._replace(priority=min(read.priority, predictor.priority))
             except Exception as error:
                 self._predictors = [other for other in self._predictors if other is not predictor]
+                self._failed_types.add(type(predictor))
                 self._scheduler.on_error(error)
         history.traces.record_access(access)
 

@@ -113,6 +113,10 @@ class History:
         """Whether a recent run has covered a whole file of this kind."""
         return any(run.is_whole_file for run in self.get_kind_runs(file))
 
+    def forget_reads(self) -> None:
+        self.visits, self.all_visits, self._stream_visits = deque(), deque(), {}
+        self._open_runs, self._kind_runs = OrderedDict(), OrderedDict()
+
     def add_visit(self, file: File, offset: int, length: int, stream: int) -> None:
         """See every read, also one that touches no new block."""
         visits, end = self._stream_visits.get(stream), offset + length

@@ -123,6 +123,17 @@ class IndexPredictor:
         self._queue_read(Access(0, file, 0, file.entry.size, 0), None)
         self._file, self._path = last
 
+    @property
+    def queued_read_count(self) -> int:
+        return len(self._queue)
+
+    def forget_reads(self) -> None:
+        self._queue.clear()
+        self._plans = {key: plan for key, plan in self._plans.items() if plan.is_active}
+        self._pending_extents = {
+            plan: extents for plan, extents in self._pending_extents.items() if plan.is_active
+        }
+
     def take_reads(self) -> list[source.Read]:
         reads = list(self._queue)
         if len(reads) == MAX_QUEUED_READ_COUNT:

@@ -57,8 +57,13 @@ class TraceLibrary:
         self.open_segment.append(access, max(access.time - self._last_time, 0))
         self._last_time = max(access.time, self._last_time)
         if self.open_segment.is_full:
+            self.add_segment(self.run_id, self.closed_segment_count, self.open_segment)
+            self.close_segment()
+
+    def close_segment(self) -> None:
+        """Store the open segment. Unless it was added, it displaces no segment of the dataset being read."""
+        if len(self.open_segment):
             segment, self.open_segment = self.open_segment, Segment()
-            self.add_segment(self.run_id, self.closed_segment_count, segment)
             self.closed_segment_count += 1
             self._store_segment(segment)
 

@@ -13,6 +13,7 @@ BIT_INDEX_MASK = (1 << MASK_SHIFT) - 1
 # A limit is sized for data, and the manifest of a small version can be larger than its data.
 EXEMPT_PAGE_BYTES = BLOCK_BYTES
 UNLIMITED_BYTES = 1 << 56
+SET_ENTRY_BYTES = 90
 
 
 class BlockSet:
@@ -27,6 +28,10 @@ class BlockSet:
     @property
     def total_bytes(self) -> int:
         return self.size + min(self._page_bytes, EXEMPT_PAGE_BYTES)
+
+    @property
+    def memory_bytes(self) -> int:
+        return SET_ENTRY_BYTES * (len(self._masks) + len(self._page_ids))
 
     def __contains__(self, key: int) -> bool:
         return bool(self._masks.get(key >> MASK_SHIFT, 0) >> (key & BIT_INDEX_MASK) & 1)

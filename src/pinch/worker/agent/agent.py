@@ -33,6 +33,7 @@ from pinch.worker.agent.report import create_report
 from pinch.worker.agent.scratch import ScratchFile, get_cache_directory
 from pinch.worker.agent.server import Reader, ReaderServer
 from pinch.worker.agent.session import Services, Session
+from pinch.worker.agent.session_memory import CHECK_SECONDS, limit_session_memory
 from pinch.worker.agent.suspension import SuspensionMeter
 from pinch.worker.agent.traffic_notice import TrafficNotice
 from pinch.worker.fetch.disk_copier import DISK_TIMEOUT_SECONDS
@@ -210,6 +211,11 @@ class Agent:
         )
         self._loop.call_later(self._poll_seconds, self._poll_logs)
 
+    def _limit_session_memory(self) -> None:
+        with self._services.record.prediction_guard:
+            self._memory.session_bytes = limit_session_memory(self._sessions, self._services.budget)
+        self._loop.call_later(CHECK_SECONDS, self._limit_session_memory)
+
     def _announce_failure(self, error: PinchError) -> None:
         self._arena.failure_flag[0] = 1
         self._reads.fail_misses(Failure.from_error(error))
@@ -346,6 +352,8 @@ class Agent:
             await end_run()
             raise
         self._sessions.append(session)
+        if len(self._sessions) == 2:
+            self._loop.call_later(CHECK_SECONDS, self._limit_session_memory)
         for alias in (version, "", str(session.version.number)):
             self._pinned_references[name, alias] = session
         services.fetcher.set_cache_nodes(admission.cache_addresses)

@@ -44,6 +44,13 @@ class LiveExchange:
     def add_closed_segment(self, access_count: int, data: bytes) -> None:
         self._closed_segments.append(LiveSegment(self._library.closed_segment_count - 1, access_count, data))
 
+    @property
+    def memory_bytes(self) -> int:
+        return sum(len(segment.data) for segment in self._closed_segments)
+
+    def forget_segments(self) -> None:
+        self._closed_segments.clear()
+
     async def run(self, has_stored_trace: bool) -> None:
         """A run sends nothing while it reads nothing, or while stored traces explain its reads."""
         delay_seconds = MIN_INTERVAL_SECONDS if has_stored_trace else await self._exchange_segments(0)

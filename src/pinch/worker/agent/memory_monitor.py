@@ -48,6 +48,7 @@ class MemoryMonitor:
         self.share = MemoryShare(budget, self._gauge.limit_bytes)
         self._prediction_processes: dict[int, Callable[[], None]] = {}  # By process ID, what kills each.
         self.shortage_callbacks: list[Callable[[], None]] = []  # Each ends optional processes.
+        self.session_bytes = 0  # What the tier leaves for the state of further datasets.
         self._scheduler = scheduler
         self._arena = arena
         self._on_resize = on_resize
@@ -88,7 +89,8 @@ class MemoryMonitor:
             self._scheduler.min_slot_count,
             self._arena.slot_count,
         )
-        tier_bytes = int(min(self.pressure.allowed_tier_bytes, self.share.max_tier_bytes))
+        budget_bytes = max_count * BLOCK_BYTES - self.session_bytes
+        tier_bytes = int(min(self.pressure.allowed_tier_bytes, self.share.max_tier_bytes, budget_bytes))
         slot_count = min(max(tier_bytes // BLOCK_BYTES, min_count), max_count)
         if slot_count < cache.slot_count or cache.slot_count < slot_count >= min(
             cache.slot_count + MIN_GROWTH_SLOTS, max_count

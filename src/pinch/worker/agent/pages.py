@@ -27,6 +27,8 @@ RECENT_REQUEST_COUNT = 8
 PRELOAD_LIMIT_DIVISOR = 8  # A preload is a guess, so it gets this part of --max-fetch.
 MAX_SUCCESSOR_COUNT = 1024
 RETRY_SECONDS = 1
+DECODED_SIZE_RATIO = 4
+SUCCESSOR_BYTES = 200
 
 
 class PageLoad:
@@ -75,7 +77,7 @@ class PageStore:
         self._root_data = admission.root_page
         if create_chunk_reference(self._root_data) != self._root:
             raise FormatError(f"the root page of {self._label} does not match the manifest digest")
-        self._root_page = decode_page(self._root_data)
+        self._root_page: Page | None = None
         fetched_blocks.add_page(self._root)
         self._fetched_blocks = fetched_blocks
         self._get_max_fetch_bytes = get_max_fetch_bytes
@@ -92,12 +94,28 @@ class PageStore:
         # Against a storm, guesses fetch evicted pages again only for as many bytes as were needed.
         self._refetch_allowance_bytes = 0
         self._unneeded_pages: set[ChunkReference] = set()  # Fetched by a guess, and not needed since.
-        self._successors = self._find_successors(self._root_page)
+        self._successors: dict[ChunkReference, ChunkReference] = {}
+        self._get_root_page()
+
+    @property
+    def memory_bytes(self) -> int:
+        """Of what `release_root_page` frees."""
+        root_bytes = DECODED_SIZE_RATIO * self._root.size if self._root_page else 0
+        return root_bytes + SUCCESSOR_BYTES * len(self._successors)
+
+    def release_root_page(self) -> None:
+        self._root_page, self._successors = None, {}
+
+    def _get_root_page(self) -> Page:
+        if self._root_page is None:
+            self._root_page = decode_page(self._root_data)
+            self._successors |= self._find_successors(self._root_page)
+        return self._root_page
 
     def get_page(self, chunk: ChunkReference) -> Page:
         """For the agent's own queries. Most of its plans go through the pages in order."""
         if chunk == self._root:
-            return self._root_page
+            return self._get_root_page()
         if (page := self._pages.decoded_pages.get(chunk)) is not None:
             self._pages.decoded_pages.move_to_end(chunk)
             return page
@@ -108,7 +126,7 @@ class PageStore:
 
     def _add_successors(self, page: Page) -> None:
         if len(self._successors) > MAX_SUCCESSOR_COUNT:
-            self._successors = self._find_successors(self._root_page)
+            self._successors = self._find_successors(self._get_root_page())
         self._successors |= self._find_successors(page)
 
     @staticmethod

@@ -153,7 +153,7 @@ class ReadTracker:
                 session.predictors.observe_same_blocks(offset, length, stream)
             return
         file = session.get_file(file_id & ORDINAL_MASK)
-        self._last_keys = keys
+        self._last_keys, session.last_read_time = keys, wall_time
         self.timeline.add_access(wall_time, file, offset, keys, miss is not None)
         session.read_blocks.add_blocks(keys, file.entry.size)
         blocks = self._services.scheduler.record_read(stream, keys)

@@ -34,6 +34,8 @@ if TYPE_CHECKING:
     from pinch.policy.predictors.ensemble import Ensemble
 
 FILE_CACHE_SIZE = 256
+FILE_ENTRY_BYTES = 600
+SESSION_BYTES = 192 << 10  # Its tasks, its cluster map and its empty tables.
 DIRECTORY_CACHE_SIZE = 64
 MAP_REFRESH_SECONDS = 2
 MAP_POLL_SECONDS = 60
@@ -89,6 +91,7 @@ class Session:
         self.fetched_blocks = BlockSet()
         self.read_blocks.size = self.fetched_blocks.size = settings.earlier_read_bytes
         self.blocked_bytes = 0  # The distinct bytes that the run would have read but for the limit.
+        self.last_read_time = 0.0
         self._services = services
         self._renewals: asyncio.Task[None] | None = None
         self._next_refresh_time = 0.0
@@ -125,6 +128,22 @@ class Session:
     @property
     def distinct_bytes(self) -> int:
         return max(self.read_blocks.size, self.blocked_bytes)
+
+    def count_retained_bytes(self) -> int:
+        """Estimate what `release_caches` cannot free."""
+        block_set_bytes = self.read_blocks.memory_bytes + self.fetched_blocks.memory_bytes
+        return SESSION_BYTES + self.version.root.chunk.size + block_set_bytes
+
+    def count_cached_bytes(self) -> int:
+        """Estimate what `release_caches` frees."""
+        entry_bytes = FILE_ENTRY_BYTES * self.get_file.cache_info().currsize
+        return entry_bytes + self.pages.memory_bytes + self.traces.memory_bytes + self.predictors.memory_bytes
+
+    def release_caches(self) -> None:
+        self.get_file.cache_clear()
+        self.pages.release_root_page()
+        self.traces.release_segments()
+        self.predictors.forget_reads()
 
     def exceeds_limit(self, new_bytes: int) -> bool:
         """Whether --max-fetch blocks a read that adds `new_bytes` to the distinct bytes read."""

@@ -49,6 +49,15 @@ class TraceExchange:
         self._live = LiveExchange(self.library, self._query, self._send_live_request, self._follow_live_trace)
         self._has_initial_plan = False
 
+    @property
+    def memory_bytes(self) -> int:
+        """Of the segments that the libraries' common capacity does not cover."""
+        return self.library.open_segment.memory_bytes + self._live.memory_bytes
+
+    def release_segments(self) -> None:
+        self.library.close_segment()
+        self._live.forget_segments()
+
     def start_live_exchange(self) -> None:
         """Call this after adding the admission's summaries to the library."""
         if self._is_enabled:

@@ -1,0 +1,30 @@
+"""Bounds what the agent remembers of a run's datasets: their reads, file entries and root pages.
+
+The largest session belongs to the agent's own memory, as in a run of one dataset. The memory tier pays for
+the others.
+"""
+
+from collections.abc import Sequence
+
+from pinch.model.digest import BLOCK_BYTES
+from pinch.policy.scheduler.budget import Budget
+from pinch.worker.agent.session import Session
+
+CHECK_SECONDS = 0.05
+TIER_SHARE = 1 / 4
+MIN_RELEASE_BYTES = 64 << 10  # Each release uploads a trace segment, so it must not follow every few reads.
+
+
+def limit_session_memory(sessions: Sequence[Session], budget: Budget) -> int:
+    """Release the largest caches until the rest fits TIER_SHARE. Return the bytes that the tier must pay."""
+    max_bytes = TIER_SHARE * budget.memory_slot_count * BLOCK_BYTES
+    sizes = {session: session.count_cached_bytes() for session in sessions}
+    last_read = max(sessions, key=lambda session: session.last_read_time)
+    for session in sorted(sessions, key=sizes.__getitem__, reverse=True):
+        if sizes[session] < MIN_RELEASE_BYTES or sum(sizes.values()) - max(sizes.values()) <= max_bytes:
+            break
+        if session is not last_read:
+            session.release_caches()
+            sizes[session] = session.count_cached_bytes()
+    totals = [size + session.count_retained_bytes() for session, size in sizes.items()]
+    return sum(totals) - max(totals)

@@ -1,0 +1,33 @@
+"""The agent's memory in a run that reads many datasets."""
+
+from tests.support.runs import Analysis
+
+MIB = 1 << 20
+DATASET_COUNT, FILE_COUNT = 20, 2000
+
+
+def test_agent_does_not_remember_the_reads_of_every_dataset(cluster, tmp_path):
+    files = {f"{index:04}.bin": bytes([index % 4]) * 3000 for index in range(FILE_COUNT)}
+    labels = [cluster.publish_files(files).label for _ in range(DATASET_COUNT)]
+    code = f"""
+        import sys, pinch
+        for index, label in enumerate(sys.argv[1:]):
+            dataset = pinch.open(label)
+            for number in range({FILE_COUNT}):
+                with dataset.open(f"{{number:04}}.bin") as file:
+                    assert file.read() == bytes([number % 4]) * 3000
+            if index in (0, {DATASET_COUNT - 1}):
+                print(flush=True)
+                input()
+    """
+    options = ["--no-mount", "--cache-budget", "32MiB", "--max-fetch", "100%"]
+    variables = {"SLURM_MEM_PER_NODE": "4096"}
+    analysis = Analysis(cluster, labels[0], code, tmp_path, options, labels, variables=variables)
+    sizes = []
+    for _ in range(2):
+        assert analysis.process.stdout.readline() == "\n"
+        memory = analysis.get_children()[0].memory_info()
+        sizes.append(memory.rss - memory.shared)
+        print(file=analysis.process.stdin, flush=True)
+    analysis.finish()
+    assert sizes[1] - sizes[0] < 32 * MIB
