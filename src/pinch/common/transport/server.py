@@ -41,6 +41,13 @@ def get_claims(request: web.Request) -> Claims:
     return request.app[_VERIFIER].verify_header(request.headers.get("Authorization", ""))
 
 
+def is_token_valid(request: web.Request, claims: Claims) -> bool:
+    """Return whether the node that serves `request` would still accept a token with `claims`."""
+    verifier = request.app[_VERIFIER]
+    is_expired = claims.expires_at is not None and claims.expires_at < verifier.clock.get_time()
+    return not (is_expired or claims.is_revoked(verifier.revocations))
+
+
 def require_role(role: Role, *routes: web.RouteDef, permits_cache: bool = False) -> list[web.RouteDef]:
     def wrap_route(route: web.RouteDef) -> web.RouteDef:
         async def handle_request(request: web.Request) -> web.StreamResponse:

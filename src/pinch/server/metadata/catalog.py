@@ -21,6 +21,7 @@ from msgspec.structs import replace
 from pinch.common.errors import FormatError, NotFoundError, UnavailableError
 from pinch.common.transport.client import decode_message
 from pinch.common.transport.status import ConflictError, StaleEpochError
+from pinch.common.transport.tokens import Claims
 from pinch.model import messages
 from pinch.model.messages import CommitRequest, CommitResult, TagRequest
 from pinch.model.ownership import Placement
@@ -78,6 +79,7 @@ class RunRecord(msgspec.Struct, frozen=True):
     started_at: float  # Unix time.
     format_version: Literal[1] = 1
     renewed_at: float = 0  # Unix time.
+    claims: Claims | None = None  # Of the token that has admitted the run, if it is known and the only one.
 
     def get_silent_seconds(self) -> float:
         return time.time() - max(self.started_at, self.renewed_at)
@@ -371,9 +373,17 @@ class Catalog:
         )
 
     async def delete_version(
-        self, name: str, number: int, force: bool, guard: RequestGuard | None = None
+        self,
+        name: str,
+        number: int,
+        force: bool,
+        guard: RequestGuard | None = None,
+        is_token_valid: Callable[[Claims], bool] = lambda claims: True,
     ) -> None:
-        """Deleting a version that is already deleted succeeds, so that a retry does."""
+        """Deleting a version that is already deleted succeeds, so that a retry does.
+
+        A run whose token is revoked or expired can neither read nor end its registration, so it is ignored.
+        """
         while True:
             dataset = await self.load_dataset(name)
             if number not in dataset.versions and 0 < number < dataset.record.next_number:
@@ -392,10 +402,11 @@ class Catalog:
                 for record in await self._store.get_range(f"runs/{dataset.record.dataset_id}/")
                 if (run := decode_record(record, RunRecord)).version_number == number
             }
-            if runs and not force:
+            readers = [run for run in runs.values() if run.claims is None or is_token_valid(run.claims)]
+            if readers and not force:
                 raise ConflictError(
-                    f"{name}@{number} has {len(runs)} registered run(s), of "
-                    f"{_list_subjects(runs.values())}{_describe_silent_runs(runs.values())}: "
+                    f"{name}@{number} has {len(readers)} registered run(s), of "
+                    f"{_list_subjects(readers)}{_describe_silent_runs(readers)}: "
                     "wait for them, or pass --force, after which they may fail"
                 )
             expected_revisions = {dataset.key: dataset.revision}

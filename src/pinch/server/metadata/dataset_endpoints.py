@@ -13,6 +13,7 @@ from pinch.common.transport.server import (
     create_response,
     get_claims,
     get_integer_parameter,
+    is_token_valid,
     read_message,
 )
 from pinch.common.transport.tasks import capture_error, wait_for_event
@@ -195,7 +196,9 @@ class DatasetEndpoints:
         name = _authorize_dataset(request, "admin")
         force = bool(get_integer_parameter(request, "force", 0))
         number = int(request.match_info["number"])
-        await self._catalog.delete_version(name, number, force, get_request_guard())
+        await self._catalog.delete_version(
+            name, number, force, get_request_guard(), partial(is_token_valid, request)
+        )
         return create_response()
 
     async def _begin_collection(self, request: web.Request) -> web.Response:

@@ -62,7 +62,9 @@ class RunEndpoints:
 
         async with self._queue.hold_slot(admission.run_id):
             guard = get_request_guard(replay_result)
-            record = await self._registry.admit_run(admission, claims.subject, guard, self._load_root_page)
+            record = await self._registry.admit_run(
+                admission, claims.subject, guard, self._load_root_page, claims
+            )
             return create_response(await self._create_admission(admission, claims, record))
 
     async def _load_root_page(self, record: VersionRecord) -> bytes:

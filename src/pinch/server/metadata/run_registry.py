@@ -7,7 +7,7 @@ import msgspec
 
 from pinch.common.errors import NotFoundError, UnavailableError
 from pinch.common.transport.status import ForbiddenError
-from pinch.common.transport.tokens import CAPABILITY_LIFETIME_SECONDS
+from pinch.common.transport.tokens import CAPABILITY_LIFETIME_SECONDS, Claims
 from pinch.model.protocol import AdmissionRequest
 from pinch.server.metadata.batching import Batcher
 from pinch.server.metadata.catalog import Catalog, DatasetSnapshot, RunRecord, VersionRecord, decode_record
@@ -36,6 +36,7 @@ class RunRegistry:
         subject: str,
         guard: RequestGuard | None = None,
         check_version: Callable[[VersionRecord], Awaitable[object]] | None = None,
+        claims: Claims | None = None,
     ) -> VersionRecord:
         """Resolve the version and register the run, in one round trip while the dataset is unchanged.
 
@@ -45,6 +46,7 @@ class RunRegistry:
         check_version raises if the version cannot be served. A run that it refuses is not registered.
         """
         guard = guard or RequestGuard(self._store)
+        claims = msgspec.structs.replace(claims, dataset_names=None) if claims else None
         name = request.dataset_name
         is_current = name not in self._datasets
         dataset = self._datasets.get(name) or await self._catalog.load_dataset(name)
@@ -64,7 +66,7 @@ class RunRegistry:
                     if is_current or request.version == str(number)
                     else {dataset.key: dataset.revision}
                 )
-                value = msgspec.msgpack.encode(RunRecord(number, subject, time.time()))
+                value = msgspec.msgpack.encode(RunRecord(number, subject, time.time(), claims=claims))
                 transaction = Transaction({run_key: ABSENT, **expected_revisions}, {run_key: value})
                 guard.check_client()
                 item = (dataset.record.dataset_id, guard.add_outcome(transaction, number))
@@ -75,6 +77,10 @@ class RunRegistry:
                     run = decode_record(existing, RunRecord)
                     if run.subject != subject:
                         raise ForbiddenError(f"the run {request.run_id} belongs to another user")
+                    if run.claims not in (None, claims):
+                        value = msgspec.msgpack.encode(msgspec.structs.replace(run, claims=None))
+                        if not await self._store.commit({run_key: existing.revision}, {run_key: value}):
+                            continue
                     if not guard.is_recorded:
                         await guard.commit(Transaction(), run.version_number)
                     return await self.find_admitted_version(name, run.version_number)
