@@ -196,6 +196,7 @@ class _Publish:
         self._mount_key = (
             f"{self._dataset_path} {source.mount_id}"  # Of the mount's last version, in `cache`.
         )
+        self._unattributed_versions: list[Version] = []  # An unrecorded attempt may have committed one.
         self._confirmations: set[Confirmation] = set()
         self._may_be_committed = False
         self._origin: Version | None = None  # See Derivation.origin.
@@ -225,6 +226,8 @@ class _Publish:
         self._uploader = self._transfer.uploader
         self._upload_epoch = self._registration.placement.epoch
         self._first_number = self._registration.first_number
+        # `cache` has an entry for this key if it lists every commit attempt of the registration.
+        self._tracking_key = f"{self._registration_path} {self._first_number}"
         try:
             await self._call_with_versions(self._check_versions)
             await self._transfer.upload_source(self._open_tree(self._origin) if self._origin else None)
@@ -250,6 +253,7 @@ class _Publish:
         self._options.acknowledge(published)
         await self._end_publish()
         self._cache.set_attempts(self._registration_path, [])
+        self._cache.set_attempts(self._tracking_key, [])
         await self._end_abandoned_publishes()
         return published
 
@@ -338,6 +342,10 @@ class _Publish:
     async def _check_versions(self, versions: list[Version]) -> None:
         """Set _origin and _pinned_base, and refuse what needs no upload to be refused."""
         self._origin = latest = versions[-1] if versions else None
+        if not self._cache.list_attempts(self._tracking_key):
+            self._unattributed_versions = [item for item in versions if item.number >= self._first_number]
+            if not self._unattributed_versions:
+                self._cache.set_attempts(self._tracking_key, [CommitAttempt(b"", self._first_number, 0)])
         # A later version may be the result of an interrupted attempt.
         earlier = [version for version in versions if version.number < self._registration.first_number][-1:]
         if self._editor is None:
@@ -398,7 +406,21 @@ class _Publish:
                 f"{latest.label} was published meanwhile, and the new version would lack its changes: "
                 f"pass --base {self._dataset_name} to add to the latest version"
             )
+        self._check_unattributed_versions(latest, root)
         return None
+
+    def _check_unattributed_versions(self, latest: Version, root: PageReference) -> None:
+        """Raise UsageError if this may be either a rollback or the rerun of a publish that has committed."""
+        base = self._pinned_base
+        for version in self._unattributed_versions if base or not self._editor else ():
+            # The directories that a derived version changes get the time of each attempt.
+            is_candidate = version.base_number == base.number if base else version.root == root
+            if is_candidate and version != latest:
+                raise UsageError(
+                    f"{version.label} may be the result of an interrupted run of this command, and a new "
+                    f"version would lack the changes of {latest.label}: check `pinch versions`, and run the "
+                    "command again only to undo them"
+                )
 
     async def _create_mount_checker(self, versions: list[Version]) -> Callable[[Change], None] | None:
         """Return a function that refuses to undo what was published since the source's mounted version.
