@@ -21,6 +21,8 @@ from pinch.tools.publisher.exclusions import iterate_ancestors
 RECORD_ATTRIBUTE = "user.pinch.export"
 PART_ATTRIBUTE = "user.pinch.part"  # It is empty. A part of a version was exported to or below the directory.
 DIRECTORY_ATTRIBUTE = "user.pinch.directory"  # It is empty. The directory was in an exported version.
+# It is empty. An export has added the owner's write permission to the directory, and has yet to remove it.
+READ_ONLY_ATTRIBUTE = "user.pinch.read-only"
 FLOCK_STRUCT = struct.Struct("hhqqi4x")
 # The offsets of the byte-range locks on a directory.
 DESTINATION_OFFSET = 0
@@ -102,6 +104,16 @@ def mark_part(directory: bytes, base: bytes) -> None:
 def mark_directory(local_path: bytes) -> None:
     with contextlib.suppress(OSError):
         os.setxattr(local_path, DIRECTORY_ATTRIBUTE, b"")
+
+
+def mark_read_only(directory: bytes) -> None:
+    with contextlib.suppress(OSError):
+        os.setxattr(directory, READ_ONLY_ATTRIBUTE, b"")
+
+
+def unmark_read_only(directory: bytes) -> None:
+    with contextlib.suppress(OSError):
+        os.removexattr(directory, READ_ONLY_ATTRIBUTE)
 
 
 def has_attribute(local_path: bytes, attribute: str) -> bool:

@@ -26,14 +26,18 @@ from pinch.common.transport.tasks import run_for_each
 from pinch.model.digest import CHUNK_BYTES
 from pinch.model.manifest import Entry
 from pinch.tools.datasets.destination import (
+    READ_ONLY_ATTRIBUTE,
     DestinationSynchronizer,
     ExportRecord,
+    has_attribute,
     lock_destination,
     mark_directory,
     mark_part,
+    mark_read_only,
     mark_record_overwritten,
     remove_record,
     save_record,
+    unmark_read_only,
 )
 from pinch.tools.datasets.directory import (
     FileState,
@@ -199,7 +203,12 @@ class _Export:
     async def write_files(self) -> None:
         convert_errors = partial(convert_os_errors, "write in", self._destination)
         with convert_errors():
-            original_mode = _make_writable(self._destination)
+            if (original_mode := _make_writable(self._destination)) is not None:
+                mark_read_only(self._destination)
+            elif has_attribute(self._destination, READ_ONLY_ATTRIBUTE) and can_set_attributes(
+                self._destination
+            ):
+                original_mode = stat.S_IMODE(os.stat(self._destination).st_mode) & ~stat.S_IWUSR
         try:
             with convert_errors():
                 self._mark_unfinished()
@@ -220,6 +229,7 @@ class _Export:
         finally:
             if original_mode is not None:
                 with convert_errors():
+                    unmark_read_only(self._destination)
                     os.chmod(self._destination, original_mode)
 
     def _mark_unfinished(self) -> None:
@@ -303,6 +313,8 @@ class _Export:
             for local_path in self._recorded_directories:
                 remove_record(local_path)
         for local_path, entry in reversed(self._directories):
+            if local_path == self._destination and self._is_new:
+                unmark_read_only(local_path)
             if local_path != self._destination or self._is_new:
                 with convert_os_errors("set the mode and time of", local_path):
                     if can_set_attributes(local_path):  # Otherwise, it has the version's mode already.
@@ -346,6 +358,8 @@ class _Export:
                 os.chmod(local_path, stat.S_IMODE(piece.entry.mode) | 0o700)
             if local_path != self._destination:
                 mark_directory(local_path)
+            elif self._is_new and not piece.entry.mode & stat.S_IWUSR:
+                mark_read_only(local_path)
             is_existing_subdirectory = local_path != self._destination and state <= FileState.METADATA
             if is_existing_subdirectory and mark_record_overwritten(local_path):
                 self._recorded_directories.append(local_path)
