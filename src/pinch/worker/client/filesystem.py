@@ -32,7 +32,7 @@ from pinch.worker.client.dask_pins import has_dask_worker
 from pinch.worker.client.dataset import Dataset, convert_to_seconds, parse_options
 from pinch.worker.client.duckdb_glob import expand_duckdb_pattern
 from pinch.worker.client.file import LazyFile
-from pinch.worker.client.outer_filesystems import wrap_serializers
+from pinch.worker.client.outer_filesystems import wrap_comparison, wrap_serializers
 from pinch.worker.client.paths import create_os_error, is_path_error
 from pinch.worker.client.reader import VersionReader
 from pinch.worker.client.zarr2_pickles import register_reducers
@@ -116,6 +116,19 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
         if self._pins is None and not self._dataset_names and (options := self._get_kwargs_from_urls(root)):
             return type(self)(**self.storage_options, **options).get_mapper(root, *args, **kwargs)
         return super().get_mapper(root, *args, **kwargs)
+
+    def __eq__(self, other: object) -> bool:
+        """fsspec compares the constructor's arguments, to which a URL and a pickle add PICKLE_OPTIONS."""
+        if not isinstance(other, PinchFileSystem) or self._options != other._options:
+            return False
+        if (self._pins is None) == (other._pins is None):
+            return self._pins == other._pins
+        # An instance without pins reads the run's versions, except in a dask task.
+        pins = self._pins or other._pins or {}
+        return not has_dask_worker() and pins.items() <= get_run_pins().items()
+
+    def __hash__(self) -> int:
+        return hash(tuple(self._options.values()))
 
     def __reduce__(self) -> tuple[Any, ...]:
         options = self.create_pickle_options()
@@ -400,3 +413,4 @@ def describe_file(name: str, file: File) -> dict[str, Any]:
 
 
 wrap_serializers()
+wrap_comparison()

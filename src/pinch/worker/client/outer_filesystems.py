@@ -44,6 +44,28 @@ def wrap_serializers() -> None:
     AbstractFileSystem.to_dict = convert_to_dict_with_pins
 
 
+@functools.cache
+def wrap_comparison() -> None:
+    """Compare zarr 3's asynchronous wrappers of Pinch by their inner file systems, instead of by address."""
+    is_equal, compute_hash = AbstractFileSystem.__eq__, AbstractFileSystem.__hash__
+
+    def get_inner_filesystem(filesystem: Any) -> Any:
+        inner = vars(filesystem).get("sync_fs")
+        return inner if getattr(inner, "protocol", None) == "pinch" else None
+
+    def is_inner_equal(filesystem: Any, other: Any) -> Any:
+        if (inner := get_inner_filesystem(filesystem)) is None:
+            return is_equal(filesystem, other)
+        return type(other) is type(filesystem) and inner == get_inner_filesystem(other)
+
+    def compute_inner_hash(filesystem: Any) -> Any:
+        inner = get_inner_filesystem(filesystem)
+        return compute_hash(filesystem) if inner is None else hash(inner)
+
+    AbstractFileSystem.__eq__ = is_inner_equal
+    AbstractFileSystem.__hash__ = compute_inner_hash
+
+
 def create_pinned_arguments(filesystem: Any) -> tuple[tuple[Any, ...], Options] | None:
     """Return the constructor's positional and keyword arguments with pins, or None if it needs none."""
     filesystem_type = type(filesystem)
