@@ -266,3 +266,19 @@ def test_export_refuses_a_long_name_before_it_replaces_anything(cluster, tmp_pat
     assert_refused(cluster, copy, "too long", name, copy, "--overwrite")
     cluster.run_pinch("export", name, copy, "--overwrite", "--exclude", "x*")
     assert (copy / "a").read_bytes() == b"2"
+
+
+@pytest.mark.parametrize(
+    ("offset", "value", "message"), [(8, 1, "is encrypted"), (10, 9, "compression method is not supported")]
+)
+def test_zip_member_that_cannot_be_decoded_is_refused(cluster, tmp_path, offset, value, message):
+    """`offset` is that of the flags or of the method in the central directory. Method 9 is Deflate64."""
+    with zipfile.ZipFile(buffer := io.BytesIO(), "w") as archive:
+        archive.writestr("a", DATA)
+        archive.writestr("b", DATA)
+    data = bytearray(buffer.getvalue())
+    data[data.rindex(b"PK\1\2") + offset] = value
+    (path := tmp_path / "a.zip").write_bytes(data)
+    with pytest.raises(UsageError, match=f"b: .*{message}"):
+        import_url(cluster, f"zip://::{path}")
+    assert import_url(cluster, f"zip://::{path}", "b") == {"a": DATA}

@@ -28,6 +28,7 @@ from pinch.model.digest import CHUNK_BYTES
 from pinch.model.manifest import join_path
 from pinch.tools.publisher.archives import (
     ARCHIVE_ERRORS,
+    ZIP_ENCRYPTION_FLAG,
     check_tar_end,
     create_timeout_options,
     decode_zip_names,
@@ -310,6 +311,9 @@ class RemoteFiles:
             raise create_source_error(self.root, path, problem)
         if details["type"] != "file" or details["size"] is None:
             raise create_source_error(self.root, path, "it is no regular file, or the server gives no size")
+        if details["size"] and (details.get("flag_bits") or 0) & ZIP_ENCRYPTION_FLAG:
+            problem = "it is encrypted: extract the archive, and publish that directory"
+            raise create_source_error(self.root, path, problem)
         mtime_ns = _parse_time(next(filter(None, map(details.get, TIME_FIELDS)), 0)) * 10**9
         if mtime_ns not in TIME_RANGE_NS:  # Windows reports an unset time as 1601-01-01.
             mtime_ns = 0
@@ -398,6 +402,7 @@ def _is_permanent(error: BaseException) -> bool:
         NotADirectoryError,
         PermissionError,
         ImportError,
+        NotImplementedError,
         ValueError,
         TypeError,
         *ARCHIVE_ERRORS,
