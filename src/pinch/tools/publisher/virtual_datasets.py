@@ -14,6 +14,8 @@ from pinch.tools.publisher.source import create_source_error
 SIGNATURE = b"\x89HDF\r\n\x1a\n"
 SIGNATURE_OFFSETS = (0, 512, 1024, 2048, 4096)  # A user block may precede it.
 READ_BYTES, MAX_MAPPING_BYTES = 4 << 20, 16 << 10
+# Mappings are in a collection of the global heap. Its header has a signature, a version and its size.
+HEAP_PATTERN = re.compile(rb"GCOL\x01\0\0\0(?P<size>(?s:.{8}))")
 # A mapping has the source's file name, its dataset name or (from HDF5 2.0) the index of a mapping with that
 # name, and then the type and the version of a selection.
 MAPPING_PATTERN = re.compile(
@@ -31,10 +33,22 @@ def has_signature(local_path: bytes) -> bool:
 def iterate_mounted_sources(local_path: bytes) -> Iterator[tuple[str, bytes]]:
     """Yield the dataset name and the path in the mount of each such source of an HDF5 file."""
     with open(local_path, "rb") as file:
-        data = b""
+        data, heaps = b"", list[range]()  # The ranges of file offsets.
         while block := file.read(READ_BYTES):
             data = data[-MAX_MAPPING_BYTES:] + block
-            for match in MAPPING_PATTERN.finditer(data):
+            offset = file.tell() - len(data)
+            heaps = [heap for heap in heaps if heap.start < offset < heap.stop]
+            for match in HEAP_PATTERN.finditer(data):
+                start = offset + match.start()
+                heaps.append(range(start, start + int.from_bytes(match["size"], "little")))
+            matches = (
+                match
+                for heap in heaps
+                for match in MAPPING_PATTERN.finditer(
+                    data, max(heap.start - offset, 0), min(heap.stop - offset, len(data))
+                )
+            )
+            for match in matches:
                 yield os.fsdecode(match["name"]), os.path.normpath(match["path"].lstrip(b"/"))
 
 
