@@ -13,4 +13,4 @@ derives the same manifest.
 `test_repeat_of_a_killed_publish_finds_its_version_behind_a_later_one`.
 
 **Cost and limits.** If that cache is lost and another version has followed, the repeat of a command that was killed after
-its commit publishes its tree once more.
+its commit is refused (F461).
