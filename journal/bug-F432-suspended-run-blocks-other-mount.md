@@ -11,3 +11,11 @@ read for that run, while it was the only thread that took requests.
 **Test.** `tests/integration/test_suspended_reader.py`.
 
 **Cost.** One thread switch for each new connection to a concurrent run's agent.
+
+**Remaining.** If the run is suspended during a lookup under that path, the server waits for that run's mount, to compare the entry. The kernel holds the directory's lock meanwhile, so a change to
+that directory waits until the run is resumed. `test_directory_changes_while_a_suspended_run_looks_up_a_name_in_it` is the expected failure.
+
+## Attempts
+
+The query to the other server got a timeout of 2 s, after which a separate thread fails that run. The expected failure still failed, and where the request then waited was not determined. The server also
+calls `lstat` in that run's mount, which no timeout can end. It was not kept: at best it fails a job for having been suspended, to end a wait.

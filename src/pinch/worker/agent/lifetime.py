@@ -63,7 +63,7 @@ def run_agent(
     loop = uvloop.new_event_loop()
     loop.set_exception_handler(exit_on_exception)
     loop.set_default_executor(FallbackExecutor())
-    end = watch_owner(loop, owner, pidfds, lease)
+    end = watch_owner(loop, owner, pidfds, lease, launch.unreported_script)
     loop.run_until_complete(
         serve(launch, socket.socket(fileno=listener_descriptor), end, lease, early_connection)
     )
@@ -74,10 +74,22 @@ def run_agent(
 
 
 def watch_owner(
-    loop: asyncio.AbstractEventLoop, owner: socket.socket, pidfds: list[int], lease: "Lease | None"
+    loop: asyncio.AbstractEventLoop,
+    owner: socket.socket,
+    pidfds: list[int],
+    lease: "Lease | None",
+    script: UnreportedScript | None,
 ) -> asyncio.Event:
-    """Return an event that is set when the agent is to exit."""
+    """Return an event that is set when the agent is to exit.
+
+    If the cause is the exit of `script`, this clears `script.may_report`.
+    """
     end = asyncio.Event()
+
+    def handle_exit() -> None:
+        if script:
+            script.may_report = False
+        end.set()
 
     def handle_event(descriptor: int) -> None:
         loop.remove_reader(descriptor)
@@ -85,7 +97,9 @@ def watch_owner(
             packet = b""
             with contextlib.suppress(ConnectionError):
                 packet = owner.recv(MAX_MESSAGE_BYTES)
-            if pidfds and not packet:
+            if not packet:
+                if not pidfds:
+                    handle_exit()
                 return
         else:
             print_notice("the shared agent has exited, so this run can read no more data")
@@ -93,7 +107,7 @@ def watch_owner(
 
     def watch_process(descriptor: int) -> None:
         wait_for_exit(descriptor)
-        loop.call_soon_threadsafe(end.set)
+        loop.call_soon_threadsafe(handle_exit)
 
     for descriptor in pidfds:
         threading.Thread(target=watch_process, args=[descriptor], daemon=True).start()
@@ -135,6 +149,8 @@ async def serve(
 
 def report_script(agent: "Agent", script: UnreportedScript) -> None:
     """Print the summary and add the run to the history. The script has exited, with an unknown status."""
+    if script.may_report or agent._is_finished:  # Its exit handler finishes the agent.
+        return
     from pinch.worker.reports.history import record_run
 
     report = agent.create_report(exit_status=0)

@@ -99,10 +99,9 @@ def start_agent(main_pid: int, reference: str, options: dict[str, Any]) -> Agent
     try:
         with offer_own_memory(settings.memory_scope) as memory_descriptor:
             launch = Launch(settings, reference, memory_descriptor=memory_descriptor)
-            if record is None and not is_main:
-                text = os.fsencode("\0".join(command)[: MAX_COMMAND_CHARACTERS + 1])
-                directory = os.fsencode(get_history_directory())
-                launch.unreported_script = UnreportedScript(text, start.time, directory)
+            text = os.fsencode("\0".join(command)[: MAX_COMMAND_CHARACTERS + 1])
+            directory, has_exit_handler = os.fsencode(get_history_directory()), is_main or record is not None
+            launch.unreported_script = UnreportedScript(text, start.time, directory, has_exit_handler)
             if shared := launch_shared_run(launch, start.address, pidfds):
                 agent = shared[0]
             else:

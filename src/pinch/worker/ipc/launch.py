@@ -22,11 +22,12 @@ EXIT_TIMEOUT_SECONDS = 15
 
 
 class UnreportedScript(msgspec.Struct):
-    """A script whose main process has no exit handler of Pinch, so the agent reports its run."""
+    """A script whose run the agent reports, unless an exit handler of Pinch in its main process does."""
 
     command: bytes  # Its words, separated by NUL.
     started_at: float
     history_directory: bytes
+    may_report: bool = False  # Whether the script has that handler, and can still call it.
 
 
 class Launch(msgspec.Struct, tag=True):
