@@ -1,14 +1,14 @@
 # Index of bugs
 
-K1 to K32 were known at 820a07a, and those from F1 on were found since. F97 to F100 and F115 are unused. This page covers the 483 that have a file `bug-ID-*.md`.
+K1 to K32 were known at 820a07a, and those from F1 on were found since. F97 to F100 and F115 are unused. This page covers the 490 that have a file `bug-ID-*.md`.
 Each open bug has an expected failure below `tests/`, and a line in the README's [known issues](../README.md#known-issues). Most are the remainder of a bug that is otherwise fixed.
 
-## Fixed: 418
+## Fixed: 424
 
 K1–K4, K6, K13, K15, K17–K22, K24, K26, K27, K29, K30, F1, F3–F36, F38, F39, F41–F54, F56–F85, F87–F96, F101–F114, F116, F117, F119–F158, F160–F163,
 F165–F170, F172–F175, F177–F184, F186, F187, F189–F192, F195–F197, F199–F204, F206–F209, F211–F218, F220–F234, F236, F237, F240–F252, F254, F256–F274,
 F276–F278, F280–F282, F284–F286, F289–F309, F311, F312, F314, F317–F322, F325–F327, F329, F331–F342, F344–F364, F366, F368–F388, F390, F392–F395,
-F397–F402, F404, F405, F407–F410, F414–F416, F418–F426, F428–F430, F432–F455.
+F397–F402, F404, F405, F407–F410, F414–F416, F418–F426, F428–F430, F433–F455, F457–F463.
 
 These have a remainder in their file, with no expected failure and no known issue:
 
@@ -35,7 +35,7 @@ These have a remainder in their file, with no expected failure and no known issu
 
 [K16](bug-K16-long-run.md) was not reproduced. For [F367](bug-F367-run-while-replicas-restart.md), the runbook was corrected: a run that starts while all replicas are stopped exits with 69.
 
-## Tried and failed, or proved: 62
+## Tried and failed, or proved: 64
 
 | Bug | What remains | Effect | Evidence | Expected failure |
 | --- | --- | --- | --- | --- |
@@ -56,6 +56,7 @@ These have a remainder in their file, with no expected failure and no known issu
 | [F37](bug-F37-export-mixes-versions.md) | An export keeps another dataset's file in a copy without extended attributes | Wrong answer | Attempt, proof | `integration/test_export_versions.py::test_copy_without_a_record_is_not_mixed_with_another_dataset` |
 | [F40](bug-F40-save-keeps-stale-chunks.md), [F171](bug-F171-save-refuses-regions-of-one-array.md) | A saved rerun keeps earlier files that look like another task's | Wrong answer | Attempt, proof | `integration/test_save.py::test_rerun_is_not_merged_with_the_earlier_result` |
 | [F55](bug-F55-background-writer-cut-off.md) | A background process that first writes after another run has written gets `EROFS` | Lost write | Attempt, proof | `faults/test_mount_limits.py::test_idle_background_writer_keeps_its_file_after_a_later_run` |
+| [F86](bug-F86-budget-for-each-dataset.md) | A reading process keeps about 1 MiB of manifest pages for each dataset, outside the budget | Memory | Attempt, proof | `unit/test_session_pages.py::test_decoded_pages_of_a_reading_process_do_not_grow_with_its_datasets` |
 | [F118](bug-F118-restore-revives-ended-runs.md) | For 30 days after a restore, `delete` needs `--force` | Refusal | Proof | `faults/test_restore_faults.py::test_restored_version_without_a_job_is_deleted_without_force` |
 | [F159](bug-F159-cut-off-publisher-stays-registered.md) | A run that reaches no replica at its end blocks `delete` | Refusal | Proof | `faults/test_known_issues.py::test_run_that_is_cut_off_at_its_end_does_not_block_deletion` |
 | [F164](bug-F164-old-backup-replaces-later-survivor.md) | An earlier release's backup is refused if it differs from a surviving disk only in tags | Refusal | Proof | `faults/test_restore_faults.py::test_later_backup_without_a_revision_is_restored_if_only_tags_differ` |
@@ -99,13 +100,12 @@ These have a remainder in their file, with no expected failure and no known issu
 | [F417](bug-F417-no-prediction-with-small-budget.md) | Below 512 MiB, lookahead and index inference start late, and with a small budget never | Speed | Attempt, proof | `unit/test_memory_pressure.py::test_prediction_process_has_room_after_the_first_reads_below_512_mib`, `unit/test_memory_pressure.py::test_prediction_process_has_room_beside_a_small_tier_below_512_mib` |
 | [F427](bug-F427-growth-before-upgrade-blocks-appends.md) | A growth to a second machine under an earlier release fails appends until it ends, if the storage nodes have changed before | Refusal | Attempt | `unit/test_audit_machines.py::test_original_owners_stay_distinct_if_an_earlier_release_has_written_the_growth` |
 | [F431](bug-F431-overtaking-threads.md) | Lookahead loses a pool whose threads always overtake each other | Speed | Attempt | `unit/test_lookahead.py::test_pool_whose_threads_always_overtake_each_other_is_forecast` |
+| [F432](bug-F432-suspended-run-blocks-other-mount.md) | A run that is suspended during a request under a stored path blocks that file or directory for the path's run | Wait | Attempt | `integration/test_suspended_reader.py::test_directory_changes_while_a_suspended_run_looks_up_a_name_in_it` |
 | [F456](bug-F456-program-of-script-reads-later-version.md) | Without a launcher, a program reads the latest version if its environment was copied before the first open, or if only workers have opened the dataset | Wrong answer | Attempt | `libraries/test_indirect_readers.py::test_program_of_the_main_process_joins_the_run_that_a_worker_has_started` |
 
-## Not reached: 1
+## Not reached: 0
 
-| Bug | What remains | Effect | Expected failure |
-| --- | --- | --- | --- |
-| [F86](bug-F86-budget-for-each-dataset.md) | Each dataset of a run takes memory outside the budget | Memory | `unit/test_session_pages.py::test_open_trace_segments_of_all_datasets_fit_the_budget` |
+None.
 
 ## Promises that have changed
 
@@ -118,6 +118,7 @@ The open bugs above are exceptions to the promises that they name, and [K30](bug
 | --- | --- | --- |
 | P11 | No operator is needed after a power cut that harms one disk | One is, if two copies differ and nothing shows which is intact (F2). A damaged copy used to win |
 | P15 | A version keeps modification times | A time outside 1678 to 2553 is an error. It crashed the publish (F225) |
+| P16 | A rerun of a killed publish creates no duplicate | It is refused if it cannot tell its own commit from a rollback (F461) |
 | P18 | Only the loss of half of the files needs `--allow-removal` | So does a publish from an earlier version's mount that undoes a later change (F41) |
 | P19 | A change through `mmap` during a publish is an error | Except one on tmpfs that is undone between two reads (K5) |
 | P23 | A failed run's output is not published | That is a run with status 69 or 74, or a killed one (C6). Also refused: UTF-16 tokens, and an append that drops a run's deletions (F227, F357) |
@@ -128,7 +129,7 @@ The open bugs above are exceptions to the promises that they name, and [K30](bug
 | P31, P32 | Concurrent saves all succeed | Not those that replace one part of a table, or look like a shorter rerun. The table of refusals in docs/datasets.md has the further cases (F24, F39, F40, F215, F228, F346, F444, F445, F451) |
 | P36, P37 | An export updates any copy | It asks for `--delete` or `--keep-extra` in more cases, and keeps the last copy of a lost chunk (F37, F101, F237, F314) |
 | P38 | `verify` of one file ignored the directory's other paths | They are `extra` (F35) |
-| P40, P115 | `delete` needs `--force` only for a registered reader | Also for 30 days after a restore (F11). `restore FILE` refuses a backup that may be older than a surviving disk (F5, F164) |
+| P40, P115 | `delete` needs `--force` only for a registered reader | Also for 30 days after a restore (F11), but not for a reader whose token is revoked or expired (F458). `restore FILE` refuses a backup that may be older than a surviving disk (F5, F164) |
 | P45 | `env -u PINCH_AGENT -u PINCH_VERSION` leaves a run | Such a `pinch run` still fails with the outer one, unless `PINCH_RUNS` is unset too (F53). A script's early pools join its run (F395, F403) |
 | P46, P52 | Only leftover processes are killed | So are a failed run's processes 10 s after a failed page fault has killed one (F256) |
 | P50, P87 | The status is the analysis's own, 69, 74, 75 or 77 | Under a shell, Ctrl-C gives 130 (F352). A background writer that is cut off gives 74 (F55). The text now says that replicas which refuse connections give 69 (F367) |
@@ -166,7 +167,7 @@ The open bugs above are exceptions to the promises that they name, and [K30](bug
 | P10, L4 | Copies of the records are compared, and two replicas confirm each change. A replica restarts beside a silent one. One wrong clock fails nothing (F2, F354, F12, K24) |
 | P35, P51 | A revoked token gives an export 77. It, or a deleted version, fails the run of a nested reader. `save` and nested runs fail inside a failed run (K29, F366, F52, F53) |
 | P47, P48, P83 | A stopped, deadlocked or spinning agent or mount server gives 69. A read times out only without progress. A hung scratch disk costs only the disk tier (F90, F89, K18) |
-| P56, P57, P85 | A script has its real status or `unknown`, and a summary even if only its workers import `pinch` (F27, F247) |
+| P56, P57, P85 | A script has its real status or `unknown`, and a summary even if only its workers import `pinch`. A killed one enters the history (F27, F247, F457) |
 | P64, P65, P66 | Output is synced before a run ends, and the stop of `pinch mount` waits for inherited descriptors (F51, F361) |
 | P67, L13, L14 | Exact paths survive a lazy unmount. All descendants are killed, and outside readers keep the mount (K8, K9, F191) |
 | P77, L12 | `os._exit` and `exec` give 69 or 75 instead of 159, also for a worker's failure (K7) |
