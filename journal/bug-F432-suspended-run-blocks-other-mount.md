@@ -13,7 +13,8 @@ read for that run, while it was the only thread that took requests.
 **Cost.** One thread switch for each new connection to a concurrent run's agent.
 
 **Remaining.** If the run is suspended during a lookup under that path, the server waits for that run's mount, to compare the entry. The kernel holds the directory's lock meanwhile, so a change to
-that directory waits until the run is resumed. `test_directory_changes_while_a_suspended_run_looks_up_a_name_in_it` is the expected failure.
+that directory waits until the run is resumed. `test_directory_changes_while_a_suspended_run_looks_up_a_name_in_it` is the expected failure. The tester of this fix
+found it, and the same wait for a page's lock during a fault, in 1 of 37 rounds.
 
 ## Attempts
 

@@ -11,5 +11,5 @@ SIGKILL, and `os._exit` left nothing, although every run that ends must enter th
 
 **Remaining.** A kill of the agent together with the script records nothing, as does a kill of `pinch run`.
 
-**Unexplained.** In one run of the related tests, at a load average of 80, three tests that kill or interrupt a run hung for minutes, and three processes of other killed runs stayed runnable as long.
-Most of those were under `pinch run`, where this fix changes nothing. It did not recur in five further runs of those tests, nor in 18 kills of two concurrent runs.
+In one run of the related tests, three tests that kill or interrupt a run hung for minutes. At that time, a tester's stalled run blocked every scan of `/proc` on the machine (F464).
+The hang did not recur in five further runs of those tests.
