@@ -129,13 +129,15 @@ def run_guard(
     other_runs = OtherRuns(mount_point.directory, NO_LAUNCHER_PID, agent_address or "", "", lambda: None)
     is_announced = False
     while mount_point.is_mounted():
-        pids = {*readers.list_running(), *(find_descendants(agent_address) if agent_address else ())}
+        pids = set(readers.list_running())
+        member_pids, blocked_pids = find_descendants(agent_address) if agent_address else ([], [])
+        pids.update(member_pids)
         if server_lock is not None:
             pids = {pid for pid in pids if not other_runs.find_source(pid).agent_address}
         # Before Linux 6.9, a killed reader cannot exit during a request that the server has read.
-        if all(map(has_fatal_signal, pids)):
+        if all(map(has_fatal_signal, [*pids, *blocked_pids])):
             break
-        if not is_announced:
+        if pids and not is_announced:
             is_announced = True
             print_notice(
                 f"{mount_point.directory} has no server, and blocks until these processes exit: "
