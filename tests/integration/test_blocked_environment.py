@@ -90,6 +90,6 @@ def test_mount_stays_for_a_blocked_descendant_without_marker(cluster, tmp_path):
         echo > proceed; wait $run_pid; wait $reader_pid
         echo > fork
         exec 3> environment  # This waits for the search that follows the exit of the first orphan.
-        stat --file-system $path > /dev/null  # The server answers this with another search.
+        [ $(stat --file-system --format %b $path) != 0 ]  # An unused mount reports no blocks.
         echo > finish; cat result"""
     assert run_in_namespace(cluster, tmp_path, script) == "one"
