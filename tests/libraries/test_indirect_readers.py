@@ -123,6 +123,7 @@ from fsspec.implementations.zip import ZipFileSystem
 path, reference = pathlib.Path(sys.argv[1]), sys.argv[2]
 root = f"pinch://{reference}"
 references = {"number": [f"{root}/number"]}
+templated_references = {"version": 1, "templates": {"a": root, "b": "memory://b"}, "refs": references}
 """
 
 
@@ -150,6 +151,7 @@ filesystems = [
     (fsspec.filesystem("reference", fo=references), "number"),
     (fsspec.filesystem("reference", fo=references, fs={{"pinch": {{}}}}), "number"),
     (fsspec.filesystem("reference", fo=references, fs=fsspec.filesystem("pinch")), "number"),
+    (fsspec.filesystem("reference", fo=templated_references), "number"),
     fsspec.url_to_fs(f"zip://number::{{root}}/data.zip"),
     fsspec.url_to_fs(f"zip://number::simplecache::{{root}}/data.zip"),
 ]
@@ -217,3 +219,58 @@ def test_worker_that_is_forked_during_an_import_serves_tasks_after_the_first_ope
     """
     result = run_script(cluster, code, tmp_path, name)
     assert (result.returncode, result.stdout) == (0, "5\n"), result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no code of Pinch gets the worker's result")
+@pytest.mark.parametrize(
+    ("modules", "pool"),
+    [
+        ("concurrent.futures", "concurrent.futures.ProcessPoolExecutor(1)"),
+        ("distributed, pinch", "distributed.Client(**DASK_OPTIONS)"),
+    ],
+    ids=["without_import", "dask"],
+)
+def test_program_joins_the_run_whose_dataset_only_a_worker_has_opened(cluster, tmp_path, name, modules, pool):
+    code = f"""
+        import subprocess, sys, {modules}
+
+        DASK_OPTIONS = dict(n_workers=1, host="127.0.0.1", protocol="tcp", dashboard_address=None)
+
+        def read_number(reference):
+            import pinch
+            return int(pinch.open(reference).open("number").read())
+
+        if __name__ == "__main__":
+            with {pool} as pool:
+                number = pool.submit(read_number, "{name}@1").result()
+                command = [sys.executable, "-m", "pinch", "cat", "{name}/number"]
+                print(number, int(subprocess.check_output(command)))
+    """
+    result = run_script(cluster, code, tmp_path)
+    result.check_returncode()
+    assert result.stdout == "1 1\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pickle loads no references from Parquet")
+def test_pickle_of_unread_parquet_references_resolves_their_dataset(cluster, tmp_path, name):
+    code = """
+import pyarrow.parquet
+
+(directory := path.with_suffix(".parq") / "a").mkdir(parents=True)
+metadata = {"metadata": {"a/.zarray": {"shape": [1], "chunks": [1]}}, "record_size": 1}
+directory.with_name(".zmetadata").write_text(json.dumps(metadata))
+table = pyarrow.table({"path": [f"{root}/number"], "offset": [0], "size": [1]})
+pyarrow.parquet.write_table(table, directory / "refs.0.parq")
+path.write_bytes(pickle.dumps(fsspec.filesystem("reference", fo=f"{path}.parq", remote_protocol="pinch")))
+"""
+    arguments = tmp_path, tmp_path / "pickle", name
+    run_script(cluster, FILESYSTEMS_SOURCE + code, *arguments).check_returncode()
+    cluster.publish_files({"number": b"3"}, name)
+    code = """
+filesystem = pickle.loads(path.read_bytes())
+filesystem.references.engine = "pyarrow"  # The default is fastparquet.
+print(int(filesystem.cat_file("a/0")))
+"""
+    result = run_script(cluster, FILESYSTEMS_SOURCE + code, *arguments)
+    result.check_returncode()
+    assert result.stdout == "2\n"

@@ -81,3 +81,31 @@ def test_source_is_found_under_each_default_path(tmp_path, monkeypatch, libver, 
         file.create_virtual_dataset("x", layout)
     assert virtual_datasets.has_signature(bytes(tmp_path / "all.h5"))
     assert set(virtual_datasets.iterate_mounted_sources(bytes(tmp_path / "all.h5"))) == expected_sources
+
+
+@pytest.mark.parametrize(
+    ("path", "has_base", "is_refused"),
+    [("all.h5", True, True), ("sub/all.h5", True, False), ("sub/all.h5", False, True)],
+)
+def test_published_output_directory_has_the_sources_of_its_virtual_datasets(
+    cluster, name, tmp_path, path, has_base, is_refused
+):
+    run = ["run", name, "--output-directory", tmp_path / "output", "--", sys.executable, "-c"]
+    cluster.run_pinch(*run, CREATE_DATASET, f"{{data}}/{path}", "{data}/sub/raw.h5")
+    options = ["--base", name] if has_base else ["--allow-removal"]
+    result = cluster.run_pinch("publish", tmp_path / "output", name, *options, check=False)
+    if is_refused:
+        assert result.returncode == 2 and "its virtual dataset has an absolute path" in result.stderr
+    else:
+        assert result.returncode == 0, result.stderr
+        command = [sys.executable, "-c", SUM_DATASET, f"{{data}}/{path}"]
+        assert cluster.run_pinch("run", name, "--", *command).stdout == "6\n"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an output directory is searched")
+def test_virtual_dataset_that_is_published_from_another_directory_finds_its_source(cluster, name, tmp_path):
+    (results := tmp_path / "results").mkdir()
+    run = ["run", name, "--", sys.executable, "-c"]
+    cluster.run_pinch(*run, CREATE_DATASET, results / "all.h5", "{data}/sub/raw.h5")
+    if cluster.run_pinch("publish", results, name, "--base", name, check=False).returncode == 0:
+        assert cluster.run_pinch(*run, SUM_DATASET, "{data}/all.h5").stdout == "6\n"

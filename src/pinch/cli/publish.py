@@ -21,6 +21,7 @@ from pinch.tools.publisher.local_source import EmptySource, LocalSource
 from pinch.tools.publisher.output_deletions import DeletionChecker
 from pinch.tools.publisher.publish import PublishOptions
 from pinch.tools.publisher.source import Source
+from pinch.tools.publisher.virtual_datasets import check_published_output
 from pinch.worker.ipc.enclosing_run import pin_reference
 
 URL_PATTERN = re.compile(r"(?!file://)[a-z][a-z0-9+.-]*://")
@@ -123,4 +124,6 @@ def command(
     if derivation and isinstance(source, LocalSource):
         checker = DeletionChecker(source, parse_dataset_name(name), derivation)
         options = options._replace(check_base=checker.check_base)
+    if isinstance(source, LocalSource):
+        check_published_output(source, parse_dataset_name(name) if derivation else "", prefix)
     publish_and_print(source, name, options, as_json)

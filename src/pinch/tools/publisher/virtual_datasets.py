@@ -3,11 +3,14 @@
 That path names one version and one user, and HDF5 returns fill values for a source that it does not find.
 """
 
+import contextlib
 import os
 import re
 import stat
 from collections.abc import Iterator
 
+from pinch.tools.publisher.bookkeeping import OutputError, load_output_state
+from pinch.tools.publisher.exclusions import iterate_ancestors
 from pinch.tools.publisher.local_source import LocalSource
 from pinch.tools.publisher.source import create_source_error
 
@@ -86,3 +89,15 @@ def check_virtual_datasets(
                     raise create_source_error(source.root, path, problem)
     except OSError as error:
         raise create_source_error(source.root, path, str(error.strerror)) from None
+
+
+def check_published_output(source: LocalSource, base_name: str, prefix: bytes) -> None:
+    """Apply `check_virtual_datasets` if `source` is an output directory, or is in one.
+
+    `base_name` is the dataset whose files the new version inherits, or empty.
+    """
+    for path in iterate_ancestors(os.path.realpath(source.root)):
+        with contextlib.suppress(OutputError):  # The scan reports it.
+            if state := load_output_state(path):
+                check_virtual_datasets(source, path, state.version.partition("@")[0], base_name, prefix)
+                return

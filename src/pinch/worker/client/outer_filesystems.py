@@ -116,7 +116,8 @@ def pin_references(filesystem: Any, options: Options) -> Options:
     pins, remotes = {"pins": inner.create_pickle_options()["pins"]}, options.get("fs")
     if isinstance(remotes, dict) and isinstance(remotes.get("pinch"), dict):
         return {"fs": remotes | {"pinch": remotes["pinch"] | pins}}
-    # An instance in `fs` has its own pins. The file system of another protocol would refuse the option.
-    if remotes is None and filesystem.fss.keys() <= {"pinch", None}:
+    if remotes is not None:  # An instance in `fs` has its own pins.
+        return {}
+    if filesystem.fss.keys() <= {"pinch", None}:
         return {"remote_options": (options.get("remote_options") or {}) | pins}
-    return {}
+    return {"fs": dict(filesystem.fss)}  # The file system of another protocol would refuse the option.
