@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from pinch.common.errors import NotFoundError
+from pinch.common.errors import NotFoundError, UsageError
 from pinch.common.system.files import read_checked_file, write_checked_file
 from pinch.common.transport.client import HttpClient, connect_cluster, decode_message
 from pinch.common.transport.revocations import MAX_REVOCATION_COUNT, RevocationRequest, RevocationResult
@@ -298,3 +298,15 @@ def test_revocation_of_the_most_users_with_many_node_tokens_fits_in_one_transact
 
     result = decode_message(call_cluster(revoke_users, create_cluster(2).config), RevocationResult)
     assert len(result.token_ids) == 2 * len(users)
+
+
+@pytest.mark.xfail(strict=True, raises=UsageError, reason="a revocation is one transaction")
+def test_user_with_thousands_of_node_tokens_is_revoked(create_cluster):
+    async def revoke_user(metadata):
+        request = TokenRequest("node", None, "user", None)
+        for _ in range(130):
+            await asyncio.gather(*(metadata.send_request("POST", "/v1/tokens", request) for _ in range(32)))
+        return await metadata.send_request("POST", "/v1/revocations", RevocationRequest([], [], ["user"]))
+
+    result = decode_message(call_cluster(revoke_user, create_cluster(2).config), RevocationResult)
+    assert len(result.token_ids) == 130 * 32

@@ -85,3 +85,13 @@ async def test_peer_of_an_earlier_release_needs_no_confirmation():
 def test_etcd_that_is_too_old_to_join_names_the_remedy():
     line = '{"level":"fatal","msg":"discovery failed","error":"incompatible with current running cluster"'
     assert "upgrade this one's" in str(EtcdExitedError(1, line))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="reads are not confirmed")
+async def test_damaged_member_answers_no_read_from_its_own_copy(cluster):  # noqa: F811
+    (key,) = await write_keys(cluster, "key", 1)
+    for _ in range(20):  # etcd may have copied the page just before a flip.
+        await wait_until(lambda: cluster.call("a", "commit", {}, {"marker": ""}))
+        await wait_until(lambda: cluster.call("c", "sync_database"))
+        flip_revision_bit(get_database(cluster, "c"), key.encode())
+        assert await read_record(cluster, "c", key) == await read_record(cluster, "a", key)

@@ -146,3 +146,20 @@ print(os.path.isfile(sys.argv[1] + "/second") and len(open(sys.argv[1] + "/secon
         assert analysis.process.returncode == (69 if ending == "failed run" else -9)
         assert reader.communicate("\n", timeout=TIMEOUT_SECONDS)[0] == f"{len(CONTENT)}\n"
     wait_until(lambda: not os.path.exists(path))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=psutil.TimeoutExpired, reason="the run's marker exceeds the hard limit"
+)
+def test_kill_of_the_launcher_ends_all_descendants_under_a_finite_lock_limit(cluster, label, tmp_path):
+    script = f"echo $(env -i sleep {4 * TIMEOUT_SECONDS} > /dev/null 2>&1 & echo $!); read line"
+    analysis, pid = start_shell(cluster, label, tmp_path, script, prefix=["prlimit", "--locks=1000"])
+    process = psutil.Process(int(pid))
+    wait_until(lambda: process.name() == "sleep")
+    analysis.process.kill()
+    try:
+        process.wait(5)
+    finally:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.kill()
+        analysis.process.communicate(timeout=TIMEOUT_SECONDS)

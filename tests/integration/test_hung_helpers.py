@@ -1,11 +1,13 @@
 """An agent or a mount server with an injected hang. The timeouts are shortened in the same way."""
 
 import os
+import subprocess
 import textwrap
 
 import pytest
 
 from tests.support.runs import Analysis
+from tests.support.waiting import wait_until
 
 SHORT_TIMEOUTS = """
     import os, threading, time
@@ -57,3 +59,24 @@ def test_request_that_waits_for_a_slow_agent_is_no_deadlock(cluster, tmp_path):
         ReadTracker.add_miss = lambda *arguments: get_running_loop().call_later(8, add_miss, *arguments)
     """
     assert start_analysis(cluster, tmp_path, injected_code).finish().stdout == "10000\n"
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="its writes count as progress")
+def test_run_ends_if_its_agent_spins_with_writes(cluster, tmp_path):
+    injected_code = f"""
+        def spin_with_writes(*arguments):
+            descriptor = os.open({str(tmp_path / "spinning")!r}, os.O_WRONLY | os.O_CREAT)
+            while True:
+                os.pwrite(descriptor, b"1", 0)
+
+        spin_meter.TICKS_PER_SECOND, ReadTracker.add_miss = 5, spin_with_writes
+    """
+    analysis = start_analysis(cluster, tmp_path, injected_code)
+    wait_until((tmp_path / "spinning").exists)
+    agent = analysis.get_children()[0]
+    try:
+        analysis.process.wait(8)  # The shortened timeout is 1.5 s of CPU time.
+    finally:
+        if agent.is_running():
+            agent.kill()
+        analysis.finish(69)

@@ -303,3 +303,29 @@ def test_continuing_a_large_output_takes_the_documented_memory(cluster, version,
         for number in range(0 if index else file_count):
             os.close(os.open(f"{tmp_path}/output/{number}", os.O_CREAT | os.O_WRONLY))
     assert (peak_bytes[1] - peak_bytes[0]) / file_count < 900
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="no server sees the page fault")
+def test_pool_whose_worker_gets_sigbus_ends_after_a_kill_of_the_server(cluster, tmp_path):
+    code = """
+        import mmap, multiprocessing, os, sys
+        mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 0, access=mmap.ACCESS_READ)
+        def read_byte(offset):
+            return mapping[offset]
+        print(flush=True)
+        sys.stdin.readline()
+        multiprocessing.get_context("fork").Pool(1).map(read_byte, [6 << 20])
+    """
+    label = cluster.publish_files({"signal.bin": create_random_bytes(12 << 20, 4)}).label
+    analysis = Analysis(cluster, label, code, tmp_path, [], ["{data}/signal.bin"])
+    analysis.process.stdout.readline()
+    _, server, script = analysis.get_children()
+    server.kill()
+    wait_until(lambda: read_start_time(server.pid) is None)
+    print(file=analysis.process.stdin, flush=True)
+    try:
+        analysis.process.wait(15)  # A living server ends the run 10 s after the page fault.
+    finally:
+        if script.is_running():
+            script.kill()
+        analysis.finish(69)

@@ -454,3 +454,12 @@ def test_save_that_changes_nothing_does_not_adopt_another_runs_removal(cluster, 
     save_script(cluster, version, tmp_path / "a", "rm table/old.parquet")
     run_shell(cluster, version, tmp_path / "a", "echo 1 > table/a.parquet")
     assert_refused(cluster, "table/b.parquet would become", tmp_path / "a", version.dataset_name)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the paths equal those of independent results")
+def test_file_that_is_no_table_part_is_replaced_by_only_one_of_two_runs(cluster, tmp_path):
+    version = cluster.publish_files({"old.csv": b"0\n", "raw": b"0\n"})
+    save_script(cluster, version, tmp_path / "a", "rm old.csv; echo 1 > a.csv")
+    run_shell(cluster, version, tmp_path / "b", "rm old.csv; echo 2 > b.csv")
+    cluster.run_pinch("save", tmp_path / "b", version.dataset_name, check=False)
+    assert cluster.read_files(version.dataset_name).keys() == {"raw", "a.csv"}

@@ -302,3 +302,33 @@ def test_cache_above_the_file_size_limit_is_refused(cluster, version, tmp_path, 
     prefix = ["prlimit", f"--fsize={limit_mib * MIB}"]
     stderr = Analysis(cluster, version.label, "", tmp_path, options, (), prefix).finish(75).stderr
     assert "`ulimit -f` allows" in stderr and "Traceback" not in stderr
+
+
+@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="the reservation has no timeout")
+def test_run_starts_if_its_scratch_disk_hangs_during_the_reservation(
+    cluster, version, tmp_path, scratch_directory
+):
+    """The disk is frozen just before the reservation, so the probe has succeeded."""
+    (site_directory := tmp_path / "site").mkdir()
+    (site_directory / "sitecustomize.py").write_text(
+        f"""if True:
+        import os, subprocess
+
+        def freeze_and_allocate(*arguments, allocate=os.posix_fallocate):
+            subprocess.run(["fsfreeze", "--freeze", {str(scratch_directory)!r}], check=True)
+            os.mkdir({str(tmp_path / "frozen")!r})
+            allocate(*arguments)
+
+        os.posix_fallocate = freeze_and_allocate
+        """
+    )
+    variables = {"SLURM_MEM_PER_NODE": "64", "PINCH_CACHE_DIR": str(scratch_directory)}
+    variables["PYTHONPATH"] = str(site_directory)
+    options = ["--cache-budget", "200MiB"]
+    analysis = Analysis(cluster, version.label, "", tmp_path, options, variables=variables)
+    wait_until((tmp_path / "frozen").exists)
+    try:
+        analysis.process.wait(scratch.DISK_TIMEOUT_SECONDS + 5)
+    finally:
+        subprocess.run(["fsfreeze", "--unfreeze", scratch_directory], check=True)
+        analysis.finish()

@@ -12,6 +12,7 @@ import pytest
 
 from pinch.worker.mount.mountpoint import is_mounted
 from pinch.worker.mount.processes import read_start_time
+from tests.faults.test_known_issues import check_symptom, mark_known_issue
 from tests.integration.test_concurrent_runs import InteractiveRun, label, start_interactive  # noqa: F401
 from tests.support.runs import Analysis
 from tests.support.trees import create_random_bytes
@@ -219,3 +220,23 @@ def test_waits_for_leftover_processes_share_one_timeout(cluster, label, tmp_path
     resume.write_text("\n")  # The leftover process has outlived the run.
     elapsed_seconds, timeout_seconds = map(float, output.split())
     assert elapsed_seconds + timeout_seconds <= 0.15
+
+
+@mark_known_issue("the top-level names are symlinks until the exchange")
+def test_tree_walk_of_a_temporary_path_has_no_gap_at_the_end_of_its_run(start_interactive):
+    first, second, third = start_interactive(), start_interactive(), start_interactive()
+    third.evaluate(f"os.path.isfile('{second.path}/array/0')")  # An open keeps the mount.
+    command = ["strace", "-e", "trace=umount2", "-e", "inject=umount2:delay_exit=3600s"]
+    server_pid = second.analysis.get_children()[1].pid
+    with subprocess.Popen([*command, "-p", str(server_pid)], stderr=subprocess.PIPE) as tracer:
+        try:
+            assert b"attached" in tracer.stderr.readline()
+            print(file=second.analysis.process.stdin, flush=True)
+            assert tracer.stderr.readline().endswith(b"= 0 (DELAYED)\n")
+            file_count = third.evaluate(f"sum(len(names) for _, _, names in os.walk('{second.path}'))")
+        finally:
+            tracer.kill()
+    second.analysis.finish(0)
+    third.finish()
+    first.finish()
+    check_symptom(file_count != "5", file_count)

@@ -167,3 +167,22 @@ def test_run_of_a_killed_script_ends_although_its_forked_workers_remain(cluster,
         wait_until(lambda: f"@{address}" not in Path("/proc/net/unix").read_text())
     finally:
         os.kill(int(worker_pid), signal.SIGKILL)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the fork cannot be told from a daemon")
+def test_run_of_a_killed_script_ends_although_a_plain_fork_remains(cluster, name, tmp_path):
+    code = """
+        import os, signal, sys, pinch
+        pinch.open(sys.argv[1])
+        if not (pid := os.fork()):
+            signal.pause()
+        print(pid, os.environ["PINCH_AGENT"], flush=True)
+        os.kill(os.getpid(), signal.SIGKILL)
+    """
+    command = [sys.executable, write_script(tmp_path, code), name]
+    with subprocess.Popen(command, env=cluster.environment, stdout=subprocess.PIPE, text=True) as script:
+        fork_pid, address = script.stdout.readline().split()
+    try:
+        wait_until(lambda: f"@{address}" not in Path("/proc/net/unix").read_text(), timeout_seconds=5)
+    finally:
+        os.kill(int(fork_pid), signal.SIGKILL)

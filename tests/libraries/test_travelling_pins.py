@@ -456,3 +456,18 @@ def test_job_on_the_same_machine_keeps_a_version_that_only_the_agent_has(cluster
         job = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
         submitter.communicate("\n", TIMEOUT_SECONDS)
     assert (job.returncode, job.stdout) == (0, "1\n"), job.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the submitter's environment lacks that pin")
+def test_submitted_job_reads_a_version_that_only_a_worker_has_opened(cluster, tmp_path):
+    name, other_name = publish_first_version(cluster), publish_first_version(cluster)
+    code = """
+        import json, os, subprocess, sys, pinch
+        pinch.open(sys.argv[1])
+        subprocess.run([sys.executable, "-c", f"import pinch; pinch.open({sys.argv[2]!r})"], check=True)
+        print(json.dumps(dict(os.environ)))
+    """
+    (result := run_script(cluster, code, tmp_path, name, other_name)).check_returncode()
+    publish_second_version(cluster, other_name)
+    (result := run_job(json.loads(result.stdout), READ_VERSIONS, tmp_path, other_name)).check_returncode()
+    assert result.stdout == "1\n"
