@@ -16,3 +16,5 @@ KiB, or a revocation's token IDs.
 `test_revocation_of_the_most_users_with_many_node_tokens_fits_in_one_transaction` in `tests/faults/test_restore_faults.py`.
 
 **Remains.** One revocation of users who have over about 3,300 `node` tokens together is refused whole, with the limit in its message.
+
+The expected failure is `test_user_with_thousands_of_node_tokens_is_revoked`, with 4,160 tokens. No fix was built. Several transactions for one revocation are untried.

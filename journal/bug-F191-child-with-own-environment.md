@@ -10,3 +10,6 @@ passes it on through `exec`, `env -i` and `setsid`. A first version also matched
 **Test.** `tests/integration/test_failure_propagation.py::test_kill_of_the_launcher_ends_all_descendants`, with `env -i`.
 
 **Cost.** `ulimit -x` shows that number. **Remaining.** With a finite hard limit, only the environment marks a process.
+
+The expected failure is `test_kill_of_the_launcher_ends_all_descendants_under_a_finite_lock_limit`. No fix was built. A marker below a small hard limit would match
+unrelated processes, which would be killed. Another resource limit is untried.

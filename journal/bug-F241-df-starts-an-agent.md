@@ -8,4 +8,5 @@
 
 **Test.** `integration/test_concurrent_runs.py::test_ended_run_s_mount_starts_no_agent_for_df_or_a_concurrent_run`.
 
-**Remaining.** `du` there needs manifest pages, and starts an agent.
+**Remaining.** `du` there may need manifest pages, and then starts an agent, as any reader of an ended run's mount does.
+That was not reproduced: beside a concurrent run, no agent was running after `du` of a version with 5 files, or with 4,000. It has no expected failure.

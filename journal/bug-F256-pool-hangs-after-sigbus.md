@@ -9,3 +9,5 @@
 **Test.** `integration/test_mount_server.py::test_pool_whose_worker_gets_sigbus_ends_with_the_failed_run`.
 
 **Cost.** An analysis that would have gone on is ended, where its result was already rejected. **Remaining.** After the mount server's own death, nothing sees the fault.
+
+The expected failure is `test_pool_whose_worker_gets_sigbus_ends_after_a_kill_of_the_server`. No fix was built. Having the launcher kill the analysis 10 s after the server's death is untried.

@@ -9,3 +9,5 @@
 **Test.** `tests/integration/test_stored_paths.py::test_pool_does_not_hang_after_a_failed_page_fault_under_a_stored_path`.
 
 **Remaining.** If that server is killed within the 10 s that it waits, the run is not ended.
+
+The cause is that of the remainder of [F256](bug-F256-pool-hangs-after-sigbus.md), whose expected failure kills the run's own server. This variant was not reproduced separately.

@@ -14,3 +14,10 @@ all 157 runs exited with 0 and found every file.
 
 **Remaining.** Between the unmount and the exchange, a tree walk that starts at the top skips the links. There are none if the version has over 10,000
 top-level names, or if the server has not loaded them and no other run has opened a file.
+
+With the server stopped after the unmount, `os.walk` found 3 of 5 files, with status 0. The expected failure is `test_tree_walk_of_a_temporary_path_has_no_gap_at_the_end_of_its_run`.
+
+## Proof
+
+Linux renames no mount point, so the unmount and the exchange are two steps, and a walk between them sees the covered directory. A walk does not follow links to directories, so that would need a real directory for each of the
+version's, and a link for each file. The end of a run would load the whole manifest, which it cannot do once its agent or the cluster is unavailable.

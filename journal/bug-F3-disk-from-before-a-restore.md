@@ -14,7 +14,7 @@ refuses a placement below the epoch in its `checkpoint.bin`, which stops deletio
 **Rejected.** Starting a bootstrap's term at the Unix time. It depends on clocks, does nothing for clusters that are restored already, and lets
 a mistaken bootstrap outrank the real disks.
 
-**Remains.** The epoch reveals outdated disks only while their catalog's epoch is below the node's.
+**Remains.** The epoch reveals outdated disks only while their catalog's epoch is below the node's. That takes two or more rolled-back disks, which is outside the guarantees, so it has no expected failure.
 
 **Tests.** `test_disk_from_before_a_restore_loses_against_the_restored_catalog` and
 `test_restarted_storage_node_refuses_the_placement_of_an_outdated_catalog` in `tests/faults/test_restore_faults.py`.

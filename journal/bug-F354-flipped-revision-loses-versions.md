@@ -23,3 +23,6 @@ instead of 54, 56 and 65 ms. The builds alternated, on 32 shared cores at a load
 
 **Limits.** A peer of an earlier release confirms nothing, so its answer is accepted. Reads are not confirmed: the damaged replica can answer from its
 own copy until the peers' requests reach it, or until its scrub if it is cut off from them too.
+
+The expected failure is `test_damaged_member_answers_no_read_from_its_own_copy`: a read through that replica returns the flipped revision. No wrong answer of a command was reproduced, and no fix was built.
+Confirming each read with a peer is untried.

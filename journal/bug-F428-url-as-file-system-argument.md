@@ -8,5 +8,8 @@
 
 **Test.** `tests/libraries/test_indirect_readers.py::test_serialized_filesystem_keeps_the_version`, `test_pickle_of_a_chained_url_keeps_the_version` and `test_serialization_of_unrelated_filesystems_is_unchanged`.
 
-**Cost and limits.** As for a chained URL, a run of another version gets `UsageError` from such a pickle. Each pickle of a reference file system scans its references. One whose templates name several protocols gets no pins, since fsspec gives
-its options to all of them. References in Parquet files are pinned only if the run has opened their dataset.
+**Cost and limits.** As for a chained URL, a run of another version gets `UsageError` from such a pickle. Each pickle of a reference file system scans its references. One whose templates name several protocols is serialized with its inner
+file systems, since fsspec gives `remote_options` to all of them.
+
+**Open.** References in Parquet files are pinned only if the run has opened their dataset. The expected failure is `test_pickle_of_unread_parquet_references_resolves_their_dataset`.
+No fix was built. A scan took 0.24 s for 200,000 references, and would load all of a store that is lazy because of its size. Resolving only the first reference's dataset is untried.

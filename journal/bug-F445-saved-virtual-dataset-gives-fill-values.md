@@ -16,4 +16,15 @@ paths, and a `--mount-path`. HDF5 also looks for a source's base name beside the
 **Test.** `tests/libraries/test_saved_virtual_datasets.py`. The tester's script now ends with the refusal, and its control with `--mount-path` still gives 1501500.
 
 **Cost.** One more scan of the result, and a read of each file's first 4 KiB (13 microseconds when cached) and of each HDF5 file (0.4 s for 512 MiB). A result that is only ever read
-with `--with` of that exact version, by that user, gave the right answer and is refused too. `pinch publish` stores such a file as it is, like any other with an absolute path.
+with `--with` of that exact version, by that user, gave the right answer and is refused too.
+
+## `pinch publish`
+
+**Fix.** A publish of an output directory, or of a part of one, makes the same check at the same cost. The test is `test_published_output_directory_has_the_sources_of_its_virtual_datasets`.
+
+**Open.** From any other directory or a URL, it stores such a file as it is, and the sum is 0 instead of 6. The expected failure is `test_virtual_dataset_that_is_published_from_another_directory_finds_its_source`.
+
+## Attempts
+
+The check was applied to every local source. Publishing an unchanged 256 MiB HDF5 file again then read 292 MiB instead of 36, so each update of a study would read all of its recordings in one process.
+It was not kept. Searching only the chunks that a publish reads anyway is untried.

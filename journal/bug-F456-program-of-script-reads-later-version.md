@@ -11,7 +11,8 @@ So it did with an environment that the script had copied before its first open. 
 
 **Open.** An environment that was copied before the first open, a main process that has not imported `pinch`, and workers that answer through another channel, as dask's do.
 
-**Test.** `test_program_of_the_main_process_joins_the_run_that_a_worker_has_started` in `tests/libraries/test_indirect_readers.py`. Its cases with an earlier environment are expected failures.
+**Test.** `test_program_of_the_main_process_joins_the_run_that_a_worker_has_started` in `tests/libraries/test_indirect_readers.py`. Its cases with an earlier environment are expected failures, as is
+`test_program_joins_the_run_whose_dataset_only_a_worker_has_opened`, with a dask worker and with a script that has not imported `pinch`.
 
 ## Attempts
 

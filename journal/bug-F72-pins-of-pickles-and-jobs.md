@@ -17,3 +17,6 @@ submitter's last open.
 F143 later restricted these pins to the unpickled object.
 
 **Test.** `test_travelling_pins.py`.
+
+**Open.** That job read version 2 of a dataset that a child of the submitter had opened at version 1. The expected failure is `test_submitted_job_reads_a_version_that_only_a_worker_has_opened`.
+No fix was built. Refreshing `PINCH_PINS` before each `subprocess` call is untried, and would not cover a shell.

@@ -33,3 +33,5 @@ Any fixed bound fails in that way for more datasets than it holds, so it was not
 
 **Open: a tier at its minimum.** A session cannot release its root page, which it needs to find any other, nor the exact sets of `--max-fetch`. With its tasks, that measured about 0.3 MiB. The tier pays until it has only
 the slots that reads need. Beyond that, the only remedy is to refuse a further dataset in the middle of a run that earlier releases completed.
+
+The expected failure is `test_state_of_very_many_datasets_fits_the_budget`.
