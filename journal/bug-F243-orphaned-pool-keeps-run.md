@@ -11,7 +11,5 @@ becomes a daemon through `os.fork` and `os._exit` reads on through that agent. S
 
 **Test.** `test_process_tree.py::test_run_of_a_killed_script_ends_although_its_forked_workers_remain`.
 
-## Proof
-
-After `os.fork` and the parent's exit, a daemon that will read again and an orphan that will not have the same state. The agent is neither's parent, so it does not learn whether the script was killed.
+No fix was built. Telling a kill from `os._exit`, by a message to the agent before the latter, is untried.
 The expected failure is `test_run_of_a_killed_script_ends_although_a_plain_fork_remains`.

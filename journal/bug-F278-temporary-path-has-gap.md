@@ -17,7 +17,5 @@ top-level names, or if the server has not loaded them and no other run has opene
 
 With the server stopped after the unmount, `os.walk` found 3 of 5 files, with status 0. The expected failure is `test_tree_walk_of_a_temporary_path_has_no_gap_at_the_end_of_its_run`.
 
-## Proof
-
-Linux renames no mount point, so the unmount and the exchange are two steps, and a walk between them sees the covered directory. A walk does not follow links to directories, so that would need a real directory for each of the
-version's, and a link for each file. The end of a run would load the whole manifest, which it cannot do once its agent or the cluster is unavailable.
+No fix was built. Linux renames no mount point, so the unmount and the exchange are two steps, and a walk between them sees the covered directory. A walk does not follow links to directories, so that would need a real directory for each of the
+version's, and a link for each file. The end of a run would load the whole manifest for that.
