@@ -12,6 +12,7 @@ import functools
 import os
 import resource
 import sys
+from typing import Any
 
 from pinch.common.system.import_hook import call_after_import
 from pinch.common.system.os_errors import suppress_system_errors
@@ -46,7 +47,7 @@ def is_export_due() -> bool:
     # A main process that has joined its run manages the variables itself.
     attachment = getattr(sys.modules.get("pinch.worker.client.attachment"), "_attachment", None)
     soft_limit, hard_limit = resource.getrlimit(RLIMIT_LOCKS)
-    return soft_limit != hard_limit and not (attachment and attachment.client)
+    return soft_limit != hard_limit and attachment is not None and not attachment.client
 
 
 def wrap_message_receipt() -> None:
@@ -70,6 +71,23 @@ def wrap_message_receipt() -> None:
     Connection._recv_bytes = receive_and_export  # type: ignore[attr-defined]
 
 
+def wrap_main_connections() -> None:
+    """Import in the thread that creates a pool. Its result thread must not, since another thread forks."""
+    from multiprocessing.connection import Connection
+
+    initialize = Connection.__init__
+
+    @functools.wraps(initialize)
+    def import_and_initialize(*arguments: Any, **options: Any) -> None:
+        initialize(*arguments, **options)
+        if _can_import and not ("PINCH_AGENT" in os.environ or own_record.is_multiprocessing_worker()):
+            with contextlib.suppress(ImportError), suppress_system_errors:
+                import pinch.worker.client.attachment  # noqa: F401
+
+    Connection.__init__ = import_and_initialize  # type: ignore[method-assign]
+    wrap_message_receipt()
+
+
 def wrap_in_fork() -> None:
     """A module lock of another thread of the parent is never released here, so an import could hang."""
     global _can_import
@@ -82,4 +100,4 @@ os.register_at_fork(after_in_child=wrap_in_fork)
 if own_record.is_multiprocessing_worker():
     wrap_message_receipt()
 elif "PINCH_AGENT" not in os.environ:
-    call_after_import("multiprocessing.connection", wrap_message_receipt)
+    call_after_import("multiprocessing.connection", wrap_main_connections)
