@@ -93,8 +93,7 @@ def test_deleted_results_do_not_remove_those_of_another_task(cluster, tmp_path):
         run_shell(cluster, version, output_directory, script)
     cluster.run_pinch("save", output_directory, name)
     save_script(cluster, version, tmp_path / "other", create_write_script("shared/other"))
-    assert_refused(cluster, "another result there, shared/other", output_directory, name, "--overwrite")
-    cluster.run_pinch("save", output_directory, name, "--overwrite", "--exclude", "./shared")
+    cluster.run_pinch("save", output_directory, name, "--overwrite")
     assert cluster.read_files(name) == FILES | dict.fromkeys(["result", "shared/other"], b"1\n")
 
 

@@ -78,5 +78,5 @@ def command(
         run_dataset_name = (run.version or "").partition("@")[0]
         check_virtual_datasets(source, output and output.path, run_dataset_name, name, directory)
         result = publish_and_print(source, name, options, as_json)
-        if result.is_new and options.derivation and options.derivation.removed_paths and output:
+        if result.is_new and source.applies_removals and output:
             record_save(output.path, result.version)

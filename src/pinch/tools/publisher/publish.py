@@ -85,7 +85,8 @@ class PublishOptions(NamedTuple):
     report_progress: ProgressCallback = lambda step, done_bytes, total_bytes: None
     report_unused_patterns: Callable[[list[str]], None] = lambda patterns: None
     check_commit: Callable[[], None] = lambda: None  # Called before each attempt to commit. It may raise.
-    check_base: Callable[[BaseHistory], Awaitable[None]] | None = None  # Called with each base. It may raise.
+    # Called with each base. It may raise, and may return further Derivation.spared_paths for that base.
+    check_base: Callable[[BaseHistory], Awaitable[set[bytes] | None]] | None = None
     # Called while the publish is still registered: until then, a retry finds its version.
     acknowledge: Callable[[PublishResult], None] = lambda result: None
 
@@ -472,9 +473,13 @@ class _Publish:
         self._report_progress("saving the manifest", 0, 0)
         saved_count = self._manifest.pages.row_count
         if base and self._options.check_base:
-            await self._options.check_base(
+            spared_paths = await self._options.check_base(
                 BaseHistory(self._open_tree(base), versions[: versions.index(base) + 1], self._input_version)
             )
+            if self._editor and (derivation := self._options.derivation):
+                self._editor.derivation = derivation._replace(
+                    spared_paths=derivation.spared_paths.union(spared_paths or ())
+                )
         if self._editor:
             manifest = await self._editor.derive_manifest(self._open_tree(base) if base else None)
         else:

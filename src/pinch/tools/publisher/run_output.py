@@ -24,7 +24,7 @@ from pinch.tools.publisher.local_source import LocalSource
 from pinch.tools.publisher.output_deletions import DeletionChecker
 from pinch.tools.publisher.path_filter import is_git_repository
 from pinch.tools.publisher.result_merge import MergeChecker, iterate_files
-from pinch.tools.publisher.save_conflicts import ReplacementChecker, check_directory_modes
+from pinch.tools.publisher.save_conflicts import ReplacementChecker, check_directory_modes, list_saved_numbers
 from pinch.tools.publisher.save_history import BaseHistory
 from pinch.tools.publisher.source import SourceFile, create_source_error
 from pinch.worker.mount.chunk_digests import ARRAY_METADATA_NAMES, compute_chunk_digests, is_chunk_name
@@ -64,7 +64,8 @@ class RunOutput(LocalSource):
         self._filter.requires_own_targets = output is not None
         self._hidden_paths: set[bytes] = set()  # What the run has deleted or replaced in its own dataset.
         self._removed_paths: frozenset[bytes] = frozenset()  # Those that the save applies.
-        self._deleted_results: frozenset[bytes] = frozenset()  # Of earlier runs, which may have been saved.
+        self._deleted_results: dict[bytes, int] = {}  # The mtime_ns of earlier runs' results, saved or not.
+        self.applies_removals = False
         self._guarded_modes: list[
             tuple[bytes, int]
         ] = []  # Of directories. A later version's may not be lost.
@@ -90,7 +91,7 @@ class RunOutput(LocalSource):
             return derivation
         self._hidden_paths = {unquote_to_bytes(item.path) for item in state.changes if item.source is None}
         self._merge_checker.extended_directories = set(map(unquote_to_bytes, state.directory_times))
-        self._filter.inherits_targets = True
+        self._filter.inherits_targets = self.applies_removals = True
         spared_paths: set[bytes] = set()
         directory_modes = []
         for change in state.changes:
@@ -121,16 +122,16 @@ class RunOutput(LocalSource):
         derivation = derivation._replace(
             spared_paths=frozenset(spared_paths), directory_modes=tuple(directory_modes)
         )
-        self._deleted_results = frozenset(
-            path
-            for path in map(unquote_to_bytes, state.deleted_paths)
-            if not (self._is_hidden(path) or self.has_path(path) or self._is_skipped(path))
-        )
-        if derivation.overwrites:
-            self._hidden_paths |= self._deleted_results
-            derivation = derivation._replace(
-                removed_paths=self._deleted_results, optional_paths=self._deleted_results
+        self._deleted_results = {
+            path: mtime_ns
+            for path, mtime_ns in zip(
+                map(unquote_to_bytes, state.deleted_paths), state.deleted_paths.values(), strict=True
             )
+            if not (self._is_hidden(path) or self.has_path(path) or self._is_skipped(path))
+        }
+        if derivation.overwrites:
+            paths = frozenset(self._deleted_results)
+            derivation = derivation._replace(removed_paths=paths, optional_paths=paths)
         if not self._removed_paths:
             return derivation
         return derivation._replace(
@@ -145,8 +146,12 @@ class RunOutput(LocalSource):
             problem = "it is a dangling symlink, since the dataset has no version: exclude it"
             raise create_source_error(self.root, min(self._filter.dangling_links), problem)
 
-    async def check_base(self, history: BaseHistory) -> None:
+    async def check_base(self, history: BaseHistory) -> set[bytes]:
+        """Return the paths of the base that stay, although this output has deleted results there."""
         base, self._has_base = history.base, True
+        saved_results, spared_paths = await self._classify_deleted_results(history)
+        if self._merge_checker.overwrites:
+            self._hidden_paths = self._hidden_paths.difference(self._deleted_results) | saved_results
         if self._deletion_checker:
             await self._deletion_checker.check_base(history)
         changed_arrays = self._compare_chunk_digests()
@@ -174,7 +179,13 @@ class RunOutput(LocalSource):
             )
         await check_directory_modes(self.root, self._guarded_modes, origin, base)
         await self._merge_checker.check_base(history)
-        await self._check_deleted_results(base)
+        if saved_results and not self._merge_checker.overwrites:
+            path = min(saved_results)
+            problem = (
+                f"a run has deleted this result of an earlier run, but {base.version.label} has it: pass "
+                f"--overwrite to remove it there, or exclude ./{os.fsdecode(path)} to keep it"
+            )
+            raise create_source_error(self.root, path, problem)
         if origin or not self._removed_paths:
             await self._merge_checker.check_inherited_arrays(
                 history, origin if self._filter.inherits_targets else None, self._is_hidden
@@ -182,20 +193,26 @@ class RunOutput(LocalSource):
         if origin and self._filter.inherits_targets:
             chunk_paths = list(filter(self.has_path, self._merge_checker.chunk_paths))
             await check_array_encodings(self.root, chunk_paths, origin, base, self._is_replaced)
+        return spared_paths
 
-    async def _check_deleted_results(self, base: VersionTree) -> None:
-        """Raise SourceError if the save would keep a deleted result, or remove another file along with it."""
-        roots = (path for path in self._deleted_results if os.path.dirname(path) not in self._deleted_results)
-        for root in map(parse_entry_key, await base.find_items(map(create_entry_key, roots))):
-            async for path in iterate_files(base, root):
-                if path not in self._deleted_results:
-                    remedy = f"{base.version.label} has another result there, {os.fsdecode(path)}: exclude"
-                elif not self._merge_checker.overwrites:
-                    remedy = f"{base.version.label} has it: pass --overwrite to remove it there, or exclude"
-                else:
-                    continue
-                problem = f"a run has deleted this result of an earlier run, but {remedy}"
-                raise create_source_error(self.root, root, f"{problem} ./{os.fsdecode(root)} to keep it")
+    async def _classify_deleted_results(self, history: BaseHistory) -> tuple[set[bytes], set[bytes]]:
+        """Return the base's files that this output saved and deleted, and the paths there that stay."""
+        base, deleted = history.base, self._deleted_results
+        if self._output is None or not deleted:
+            return set(), set()
+        entries = {
+            parse_entry_key(key): entry
+            for key, entry in (await base.find_items(map(create_entry_key, deleted))).items()
+        }
+        files = {path for path, entry in entries.items() if not stat.S_ISDIR(entry.mode)}
+        own_files = {path for path in files if entries[path].mtime_ns == deleted[path]}
+        numbers = list_saved_numbers(self._output.path, base.version.dataset_id)
+        own_files |= await history.find_written_paths(files - own_files, numbers)
+        spared_paths: set[bytes] = set()
+        for root in (path for path in entries if os.path.dirname(path) not in deleted):
+            paths = {path async for path in iterate_files(base, root)}
+            spared_paths |= {root} if paths.isdisjoint(own_files) else paths - own_files
+        return own_files, spared_paths
 
     def _compare_chunk_digests(self) -> dict[bytes, bool]:
         """Return for each recorded array whether the names of its chunks have changed since the run."""

@@ -22,6 +22,7 @@ from pinch.tools.publisher.table_parts import (
     can_replace_part,
     get_part_kind,
 )
+from pinch.worker.mount.output import SAVE_MARKER_PREFIX
 
 
 class Replacement(NamedTuple):
@@ -36,8 +37,17 @@ def record_save(output_directory: bytes, version: Version) -> None:
         os.close(os.open(_get_save_marker(output_directory, version), os.O_WRONLY | os.O_CREAT, 0o600))
 
 
+def list_saved_numbers(output_directory: bytes, dataset_id: str) -> list[int]:
+    """Return the numbers of the versions that `record_save` has recorded."""
+    prefix = f"{SAVE_MARKER_PREFIX}{dataset_id}-".encode()
+    names = os.listdir(os.path.join(output_directory, OVERLAY_NAME))
+    return [
+        int(number) for name in names if name.startswith(prefix) and (number := name[len(prefix) :]).isdigit()
+    ]
+
+
 def _get_save_marker(output_directory: bytes, version: Version) -> bytes:
-    name = f"saved-{version.dataset_id}-{version.number}"
+    name = f"{SAVE_MARKER_PREFIX}{version.dataset_id}-{version.number}"
     return os.path.join(output_directory, OVERLAY_NAME, name.encode())
 
 

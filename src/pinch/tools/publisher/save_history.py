@@ -46,6 +46,19 @@ class BaseHistory:
                         return parse_entry_key(key)
         return None
 
+    async def find_written_paths(self, paths: Collection[bytes], numbers: Collection[int]) -> set[bytes]:
+        """Return the base's `paths` that a version in `numbers`, which may be deleted, wrote last."""
+        remaining_paths, written_paths = set(paths), set()
+        async for previous, tree in self.iterate_changing_versions(paths):  # The latest is first.
+            changed_paths = set(
+                map(parse_entry_key, await _find_written_entries(previous, tree, remaining_paths))
+            )
+            remaining_paths -= changed_paths
+            previous_number = previous.version.number if previous else 0
+            if any(previous_number < number <= tree.version.number for number in numbers):
+                written_paths |= changed_paths
+        return written_paths
+
     async def iterate_changing_versions(
         self, paths: Collection[bytes], origin: VersionTree | None = None
     ) -> AsyncIterator[tuple[VersionTree | None, VersionTree]]:

@@ -22,6 +22,7 @@ from pinch.worker.mount.lock_holders import describe_lock_conflict, record_lock_
 from pinch.worker.mount.snapshot import STATE_DIRECTORY_NAME, sync_path
 
 FORMAT_VERSION = 1
+SAVE_MARKER_PREFIX = "saved-"
 LOCK_TIMEOUT_SECONDS = 2  # The mount server of a killed run holds the lock until it has saved its changes.
 LOCK_POLL_SECONDS = 0.02
 
@@ -64,7 +65,7 @@ class State(msgspec.Struct, omit_defaults=True):
     directory_times: dict[str, int] = {}  # The changed mtime_ns of the version's directories, by path.
     pending_step: PendingStep | None = None
     late_writes_ended_at: float = 0  # Unix time, if a background process has written after its run's end.
-    deleted_paths: list[str] = []  # Entries that one mount has stored and a later one has deleted.
+    deleted_paths: dict[str, int] = {}  # The mtime_ns of what one mount has stored and a later one deleted.
 
 
 def remove_replacement_modes(state: State) -> State:
@@ -173,6 +174,11 @@ class OutputDirectory:
     @property
     def has_state(self) -> bool:
         return os.path.exists(self._state_path)
+
+    @property
+    def is_saved(self) -> bool:
+        """Whether a save has added results to the run's own dataset, from which another may remove them."""
+        return any(name.startswith(SAVE_MARKER_PREFIX) for name in os.listdir(self.state_directory))
 
     def acquire(self, version: Version) -> None:
         """Lock a named directory, roll back an unfinished run, and check that the rest fits `version`."""

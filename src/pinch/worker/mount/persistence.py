@@ -81,6 +81,7 @@ def close_overlay(overlay: Overlay, syncs_output: bool, retains_files: bool) -> 
         overlay.has_changes
         and not (changes or overlay.has_set_directory_time or has_earlier_times)
         and all(node.source for node in stored)
+        and not overlay.output.is_saved
     ):
         for path in sorted(map(overlay.get_stored_path, stored), reverse=True):
             overlay.remove_directory(path)
