@@ -9,4 +9,4 @@ and removes it with `--overwrite`, as for any path that has changed since the ru
 
 **Test.** `tests/integration/test_save_outputs.py::test_second_save_does_not_keep_results_that_a_run_has_deleted` and `test_deleted_results_do_not_remove_those_of_another_task`.
 
-**Cost and limits.** One more listing of a continued directory. As before, no deletion applies with `--into` or in another dataset. The list is lost if a run deletes all results, if `pinch mount` is killed, or if an earlier release rewrites the state.
+**Cost and limits.** One more listing of a continued directory. As before, no deletion applies with `--into` or in another dataset. F465 to F468 have later changes. The list is lost if `pinch mount` is killed, or if an earlier release rewrites the state.

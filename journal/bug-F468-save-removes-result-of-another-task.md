@@ -1,0 +1,11 @@
+# F468: `save --overwrite` removed another task's result at a path that the output had deleted
+
+**Found by** the retest of F444, whose fix caused it.
+
+**Cause.** Any file of the base with a name in `deleted_paths` counted as this directory's saved result.
+
+**Fix.** It counts only if it has the deleted file's mtime, or if the version that wrote it last has a marker in the directory. The mtime alone would miss a result that was saved, rewritten and then deleted.
+
+**Test.** `tests/integration/test_save_deleted_results.py`.
+
+**Cost and limits.** A bisection of the versions if the mtime differs. A result that was rewritten before its deletion stays if its save left no marker, as an earlier release's does.
