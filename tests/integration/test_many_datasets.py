@@ -1,5 +1,9 @@
 """The agent's memory in a run that reads many datasets."""
 
+import random
+
+import pytest
+
 from tests.support.runs import Analysis
 
 MIB = 1 << 20
@@ -31,3 +35,27 @@ def test_agent_does_not_remember_the_reads_of_every_dataset(cluster, tmp_path):
         print(file=analysis.process.stdin, flush=True)
     analysis.finish()
     assert sizes[1] - sizes[0] < 32 * MIB
+
+
+@pytest.mark.parametrize("job_memory_mib", [768, 4096])
+def test_finished_datasets_do_not_evict_a_working_set(cluster, tmp_path, job_memory_mib):
+    files = {f"{index:04}.bin": bytes([index % 4]) * 3000 for index in range(FILE_COUNT)}
+    labels = [cluster.publish_files(files).label for _ in range(4)]
+    label = cluster.publish_files({"data": random.Random(0).randbytes(24 * MIB)}).label
+    code = f"""
+        import sys, pinch
+        for label in sys.argv[1:]:
+            dataset = pinch.open(label)
+            for number in range({FILE_COUNT}):
+                with dataset.open(f"{{number:04}}.bin") as file:
+                    file.read()
+        with pinch.open("{label}").open("data") as file:
+            for _ in range(60):
+                file.seek(0)
+                while file.read(1 << 18):
+                    pass
+    """
+    options = ["--no-mount", "--cache-budget", "32MiB", "--max-fetch", "100%"]
+    variables = {"SLURM_MEM_PER_NODE": str(job_memory_mib)}
+    outcome = Analysis(cluster, label, code, tmp_path, options, labels, variables=variables).finish()
+    assert outcome.report["bytes_fetched"] < 6 * 24 * MIB

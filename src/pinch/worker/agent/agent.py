@@ -213,7 +213,8 @@ class Agent:
 
     def _limit_session_memory(self) -> None:
         with self._services.record.prediction_guard:
-            self._memory.session_bytes = limit_session_memory(self._sessions, self._services.budget)
+            memory, budget = self._memory, self._services.budget
+            memory.set_session_bytes(limit_session_memory(self._sessions, budget, memory.has_refetches))
         self._loop.call_later(CHECK_SECONDS, self._limit_session_memory)
 
     def _announce_failure(self, error: PinchError) -> None:

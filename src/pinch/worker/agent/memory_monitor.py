@@ -49,6 +49,7 @@ class MemoryMonitor:
         self._prediction_processes: dict[int, Callable[[], None]] = {}  # By process ID, what kills each.
         self.shortage_callbacks: list[Callable[[], None]] = []  # Each ends optional processes.
         self.session_bytes = 0  # What the tier leaves for the state of further datasets.
+        self.has_refetches = False  # Whether the tier has been too small since `session_bytes` was set.
         self._scheduler = scheduler
         self._arena = arena
         self._on_resize = on_resize
@@ -67,10 +68,23 @@ class MemoryMonitor:
     def remove_prediction_process(self, process_id: int) -> None:
         self._prediction_processes.pop(process_id, None)
 
+    def set_session_bytes(self, session_bytes: int) -> None:
+        self.session_bytes = session_bytes
+        if self.has_refetches:  # They would continue until the next sample.
+            self.has_refetches = False
+            self._resize_tier()
+
     def check_refetches(self) -> None:
-        """Once the smaller tier doubles the traffic, end the prediction processes, or else use the margin."""
+        """Once the smaller tier doubles the traffic, end the prediction processes, or else use the margin.
+
+        The state of further datasets gives way too, through `has_refetches`.
+        """
         cache = self._scheduler.cache
-        if self.share.is_bounded and cache.avoidable_fetch_count * BLOCK_BYTES > MAX_AVOIDABLE_FETCH_BYTES:
+        if cache.avoidable_fetch_count * BLOCK_BYTES <= MAX_AVOIDABLE_FETCH_BYTES:
+            return
+        self.has_refetches = True
+        cache.reset_avoidable_fetches()
+        if self.share.is_bounded:
             if not self._prediction_processes:
                 self.share.has_margin = False
             self._suspend_prediction()

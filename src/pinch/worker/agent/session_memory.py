@@ -15,9 +15,12 @@ TIER_SHARE = 1 / 4
 MIN_RELEASE_BYTES = 64 << 10  # Each release uploads a trace segment, so it must not follow every few reads.
 
 
-def limit_session_memory(sessions: Sequence[Session], budget: Budget) -> int:
-    """Release the largest caches until the rest fits TIER_SHARE. Return the bytes that the tier must pay."""
-    max_bytes = TIER_SHARE * budget.memory_slot_count * BLOCK_BYTES
+def limit_session_memory(sessions: Sequence[Session], budget: Budget, has_refetches: bool = False) -> int:
+    """Release the largest caches until the rest fits TIER_SHARE. Return the bytes that the tier must pay.
+
+    With `has_refetches`, a working set needs that share too.
+    """
+    max_bytes = 0 if has_refetches else TIER_SHARE * budget.memory_slot_count * BLOCK_BYTES
     sizes = {session: session.count_cached_bytes() for session in sessions}
     last_read = max(sessions, key=lambda session: session.last_read_time)
     for session in sorted(sessions, key=sizes.__getitem__, reverse=True):
