@@ -6,9 +6,12 @@ import shutil
 
 import pytest
 
+from tests.integration.test_mount_command import get_helpers, start_mount
 from tests.integration.test_save import assert_refused, run_shell
 from tests.integration.test_save_conflicts import create_write_script, save_script
+from tests.libraries.test_mount_lifetime import kill_process
 from tests.support.cluster import create_dataset_name
+from tests.support.waiting import TIMEOUT_SECONDS
 
 FILES = {"array/0": b"0\n", "array/1": b"0\n", "raw": b"0\n"}
 
@@ -391,3 +394,42 @@ def test_rewrite_that_an_earlier_release_has_removed_is_a_deletion(cluster, tmp_
     assert result.returncode == 0, result.stderr
     cluster.run_pinch("save", output_directory, version.dataset_name)
     assert cluster.read_files(version.dataset_name).keys() == FILES.keys() - {"raw"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="deletions apply only at the run's own paths")
+@pytest.mark.parametrize(("suffix", "options"), [("-results", []), ("", ["--into", "task"])])
+def test_second_save_elsewhere_does_not_keep_a_deleted_result(cluster, tmp_path, suffix, options):
+    version = cluster.publish_files(FILES)
+    name = version.dataset_name + suffix
+    for script in ("echo 1 | tee old kept", "rm old; echo 1 > new"):
+        save_script(cluster, version, tmp_path / "output", script, name, "--overwrite", *options)
+    assert "old" not in map(os.path.basename, cluster.read_files(name))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="deletions are recorded when a mount ends")
+def test_second_save_does_not_keep_a_result_that_a_killed_mount_has_deleted(cluster, tmp_path):
+    version, output_directory = cluster.publish_files(FILES), tmp_path / "output"
+    name = version.dataset_name
+    save_script(cluster, version, output_directory, "echo 1 | tee old kept")
+    with start_mount(cluster, version, tmp_path) as mount:
+        (tmp_path / "data/old").unlink()
+        kill_process(get_helpers(mount)[1])
+        mount.wait(TIMEOUT_SECONDS)
+    save_script(cluster, version, output_directory, "echo 1 > new", name, "--overwrite")
+    assert "old" not in cluster.read_files(name)
+
+
+@pytest.mark.parametrize("is_array_inherited", [True, False])
+def test_chunks_of_a_deleted_version_are_saved_only_with_their_array(cluster, tmp_path, is_array_inherited):
+    files = {"raw": bytes(20_000), "a": b"", "b": b""}
+    version = cluster.publish_files(files | {"array/.zarray": b'{"dtype": "f4"}'})
+    name, output_directory = version.dataset_name, tmp_path / "output"
+    script = "echo 1 > array/0" if is_array_inherited else create_write_script("new/.zarray", "new/0", "1")
+    run_shell(cluster, version, output_directory, script)
+    cluster.publish_files(files | {"array/.zarray": b'{"dtype": "i4"}'}, name)
+    cluster.run_pinch("delete", version.label, "--force")
+    if is_array_inherited:
+        assert_refused(cluster, "array: the version in which the run has written", output_directory, name)
+    else:
+        cluster.run_pinch("save", output_directory, name)
+        assert cluster.read_files(name)["new/0"] == b"1\n"

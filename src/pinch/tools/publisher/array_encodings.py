@@ -24,13 +24,7 @@ async def check_array_encodings(
     is_replaced: Callable[[bytes], bool],
 ) -> None:
     """The run has written `chunk_paths` in `origin`. `is_replaced` accepts what the save replaces."""
-    parents = set(map(os.path.dirname, chunk_paths))
-    directories = {directory for parent in parents for directory in (*iterate_ancestors(parent), b"")}
-    paths = {
-        create_entry_key(path := os.path.join(directory, name)): path
-        for directory in directories
-        for name in (*ARRAY_METADATA_NAMES, b".zattrs")
-    }
+    paths = _list_metadata_paths(chunk_paths)
     old_entries, new_entries = await origin.find_items(paths), await base.find_items(paths)
     changed_directories = {
         os.path.dirname(path) for key, path in paths.items() if old_entries.get(key) != new_entries.get(key)
@@ -46,6 +40,32 @@ async def check_array_encodings(
                     f"run the analysis again on {base.version.label}, or exclude the array"
                 )
                 raise create_source_error(root, directory, problem)
+
+
+async def refuse_inherited_arrays(root: bytes, chunk_paths: Collection[bytes], base: VersionTree) -> None:
+    """For a run whose version is deleted: raise SourceError if `base` would supply a chunk's metadata."""
+    paths = _list_metadata_paths(chunk_paths)
+    for path in map(paths.__getitem__, await base.find_items(paths)):
+        directory, name = os.path.split(path)
+        is_inherited = name in ARRAY_METADATA_NAMES and not os.path.lexists(os.path.join(root, path))
+        if is_inherited and await _read_encoding(base, path):
+            problem = (
+                "the version in which the run has written chunks of that Zarr array is deleted, and "
+                f"{base.version.label} may encode it differently: run the analysis again on "
+                f"{base.version.label}, or use `pinch publish --base` if the array is unchanged"
+            )
+            raise create_source_error(root, directory, problem)
+
+
+def _list_metadata_paths(chunk_paths: Collection[bytes]) -> dict[bytes, bytes]:
+    """Return the possible metadata files above `chunk_paths`, by entry key."""
+    parents = set(map(os.path.dirname, chunk_paths))
+    directories = {directory for parent in parents for directory in (*iterate_ancestors(parent), b"")}
+    return {
+        create_entry_key(path := os.path.join(directory, name)): path
+        for directory in directories
+        for name in (*ARRAY_METADATA_NAMES, b".zattrs")
+    }
 
 
 async def _read_encoding(tree: VersionTree, path: bytes) -> list[object] | None:

@@ -16,7 +16,7 @@ from pinch.model.manifest import create_entry_key, parse_entry_key
 from pinch.model.protocol import MAX_COMMAND_CHARACTERS, Provenance
 from pinch.model.symlinks import resolve_path
 from pinch.tools.datasets.tree import VersionTree
-from pinch.tools.publisher.array_encodings import check_array_encodings
+from pinch.tools.publisher.array_encodings import check_array_encodings, refuse_inherited_arrays
 from pinch.tools.publisher.bookkeeping import OutputError, load_output_state
 from pinch.tools.publisher.derivation import Derivation
 from pinch.tools.publisher.exclusions import iterate_ancestors
@@ -190,9 +190,12 @@ class RunOutput(LocalSource):
             await self._merge_checker.check_inherited_arrays(
                 history, origin if self._filter.inherits_targets else None, self._is_hidden
             )
-        if origin and self._filter.inherits_targets:
+        if self._filter.inherits_targets:
             chunk_paths = list(filter(self.has_path, self._merge_checker.chunk_paths))
-            await check_array_encodings(self.root, chunk_paths, origin, base, self._is_replaced)
+            if origin:
+                await check_array_encodings(self.root, chunk_paths, origin, base, self._is_replaced)
+            else:
+                await refuse_inherited_arrays(self.root, chunk_paths, base)
         return spared_paths
 
     async def _classify_deleted_results(self, history: BaseHistory) -> tuple[set[bytes], set[bytes]]:
