@@ -8,4 +8,5 @@
 
 **Test.** `tests/integration/test_save_outputs.py::test_chunks_are_saved_only_into_an_array_with_the_same_encoding`.
 
-**Cost and limits.** Nothing is compared once the run's version is deleted.
+**Cost and limits.** Once the run's version is deleted, nothing can be compared, and that chunk was still saved. So `save` then refuses chunks of any array whose metadata the new version would inherit, even an unchanged one
+(`test_chunks_of_a_deleted_version_are_saved_only_with_their_array`). The message names `pinch publish --base` for that case.

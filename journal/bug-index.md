@@ -1,41 +1,31 @@
 # Index of bugs
 
-K1 to K32 were known at 820a07a, and those from F1 on were found since. F97 to F100 and F115 are unused. This page covers the 492 that have a file `bug-ID-*.md`.
+K1 to K32 were known at 820a07a, and those from F1 on were found since. F97 to F100 and F115 are unused. This page covers the 497 that have a file `bug-ID-*.md`.
 Each open bug has an expected failure below `tests/`, and a line in the README's [known issues](../README.md#known-issues). Most are the remainder of a bug that is otherwise fixed.
 
-## Fixed: 426
+## Fixed: 417
 
-K1–K4, K6, K13, K15, K17–K22, K24, K26, K27, K29, K30, F1, F3–F36, F38, F39, F41–F54, F56–F85, F87–F96, F101–F114, F116, F117, F119–F158, F160–F163,
-F165–F170, F172–F175, F177–F184, F186, F187, F189–F192, F195–F197, F199–F204, F206–F209, F211–F218, F220–F234, F236, F237, F240–F252, F254, F256–F274,
-F276–F278, F280–F282, F284–F286, F289–F309, F311, F312, F314, F317–F322, F325–F327, F329, F331–F342, F344–F364, F366, F368–F388, F390, F392–F395,
-F397–F402, F404, F405, F407–F410, F414–F416, F418–F426, F428–F430, F433–F455, F457–F464, F470.
+K1–K4, K6, K13, K15, K17, K19–K22, K24, K26, K27, K29, K30, F1, F3–F36, F38, F39, F41–F54, F56–F71, F73–F85, F87–F89, F91–F96, F101–F114, F116, F117,
+F119–F158, F160, F162, F163, F165–F170, F172–F175, F177–F184, F186, F187, F189, F190, F192, F195–F197, F199–F204, F206–F209, F211–F218, F220–F234,
+F236, F237, F240–F242, F244–F252, F254, F257–F273, F276, F277, F280–F282, F284, F285, F289–F309, F311, F312, F314, F317–F322, F325–F327, F329,
+F331–F342, F344–F353, F355–F364, F366, F368–F388, F390, F392–F395, F397–F402, F404, F405, F407–F410, F414–F416, F418–F426, F429, F430, F433–F443,
+F446–F455, F457–F470.
 
-These have a remainder in their file, with no expected failure and no known issue:
+These have a remainder in their file that was not reproduced or is outside the guarantees, so they have no expected failure and no known issue:
 
 | Bug | Remainder |
 | --- | --- |
-| [K18](bug-K18-hung-scratch-disk.md) | A scratch disk that hangs during the reservation of an explicit budget is waited for |
-| [K19](bug-K19-study-start.md) | The fixes were not measured with 1,500 workers |
-| [F3](bug-F3-disk-from-before-a-restore.md), [F368](bug-F368-outdated-catalog-catches-up.md) | Two rolled-back metadata disks can go unnoticed, as the guarantees say |
-| [F72](bug-F72-pins-of-pickles-and-jobs.md) | A submitted job lacks a pin that only another process of the run has made since the submitter's last open |
-| [F90](bug-F90-process-limits.md) | A spin that does I/O is not detected |
-| [F116](bug-F116-full-disk-blocks-recovery.md) | The replicas wait if another program fills the space that a recovery has freed |
-| [F161](bug-F161-large-backup-cannot-be-restored.md) | One revocation of over about 3,300 `node` tokens is refused |
-| [F191](bug-F191-child-with-own-environment.md) | With a finite hard `ulimit -x`, a child with an environment of its own survives the kill of its run |
-| [F241](bug-F241-df-starts-an-agent.md) | `du` on an ended run's mount starts an agent |
-| [F243](bug-F243-orphaned-pool-keeps-run.md) | A plain fork keeps a killed script's run |
-| [F256](bug-F256-pool-hangs-after-sigbus.md), [F274](bug-F274-pool-hangs-on-stored-path.md) | A pool can still hang after SIGBUS if the mount server dies |
-| [F278](bug-F278-temporary-path-has-gap.md) | At the end of a concurrent run, a tree walk from the top of its temporary path can miss files |
-| [F286](bug-F286-tasks-that-remove-one-file.md) | Two runs that replace a file with others of new names are both saved, unless those look like a table's parts |
-| [F320](bug-F320-open-fails-while-temporary-path-closes.md) | By reading, a file that is opened just before a temporary path's unmount can give status 69 |
-| [F354](bug-F354-flipped-revision-loses-versions.md) | A replica with a flipped bit can answer reads from its own copy until its peers or its scrub contradict it |
-| [F445](bug-F445-saved-virtual-dataset-gives-fill-values.md) | `pinch publish` still stores a virtual dataset with sources under `{data}` |
+| [K19](bug-K19-study-start.md) | Not measured: the fixes with 1,500 workers |
+| [F3](bug-F3-disk-from-before-a-restore.md), [F368](bug-F368-outdated-catalog-catches-up.md) | Outside the guarantees: two rolled-back metadata disks can go unnoticed |
+| [F116](bug-F116-full-disk-blocks-recovery.md) | Outside the guarantees: after a crash of all replicas, they wait if another program fills the space that the recovery has freed |
+| [F241](bug-F241-df-starts-an-agent.md) | Not reproduced: `du` on an ended run's mount may start an agent |
+| [F320](bug-F320-open-fails-while-temporary-path-closes.md) | Not reproduced: a file that is opened just before a temporary path's unmount may give status 69 |
 
 ## Closed without a change of the code: 2
 
 [K16](bug-K16-long-run.md) was not reproduced. For [F367](bug-F367-run-while-replicas-restart.md), the runbook was corrected: a run that starts while all replicas are stopped exits with 69.
 
-## Tried and failed, or proved: 64
+## Tried and failed, or proved: 67
 
 | Bug | What remains | Effect | Evidence | Expected failure |
 | --- | --- | --- | --- | --- |
@@ -56,7 +46,7 @@ These have a remainder in their file, with no expected failure and no known issu
 | [F37](bug-F37-export-mixes-versions.md) | An export keeps another dataset's file in a copy without extended attributes | Wrong answer | Attempt, proof | `integration/test_export_versions.py::test_copy_without_a_record_is_not_mixed_with_another_dataset` |
 | [F40](bug-F40-save-keeps-stale-chunks.md), [F171](bug-F171-save-refuses-regions-of-one-array.md) | A saved rerun keeps earlier files that look like another task's | Wrong answer | Attempt, proof | `integration/test_save.py::test_rerun_is_not_merged_with_the_earlier_result` |
 | [F55](bug-F55-background-writer-cut-off.md) | A background process that first writes after another run has written gets `EROFS` | Lost write | Attempt, proof | `faults/test_mount_limits.py::test_idle_background_writer_keeps_its_file_after_a_later_run` |
-| [F86](bug-F86-budget-for-each-dataset.md) | A reading process keeps about 1 MiB of manifest pages for each dataset, outside the budget | Memory | Attempt, proof | `unit/test_session_pages.py::test_decoded_pages_of_a_reading_process_do_not_grow_with_its_datasets` |
+| [F86](bug-F86-budget-for-each-dataset.md) | A reading process keeps about 1 MiB of manifest pages for each dataset, outside the budget, and the agent about 0.3 MiB | Memory | Attempt, proof | `unit/test_session_pages.py::test_decoded_pages_of_a_reading_process_do_not_grow_with_its_datasets`, `unit/test_session_pages.py::test_state_of_very_many_datasets_fits_the_budget` |
 | [F118](bug-F118-restore-revives-ended-runs.md) | For 30 days after a restore, `delete` needs `--force` | Refusal | Proof | `faults/test_restore_faults.py::test_restored_version_without_a_job_is_deleted_without_force` |
 | [F159](bug-F159-cut-off-publisher-stays-registered.md) | A run that reaches no replica at its end blocks `delete` | Refusal | Proof | `faults/test_known_issues.py::test_run_that_is_cut_off_at_its_end_does_not_block_deletion` |
 | [F164](bug-F164-old-backup-replaces-later-survivor.md) | An earlier release's backup is refused if it differs from a surviving disk only in tags | Refusal | Proof | `faults/test_restore_faults.py::test_later_backup_without_a_revision_is_restored_if_only_tags_differ` |
@@ -77,6 +67,7 @@ These have a remainder in their file, with no expected failure and no known issu
 | [F275](bug-F275-stat-misses-own-changes.md) | A mapping under a stored path misses the run's own mapped write | Wrong answer | Proof | `faults/test_mount_limits.py::test_mapping_under_a_stored_path_shows_an_own_write_to_a_mapping` |
 | [F279](bug-F279-late-write-lost-while-next-run-reads.md) | A late write gets `EROFS` if a run that only reads keeps the directory for 18 s | Lost write | Attempt | `integration/test_late_writes.py::test_late_write_outlasts_a_long_run_that_only_reads` |
 | [F283](bug-F283-tree-walk-after-lazy-unmount.md) | Tree walks and `realpath` find nothing after a lazy unmount | Wrong answer | Attempt | `integration/test_mount_server.py::test_tree_walk_and_real_path_find_a_file_after_a_lazy_unmount` |
+| [F286](bug-F286-tasks-that-remove-one-file.md) | Two runs that replace a file with others of new names are both saved, unless those look like a table's parts | Wrong answer | Attempt | `integration/test_save_conflicts.py::test_file_that_is_no_table_part_is_replaced_by_only_one_of_two_runs` |
 | [F287](bug-F287-save-from-blames-unrelated-run.md) | `save --from` refuses results that the user has tidied during a later failed run | Refusal | Proof | `integration/test_save_conflicts.py::test_results_are_tidied_during_an_unrelated_run` |
 | [F288](bug-F288-tar-with-zero-tail.md) | A tar file whose tail is zeros from its last member on is imported | Wrong answer | Proof | `integration/test_import_archives.py::test_tar_with_zeros_from_its_last_member_is_refused` |
 | [F310](bug-F310-tasks-that-clear-a-cache.md) | Of tasks that clear a common directory of table parts, only one is saved | Refusal | Attempt, proof | `integration/test_save_conflicts.py::test_tasks_that_clear_a_common_cache_save_their_own_results` |
@@ -101,11 +92,26 @@ These have a remainder in their file, with no expected failure and no known issu
 | [F427](bug-F427-growth-before-upgrade-blocks-appends.md) | A growth to a second machine under an earlier release fails appends until it ends, if the storage nodes have changed before | Refusal | Attempt | `unit/test_audit_machines.py::test_original_owners_stay_distinct_if_an_earlier_release_has_written_the_growth` |
 | [F431](bug-F431-overtaking-threads.md) | Lookahead loses a pool whose threads always overtake each other | Speed | Attempt | `unit/test_lookahead.py::test_pool_whose_threads_always_overtake_each_other_is_forecast` |
 | [F432](bug-F432-suspended-run-blocks-other-mount.md) | A run that is suspended during a request under a stored path blocks that file or directory for the path's run | Wait | Attempt | `integration/test_suspended_reader.py::test_directory_changes_while_a_suspended_run_looks_up_a_name_in_it` |
-| [F456](bug-F456-program-of-script-reads-later-version.md) | Without a launcher, a program reads the latest version if its environment was copied before the first open, or if only workers have opened the dataset | Wrong answer | Attempt | `libraries/test_indirect_readers.py::test_program_of_the_main_process_joins_the_run_that_a_worker_has_started` |
+| [F444](bug-F444-continued-output-keeps-deleted-results.md) | A second save keeps a deleted result with `--into`, in another dataset, or after a killed `pinch mount` | Wrong answer | Attempt, one idea untried | `integration/test_save_outputs.py::test_second_save_elsewhere_does_not_keep_a_deleted_result`, `integration/test_save_outputs.py::test_second_save_does_not_keep_a_result_that_a_killed_mount_has_deleted` |
+| [F445](bug-F445-saved-virtual-dataset-gives-fill-values.md) | Except from an output directory, `pinch publish` stores a virtual dataset with sources under `{data}` | Wrong answer | Attempt, one idea untried | `libraries/test_saved_virtual_datasets.py::test_virtual_dataset_that_is_published_from_another_directory_finds_its_source` |
+| [F456](bug-F456-program-of-script-reads-later-version.md) | Without a launcher, a program reads the latest version if its environment was copied before the first open, or if only workers have opened the dataset | Wrong answer | Attempt | `libraries/test_indirect_readers.py::test_program_of_the_main_process_joins_the_run_that_a_worker_has_started`, `libraries/test_indirect_readers.py::test_program_joins_the_run_whose_dataset_only_a_worker_has_opened` |
 
-## Not reached: 0
+## Not reached: 11
 
-None.
+These remainders are reproduced, but no fix was built for them.
+
+| Bug | What remains | Effect | Expected failure |
+| --- | --- | --- | --- |
+| [K18](bug-K18-hung-scratch-disk.md) | A scratch disk that hangs during the reservation of an explicit budget is waited for | Wait | `integration/test_scratch_faults.py::test_run_starts_if_its_scratch_disk_hangs_during_the_reservation` |
+| [F72](bug-F72-pins-of-pickles-and-jobs.md) | A submitted job lacks a pin that only another process of the run has made since the submitter's last open | Wrong answer | `libraries/test_travelling_pins.py::test_submitted_job_reads_a_version_that_only_a_worker_has_opened` |
+| [F90](bug-F90-process-limits.md) | A spin that does I/O is not detected | Wait | `integration/test_hung_helpers.py::test_run_ends_if_its_agent_spins_with_writes` |
+| [F161](bug-F161-large-backup-cannot-be-restored.md) | One revocation of over about 3,300 `node` tokens is refused | Refusal | `faults/test_restore_faults.py::test_user_with_thousands_of_node_tokens_is_revoked` |
+| [F191](bug-F191-child-with-own-environment.md) | With a finite hard `ulimit -x`, a child with an environment of its own survives the kill of its run | Wrong answer | `integration/test_failure_propagation.py::test_kill_of_the_launcher_ends_all_descendants_under_a_finite_lock_limit` |
+| [F243](bug-F243-orphaned-pool-keeps-run.md) | A plain fork keeps a killed script's run | Refusal | `libraries/test_process_tree.py::test_run_of_a_killed_script_ends_although_a_plain_fork_remains` |
+| [F256](bug-F256-pool-hangs-after-sigbus.md), [F274](bug-F274-pool-hangs-on-stored-path.md) | A pool hangs after SIGBUS if the mount server has died | Wait | `integration/test_mount_server.py::test_pool_whose_worker_gets_sigbus_ends_after_a_kill_of_the_server` |
+| [F278](bug-F278-temporary-path-has-gap.md) | At the end of a concurrent run, a tree walk from the top of its temporary path can miss files | Wrong answer | `integration/test_stored_paths.py::test_tree_walk_of_a_temporary_path_has_no_gap_at_the_end_of_its_run` |
+| [F354](bug-F354-flipped-revision-loses-versions.md) | A replica with a flipped bit can answer reads from its own copy until its peers or its scrub contradict it | Wrong answer | `faults/test_store_confirmation.py::test_damaged_member_answers_no_read_from_its_own_copy` |
+| [F428](bug-F428-url-as-file-system-argument.md) | Pickled Parquet references read the latest version of a dataset that the run had not opened | Wrong answer | `libraries/test_indirect_readers.py::test_pickle_of_unread_parquet_references_resolves_their_dataset` |
 
 ## Promises that have changed
 
@@ -121,7 +127,7 @@ The open bugs above are exceptions to the promises that they name, and [K30](bug
 | P16 | A rerun of a killed publish creates no duplicate | It is refused if it cannot tell its own commit from a rollback (F461) |
 | P18 | Only the loss of half of the files needs `--allow-removal` | So does a publish from an earlier version's mount that undoes a later change (F41) |
 | P19 | A change through `mmap` during a publish is an error | Except one on tmpfs that is undone between two reads (K5) |
-| P23 | A failed run's output is not published | That is a run with status 69 or 74, or a killed one (C6). Also refused: UTF-16 tokens, and an append that drops a run's deletions (F227, F357) |
+| P23 | A failed run's output is not published | That is a run with status 69 or 74, or a killed one (C6). Also refused: UTF-16 tokens, an append that drops a run's deletions, and an output directory with a virtual dataset under `{data}` (F227, F357, F445) |
 | P24 | A name's wildcards also matched slashes | They match within one name (F29) |
 | P25 | An append takes time for its change, and directories keep the base's time | The nodes hash the whole dataset first (K1). A directory that changes gets the current time (F43) |
 | P26 | An append fails only for a conflict | A replacement also fails if its first base is collected meanwhile (F242) |
