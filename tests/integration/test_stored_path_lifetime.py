@@ -133,6 +133,43 @@ def test_file_is_opened_under_a_temporary_path_just_before_its_unmount(start_int
     first.finish()
 
 
+# The standby thread starts after the unmount, and the next mount on the path gets the same device number.
+LATE_STANDBY = """
+import os, time
+from pinch.worker.mount import default_paths, mountpoint, standby
+hold_connection = standby.Standby.hold_connection
+def hold_connection_after_unmount(self):
+    while mountpoint.is_mounted(self._path):
+        time.sleep(0.01)
+    hold_connection(self)
+    os.mkdir(os.path.dirname(__file__) + "/returned")
+standby.Standby.hold_connection = hold_connection_after_unmount
+class MountsWithOneDevice:
+    def __getattr__(self, name):
+        return getattr(mountpoint, name)
+    def get_mount_device(self, path):
+        return mountpoint.get_mount_device(path) and "0:1"
+default_paths.mountpoint = MountsWithOneDevice()
+"""
+
+
+def test_unmount_fails_a_run_although_the_next_mount_has_the_same_device(
+    start_interactive, tmp_path, monkeypatch
+):
+    first = start_interactive()
+    (tmp_path / "sitecustomize.py").write_text(LATE_STANDBY)
+    with monkeypatch.context() as patch:
+        patch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+        second = start_interactive()
+    subprocess.run(["umount", "-l", first.path], check=True)
+    wait_until((tmp_path / "returned").exists)
+    third = start_interactive()
+    assert third.evaluate(f"open('{first.path}/value').read()") == "'one'"
+    assert "it was unmounted" in second.finish(69).stderr
+    first.finish(69)
+    third.finish()
+
+
 @pytest.mark.parametrize("is_busy", [False, True])
 def test_run_that_starts_after_a_lazy_unmount_finds_a_stored_path(start_interactive, is_busy):
     first, second = start_interactive(), start_interactive()

@@ -50,6 +50,13 @@ def replace_link(link: str, target: str) -> None:
         os.replace(temporary_link, link)
 
 
+def read_socket_time(version_path: str) -> int | None:
+    """Each mount on `version_path` binds a new socket, whereas the kernel reuses device numbers."""
+    with contextlib.suppress(FileNotFoundError):
+        return os.stat(get_socket_path(version_path)).st_mtime_ns
+    return None
+
+
 def iterate_temporary_paths(version_directory: str, is_nested: bool) -> Iterator[str]:
     """Yield candidates for a run in a namespace: those in `version_directory`, and then unique ones.
 
@@ -68,7 +75,8 @@ class DefaultPaths:
         self._own_paths: set[str] = set()
         self._has_namespace = False
         self._tokens: dict[str, bytes] = {}  # By the path of each mount on which this run depends.
-        self._joined_devices: dict[str, str] = {}  # Of those that were mounted in this mount namespace.
+        # The device number and the socket's time of those that were mounted in this mount namespace.
+        self._joined_mounts: dict[str, tuple[str, int | None]] = {}
 
     @functools.cached_property
     def _locks(self) -> PathLocks:
@@ -115,8 +123,12 @@ class DefaultPaths:
 
     def find_unmount_failure(self) -> str | None:
         """Call this before `Mount.detach`, while this run's servers hold the joined connections."""
-        for path, device in self._joined_devices.items():
-            if mountpoint.get_mount_device(path) != device:
+        for path, (device, socket_time) in self._joined_mounts.items():
+            # A cleaner of /tmp may have removed the socket.
+            if mountpoint.get_mount_device(path) != device or read_socket_time(path) not in (
+                socket_time,
+                None,
+            ):
                 return (
                     f"the analysis may have followed a stored path to {path}, but it was unmounted. "
                     "Repeat this run"
@@ -190,7 +202,7 @@ class DefaultPaths:
             self._locks.unlock_dependents(path)
         if path != version_path:
             if device := mountpoint.get_mount_device(version_path):
-                self._joined_devices[version_path] = device
+                self._joined_mounts[version_path] = device, read_socket_time(version_path)
             print_notice(f"{label} is at {path}, since another run is using {version_path}")
         # An empty directory would pass for the version.
         return point._replace(keeps_directory=False), descriptors._replace(shared=shared)
