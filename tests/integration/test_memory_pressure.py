@@ -1,6 +1,8 @@
 """An analysis gets the memory that the cache and the prediction process hold, without an OOM kill."""
 
 import contextlib
+import os
+import subprocess
 import zlib
 
 import psutil
@@ -230,6 +232,42 @@ def test_scans_of_a_working_set_within_the_budget_fetch_it_less_than_twice(clust
             cluster, version.label, code, tmp_path, ["--cache-budget", "32MiB"], (), cgroup.build_prefix()
         ).finish()
     assert outcome.report["bytes_fetched"] <= 48 * MIB
+
+
+@pytest.mark.parametrize("constraint", ["tmpfs", "file_size_limit", "free_space"])
+def test_budget_is_admitted_without_scratch_space_for_the_margin(cluster, tmp_path, constraint):
+    """In 256 MiB, a budget of 128 MiB has a disk tier of 64 MiB, or 69.5 MiB with the margin."""
+    content = create_random_bytes(CONTENT_BYTES, 1)
+    version = cluster.publish_files({"data.bin": content})
+    code = """
+        import os, zlib
+        for _ in range(2):
+            checksum = 0
+            with open(os.environ["PINCH_DATA"] + "/data.bin", "rb") as file:
+                while data := file.read(1 << 20):
+                    checksum = zlib.crc32(data, checksum)
+            print(checksum)
+    """
+    with contextlib.ExitStack() as stack:
+        prefix, variables = [], {}
+        if constraint == "tmpfs":
+            variables["PINCH_CACHE_DIR"] = "/dev/shm"
+        elif constraint == "file_size_limit":
+            prefix = ["prlimit", f"--fsize={64 * MIB}"]
+        else:
+            image, directory = tmp_path / "scratch.img", tmp_path / "scratch"
+            directory.mkdir()
+            subprocess.run(["mkfs.ext4", "-q", "-m0", image, "100M"], check=True)
+            subprocess.run(["mount", "-o", "loop", image, directory], check=True)
+            stack.callback(subprocess.run, ["umount", "--lazy", directory], check=True)
+            status = os.statvfs(directory)
+            with (directory / "other.bin").open("wb") as file:
+                os.posix_fallocate(file.fileno(), 0, status.f_bavail * status.f_frsize - 67 * MIB)
+            variables["PINCH_CACHE_DIR"] = str(directory)
+        prefix = [*stack.enter_context(create_memory_cgroup(256 * MIB)).build_prefix(), *prefix]
+        options = ["--cache-budget", "128MiB"]
+        outcome = Analysis(cluster, version.label, code, tmp_path, options, (), prefix, variables).finish()
+    assert outcome.stdout.split() == [str(zlib.crc32(content))] * 2
 
 
 @pytest.mark.parametrize(("limit_mib", "budget"), [(900, "32MiB"), (512, "16MiB"), (244, None)])

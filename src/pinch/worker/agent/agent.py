@@ -80,12 +80,15 @@ class Agent:
         self._is_finished = False
         self._poll_seconds = MIN_POLL_SECONDS
         self._admissions = admissions
-        nominal_budget, budget = budget, fit_budget_to_cgroup(budget)
-        self._arena = GuardedArena(budget.memory_slot_count)
+        nominal_budget = budget
         self._scratch_file = None
         if budget.disk_slot_count:
             size, is_reserved = budget.disk_slot_count * BLOCK_BYTES, settings.budget_bytes is not None
             self._scratch_file = ScratchFile(get_cache_directory(), size, is_reserved)
+            fitted_budget = fit_budget_to_cgroup(budget)
+            if self._scratch_file.try_extend(fitted_budget.disk_slot_count * BLOCK_BYTES):
+                budget = fitted_budget
+        self._arena = GuardedArena(budget.memory_slot_count)
         disk_file = self._scratch_file if lease is None else lease.lane.store.file
         scheduler = Scheduler(budget)
         self._memory = MemoryMonitor(nominal_budget, scheduler, self._arena, self._schedule_step)

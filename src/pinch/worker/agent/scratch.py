@@ -209,6 +209,23 @@ class ScratchFile(BlockFile):
             ) from None
         with contextlib.suppress(OSError):  # Some file systems have no direct I/O.
             fcntl.fcntl(self.descriptor, fcntl.F_SETFL, os.O_DIRECT)
+        self._directory, self._size, self._is_reserved = directory, size, is_reserved
+
+    def try_extend(self, size: int) -> bool:
+        """Before the first write, grow to `size` bytes if the file is on a disk that allows it."""
+        if size <= self._size:
+            return True
+        try:
+            if size > get_file_size_limit() or is_in_memory(self.descriptor, self._directory):
+                return False
+            if self._is_reserved:
+                if get_free_bytes(self.descriptor) < size - self._size:
+                    return False
+                os.posix_fallocate(self.descriptor, self._size, size - self._size)
+        except OSError:
+            return False
+        self._size = size
+        return True
 
     def close(self) -> None:
         self._file.close()
