@@ -16,7 +16,7 @@ but raised shuffled passes over 48 MiB from about 78 to 85 MiB, and was not kept
 **A budget with a disk tier** also lost the 6 MiB, for which the lower bound of `test_open_file_of_ten_budgets_stays_within_the_budget` had been lowered from 32 to 29 MiB.
 Its disk tier now gets those slots, and the bound is 32 MiB again.
 
-**Cost.** Without a disk tier, such a run refetches up to 16 MiB once, and then takes the 4 to 6 MiB more than at 585ef15 that K14 describes. With one, it reserves up to 6 MiB more scratch space, within its budget.
+**Cost.** Without a disk tier, such a run refetches up to 16 MiB once, and then takes the 4 to 6 MiB more than at 585ef15 that K14 describes. With one, it reserves up to 6 MiB more scratch space, within its budget, where the disk allows it ([F471](bug-F471-moved-margin-refuses-run.md)).
 
 **Test.** `integration/test_memory_pressure.py`: `test_working_set_within_the_budget_stays_cached` and `test_scans_of_a_working_set_within_the_budget_fetch_it_less_than_twice`.
 `unit/test_memory_pressure.py`: `test_refetches_count_as_avoidable_before_they_are_read` and `test_disk_tier_gets_the_slots_that_the_margin_displaces`.

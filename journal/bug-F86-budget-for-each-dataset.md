@@ -23,6 +23,19 @@ The agent now ends that run at 72 MiB. About 19 MiB of that are the sets, for wh
 **Cost.** A released dataset's predictors start anew, and the smaller tier prefetches less. Reading 40 datasets in turn transferred 40.5 MiB instead of 18.3 under a 16 MiB budget, and the same under 64 MiB.
 A rerun over 8 datasets under 4 MiB had about 650 misses instead of 380. A run of one dataset is unchanged.
 
+**Cost with many barely read datasets.** The tier also pays 192 KiB for each session, which [F470](bug-F470-finished-datasets-evict-working-set.md) cannot release. A working set that no longer fits beside them is fetched again.
+Each run below reads one file of 3,000 bytes in each dataset, and then makes 30 passes over one file, with `pinch run --no-mount --max-fetch 100%` and no cgroup limit of its own. The figures are MiB transferred.
+
+| Datasets | Working set | `--cache-budget` | be68c76 | Before F470 (the tester's run) | After F470 (two runs) |
+| --- | --- | --- | --- | --- | --- |
+| 20 | 12 MiB | 16 MiB | 12 | 166 | 12, 86 |
+| 40 | 24 MiB | 32 MiB | 24 | 383 | 222, 574 |
+| 60 | 48 MiB | 64 MiB | 48 | 380 | 249, 524 |
+| 60 | 48 MiB | 128 MiB | 48 | | 48, 48 |
+
+The tester saw 7 to 14 times the traffic of be68c76. After F470 it is 1 to 24 times, and varies widely between runs, so F470 does not lower this cost. The fix was kept:
+be68c76 avoided those fetches by holding the sessions outside the budget, which can get a job killed, whereas refetches only cost time and traffic, and a larger budget ends them.
+
 ## Attempts
 
 **Open: the reader's pages.** A reading process keeps 16 decoded pages of each dataset, which was 1 MiB each in the run above. One cache of 64 pages for the whole process was built. With 40 datasets
