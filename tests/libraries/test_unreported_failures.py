@@ -354,6 +354,24 @@ def test_interrupt_ends_a_read_that_is_stalled_in_another_thread(start_script):
     assert process.returncode != 0
 
 
+def test_interrupt_ends_a_stalled_read_in_a_run_that_a_worker_has_started(start_script):
+    process = start_script("""
+        import pinch
+        signal.signal(signal.SIGINT, signal.default_int_handler)
+        with multiprocessing.get_context("fork").Pool(1) as pool:
+            code = "import pinch; pinch.open(name, max_fetch='100kB', stall_timeout=10_000)"
+            pool.apply(exec, [code, {"name": ARGUMENTS[0]}])
+        future = concurrent.futures.ThreadPoolExecutor().submit(count_bytes, {})
+        print("submitted", flush=True)
+        future.result()
+    """)
+    read_line_with(process.stdout, "submitted")
+    read_line_with(process.stderr, "pinch limit")
+    process.send_signal(signal.SIGINT)
+    assert "KeyboardInterrupt" in process.communicate(timeout=TIMEOUT_SECONDS)[1]
+    assert process.returncode != 0
+
+
 @pytest.mark.parametrize(
     "body, expected_outcome",
     [
