@@ -108,7 +108,7 @@ def test_outer_filesystem_equals_its_copies_unless_they_have_another_version(run
 pinch.open(f"{name}@NUMBER")
 filesystems = [
     fsspec.filesystem("reference", fo=references),
-    fsspec.filesystem("reference", fo=references, fs={"pinch": {}}),
+    fsspec.filesystem("reference", fo=references | {"other": "text"}, fs={"pinch": {}}),
     fsspec.filesystem("dir", path=name, target_protocol="pinch"),
     fsspec.filesystem("zip", fo=archive_url),
     create_outer("dir", "zip", {"fo": archive_url}, path="/"),

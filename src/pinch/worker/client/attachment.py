@@ -24,7 +24,7 @@ from pinch.model.names import parse_reference
 from pinch.worker.client import failures, own_record
 from pinch.worker.client.dask_pins import has_dask_worker, is_dask_service
 from pinch.worker.client.deferred_reader import DeferredReader
-from pinch.worker.client.process_tree import find_main_pid, has_had_agent
+from pinch.worker.client.process_tree import find_main_pid, get_tree_address, has_had_agent
 from pinch.worker.client.reader import AgentClient, VersionReader
 from pinch.worker.client.received_pins import add_received_pin, find_received_pin
 from pinch.worker.client.submitted_jobs import is_submitted_job
@@ -308,10 +308,16 @@ def leave_submitting_run() -> None:
     os.environ.pop(failures.MAIN_PID_VARIABLE, None)
 
 
+def is_own_script_agent(address: str) -> bool:
+    """Whether this is the main process of the agent's script. Its Ctrl-C needs the hook of script_run.py."""
+    pid = os.getpid()
+    return os.environ.get(failures.MAIN_PID_VARIABLE) == str(pid) and address == get_tree_address(pid)
+
+
 def connect_to_agent(reference: str, options: AgentOptions) -> AgentClient:
     if (address := os.environ.get(AGENT_ADDRESS_VARIABLE)) and is_submitted_job(address):
         leave_submitting_run()
-    elif address:
+    elif address and not is_own_script_agent(address):
         try:
             return failures.HandleClient(address)
         except AgentLostError:

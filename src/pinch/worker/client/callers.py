@@ -43,6 +43,17 @@ def is_zarr_key_listing(caller: FrameType | None) -> bool:
     )
 
 
+def is_zarr_copy() -> bool:
+    """zarr 3 makes a file system asynchronous through its JSON. That copy stays in this process."""
+    frames = traceback.walk_stack(sys._getframe())
+    return any(get_module_name(frame).startswith("zarr.storage.") for frame, _ in frames)
+
+
+def is_block_cache(caller: FrameType | None) -> bool:
+    """fsspec's whole-file caches are in the same module, but override this method."""
+    return caller is not None and caller.f_code.co_qualname == "CachingFileSystem._open"
+
+
 def is_duckdb_glob(caller: FrameType | None) -> bool:
     """DuckDB is native code, so `caller` is absent, or is in a call whose expression does not name `glob`."""
     if "duckdb" not in sys.modules or not has_duckdb_native_frame():

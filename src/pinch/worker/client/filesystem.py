@@ -21,9 +21,10 @@ from pinch.worker.client.attachment import forward_pins, get_reader, get_run_pin
 from pinch.worker.client.callers import (
     ListedPath,
     follows_local_symlinks,
-    get_module_name,
     get_package_name,
+    is_block_cache,
     is_duckdb_glob,
+    is_zarr_copy,
     is_zarr_key_listing,
     protect_handler_errors,
 )
@@ -32,7 +33,8 @@ from pinch.worker.client.dask_pins import has_dask_worker
 from pinch.worker.client.dataset import Dataset, convert_to_seconds, parse_options
 from pinch.worker.client.duckdb_glob import expand_duckdb_pattern
 from pinch.worker.client.file import LazyFile
-from pinch.worker.client.outer_filesystems import wrap_comparison, wrap_serializers
+from pinch.worker.client.outer_comparison import wrap_comparison
+from pinch.worker.client.outer_filesystems import wrap_serializers
 from pinch.worker.client.paths import create_os_error, is_path_error
 from pinch.worker.client.reader import VersionReader
 from pinch.worker.client.zarr2_pickles import register_reducers
@@ -40,7 +42,6 @@ from pinch.worker.ipc.pins import Pin, Pins, create_pins
 
 # A path up to the end of its last component with a wildcard.
 WILDCARD_PREFIX_PATTERN = re.compile(r".*[*?\[][^/]*", re.DOTALL)
-CACHE_MODULE_NAME = "fsspec.implementations.cached"
 PICKLE_OPTIONS = ("dataset_names", "pins")
 REDUNDANT_COMPONENT_PATTERN = re.compile(r"/\.?(?=/)")
 
@@ -137,10 +138,13 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
         return make_instance, (type(self), self.storage_args, options), state
 
     def to_dict(self, **kwargs: Any) -> dict[str, Any]:
-        """`to_json` calls this. zarr 3 copies some outer file systems that way, with this one in them."""
+        """`to_json` calls this. A copy without `pins` follows those that its run makes later."""
+        result: dict[str, Any] = super().to_dict(**kwargs)
+        if self._pins is None and is_zarr_copy():
+            return result
         options = self.create_pickle_options()
         pins = {key: list(pin) for key, pin in options["pins"].items()}
-        return {**super().to_dict(**kwargs), "dataset_names": options["dataset_names"], "pins": pins}
+        return result | {"dataset_names": options["dataset_names"]} | ({"pins": pins} if pins else {})
 
     def mention_paths(self, paths: Iterable[str]) -> None:
         """Make `create_pickle_options` resolve the references of `paths`."""
@@ -335,7 +339,7 @@ class PinchFileSystem(AbstractFileSystem):  # type: ignore[misc]
     def _open(self, path: str, mode: str = "rb", **kwargs: Any) -> LazyFile:
         if mode != "rb":
             raise create_os_error(errno.EROFS, path)
-        if "cache_type" in kwargs and get_module_name(sys._getframe().f_back) == CACHE_MODULE_NAME:
+        if "cache_type" in kwargs and is_block_cache(sys._getframe().f_back):
             raise UsageError(f"blockcache:: cannot read {path}: use pinch:// alone, which has its own cache")
         dataset, _, relative_path = self._resolve_path(path)
         return dataset.open(relative_path)

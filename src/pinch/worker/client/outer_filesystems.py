@@ -11,8 +11,11 @@ from typing import Any
 
 from fsspec import AbstractFileSystem, get_filesystem_class
 
+from pinch.worker.client.callers import is_zarr_copy
+
 OUTER_MODULE_NAMES = frozenset(
-    f"fsspec.implementations.{name}" for name in ("cached", "dirfs", "libarchive", "reference", "tar", "zip")
+    f"fsspec.implementations.{name}"
+    for name in ("asyn_wrapper", "cached", "dirfs", "libarchive", "reference", "tar", "zip")
 )
 URL_PREFIX = "pinch://"
 
@@ -44,51 +47,63 @@ def wrap_serializers() -> None:
     AbstractFileSystem.to_dict = convert_to_dict_with_pins
 
 
-@functools.cache
-def wrap_comparison() -> None:
-    """Compare zarr 3's asynchronous wrappers of Pinch by their inner file systems, instead of by address."""
-    is_equal, compute_hash = AbstractFileSystem.__eq__, AbstractFileSystem.__hash__
+def is_outer_class(filesystem_type: type[Any]) -> bool:
+    """A subclass with a constructor of its own may have no parameter for the inner options."""
+    return getattr(filesystem_type.__init__, "__module__", None) in OUTER_MODULE_NAMES
 
-    def get_inner_filesystem(filesystem: Any) -> Any:
-        inner = vars(filesystem).get("sync_fs")
-        return inner if getattr(inner, "protocol", None) == "pinch" else None
 
-    def is_inner_equal(filesystem: Any, other: Any) -> Any:
-        if (inner := get_inner_filesystem(filesystem)) is None:
-            return is_equal(filesystem, other)
-        return type(other) is type(filesystem) and inner == get_inner_filesystem(other)
+def get_inner_filesystem(filesystem: Any) -> Any:
+    """Return the file system below a cache, a directory, an archive or a wrapper, or else None."""
+    attributes = object.__getattribute__(filesystem, "__dict__")  # A cache delegates `vars`.
+    return attributes.get("fs") or attributes.get("sync_fs") or getattr(attributes.get("of"), "fs", None)
 
-    def compute_inner_hash(filesystem: Any) -> Any:
-        inner = get_inner_filesystem(filesystem)
-        return compute_hash(filesystem) if inner is None else hash(inner)
 
-    AbstractFileSystem.__eq__ = is_inner_equal
-    AbstractFileSystem.__hash__ = compute_inner_hash
+def get_named_arguments(filesystem: Any) -> tuple[list[str], Options]:
+    """Return the names of the constructor's positional arguments, and all its arguments by name."""
+    names = list(inspect.signature(type(filesystem).__init__).parameters)[1:][: len(filesystem.storage_args)]
+    return names, dict(zip(names, filesystem.storage_args, strict=False)) | filesystem.storage_options
+
+
+def is_pinch_url(url: object) -> bool:
+    return isinstance(url, str) and url.rpartition("::")[2].startswith(URL_PREFIX)
 
 
 def create_pinned_arguments(filesystem: Any) -> tuple[tuple[Any, ...], Options] | None:
     """Return the constructor's positional and keyword arguments with pins, or None if it needs none."""
-    filesystem_type = type(filesystem)
-    if filesystem_type.__module__ not in OUTER_MODULE_NAMES:
+    if not is_outer_class(type(filesystem)):
         return None
-    names = list(inspect.signature(filesystem_type.__init__).parameters)[1:][: len(filesystem.storage_args)]
-    options = dict(zip(names, filesystem.storage_args, strict=False)) | filesystem.storage_options
-    changes = pin_target(options)
-    if filesystem_type.__module__.endswith(".reference"):
-        changes |= pin_references(filesystem, options)
-    if not changes:
+    names, options = get_named_arguments(filesystem)
+    if not (changes := pin_filesystem(filesystem, options)):
         return None
     options |= changes
     return tuple(map(options.pop, names)), options
+
+
+def pin_filesystem(filesystem: Any, options: Options) -> Options:
+    """Return the replacements in the `options` of an outer file system that pin all that it reads."""
+    changes = pin_target(options)
+    if type(filesystem).__init__.__module__.endswith(".reference"):
+        return changes if is_zarr_copy() else changes | pin_references(filesystem, options)
+    inner = get_inner_filesystem(filesystem)
+    if options.get("target_protocol") and not is_chained_url(options) and is_outer_class(type(inner)):
+        target_options = options.get("target_options") or {}
+        if inner_changes := pin_filesystem(inner, target_options):
+            return {"target_options": target_options | inner_changes}
+    return changes
+
+
+def is_chained_url(options: Options) -> bool:
+    """fsspec then ignores `target_protocol`."""
+    return isinstance(url := options.get("fo"), str) and "::" in url
 
 
 def pin_target(options: Options) -> Options:
     """Return the replacements in `options` that pin the file system of `fo` or of `target_protocol`."""
     key = "ref_storage_args" if options.get("ref_storage_args") else "target_options"
     url, target_options = options.get("fo"), options.get(key) or {}
-    if options.get("target_protocol") == "pinch":
+    if options.get("target_protocol") == "pinch" and not (is_chained_url(options) and is_pinch_url(url)):
         return {key: add_pins(target_options)}
-    if isinstance(url, str) and url.rpartition("::")[2].startswith(URL_PREFIX):
+    if is_pinch_url(url):
         return {key: target_options | {"pinch": add_pins(target_options.get("pinch", {}))}}
     if "target_protocol" in target_options and (changes := pin_target(target_options)):
         return {key: target_options | changes}
@@ -97,7 +112,7 @@ def pin_target(options: Options) -> Options:
 
 def add_pins(options: Options) -> Options:
     """The `pins` of an unpickled object, which are a plain dict, are kept."""
-    if type(options.get("pins")) is dict:
+    if type(options.get("pins")) is dict or ("pins" not in options and is_zarr_copy()):
         return options
     pins = get_filesystem_class("pinch")(**options).create_pickle_options()["pins"]
     # A URL sets `dataset_names` again, and fsspec refuses a list from JSON beside its tuple.
