@@ -133,3 +133,22 @@ filesystem = create_outer("{protocol}", "pinch", {{}}, compression="zip")
 print(int(filesystem.open(f"{{name}}/data.zip", cache_type="none").read()))
 """
     assert run_code(code) == "2\n"
+
+
+@pytest.mark.parametrize(
+    ("expression", "member"),
+    [
+        ('fsspec.filesystem("reference", fo=references)', "number"),
+        ('fsspec.filesystem("reference", fo=references, fs={"pinch": {}})', "number"),
+        ('fsspec.filesystem("dir", path=name, target_protocol="pinch")', "number"),
+        ('fsspec.url_to_fs(f"simplecache::pinch://{name}/number")[0]', "{name}/number"),
+    ],
+)
+def test_second_pickle_opens_the_version(run_code, expression, member):
+    run_code(f"""
+pinch.open(f"{{name}}@1")
+(filesystem := {expression}).cat_file(f"{member}")
+path.write_bytes(pickle.dumps(filesystem))
+""")
+    code = 'pickle.dumps(pickle.loads(path.read_bytes())); print(int(pinch.open(name).open("number").read()))'
+    assert run_code(code) == "1\n"

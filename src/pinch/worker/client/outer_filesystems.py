@@ -81,15 +81,27 @@ def create_pinned_arguments(filesystem: Any) -> tuple[tuple[Any, ...], Options] 
 
 def pin_filesystem(filesystem: Any, options: Options) -> Options:
     """Return the replacements in the `options` of an outer file system that pin all that it reads."""
-    changes = pin_target(options)
     if type(filesystem).__init__.__module__.endswith(".reference"):
-        return changes if is_zarr_copy() else changes | pin_references(filesystem, options)
-    inner = get_inner_filesystem(filesystem)
-    if options.get("target_protocol") and not is_chained_url(options) and is_outer_class(type(inner)):
-        target_options = options.get("target_options") or {}
-        if inner_changes := pin_filesystem(inner, target_options):
-            return {"target_options": target_options | inner_changes}
-    return changes
+        return pin_target(options) | ({} if is_zarr_copy() else pin_references(filesystem, options))
+    inner, target_options = get_inner_filesystem(filesystem), options.get("target_options") or {}
+    changes: Options = {}
+    if options.get("target_protocol") and not is_chained_url(options):
+        if is_outer_class(type(inner)):
+            changes = pin_filesystem(inner, target_options)
+        elif type(inner) is get_filesystem_class("pinch") and not (is_archive(filesystem) or is_zarr_copy()):
+            changes = create_pin_options(inner)
+    return {"target_options": target_options | changes} if changes else pin_target(options)
+
+
+def is_archive(filesystem: Any) -> bool:
+    """An archive opens its file when it is loaded, and takes `dataset_names` from the file's path."""
+    return "of" in object.__getattribute__(filesystem, "__dict__")
+
+
+def create_pin_options(inner: Any) -> Options:
+    """With `dataset_names`, a run that pickles the loaded file system again opens their versions."""
+    options = inner.create_pickle_options()
+    return {"pins": options["pins"], "dataset_names": options["dataset_names"]}
 
 
 def is_chained_url(options: Options) -> bool:
@@ -128,7 +140,7 @@ def pin_references(filesystem: Any, options: Options) -> Options:
     if isinstance(filesystem.references, dict):  # Others are loaded lazily.
         urls = {item[0] for item in filesystem.references.values() if isinstance(item, list) and item}
         inner.mention_paths(url for url in urls if isinstance(url, str) and url.startswith(URL_PREFIX))
-    pins, remotes = {"pins": inner.create_pickle_options()["pins"]}, options.get("fs")
+    pins, remotes = create_pin_options(inner), options.get("fs")
     if isinstance(remotes, dict) and isinstance(remotes.get("pinch"), dict):
         return {"fs": remotes | {"pinch": remotes["pinch"] | pins}}
     if remotes is not None:  # An instance in `fs` has its own pins.
