@@ -110,6 +110,7 @@ filesystems = [
     fsspec.filesystem("reference", fo=references),
     fsspec.filesystem("reference", fo=references | {"other": "text"}, fs={"pinch": {}}),
     fsspec.filesystem("dir", path=name, target_protocol="pinch"),
+    fsspec.filesystem("filecache", target_protocol="pinch", cache_storage=f"{path}.cache"),
     fsspec.filesystem("zip", fo=archive_url),
     create_outer("dir", "zip", {"fo": archive_url}, path="/"),
     Archive(archive_url),
@@ -120,7 +121,7 @@ for filesystem in filesystems:
         assert filesystems.count(duplicate) == 1
 if path.exists():
     assert not any(item in filesystems for item in pickle.loads(path.read_bytes()))
-path.write_bytes(pickle.dumps(filesystems[:3]))
+path.write_bytes(pickle.dumps(filesystems[:4]))
 """
     for number in "12":
         run_code(code.replace("NUMBER", number))

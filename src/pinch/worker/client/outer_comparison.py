@@ -4,11 +4,13 @@ fsspec compares a token of the constructor's arguments, to which outer_filesyste
 """
 
 import functools
+from importlib import import_module
 from typing import Any
 
 from fsspec import AbstractFileSystem, get_filesystem_class
 from fsspec.utils import tokenize
 
+from pinch.common.system.import_hook import call_after_import
 from pinch.worker.client.outer_filesystems import (
     Options,
     get_inner_filesystem,
@@ -17,13 +19,22 @@ from pinch.worker.client.outer_filesystems import (
     is_pinch_url,
 )
 
+CACHE_MODULE_NAME = "fsspec.implementations.cached"
 INNER_OPTION_NAMES = ("fs", "pinch", "ref_storage_args", "remote_options", "target_options")
 
 
 @functools.cache
 def wrap_comparison() -> None:
+    """fsspec's caches have a comparison of their own."""
+    wrap_class(AbstractFileSystem)
+    call_after_import(
+        CACHE_MODULE_NAME, lambda: wrap_class(import_module(CACHE_MODULE_NAME).CachingFileSystem)
+    )
+
+
+def wrap_class(filesystem_type: Any) -> None:
     """The results for unrelated file systems are unchanged."""
-    is_equal, compute_hash = AbstractFileSystem.__eq__, AbstractFileSystem.__hash__
+    is_equal, compute_hash = filesystem_type.__eq__, filesystem_type.__hash__
 
     def is_inner_equal(filesystem: Any, other: Any) -> Any:
         if (inner := get_wrapped_filesystem(filesystem)) is not None:
@@ -40,8 +51,8 @@ def wrap_comparison() -> None:
             return hash(inner)
         return hash(type(filesystem)) if reads_through_pinch(filesystem) else compute_hash(filesystem)
 
-    AbstractFileSystem.__eq__ = is_inner_equal
-    AbstractFileSystem.__hash__ = compute_inner_hash
+    filesystem_type.__eq__ = is_inner_equal
+    filesystem_type.__hash__ = compute_inner_hash
 
 
 def get_wrapped_filesystem(filesystem: Any) -> Any:
