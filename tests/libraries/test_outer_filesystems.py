@@ -116,7 +116,8 @@ filesystems = [
     Archive(archive_url),
 ]
 for filesystem in filesystems:
-    for duplicate in (pickle.loads(pickle.dumps(filesystem)), filesystem.from_json(filesystem.to_json())):
+    json_copy = fsspec.AbstractFileSystem.from_json(filesystem.to_json())
+    for duplicate in (pickle.loads(pickle.dumps(filesystem)), json_copy):
         assert duplicate == filesystem == duplicate and hash(duplicate) == hash(filesystem), filesystem
         assert filesystems.count(duplicate) == 1
 if path.exists():
