@@ -80,6 +80,8 @@ def wrap_main_connections() -> None:
     @functools.wraps(initialize)
     def import_and_initialize(*arguments: Any, **options: Any) -> None:
         initialize(*arguments, **options)
+        if "pinch.worker.client.attachment" in sys.modules["_frozen_importlib"]._module_locks:
+            return  # Another thread is importing it, and may be waiting for this one.
         if _can_import and not ("PINCH_AGENT" in os.environ or own_record.is_multiprocessing_worker()):
             with contextlib.suppress(ImportError), suppress_system_errors:
                 import pinch.worker.client.attachment  # noqa: F401
