@@ -17,12 +17,14 @@ import aiohttp
 import fsspec
 from fsspec.compression import register_compression
 from fsspec.config import apply_config
-from fsspec.core import split_protocol
+from fsspec.core import OpenFile, split_protocol, url_to_fs
 from fsspec.implementations.local import LocalFileOpener
+from fsspec.implementations.tar import TarFileSystem
 
 from pinch.model.digest import CHUNK_BYTES
 
 ARCHIVE_URL_PATTERN = re.compile(r"(tar|zip)://.*::", re.DOTALL)
+TAR_URL_PATTERN = re.compile(r"tar://.*::.", re.DOTALL)
 ARCHIVE_ERRORS = (tarfile.TarError, zipfile.BadZipFile, gzip.BadGzipFile, lzma.LZMAError, zlib.error)
 # tar pads an archive to a whole record, by default of 10 KiB. A larger record must divide a round size.
 MAX_UNALIGNED_TAR_RECORD_BYTES = 64 << 10
@@ -64,15 +66,25 @@ def create_timeout_options(url: str, stall_seconds: float) -> dict[str, dict[str
     return {protocol: options}
 
 
-def get_tar_options(url: str, inner_options: dict[str, dict[str, Any]]) -> dict[str, dict[str, str]]:
-    """Return the arguments of `url_to_fs` that select the compression of a tar file in the chained `url`."""
-    archive_url = url.partition("::")[2]
-    if not (url.startswith("tar://") and archive_url):
-        return {}
-    with fsspec.open(archive_url, **inner_options) as file:
+def open_file_system(url: str, options: dict[str, dict[str, Any]]) -> tuple[Any, str]:
+    """Like `url_to_fs`, but a tar file's content selects its compression. `options` are by protocol.
+
+    `url_to_fs` would pass an option for `tar` to the last tar file of a chain, not to the first.
+    """
+    if not TAR_URL_PATTERN.match(url):
+        file_system, path = url_to_fs(url, use_listings_cache=False, skip_instance_cache=True, **options)
+        return file_system, path
+    member_url, _, archive_url = url.partition("::")
+    if TAR_URL_PATTERN.match(archive_url):
+        archive = OpenFile(*open_file_system(archive_url, options))
+    else:
+        archive = fsspec.open(archive_url, **options)
+    with archive as file:
         header = file.read(MAX_SIGNATURE_BYTES)
-    names = [name for name, signature in COMPRESSION_SIGNATURES.items() if re.match(signature, header)]
-    return {"tar": {"compression": names[0]}} if names else {}
+    names = (name for name, signature in COMPRESSION_SIGNATURES.items() if re.match(signature, header))
+    file_system = TarFileSystem(archive.open(), compression=next(names, None), use_listings_cache=False)
+    file_system.of = archive  # As with a URL, `file_system` keeps it open and closes it.
+    return file_system, TarFileSystem._strip_protocol(member_url)
 
 
 def check_tar_end(archive: tarfile.TarFile) -> None:

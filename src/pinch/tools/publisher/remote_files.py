@@ -15,7 +15,6 @@ from functools import cached_property, partial
 from typing import Any, TypeVar
 
 import aiohttp
-import fsspec
 from fsspec.archive import AbstractArchiveFileSystem
 from fsspec.implementations.cached import CachingFileSystem
 from fsspec.implementations.ftp import FTPFileSystem
@@ -32,9 +31,9 @@ from pinch.tools.publisher.archives import (
     check_tar_end,
     create_timeout_options,
     decode_zip_names,
-    get_tar_options,
     group_hard_links,
     normalize_member_name,
+    open_file_system,
 )
 from pinch.tools.publisher.exclusions import iterate_ancestors
 from pinch.tools.publisher.ftp_listing import list_ftp_directory, reconnect_ftp
@@ -89,10 +88,7 @@ class RemoteFiles:
     @cached_property
     def _location(self) -> tuple[Any, str]:
         options = create_timeout_options(self.url, self._stall_seconds)
-        options |= get_tar_options(self.url, options)
-        file_system, path = fsspec.core.url_to_fs(
-            self.url, use_listings_cache=False, skip_instance_cache=True, **options
-        )
+        file_system, path = open_file_system(self.url, options)
         if isinstance(file_system, CachingFileSystem):
             raise ValueError("a cache may return an object's earlier content: name the source itself")
         if isinstance(file_system, FTPFileSystem):
