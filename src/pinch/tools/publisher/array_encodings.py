@@ -1,45 +1,85 @@
-"""Refuses to save chunks into a Zarr array that a later version than the run's decodes differently."""
+"""Refuses to save into a Zarr array that a later version than the run's decodes differently."""
 
 import json
 import os
-from collections.abc import Callable, Collection
+import stat
+from collections.abc import Awaitable, Callable, Collection
+from functools import partial
+from pathlib import Path
 
-from pinch.model.manifest import create_entry_key
-from pinch.tools.datasets.tree import VersionTree
+from pinch.model.manifest import create_entry_key, parse_entry_key
+from pinch.tools.datasets.tree import VersionTree, create_entry_ranges
 from pinch.tools.publisher.exclusions import iterate_ancestors
 from pinch.tools.publisher.source import create_source_error
-from pinch.worker.mount.chunk_digests import ARRAY_METADATA_NAMES
+from pinch.worker.mount.chunk_digests import ARRAY_METADATA_NAMES, is_chunk_name
 
 # Of Zarr 2, and of Zarr 3. A later version may change the shape and add attributes.
 ENCODING_FIELDS = ("dtype", "chunks", "compressor", "filters", "order")
 ENCODING_FIELDS_3 = ("data_type", "chunk_grid", "chunk_key_encoding", "codecs")
 PACKING_ATTRIBUTES = ("scale_factor", "add_offset")  # xarray applies them to the stored values.
+ENCODING_FILE_NAMES = (*ARRAY_METADATA_NAMES, b".zattrs")
+SELF_DESCRIBING_CODECS = ("blosc", "bz2", "gzip", "lz4", "zlib", "zstd")  # Their decoders take no parameter.
+DEFAULT_PARAMETERS = (  # Writers differ in whether they store these.
+    ("bytes", "endian", "little"),
+    ("default", "separator", "/"),
+    ("v2", "separator", "."),
+    ("sharding_indexed", "index_location", "end"),
+)
 
 
 async def check_array_encodings(
     root: bytes,
-    chunk_paths: Collection[bytes],
+    saved_paths: Collection[bytes],
     origin: VersionTree,
     base: VersionTree,
     is_replaced: Callable[[bytes], bool],
 ) -> None:
-    """The run has written `chunk_paths` in `origin`. `is_replaced` accepts what the save replaces."""
-    paths = _list_metadata_paths(chunk_paths)
+    """The run has written the chunks and metadata files `saved_paths` in `origin`.
+
+    `is_replaced` accepts the files that the save writes or removes.
+    """
+
+    async def read_own_file(path: bytes) -> bytes:
+        if not is_replaced(path):
+            return await _read_file(origin, path)
+        local_path = Path(os.fsdecode(os.path.join(root, path)))
+        return local_path.read_bytes() if local_path.is_file() else b""
+
+    paths = _list_metadata_paths(saved_paths)
+    chunk_metadata_paths = _list_metadata_paths(list(filter(is_chunk_name, saved_paths)))
     old_entries, new_entries = await origin.find_items(paths), await base.find_items(paths)
     changed_directories = {
         os.path.dirname(path) for key, path in paths.items() if old_entries.get(key) != new_entries.get(key)
     }
     for key in old_entries:
         directory, name = os.path.split(path := paths[key])
-        if name in ARRAY_METADATA_NAMES and directory in changed_directories and not is_replaced(path):
-            encoding = await _read_encoding(origin, path)
-            if encoding and encoding != await _read_encoding(base, path):
-                problem = (
-                    f"{base.version.label} has removed that Zarr array or encodes it differently than "
-                    f"{origin.version.label}, in which the run has written its chunks: "
-                    f"run the analysis again on {base.version.label}, or exclude the array"
-                )
-                raise create_source_error(root, directory, problem)
+        if name not in ARRAY_METADATA_NAMES or directory not in changed_directories:
+            continue
+        old_encoding = await _read_encoding(partial(_read_file, origin), path)
+        new_encoding = await _read_encoding(partial(_read_file, base), path)
+        own_encoding = await _read_encoding(read_own_file, path)
+        if not (old_encoding and own_encoding) or new_encoding in (old_encoding, own_encoding):
+            continue
+        inherits_metadata = key in chunk_metadata_paths and not is_replaced(path)
+        if inherits_metadata or await _keeps_later_chunks(directory, origin, base, is_replaced):
+            problem = (
+                f"{base.version.label} has removed that Zarr array or encodes it differently than "
+                f"{origin.version.label}, in which the run has written to it: "
+                f"run the analysis again on {base.version.label}, or exclude the array"
+            )
+            raise create_source_error(root, directory, problem)
+
+
+async def _keeps_later_chunks(
+    directory: bytes, origin: VersionTree, base: VersionTree, is_replaced: Callable[[bytes], bool]
+) -> bool:
+    """Return whether the save would inherit a chunk below `directory` that `origin` does not have."""
+    entries = {
+        key: entry
+        async for key, entry in base.iterate_items(create_entry_ranges(directory))
+        if stat.S_ISREG(entry.mode) and is_chunk_name(path := parse_entry_key(key)) and not is_replaced(path)
+    }
+    return entries != await origin.find_items(entries)
 
 
 async def refuse_inherited_arrays(root: bytes, chunk_paths: Collection[bytes], base: VersionTree) -> None:
@@ -48,7 +88,7 @@ async def refuse_inherited_arrays(root: bytes, chunk_paths: Collection[bytes], b
     for path in map(paths.__getitem__, await base.find_items(paths)):
         directory, name = os.path.split(path)
         is_inherited = name in ARRAY_METADATA_NAMES and not os.path.lexists(os.path.join(root, path))
-        if is_inherited and await _read_encoding(base, path):
+        if is_inherited and await _read_encoding(partial(_read_file, base), path):
             problem = (
                 "the version in which the run has written chunks of that Zarr array is deleted, and "
                 f"{base.version.label} may encode it differently: run the analysis again on "
@@ -64,31 +104,56 @@ def _list_metadata_paths(chunk_paths: Collection[bytes]) -> dict[bytes, bytes]:
     return {
         create_entry_key(path := os.path.join(directory, name)): path
         for directory in directories
-        for name in (*ARRAY_METADATA_NAMES, b".zattrs")
+        for name in ENCODING_FILE_NAMES
     }
 
 
-async def _read_encoding(tree: VersionTree, path: bytes) -> list[object] | None:
+async def _read_encoding(read_file: Callable[[bytes], Awaitable[bytes]], path: bytes) -> list[object] | None:
     """Return None unless `path` is an array's metadata."""
-    metadata = await _read_object(tree, path)
+    metadata = _parse_object(await read_file(path))
     if not ("dtype" in metadata or "data_type" in metadata):
         return None
     attributes = metadata.get("attributes")
     if not isinstance(attributes, dict):
-        attributes = await _read_object(tree, os.path.join(os.path.dirname(path), b".zattrs"))
+        attributes = _parse_object(await read_file(os.path.join(os.path.dirname(path), b".zattrs")))
     return [
-        *(metadata.get(name) or None for name in ENCODING_FIELDS + ENCODING_FIELDS_3),
+        *(_normalize_field(metadata.get(name) or None) for name in ENCODING_FIELDS + ENCODING_FIELDS_3),
         metadata.get("dimension_separator") or ".",
         *map(attributes.get, PACKING_ATTRIBUTES),
     ]
 
 
-async def _read_object(tree: VersionTree, path: bytes) -> dict[str, object]:
-    """Return an empty dict unless `path` is a file with a JSON object."""
+def _normalize_field(value: object) -> object:
+    """Reduce each codec or other extension to its name and the parameters that decoding depends on."""
+    if isinstance(value, list):
+        return list(map(_normalize_field, value))
+    if not isinstance(value, dict):
+        return value
+    parameters = dict(value)
+    if isinstance(value.get("configuration"), dict):
+        parameters |= parameters.pop("configuration")
+    name = str(parameters.pop("id", None) or parameters.pop("name", None))
+    if name.removeprefix("numcodecs.") in SELF_DESCRIBING_CODECS:
+        return name
+    parameters = {
+        key: _normalize_field(item)
+        for key, item in parameters.items()
+        if item is not None and (name, key, item) not in DEFAULT_PARAMETERS
+    }
+    return (name, parameters) if parameters else name
+
+
+async def _read_file(tree: VersionTree, path: bytes) -> bytes:
+    """Return no bytes unless `path` is a file."""
     data = bytearray()
     async for piece in tree.iterate_pieces(path, lambda _: False):
         chunk = piece.chunk
         data += await tree.fetcher.fetch_chunk(chunk, path, piece.chunk_index) if chunk else piece.content
+    return bytes(data)
+
+
+def _parse_object(data: bytes) -> dict[str, object]:
+    """Return an empty dict unless `data` is a JSON object."""
     try:
         value = json.loads(data)
     except ValueError:

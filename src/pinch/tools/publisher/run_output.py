@@ -16,7 +16,11 @@ from pinch.model.manifest import create_entry_key, parse_entry_key
 from pinch.model.protocol import MAX_COMMAND_CHARACTERS, Provenance
 from pinch.model.symlinks import resolve_path
 from pinch.tools.datasets.tree import VersionTree
-from pinch.tools.publisher.array_encodings import check_array_encodings, refuse_inherited_arrays
+from pinch.tools.publisher.array_encodings import (
+    ENCODING_FILE_NAMES,
+    check_array_encodings,
+    refuse_inherited_arrays,
+)
 from pinch.tools.publisher.bookkeeping import OutputError, load_output_state
 from pinch.tools.publisher.derivation import Derivation
 from pinch.tools.publisher.exclusions import iterate_ancestors
@@ -57,6 +61,8 @@ class RunOutput(LocalSource):
         self._prefix = prefix
         self._output = output
         self._has_base = False
+        self._keeps_own_paths = False  # The files go to the run's dataset, at their paths in the run.
+        self._encoding_paths: set[bytes] = set()  # The saved files with ENCODING_FILE_NAMES.
         self._deletion_checker: DeletionChecker | None = None
         self._ended_at = max(
             run.started_at + run.wall_seconds, output.state.late_writes_ended_at if output else 0
@@ -82,12 +88,15 @@ class RunOutput(LocalSource):
         if self._prefix:
             remedy = "save the whole output directory, without --from and --into"
             self._deletion_checker = DeletionChecker(self, dataset_name, derivation, remedy)
-        if self._output is None or self._prefix or os.path.realpath(self.root) != self._output.path:
+        if self._output is None or os.path.realpath(self.root) != os.path.normpath(
+            os.path.join(self._output.path, self._prefix)
+        ):
             return derivation
         state = self._output.state
         is_same_content = self._run.version and self._run.manifest_digest == state.manifest_digest
         name, _, number = ((is_same_content and self._run.version) or state.version).partition("@")
-        if name != dataset_name:
+        self._keeps_own_paths = name == dataset_name
+        if self._prefix or not self._keeps_own_paths:
             return derivation
         self._hidden_paths = {unquote_to_bytes(item.path) for item in state.changes if item.source is None}
         self._merge_checker.extended_directories = set(map(unquote_to_bytes, state.directory_times))
@@ -190,13 +199,21 @@ class RunOutput(LocalSource):
             await self._merge_checker.check_inherited_arrays(
                 history, origin if self._filter.inherits_targets else None, self._is_hidden
             )
-        if self._filter.inherits_targets:
-            chunk_paths = list(filter(self.has_path, self._merge_checker.chunk_paths))
-            if origin:
-                await check_array_encodings(self.root, chunk_paths, origin, base, self._is_replaced)
-            else:
-                await refuse_inherited_arrays(self.root, chunk_paths, base)
+        await self._check_encodings(origin, base)
         return spared_paths
+
+    async def _check_encodings(self, origin: VersionTree | None, base: VersionTree) -> None:
+        if not (self._output and self._keeps_own_paths):
+            return
+        root = self._output.path if self._prefix else self.root
+        chunk_paths, encoding_paths = (
+            [os.path.join(self._prefix, path) for path in paths if self.has_path(path)]
+            for paths in (self._merge_checker.chunk_paths, self._encoding_paths)
+        )
+        if origin:
+            await check_array_encodings(root, chunk_paths + encoding_paths, origin, base, self._is_replaced)
+        else:
+            await refuse_inherited_arrays(root, chunk_paths, base)
 
     async def _classify_deleted_results(self, history: BaseHistory) -> tuple[set[bytes], set[bytes]]:
         """Return the base's files that this output saved and deleted, and the paths there that stay."""
@@ -281,7 +298,11 @@ class RunOutput(LocalSource):
         return not self._hidden_paths.isdisjoint(iterate_ancestors(path))
 
     def _is_replaced(self, path: bytes) -> bool:
-        return self._is_hidden(path) and not self._is_skipped(path)
+        """Return whether the save writes or removes the file that has `path` in the dataset."""
+        if self._prefix and self._prefix not in iterate_ancestors(path):
+            return False
+        path = path.removeprefix(self._prefix).lstrip(b"/")
+        return (self._is_hidden(path) or self.has_path(path)) and not self._is_skipped(path)
 
     def _is_skipped(self, path: bytes) -> bool:
         return self._filter.is_path_excluded(path) or any(map(is_git_repository, iterate_ancestors(path)))
@@ -314,6 +335,8 @@ class RunOutput(LocalSource):
                 copy_run_ids[file.is_directory] = copy_run_ids.get(file.is_directory, run_ids) & run_ids
             if stat.S_ISREG(file.mode) and is_chunk_name(file.path):
                 self._merge_checker.chunk_paths.add(file.path)
+            if stat.S_ISREG(file.mode) and os.path.basename(file.path) in ENCODING_FILE_NAMES:
+                self._encoding_paths.add(file.path)
             if stat.S_ISREG(file.mode) and not self._is_hidden(file.path):
                 self._merge_checker.add_file(file.path)
             yield file
