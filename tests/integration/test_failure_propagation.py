@@ -148,18 +148,40 @@ print(os.path.isfile(sys.argv[1] + "/second") and len(open(sys.argv[1] + "/secon
     wait_until(lambda: not os.path.exists(path))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=psutil.TimeoutExpired, reason="the run's marker exceeds the hard limit"
+@pytest.mark.parametrize(
+    "limits",
+    [
+        "--locks=1000",
+        "--locks=1000 --rttime=200000",
+        "--locks=0 --rss=1000000000",
+        pytest.param(
+            "--locks=1000 --rttime=200000 --rss=1000000000",
+            marks=pytest.mark.xfail(
+                strict=True, raises=TimeoutError, reason="the run's marker exceeds each limit"
+            ),
+        ),
+    ],
 )
-def test_kill_of_the_launcher_ends_all_descendants_under_a_finite_lock_limit(cluster, label, tmp_path):
+def test_kill_of_the_launcher_ends_all_descendants_under_a_finite_lock_limit(
+    cluster, label, tmp_path, limits
+):
     script = f"echo $(env -i sleep {4 * TIMEOUT_SECONDS} > /dev/null 2>&1 & echo $!); read line"
-    analysis, pid = start_shell(cluster, label, tmp_path, script, prefix=["prlimit", "--locks=1000"])
+    analysis, pid = start_shell(cluster, label, tmp_path, script, prefix=["prlimit", *limits.split()])
     process = psutil.Process(int(pid))
     wait_until(lambda: process.name() == "sleep")
     analysis.process.kill()
     try:
-        process.wait(5)
+        timeout_seconds = 5 if len(limits.split()) == 3 else TIMEOUT_SECONDS
+        wait_until(lambda: has_exited(process.pid), timeout_seconds=timeout_seconds)
     finally:
         with contextlib.suppress(psutil.NoSuchProcess):
             process.kill()
         analysis.process.communicate(timeout=TIMEOUT_SECONDS)
+
+
+def test_run_marker_keeps_a_finite_soft_limit(cluster, label, tmp_path):
+    prefix = ["prlimit", "--locks=1000", "--rttime=200000:unlimited", "--rss=1024000:unlimited"]
+    script = "echo $(prlimit --rttime --rss --noheadings --output SOFT)"
+    analysis, line = start_shell(cluster, label, tmp_path, script, prefix=prefix)
+    analysis.process.communicate(timeout=TIMEOUT_SECONDS)
+    assert line.split() == ["200000", "1024000"]
