@@ -310,3 +310,17 @@ def test_user_with_thousands_of_node_tokens_is_revoked(create_cluster):
 
     result = decode_message(call_cluster(revoke_user, create_cluster(2).config), RevocationResult)
     assert len(result.token_ids) == 130 * 32
+
+
+def test_user_is_revoked_after_thousands_of_its_node_tokens(create_cluster):
+    async def revoke_user(metadata):
+        request, token_ids = TokenRequest("node", None, "user", None), [f"{i:016x}" for i in range(130 * 32)]
+        for start in range(0, len(token_ids), 32):
+            paths = (f"/v1/tokens?id={token_id}" for token_id in token_ids[start : start + 32])
+            await asyncio.gather(*(metadata.send_request("POST", path, request) for path in paths))
+        revocation = RevocationRequest(token_ids[:MAX_REVOCATION_COUNT], [], [])
+        await metadata.send_request("POST", "/v1/revocations", revocation)
+        return await metadata.send_request("POST", "/v1/revocations", RevocationRequest([], [], ["user"]))
+
+    result = decode_message(call_cluster(revoke_user, create_cluster(2).config), RevocationResult)
+    assert len(result.token_ids) == 130 * 32

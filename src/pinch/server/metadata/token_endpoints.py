@@ -235,7 +235,11 @@ class TokenEndpoints:
             sorted(unlisted_subjects),
             sorted(members.keys() & set(message.subjects)),
         )
-        puts = {**encode_revocations(revocations), REVOCATION_REVISION_KEY: b""}
+        # A revocation by ID is permanent. Rewriting those could exceed MAX_TRANSACTION_KEYS.
+        records = await self._store.get_range(REVOCATION_PREFIX)
+        revoked_ids = listed.keys() & {record.key.removeprefix(REVOCATION_PREFIX) for record in records}
+        changes = {key: at for key, at in revocations.items() if key not in revoked_ids}
+        puts = {**encode_revocations(changes), REVOCATION_REVISION_KEY: b""}
         await guard.commit(Transaction(puts=puts), result)
         logger.info("revoked tokens", extra={"revoked": list(revocations), "requester": requester.subject})
         return await complete_revocation(result)
