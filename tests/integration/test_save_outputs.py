@@ -3,15 +3,17 @@
 import json
 import os
 import shutil
+import subprocess
 
 import pytest
 
+from pinch.worker.mount.processes import read_start_time
 from tests.integration.test_mount_command import get_helpers, start_mount
 from tests.integration.test_save import assert_refused, run_shell
 from tests.integration.test_save_conflicts import create_write_script, save_script
 from tests.libraries.test_mount_lifetime import kill_process
 from tests.support.cluster import create_dataset_name
-from tests.support.waiting import TIMEOUT_SECONDS
+from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 
 FILES = {"array/0": b"0\n", "array/1": b"0\n", "raw": b"0\n"}
 
@@ -406,17 +408,45 @@ def test_second_save_elsewhere_does_not_keep_a_deleted_result(cluster, tmp_path,
     assert "old" not in map(os.path.basename, cluster.read_files(name))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="deletions are recorded when a mount ends")
-def test_second_save_does_not_keep_a_result_that_a_killed_mount_has_deleted(cluster, tmp_path):
+def kill_mount(mount, target):
+    """`target` is "server", "command" or "both". Return once the server has exited."""
+    server = get_helpers(mount)[1]
+    if target != "server":
+        if target == "both":
+            server.suspend()
+        mount.kill()
+    if target != "command":
+        kill_process(server)
+    mount.wait(TIMEOUT_SECONDS)
+    wait_until(lambda: read_start_time(server.pid) is None)
+
+
+NO_SURVIVOR = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no process records the deletions")
+
+
+@pytest.mark.parametrize("target", ["server", "command", pytest.param("both", marks=NO_SURVIVOR)])
+def test_second_save_does_not_keep_a_result_that_a_killed_mount_has_deleted(cluster, tmp_path, target):
     version, output_directory = cluster.publish_files(FILES), tmp_path / "output"
     name = version.dataset_name
     save_script(cluster, version, output_directory, "echo 1 | tee old kept")
     with start_mount(cluster, version, tmp_path) as mount:
         (tmp_path / "data/old").unlink()
-        kill_process(get_helpers(mount)[1])
-        mount.wait(TIMEOUT_SECONDS)
+        kill_mount(mount, target)
     save_script(cluster, version, output_directory, "echo 1 > new", name, "--overwrite")
     assert "old" not in cluster.read_files(name)
+
+
+@pytest.mark.parametrize("target", ["server", "both"])
+def test_result_that_the_user_deletes_after_a_killed_mount_stays_in_the_dataset(cluster, tmp_path, target):
+    version, output_directory = cluster.publish_files(FILES), tmp_path / "output"
+    name = version.dataset_name
+    save_script(cluster, version, output_directory, "echo 1 | tee old kept")
+    with start_mount(cluster, version, tmp_path) as mount:
+        subprocess.run(["touch", tmp_path / "data/note"], check=True)  # The mount waits for its readers.
+        kill_mount(mount, target)
+    (output_directory / "old").unlink()
+    save_script(cluster, version, output_directory, "echo 1 > new", name, "--overwrite")
+    assert {"old", "kept", "note", "new"} <= cluster.read_files(name).keys()
 
 
 @pytest.mark.parametrize("is_array_inherited", [True, False])

@@ -378,15 +378,20 @@ class OutputDirectory:
         else:  # A killed `pinch mount` leaves it.
             snapshot.remove_tree(f"{self.state_directory}/{snapshot.TEMPORARY_NAME}")
 
+    def record_killed_server(self) -> None:
+        """A standalone mount's writes stay after its server's death, and so must its deletions."""
+        if self.is_standalone and self._has_own_state[0] and not snapshot.has_unfinished_writes(self.path):
+            self._record_deletions()
+
     def _record_deletions(self) -> None:
         """Set the state's `deleted_paths`. The snapshot has the earlier content and the earlier state."""
         for name in (snapshot.SNAPSHOT_NAME, snapshot.TEMPORARY_NAME):
             directory = f"{self.state_directory}/{name}"
             earlier_state = OutputDirectory(directory, None, False).load_state()
             if earlier_state and (state := self.load_state()):
-                paths = update_deleted_paths(
-                    earlier_state.deleted_paths, os.fsencode(directory), os.fsencode(self.path)
-                )
+                # A server may have recorded them, and died while it was removing the snapshot.
+                known_paths = earlier_state.deleted_paths | state.deleted_paths
+                paths = update_deleted_paths(known_paths, os.fsencode(directory), os.fsencode(self.path))
                 if paths != state.deleted_paths:
                     state.deleted_paths = paths
                     self._write_state(state)

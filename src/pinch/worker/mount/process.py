@@ -215,6 +215,8 @@ class Mount:
             report.mark_unavailable(
                 f"the mount server exited with status {self._exit_status}, so reads may have failed"
             )
+            with contextlib.suppress(OSError, msgspec.DecodeError):  # The report has a failure already.
+                self._output.record_killed_server()
         if (failure := self.get_write_failure()) and report.failure is None:
             report.mark_write_failure(failure)
         try:
