@@ -9,3 +9,8 @@
 **Test.** `tests/integration/test_save_deleted_results.py`.
 
 **Cost and limits.** A bisection of the versions if the mtime differs. A result that was rewritten before its deletion stays if its save left no marker, as an earlier release's does.
+`test_rewritten_and_deleted_result_is_removed_after_a_save_without_a_marker` is an expected failure for that.
+
+## Attempts
+
+F444's fix identified such a result by its name alone. That removed another task's result, which is this bug (`test_result_of_another_task_is_kept`).

@@ -25,3 +25,25 @@ def test_pool_imports_nothing_in_its_threads(cluster, tmp_path, task_limit):
     """
     result = run_script(cluster, code, tmp_path, cluster.publish_files({"number": b"1"}).label)
     assert (result.returncode, result.stdout) == (0, "8\n"), result.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the result thread does not set PINCH_AGENT")
+def test_program_joins_the_run_of_a_pool_that_precedes_the_import(cluster, tmp_path):
+    code = """
+        import multiprocessing, subprocess, sys
+
+        def read_number(reference):
+            import pinch
+            return int(pinch.open(reference).open("number").read())
+
+        with multiprocessing.get_context("fork").Pool(1) as pool:
+            import pinch
+            pool.apply(read_number, [f"{sys.argv[1]}@1"])
+            command = [sys.executable, "-m", "pinch", "cat", f"{sys.argv[1]}/number"]
+            print(int(subprocess.check_output(command)))
+    """
+    name = cluster.publish_files({"number": b"1"}).dataset_name
+    cluster.publish_files({"number": b"2"}, name)
+    result = run_script(cluster, code, tmp_path, name)
+    result.check_returncode()
+    assert result.stdout == "1\n"

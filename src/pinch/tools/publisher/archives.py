@@ -72,7 +72,11 @@ def open_file_system(url: str, options: dict[str, dict[str, Any]]) -> tuple[Any,
     `url_to_fs` would pass an option for `tar` to the last tar file of a chain, not to the first.
     """
     if not TAR_URL_PATTERN.match(url):
-        file_system, path = url_to_fs(url, use_listings_cache=False, skip_instance_cache=True, **options)
+        # The SFTP backend passes each option on to paramiko.
+        cache_options = {} if url.startswith(("sftp://", "ssh://")) else {"use_listings_cache": False}
+        file_system, path = url_to_fs(url, skip_instance_cache=True, **cache_options, **options)
+        if not cache_options:
+            file_system.dircache.use_listings_cache = False
         return file_system, path
     member_url, _, archive_url = url.partition("::")
     if TAR_URL_PATTERN.match(archive_url):

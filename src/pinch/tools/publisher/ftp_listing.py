@@ -2,11 +2,13 @@
 
 import contextlib
 import ftplib
+import re
 from typing import Any
 
 from fsspec.implementations.ftp import FTPFileSystem
 
 LIST_FIELD_COUNT = 9  # As in `ls -l`.
+IGNORED_LINE_PATTERN = re.compile(r"|total \S+|.*-a'?: No such file or directory")
 UNREADABLE_REPLY = "failed to open directory"  # vsftpd sends it with the code of a success.
 
 
@@ -47,17 +49,24 @@ def _request_lines(ftp: ftplib.FTP, command: str) -> list[tuple[str, dict[str, A
     lines: list[str] = []
     if UNREADABLE_REPLY in (reply := ftp.retrlines(command, lines.append)):
         raise ftplib.error_perm(reply)
-    entries = []
-    for line in lines:
-        if len(fields := line.split(maxsplit=LIST_FIELD_COUNT - 1)) == LIST_FIELD_COUNT:
-            kind, name = fields[0][0], fields[-1]
-            facts = {
-                "type": "dir" if kind == "d" else "file",
-                "size": fields[4] if kind in "-l" else 0,
-                "islink": kind not in "d-",
-            }
-            entries.append((name.partition(" -> ")[0] if kind == "l" else name, facts))
-    return entries
+    return [_parse_line(line) for line in lines if not IGNORED_LINE_PATTERN.fullmatch(line.strip())]
+
+
+def _parse_line(line: str) -> tuple[str, dict[str, Any]]:
+    fields = line.split(maxsplit=LIST_FIELD_COUNT - 1)
+    kind, name = fields[0][0], fields[-1]
+    # Spaces in a name can give another format nine fields. A device has two numbers instead of a size.
+    if len(fields) != LIST_FIELD_COUNT or kind.isdigit() or not fields[4].rstrip(",").isdigit():
+        raise ValueError(
+            f"cannot parse the line {line!r} of the server's listing, which is not in the format of `ls -l`: "
+            "download the source, and publish that directory"
+        )
+    facts = {
+        "type": "dir" if kind == "d" else "file",
+        "size": fields[4] if kind in "-l" else 0,
+        "islink": kind not in "d-",
+    }
+    return name.partition(" -> ")[0] if kind == "l" else name, facts
 
 
 def reconnect_ftp(file_system: FTPFileSystem) -> None:

@@ -3,6 +3,7 @@
 import calendar
 import contextlib
 import email.utils
+import ftplib
 import logging
 import os
 import re
@@ -93,6 +94,8 @@ class RemoteFiles:
             raise ValueError("a cache may return an object's earlier content: name the source itself")
         if isinstance(file_system, FTPFileSystem):
             file_system.ls = partial(list_ftp_directory, file_system)
+        if "sftp" in file_system.protocol and hasattr(file_system, "_decode_stat"):  # Not sshfs's backend.
+            file_system._decode_stat = partial(_describe_sftp_entry, file_system._decode_stat)
         if isinstance(file_system, ZipFileSystem):
             decode_zip_names(file_system.zip)
         if "s3" in file_system.protocol:  # Its own 25 attempts would precede the first retry of `_call`.
@@ -353,6 +356,12 @@ class RemoteFiles:
             retry_count += 1
 
 
+def _describe_sftp_entry(decode_stat: Callable[..., Details], attributes: Any, *arguments: Any) -> Details:
+    """fsspec takes a special file for a regular one. `attributes` is paramiko's SFTPAttributes."""
+    is_special = stat.S_IFMT(attributes.st_mode) in (stat.S_IFIFO, stat.S_IFSOCK, stat.S_IFCHR, stat.S_IFBLK)
+    return decode_stat(attributes, *arguments) | {"islink": is_special}
+
+
 def _read_ftp_range(file_system: FTPFileSystem, path: str, offset: int, size: int, is_last: bool) -> bytes:
     """fsspec ends a range with ABOR and awaits two replies, which not every server sends."""
     try:
@@ -393,6 +402,8 @@ def _parse_time(value: datetime | float | str | tuple[int, ...]) -> int:
 def _is_permanent(error: BaseException) -> bool:
     if isinstance(error, aiohttp.ClientResponseError):
         return error.status < 500 and error.status not in (408, 429)
+    if isinstance(error, ftplib.error_perm):  # A busy server may refuse a login with 530.
+        return str(error).startswith("550")
     permanent_types = (
         FileNotFoundError,
         NotADirectoryError,

@@ -43,6 +43,7 @@ class MergeChecker:
         self._prefix = prefix
         self.overwrites = False
         self.extended_directories: set[bytes] = set()  # The run has seen their other files in its version.
+        self.deleted_results: set[bytes] = set()  # Files of the base. The save removes them or is refused.
         self._array_paths: set[bytes] = set()
         self.chunk_paths: set[bytes] = (
             set()
@@ -226,7 +227,8 @@ class MergeChecker:
     async def _iterate_base_files(self, base: VersionTree, directory: bytes) -> AsyncIterator[bytes]:
         """`directory` and the yielded paths are relative to the results' directory."""
         async for path in iterate_files(base, os.path.join(self._prefix, directory).rstrip(b"/")):
-            yield path.removeprefix(self._prefix).lstrip(b"/")
+            if path not in self.deleted_results:
+                yield path.removeprefix(self._prefix).lstrip(b"/")
 
     def _create_error(
         self, base: VersionTree, directory: bytes, path: bytes, remedy: str = MERGE_REMEDY

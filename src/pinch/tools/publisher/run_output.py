@@ -159,6 +159,7 @@ class RunOutput(LocalSource):
         """Return the paths of the base that stay, although this output has deleted results there."""
         base, self._has_base = history.base, True
         saved_results, spared_paths = await self._classify_deleted_results(history)
+        self._merge_checker.deleted_results = saved_results
         if self._merge_checker.overwrites:
             self._hidden_paths = self._hidden_paths.difference(self._deleted_results) | saved_results
         if self._deletion_checker:
