@@ -1,6 +1,6 @@
 # Index of bugs
 
-K1 to K32 were known at 820a07a, and those from F1 on were found since. F97 to F100 and F115 are unused. This page covers the 508 that have a file `bug-ID-*.md`.
+K1 to K32 were known at 820a07a, and those from F1 on were found since. F97 to F100 and F115 are unused. This page covers the 512 that have a file `bug-ID-*.md`.
 Each open bug has an expected failure below `tests/`, and a line in the README's [known issues](../README.md#known-issues). Most are the remainder of a bug that is otherwise fixed.
 
 ## Fixed: 426
@@ -9,7 +9,7 @@ K1–K4, K6, K13, K15, K17, K19–K22, K24, K26, K27, K29, K30, F1, F3–F36, F3
 F119–F158, F160, F162, F163, F165–F170, F172–F175, F177–F184, F186, F187, F189, F190, F192, F195–F197, F199–F204, F206–F209, F211–F218, F220–F234,
 F236, F237, F240–F242, F244–F252, F254, F257–F273, F276, F277, F280–F282, F284, F285, F289–F309, F311, F312, F314, F317–F322, F325–F327, F329,
 F331–F342, F344–F353, F355–F364, F366, F368–F388, F390, F392–F395, F397–F402, F404, F405, F407–F410, F414–F416, F418–F426, F429, F430, F433–F443,
-F446–F455, F457–F464, F466–F474, F476–F480, F486.
+F446–F455, F457–F461, F463, F464, F466, F467, F470–F474, F476–F480, F482–F484, F486.
 
 These have a remainder in their file that was not reproduced or is outside the guarantees, so they have no expected failure and no known issue:
 
@@ -25,7 +25,7 @@ These have a remainder in their file that was not reproduced or is outside the g
 
 [K16](bug-K16-long-run.md) was not reproduced. For [F367](bug-F367-run-while-replicas-restart.md), the runbook was corrected: a run that starts while all replicas are stopped exits with 69.
 
-## Tried and failed, or proved: 69
+## Tried and failed, or proved: 73
 
 | Bug | What remains | Effect | Evidence | Expected failure |
 | --- | --- | --- | --- | --- |
@@ -97,6 +97,10 @@ These have a remainder in their file that was not reproduced or is outside the g
 | [F445](bug-F445-saved-virtual-dataset-gives-fill-values.md) | Except from an output directory, `pinch publish` stores a virtual dataset with sources under `{data}` | Wrong answer | Attempt, one idea untried | `libraries/test_saved_virtual_datasets.py::test_virtual_dataset_that_is_published_from_another_directory_finds_its_source` |
 | [F456](bug-F456-program-of-script-reads-later-version.md) | Without a launcher, a program reads the latest version if its environment was copied before the first open, or if only workers have opened the dataset | Wrong answer | Attempt | `libraries/test_indirect_readers.py::test_program_of_the_main_process_joins_the_run_that_a_worker_has_started`, `libraries/test_indirect_readers.py::test_program_joins_the_run_whose_dataset_only_a_worker_has_opened` |
 | [F475](bug-F475-nested-file-system-pickle.md) | The pickle of a subclass of an outer file system with a constructor of its own reads the latest version | Wrong answer | Attempt | `libraries/test_outer_filesystems.py::test_serialized_nested_filesystem_keeps_the_version` |
+| [F462](bug-F462-killed-export-leaves-destination-writable.md) | Without its extended attribute, a killed export leaves a read-only destination writable | Wrong mode | Attempt | `integration/test_export_modes.py::test_rerun_restores_a_read_only_destination_without_the_attribute` |
+| [F468](bug-F468-save-removes-result-of-another-task.md) | A result of an earlier release's save stays if runs have rewritten and then deleted it | Wrong answer | Attempt | `integration/test_save_deleted_results.py::test_rewritten_and_deleted_result_is_removed_after_a_save_without_a_marker` |
+| [F469](bug-F469-pool-with-task-limit-hangs.md) | A script's program reads the latest version if the pool that has opened the dataset precedes the import of `pinch` | Wrong answer | Attempt | `libraries/test_pool_imports.py::test_program_joins_the_run_of_a_pool_that_precedes_the_import` |
+| [F485](bug-F485-save-refuses-own-recreated-array.md) | A saved file that a later run has replaced with a directory, or the reverse, is refused | Refusal | Attempt | `integration/test_save_deleted_results.py::test_saved_result_is_replaced_with_another_type` |
 
 ## Not reached: 11
 
