@@ -11,3 +11,8 @@
 **Remaining.** If that server is killed within the 10 s that it waits, the run is not ended.
 
 The cause is that of the remainder of [F256](bug-F256-pool-hangs-after-sigbus.md), whose expected failure kills the run's own server. This variant was not reproduced separately.
+
+## Attempts
+
+F256's attempt, a kill of the run 10 s after its server's death, also killed an analysis that had no failed page fault. It was not run for a stored path, where it would have to
+end each run that has used that path.

@@ -17,5 +17,14 @@ top-level names, or if the server has not loaded them and no other run has opene
 
 With the server stopped after the unmount, `os.walk` found 3 of 5 files, with status 0. The expected failure is `test_tree_walk_of_a_temporary_path_has_no_gap_at_the_end_of_its_run`.
 
-No fix was built. Linux renames no mount point, so the unmount and the exchange are two steps, and a walk between them sees the covered directory. A walk does not follow links to directories, so that would need a real directory for each of the
-version's, and a link for each file. The end of a run would load the whole manifest for that.
+## Attempts
+
+Linux renames no mount point of the caller's namespace, so the unmount and the exchange are two steps, and a walk between them sees the covered directory.
+Both attempts ran under `pytest --runxfail tests/integration/test_stored_paths.py -k has_no_gap`, and under a copy of the expected failure that calls `find -type f`.
+
+1. **A real directory for each of the version's, and a link for each file.** `os.walk` found all 5 files, but `find -type f` did not, since it skips links. The end of a run also has to
+   list the whole version, and 100,000 links alone took 3.6 s. This one failed.
+2. **An exchange from another mount namespace.** A thread unshares its namespace, unmounts its copy, and exchanges the paths. The mount moves with its directory, and is detached at the retired path.
+   **As root, it works:** both walks found all 5 files. Without `CAP_SYS_ADMIN` (`setpriv --bounding-set=-sys_admin`), it fails with `EPERM`, and under `unshare -Urm` an inherited mount cannot be unmounted,
+   so ordinary users keep the gap. It was not adopted for root either: it is a second way to end a mount, of about 25 lines, whose effect on the processes that watch the mount table was not examined.
+   Both cases of `test_temporary_path_has_no_gap_at_the_end_of_its_run` fail with it, since they stop the main thread at the present steps.

@@ -38,4 +38,12 @@ The age of the oldest request is no evidence: a healthy one waits without a boun
 
 **Cost.** Two more reads of `/proc` a second for each helper, and one for each waiting request.
 
-The expected failure for a loop with I/O is `test_run_ends_if_its_agent_spins_with_writes`. The loop is injected: no real run has shown one, and no fix was built.
+The expected failure for a loop with I/O is `test_run_ends_if_its_agent_spins_with_writes`.The loop is injected: no real run has shown one.
+
+## Attempts
+
+The agent's event loop restarted an `ITIMER_PROF` timer at each poll, so that the kernel ended an agent that had used a timeout's worth of CPU time without returning to its loop.
+With a timeout of 1.5 s, the expected failure passed under `pytest --runxfail`: **it detects this loop in the agent.** It was not adopted, for two results of injections like those in `test_hung_helpers.py`:
+
+- A callback that wrote for twice the timeout and then returned gave status 69, where the run succeeds without the timer. The timer cannot tell long work from a loop.
+- A loop of 12 s with writes in a request of the mount server was not detected. That server has no event loop, and its main thread goes on waking up.

@@ -39,4 +39,12 @@ that begins between the probe and the reservation's end is waited for.
 `test_shared_agent_starts_while_its_scratch_disk_hangs`.
 
 **Open.** With the disk frozen just before the reservation, a run waits until it is thawed. The expected failure is `test_run_starts_if_its_scratch_disk_hangs_during_the_reservation`.
-No fix was built. A reservation in steps, each with a timeout, is untried.
+
+## Attempts
+
+**This one works, but was too large to adopt without a retest.** A thread reserved 64 MiB at a time. If a step took over 10 s, the agent printed a notice and ran without a disk tier.
+With the disk frozen throughout, the run exited with 0 after about 25 s: 10 s for the step, and 15 s for the agent's exit, which the blocked thread delays.
+`pytest --runxfail tests/integration/test_scratch_faults.py -k during_the_reservation` passed once the test waited 60 s instead of 15 s.
+
+It took about 25 lines on the path of every run with an explicit budget, and was incomplete. `ScratchFile.try_extend` reserves too, and `pinch agent serve` needs a process instead of a thread,
+as for its probe. The file's creation would still have no timeout. A disk without `fallocate` was not tried.
