@@ -38,7 +38,7 @@ The age of the oldest request is no evidence: a healthy one waits without a boun
 
 **Cost.** Two more reads of `/proc` a second for each helper, and one for each waiting request.
 
-The expected failure for a loop with I/O is `test_run_ends_if_its_agent_spins_with_writes`.The loop is injected: no real run has shown one.
+The expected failure for a loop with I/O is `test_run_ends_if_its_agent_spins_with_writes`. The loop is injected: no real run has shown one.
 
 ## Attempts
 
