@@ -7,6 +7,7 @@ worker may have started the agent.
 Every process of Pinch imports this module, so it imports little.
 """
 
+import _thread
 import contextlib
 import functools
 import os
@@ -22,6 +23,7 @@ from pinch.worker.ipc.run_marker import RLIMIT_LOCKS
 
 _is_wrapped = False
 _can_import = True
+_import_lock = _thread.RLock()  # A second thread must not fork its pool during this hook's import.
 
 
 @functools.cache
@@ -80,11 +82,12 @@ def wrap_main_connections() -> None:
     @functools.wraps(initialize)
     def import_and_initialize(*arguments: Any, **options: Any) -> None:
         initialize(*arguments, **options)
-        if "pinch.worker.client.attachment" in sys.modules["_frozen_importlib"]._module_locks:
-            return  # Another thread is importing it, and may be waiting for this one.
-        if _can_import and not ("PINCH_AGENT" in os.environ or own_record.is_multiprocessing_worker()):
-            with contextlib.suppress(ImportError), suppress_system_errors:
-                import pinch.worker.client.attachment  # noqa: F401
+        with _import_lock:
+            if "pinch.worker.client.attachment" in sys.modules["_frozen_importlib"]._module_locks:
+                return  # Another thread is importing it, and may be waiting for this one.
+            if _can_import and not ("PINCH_AGENT" in os.environ or own_record.is_multiprocessing_worker()):
+                with contextlib.suppress(ImportError), suppress_system_errors:
+                    import pinch.worker.client.attachment  # noqa: F401
 
     Connection.__init__ = import_and_initialize  # type: ignore[method-assign]
     wrap_message_receipt()
@@ -92,7 +95,8 @@ def wrap_main_connections() -> None:
 
 def wrap_in_fork() -> None:
     """A module lock of another thread of the parent is never released here, so an import could hang."""
-    global _can_import
+    global _can_import, _import_lock
+    _import_lock = _thread.RLock()
     _can_import = not sys.modules["_frozen_importlib"]._module_locks
     if hasattr(sys.modules.get("multiprocessing.connection"), "Connection"):
         wrap_message_receipt()
