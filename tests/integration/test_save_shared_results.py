@@ -43,6 +43,20 @@ def test_rewritten_result_is_removed(cluster, tmp_path, version, first_task, fir
     assert read_results(cluster, version) == {"result": 1}
 
 
+def test_copy_of_another_task_with_the_same_mtime_is_kept(cluster, tmp_path, version):
+    script = "echo 1 > copy; touch -d 2020-01-01 copy"
+    save_output(cluster, version, tmp_path / "a", f"{script}; echo 1 > result", "rm copy")
+    save_output(cluster, version, tmp_path / "b", script)
+    save_output(cluster, version, tmp_path / "a", "echo 2 > result")
+    assert read_results(cluster, version) == {"copy": 1, "result": 2}
+
+
+def test_other_version_refusal_names_the_remedy(cluster, tmp_path, version):
+    save_output(cluster, version, tmp_path / "a", "echo 1 > result")
+    arguments = [version.dataset_name, "--output-directory", tmp_path / "a", "--", "true"]
+    assert "use a new --output-directory" in cluster.run_pinch("run", *arguments, check=False).stderr
+
+
 def test_zarr_metadata_above_a_result_of_another_task_is_kept(cluster, tmp_path, version):
     script = "mkdir -p store/a; echo 1 > store/.zgroup; echo 1 > store/a/.zgroup"
     save_output(cluster, version, tmp_path / "a", script)

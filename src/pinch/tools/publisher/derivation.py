@@ -250,7 +250,7 @@ class ManifestEditor(ManifestWriter):
                         raise _create_conflict(
                             path,
                             f"only one of {base.version.label} and the source has a directory there; "
-                            "pass --remove with that path to replace it",
+                            "pass --remove with that path to `pinch publish --base` to replace it",
                         )
                     yield path, old, batch[path]
 

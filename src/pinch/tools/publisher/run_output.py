@@ -38,6 +38,7 @@ from pinch.worker.mount.snapshot import STATE_DIRECTORY_NAME
 from pinch.worker.reports.history import RecordedRun, find_run, get_history_directory, iterate_runs
 
 ESCAPED_BYTE_PATTERN = re.compile(r"\\u(dc[89a-f][0-9a-f])")
+ZARR_NODE_FILE_NAMES = (*ENCODING_FILE_NAMES, b".zgroup")  # The files below their directory need them.
 MAX_CLOCK_SKEW_SECONDS = 2  # Between a worker and its file server.
 
 
@@ -226,12 +227,17 @@ class RunOutput(LocalSource):
             for key, entry in (await base.find_items(map(create_entry_key, deleted))).items()
         }
         files = {path for path, entry in entries.items() if not stat.S_ISDIR(entry.mode)}
-        own_files = {path for path in files if entries[path].mtime_ns == deleted[path]}
-        numbers = list_saved_numbers(self._output.path, base.version.dataset_id)
-        own_files |= await history.find_written_paths(files - own_files, numbers)
+        numbers = set(list_saved_numbers(self._output.path, base.version.dataset_id))
+        own_files = await history.find_own_files({path: deleted[path] for path in files}, numbers)
         spared_paths: set[bytes] = set()
         for root in (path for path in entries if os.path.dirname(path) not in deleted):
             paths = {path async for path in iterate_files(base, root)}
+            other_directories = {item for path in paths - own_files for item in iterate_ancestors(path)}
+            own_files -= {
+                os.path.join(directory, name)
+                for directory in other_directories
+                for name in ZARR_NODE_FILE_NAMES
+            } & paths
             spared_paths |= {root} if paths.isdisjoint(own_files) else paths - own_files
         return own_files, spared_paths
 

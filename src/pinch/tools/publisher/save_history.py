@@ -4,6 +4,7 @@ from collections.abc import AsyncIterator, Collection
 
 from pinch.model.manifest import Entry, create_entry_key, parse_entry_key
 from pinch.model.protocol import Version
+from pinch.tools.datasets.diff import iterate_changes
 from pinch.tools.datasets.tree import VersionTree
 
 
@@ -46,27 +47,48 @@ class BaseHistory:
                         return parse_entry_key(key)
         return None
 
-    async def find_written_paths(self, paths: Collection[bytes], numbers: Collection[int]) -> set[bytes]:
-        """Return the base's `paths` that a version in `numbers`, which may be deleted, wrote last."""
-        remaining_paths, written_paths = set(paths), set()
-        async for previous, tree in self.iterate_changing_versions(paths):  # The latest is first.
-            changed_paths = set(
-                map(parse_entry_key, await _find_written_entries(previous, tree, remaining_paths))
-            )
-            remaining_paths -= changed_paths
+    async def find_own_files(self, mtimes: dict[bytes, int], numbers: Collection[int]) -> set[bytes]:
+        """Return the base's files in `mtimes` whose content only one output directory has saved.
+
+        `mtimes` has their last mtime_ns in that directory. Its saves have created the versions in `numbers`,
+        which may be deleted. An earlier release records no numbers.
+        """
+        remaining_paths, own_paths = set(mtimes), set()
+        # A repeated save restores the entry that another task's save has replaced.
+        async for previous, tree in self.iterate_changing_versions(mtimes, visited_numbers=numbers):
             previous_number = previous.version.number if previous else 0
-            if any(previous_number < number <= tree.version.number for number in numbers):
-                written_paths |= changed_paths
-        return written_paths
+            interval = range(previous_number + 1, tree.version.number + 1)  # All but the last are deleted.
+            is_own = all(number in numbers for number in interval) or (
+                tree.version.number in numbers and tree.version.base_number == previous_number
+            )
+            may_be_own = not numbers or any(number in interval for number in numbers)
+            candidates = set()
+            for key, entry in (await _find_written_entries(previous, tree, remaining_paths)).items():
+                remaining_paths.remove(path := parse_entry_key(key))
+                if is_own or (may_be_own and entry.mtime_ns == mtimes[path]):
+                    candidates.add(path)
+            if previous and candidates:  # If the content was there already, its earlier writer decides.
+                async for change in iterate_changes(previous, tree, b""):
+                    if change.kind == "metadata" and change.path in candidates:
+                        remaining_paths.add(change.path)
+            own_paths |= candidates - remaining_paths
+            if not remaining_paths:
+                break
+        return own_paths
 
     async def iterate_changing_versions(
-        self, paths: Collection[bytes], origin: VersionTree | None = None
+        self,
+        paths: Collection[bytes],
+        origin: VersionTree | None = None,
+        visited_numbers: Collection[int] = (),
     ) -> AsyncIterator[tuple[VersionTree | None, VersionTree]]:
         """Yield the predecessor and the tree of each version after `origin` that has changed `paths`.
 
-        The versions are bisected. The changes of a deleted version count as those of the next one.
+        The latest is first. The changes of a deleted version count as those of the next one. The versions are
+        bisected, which skips a change that a later version reverts, unless that is in `visited_numbers`.
         """
         versions = [item for item in self._versions if not origin or item.number > origin.version.number]
+        visited_indexes = [index for index, item in enumerate(versions) if item.number in visited_numbers]
 
         def open_tree(index: int) -> VersionTree:
             return VersionTree(self.base.fetcher, versions[index])
@@ -75,7 +97,9 @@ class BaseHistory:
         intervals = [(-1, len(versions) - 1, start_entries, end_entries)] if versions else []
         while intervals:
             start, end, start_entries, end_entries = intervals.pop()
-            if start_entries == end_entries:
+            if start_entries == end_entries and not (
+                end - start > 1 and any(start < index <= end for index in visited_indexes)
+            ):
                 continue
             if end - start > 1:
                 entries = await _find_entries(open_tree(middle := (start + end) // 2), paths)

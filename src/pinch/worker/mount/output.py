@@ -203,7 +203,8 @@ class OutputDirectory:
         elif state.manifest_digest != version.manifest_digest:
             raise UsageError(
                 f"the output directory {self.path} holds changes to {state.version}, "
-                f"whose content differs from that of {version.label}"
+                f"whose content differs from that of {version.label}: open {state.version}, or use a new "
+                "--output-directory. A directory that looks empty may hold deletions for `pinch save`"
             )
         elif state.writer_run_id:
             self.input_versions = state.input_versions
