@@ -3,7 +3,7 @@
 import pytest
 
 from tests.integration.test_save_deleted_results import read_results
-from tests.integration.test_save_outputs import FILES, run_shell, save_script
+from tests.integration.test_save_outputs import FILES, assert_refused, run_shell, save_script
 
 
 @pytest.fixture
@@ -63,3 +63,23 @@ def test_zarr_metadata_above_a_result_of_another_task_is_kept(cluster, tmp_path,
     save_output(cluster, version, tmp_path / "b", "mkdir -p store/b; echo 2 > store/b/.zgroup")
     save_output(cluster, version, tmp_path / "a", "rm -r store; echo 1 > result")
     assert read_results(cluster, version) == {"store/.zgroup": 1, "store/b/.zgroup": 2, "result": 1}
+
+
+def test_file_that_a_deleted_version_may_have_saved_is_refused(cluster, tmp_path, version):
+    for task in "ba":
+        save_output(cluster, version, tmp_path / task, "echo 1 > index")
+    cluster.run_pinch("delete", f"{version.dataset_name}@2")
+    run_shell(cluster, version, tmp_path / "a", "rm index; echo 1 > result")
+    arguments = [tmp_path / "a", version.dataset_name, "--overwrite"]
+    assert_refused(cluster, "another task may have saved it too", *arguments)
+    cluster.run_pinch("save", *arguments, "--exclude", "./index")
+    assert read_results(cluster, version) == {"index": 1, "result": 1}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no version or mtime identifies the saved file")
+def test_rewritten_result_of_a_deleted_version_is_removed(cluster, tmp_path, version):
+    save_output(cluster, version, tmp_path / "a", "echo 1 > model")
+    save_output(cluster, version, tmp_path / "b", "echo 2 > other")
+    cluster.run_pinch("delete", f"{version.dataset_name}@2")
+    save_output(cluster, version, tmp_path / "a", "echo 2 > model", "rm model; echo 1 > result")
+    assert read_results(cluster, version) == {"other": 2, "result": 1}

@@ -228,7 +228,8 @@ class RunOutput(LocalSource):
         }
         files = {path for path, entry in entries.items() if not stat.S_ISDIR(entry.mode)}
         numbers = set(list_saved_numbers(self._output.path, base.version.dataset_id))
-        own_files = await history.find_own_files({path: deleted[path] for path in files}, numbers)
+        is_certain = await history.find_own_files({path: deleted[path] for path in files}, numbers)
+        own_files = set(is_certain)
         spared_paths: set[bytes] = set()
         for root in (path for path in entries if os.path.dirname(path) not in deleted):
             paths = {path async for path in iterate_files(base, root)}
@@ -239,6 +240,13 @@ class RunOutput(LocalSource):
                 for name in ZARR_NODE_FILE_NAMES
             } & paths
             spared_paths |= {root} if paths.isdisjoint(own_files) else paths - own_files
+        if uncertain_files := [path for path in own_files if not is_certain[path]]:
+            problem = (
+                "a run has deleted this result of an earlier run, but another task may have saved it too, in "
+                f"a deleted version: exclude ./{os.fsdecode(min(uncertain_files))} to keep it, or first "
+                "remove it with `pinch publish --base --remove`"
+            )
+            raise create_source_error(self.root, min(uncertain_files), problem)
         return own_files, spared_paths
 
     def _compare_chunk_digests(self) -> dict[bytes, bool]:

@@ -47,13 +47,14 @@ class BaseHistory:
                         return parse_entry_key(key)
         return None
 
-    async def find_own_files(self, mtimes: dict[bytes, int], numbers: Collection[int]) -> set[bytes]:
+    async def find_own_files(self, mtimes: dict[bytes, int], numbers: Collection[int]) -> dict[bytes, bool]:
         """Return the base's files in `mtimes` whose content only one output directory has saved.
 
         `mtimes` has their last mtime_ns in that directory. Its saves have created the versions in `numbers`,
-        which may be deleted. An earlier release records no numbers.
+        which may be deleted. An earlier release records no numbers. A file's value is False if another
+        writer's deleted version may have had it before.
         """
-        remaining_paths, own_paths = set(mtimes), set()
+        remaining_paths, own_paths = set(mtimes), dict[bytes, bool]()
         # A repeated save restores the entry that another task's save has replaced.
         async for previous, tree in self.iterate_changing_versions(mtimes, visited_numbers=numbers):
             previous_number = previous.version.number if previous else 0
@@ -61,7 +62,9 @@ class BaseHistory:
             is_own = all(number in numbers for number in interval) or (
                 tree.version.number in numbers and tree.version.base_number == previous_number
             )
-            may_be_own = not numbers or any(number in interval for number in numbers)
+            last_number = max((number for number in numbers if number in interval), default=0)
+            may_be_own = not numbers or last_number > 0
+            is_certain = is_own or all(number in numbers for number in range(interval.start, last_number))
             candidates = set()
             for key, entry in (await _find_written_entries(previous, tree, remaining_paths)).items():
                 remaining_paths.remove(path := parse_entry_key(key))
@@ -71,7 +74,7 @@ class BaseHistory:
                 async for change in iterate_changes(previous, tree, b""):
                     if change.kind == "metadata" and change.path in candidates:
                         remaining_paths.add(change.path)
-            own_paths |= candidates - remaining_paths
+            own_paths |= dict.fromkeys(candidates - remaining_paths, is_certain)
             if not remaining_paths:
                 break
         return own_paths
