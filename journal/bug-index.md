@@ -1,15 +1,15 @@
 # Index of bugs
 
-K1 to K32 were known at 820a07a, and those from F1 on were found since. F97 to F100 and F115 are unused. This page covers the 512 that have a file `bug-ID-*.md`.
+K1 to K32 were known at 820a07a, and those from F1 on were found since. F97 to F100 and F115 are unused. This page covers the 514 that have a file `bug-ID-*.md`.
 Each open bug has an expected failure below `tests/`, and a line in the README's [known issues](../README.md#known-issues). Most are the remainder of a bug that is otherwise fixed.
 
-## Fixed: 426
+## Fixed: 427
 
 K1–K4, K6, K13, K15, K17, K19–K22, K24, K26, K27, K29, K30, F1, F3–F36, F38, F39, F41–F54, F56–F71, F73–F85, F87–F89, F91–F96, F101–F114, F116, F117,
 F119–F158, F160, F162, F163, F165–F170, F172–F175, F177–F184, F186, F187, F189, F190, F192, F195–F197, F199–F204, F206–F209, F211–F218, F220–F234,
 F236, F237, F240–F242, F244–F252, F254, F257–F273, F276, F277, F280–F282, F284, F285, F289–F309, F311, F312, F314, F317–F322, F325–F327, F329,
 F331–F342, F344–F353, F355–F364, F366, F368–F388, F390, F392–F395, F397–F402, F404, F405, F407–F410, F414–F416, F418–F426, F429, F430, F433–F443,
-F446–F455, F457–F461, F463, F464, F466, F467, F470–F474, F476–F480, F482–F484, F486.
+F446–F455, F457–F461, F463, F464, F466, F467, F470–F474, F476–F480, F482–F484, F486, F488.
 
 These have a remainder in their file that was not reproduced or is outside the guarantees, so they have no expected failure and no known issue:
 
@@ -94,6 +94,7 @@ These have a remainder in their file that was not reproduced or is outside the g
 | [F432](bug-F432-suspended-run-blocks-other-mount.md) | A run that is suspended during a request under a stored path blocks that file or directory for the path's run | Wait | Attempt | `integration/test_suspended_reader.py::test_directory_changes_while_a_suspended_run_looks_up_a_name_in_it` |
 | [F465](bug-F465-save-keeps-results-after-clean-run.md) | A saved output directory that a run has emptied is refused for another version | Refusal | Attempt | `integration/test_emptied_output.py::test_emptied_output_directory_accepts_a_later_version` |
 | [F444](bug-F444-continued-output-keeps-deleted-results.md) | A second save keeps a deleted result with `--into`, in another dataset, or after a killed `pinch mount` | Wrong answer | Attempt, one idea untried | `integration/test_save_outputs.py::test_second_save_elsewhere_does_not_keep_a_deleted_result`, `integration/test_save_outputs.py::test_second_save_does_not_keep_a_result_that_a_killed_mount_has_deleted` |
+| [F487](bug-F487-save-removes-result-after-version-deletion.md) | A second save keeps a rewritten and deleted result once the first save's version is deleted | Wrong answer | One idea untried | `integration/test_save_shared_results.py::test_rewritten_result_of_a_deleted_version_is_removed` |
 | [F445](bug-F445-saved-virtual-dataset-gives-fill-values.md) | Except from an output directory, `pinch publish` stores a virtual dataset with sources under `{data}` | Wrong answer | Attempt, one idea untried | `libraries/test_saved_virtual_datasets.py::test_virtual_dataset_that_is_published_from_another_directory_finds_its_source` |
 | [F456](bug-F456-program-of-script-reads-later-version.md) | Without a launcher, a program reads the latest version if its environment was copied before the first open, or if only workers have opened the dataset | Wrong answer | Attempt | `libraries/test_indirect_readers.py::test_program_of_the_main_process_joins_the_run_that_a_worker_has_started`, `libraries/test_indirect_readers.py::test_program_joins_the_run_whose_dataset_only_a_worker_has_opened` |
 | [F475](bug-F475-nested-file-system-pickle.md) | The pickle of a subclass of an outer file system with a constructor of its own reads the latest version | Wrong answer | Attempt | `libraries/test_outer_filesystems.py::test_serialized_nested_filesystem_keeps_the_version` |
