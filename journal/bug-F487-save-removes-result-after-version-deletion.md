@@ -12,7 +12,7 @@ If the directory has markers, the mtime counts only where one of them may have w
 **Cost and limits.** A result that was rewritten between its save and its deletion stays if the version of that save, or its base, is deleted.
 In a directory without markers, as an earlier release leaves it, the mtime alone decides.
 
-## Remainder
+## Attempts
 
 **Open: that rewritten result**, with the expected failure `test_rewritten_result_of_a_deleted_version_is_removed`. The state has only the deleted file's last mtime, and a marker only a number.
-So the stored data is the same as in this bug's case, where another task saved the file, and a save that removed it would bring this bug back. Markers that list each save's files would tell the cases apart for later saves. That is a new format, and was not built.
+The rule of F468 counted such a file as this directory's, and so removed another task's file in the first test above: the stored data is the same in both cases. Markers that list each save's files would tell the cases apart for later saves. That is a new format, and was not built.

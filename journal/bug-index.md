@@ -94,7 +94,7 @@ These have a remainder in their file that was not reproduced or is outside the g
 | [F432](bug-F432-suspended-run-blocks-other-mount.md) | A run that is suspended during a request under a stored path blocks that file or directory for the path's run | Wait | Attempt | `integration/test_suspended_reader.py::test_directory_changes_while_a_suspended_run_looks_up_a_name_in_it` |
 | [F465](bug-F465-save-keeps-results-after-clean-run.md) | A saved output directory that a run has emptied is refused for another version | Refusal | Attempt | `integration/test_emptied_output.py::test_emptied_output_directory_accepts_a_later_version` |
 | [F444](bug-F444-continued-output-keeps-deleted-results.md) | A second save keeps a deleted result with `--into`, in another dataset, or after a killed `pinch mount` | Wrong answer | Attempt, one idea untried | `integration/test_save_outputs.py::test_second_save_elsewhere_does_not_keep_a_deleted_result`, `integration/test_save_outputs.py::test_second_save_does_not_keep_a_result_that_a_killed_mount_has_deleted` |
-| [F487](bug-F487-save-removes-result-after-version-deletion.md) | A second save keeps a rewritten and deleted result once the first save's version is deleted | Wrong answer | One idea untried | `integration/test_save_shared_results.py::test_rewritten_result_of_a_deleted_version_is_removed` |
+| [F487](bug-F487-save-removes-result-after-version-deletion.md) | A second save keeps a rewritten and deleted result once the first save's version is deleted | Wrong answer | Attempt, one idea untried | `integration/test_save_shared_results.py::test_rewritten_result_of_a_deleted_version_is_removed` |
 | [F445](bug-F445-saved-virtual-dataset-gives-fill-values.md) | Except from an output directory, `pinch publish` stores a virtual dataset with sources under `{data}` | Wrong answer | Attempt, one idea untried | `libraries/test_saved_virtual_datasets.py::test_virtual_dataset_that_is_published_from_another_directory_finds_its_source` |
 | [F456](bug-F456-program-of-script-reads-later-version.md) | Without a launcher, a program reads the latest version if its environment was copied before the first open, or if only workers have opened the dataset | Wrong answer | Attempt | `libraries/test_indirect_readers.py::test_program_of_the_main_process_joins_the_run_that_a_worker_has_started`, `libraries/test_indirect_readers.py::test_program_joins_the_run_whose_dataset_only_a_worker_has_opened` |
 | [F475](bug-F475-nested-file-system-pickle.md) | The pickle of a subclass of an outer file system with a constructor of its own reads the latest version | Wrong answer | Attempt | `libraries/test_outer_filesystems.py::test_serialized_nested_filesystem_keeps_the_version` |
