@@ -15,6 +15,16 @@ KiB, or a revocation's token IDs.
 **Test.** `test_restore_of_more_records_than_one_transaction_holds` and
 `test_revocation_of_the_most_users_with_many_node_tokens_fits_in_one_transaction` in `tests/faults/test_restore_faults.py`.
 
-**Remains.** One revocation of users who have over about 3,300 `node` tokens together is refused whole, with the limit in its message.
+**Remains.** One revocation of users who have over about 3,300 `node` tokens together, other than those revoked by ID, is refused whole, with the limit in its message.
 
-The expected failure is `test_user_with_thousands_of_node_tokens_is_revoked`, with 4,160 tokens. No fix was built. Several transactions for one revocation are untried.
+The expected failure is `test_user_with_thousands_of_node_tokens_is_revoked`, with 4,160 tokens.
+
+## The remedy failed too
+
+Revoking some of the tokens by ID first, as the README advises, did not help: the user's revocation wrote their records again. It now leaves out the IDs that the store has, at the cost of one more read.
+`test_user_is_revoked_after_thousands_of_its_node_tokens` failed with "transaction has 4165 keys" before.
+
+## Attempts
+
+The IDs were committed in batches of 4,000 before the transaction that has the request's outcome (8 lines). **It works, but was not landed.** With `pytest --runxfail`, the expected failure passed.
+A revocation is then no longer atomic, and the limit only moves: the outcome lists every ID in a transaction of at most 1 MiB. Beyond about 50,000 tokens, by calculation, a request would be refused after most of it had taken effect.

@@ -24,5 +24,13 @@ instead of 54, 56 and 65 ms. The builds alternated, on 32 shared cores at a load
 **Limits.** A peer of an earlier release confirms nothing, so its answer is accepted. Reads are not confirmed: the damaged replica can answer from its
 own copy until the peers' requests reach it, or until its scrub if it is cut off from them too.
 
-The expected failure is `test_damaged_member_answers_no_read_from_its_own_copy`: a read through that replica returns the flipped revision. No wrong answer of a command was reproduced, and no fix was built.
-Confirming each read with a peer is untried.
+The expected failure is `test_damaged_member_answers_no_read_from_its_own_copy`: a read through that replica returns the flipped revision. No wrong answer of a command was reproduced.
+
+## Attempts
+
+Each read was confirmed like a write: a new peer request returns the digest of the same range at the same revision (46 lines in four files). **It works, but was too large to land.**
+With `pytest --runxfail`, the expected failure passed, and so did the 51 tests of `test_store_faults.py` and `test_store_contract.py`.
+
+- It changes the peers' protocol and the path of every metadata request, and each read then needs a peer's Pinch process. It was not run with an earlier release's peers, or under the checker.
+- The median `get` took 17 to 19 ms instead of 10 to 11, and a range of 5,000 records 233 to 265 ms instead of 131 to 135. That is three alternating runs on a `StoreCluster`, with 32 shared cores at a load average of about 35.
+- Four tests of `test_store_confirmation.py` timed out in `damage_revision`, which waits for the wrong read that the change prevents. They would need another way to detect their flip.

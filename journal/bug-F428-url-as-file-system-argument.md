@@ -12,4 +12,15 @@
 file systems, since fsspec gives `remote_options` to all of them.
 
 **Open.** References in Parquet files are pinned only if the run has opened their dataset. The expected failure is `test_pickle_of_unread_parquet_references_resolves_their_dataset`.
-No fix was built. A scan took 0.24 s for 200,000 references, and would load all of a store that is lazy because of its size. Resolving only the first reference's dataset is untried.
+
+## Attempts
+
+Both were run with pytest on variants of that test, with 10,000 references in each local Parquet file.
+
+| Built | Result |
+| --- | --- |
+| A pickle resolves the dataset of the first reference | It is right for references to one dataset, and took 16 ms with 1,000 files. It failed for two: the second dataset was read at its later version |
+| A pickle resolves the distinct paths of every file (9 lines) | It works, also for two datasets. Each pickle fetched all 1,000 files, and took 1.3 s |
+
+The second was not landed. It fetches all of a store that is lazy because of its size, and may be remote, so it needs a cache and a rule for unreadable files.
+It also used pyarrow, whereas fsspec reads such references with fastparquet by default, which the tests do not have.

@@ -27,4 +27,12 @@ with `--with` of that exact version, by that user, gave the right answer and is 
 ## Attempts
 
 The check was applied to every local source. Publishing an unchanged 256 MiB HDF5 file again then read 292 MiB instead of 36, so each update of a study would read all of its recordings in one process.
-It was not kept. Searching only the chunks that a publish reads anyway is untried.
+It was not kept.
+
+Then only the chunks that a publish reads anyway were searched for `/pinch-mounts-`, or for half of it at either end. Such a chunk's digest was not cached, and its file got the full check before the commit
+(25 lines in five files). **It works for a local directory, but was too large to land.** With `pytest --runxfail`, the expected failure passed, and a repeated publish was refused too. In variants of that test:
+
+- An import from a URL, here of a tar file, still stored the file, since the full check needs a local path.
+- A publish into another dataset was refused, although such a file is right for readers that pass `--with` and that version.
+
+Its refusal also comes only after the whole upload, and it does not see a chunk whose digest an earlier publish has cached.

@@ -19,4 +19,15 @@ F143 later restricted these pins to the unpickled object.
 **Test.** `test_travelling_pins.py`.
 
 **Open.** That job read version 2 of a dataset that a child of the submitter had opened at version 1. The expected failure is `test_submitted_job_reads_a_version_that_only_a_worker_has_opened`.
-No fix was built. Refreshing `PINCH_PINS` before each `subprocess` call is untried, and would not cover a shell.
+
+## Attempts
+
+Each was run with `pytest --runxfail` on that test, and on variants in which the script submits with `subprocess`, with `os.system` or from the shell that has run the child, and a shell under `pinch run` submits.
+
+| Built | Result |
+| --- | --- |
+| A wrapper of `Popen` refreshes `PINCH_PINS` from the agent | It failed: only the `subprocess` variant read version 1. The test and the other three read version 2 |
+| Each process appends its pins to a file in the state directory, named by the agent's address, which jobs read (about 15 lines) | It works where the job shares that directory: the test and all variants passed. With another home directory, all variants read version 2 |
+
+The second was not landed. It is a new stored format that needs a version, an expiry and handling of a read-only or full home directory, and it adds a write to each open.
+Storing the pins in the cluster would need no shared directory. It is a new record and a new request, and was not built.
