@@ -1,15 +1,15 @@
 # Index of bugs
 
-K1 to K32 were known at 820a07a, and those from F1 on were found since. F97 to F100 and F115 are unused. This page covers the 514 that have a file `bug-ID-*.md`.
+K1 to K32 were known at 820a07a, and those from F1 on were found since. F97 to F100 and F115 are unused. This page covers the 516 that have a file `bug-ID-*.md`.
 Each open bug has an expected failure below `tests/`, and a line in the README's [known issues](../README.md#known-issues). Most are the remainder of a bug that is otherwise fixed.
 
-## Fixed: 427
+## Fixed: 429
 
 K1–K4, K6, K13, K15, K17, K19–K22, K24, K26, K27, K29, K30, F1, F3–F36, F38, F39, F41–F54, F56–F71, F73–F85, F87–F89, F91–F96, F101–F114, F116, F117,
 F119–F158, F160, F162, F163, F165–F170, F172–F175, F177–F184, F186, F187, F189, F190, F192, F195–F197, F199–F204, F206–F209, F211–F218, F220–F234,
 F236, F237, F240–F242, F244–F252, F254, F257–F273, F276, F277, F280–F282, F284, F285, F289–F309, F311, F312, F314, F317–F322, F325–F327, F329,
 F331–F342, F344–F353, F355–F364, F366, F368–F388, F390, F392–F395, F397–F402, F404, F405, F407–F410, F414–F416, F418–F426, F429, F430, F433–F443,
-F446–F455, F457–F461, F463, F464, F466, F467, F470–F474, F476–F480, F482–F484, F486, F488.
+F446–F455, F457–F461, F463, F464, F466, F467, F470–F474, F476–F484, F486, F488, F489.
 
 These have a remainder in their file that was not reproduced or is outside the guarantees, so they have no expected failure and no known issue:
 
@@ -25,7 +25,7 @@ These have a remainder in their file that was not reproduced or is outside the g
 
 [K16](bug-K16-long-run.md) was not reproduced. For [F367](bug-F367-run-while-replicas-restart.md), the runbook was corrected: a run that starts while all replicas are stopped exits with 69.
 
-## Tried and failed, or proved: 73
+## Tried and failed, or proved: 78
 
 | Bug | What remains | Effect | Evidence | Expected failure |
 | --- | --- | --- | --- | --- |
@@ -41,18 +41,20 @@ These have a remainder in their file that was not reproduced or is outside the g
 | [K25](bug-K25-gc-during-migration.md) | Before Linux 6.9, a reader whose request a killed mount server had taken cannot be killed | Wait | Attempt | `faults/test_mount_without_resend.py::test_reader_whose_request_the_killed_server_had_read_can_be_killed` |
 | [K28](bug-K28-background-fetch-count.md) | Refetches have no bound. They are announced | Traffic | Proof | `integration/test_worker_limits.py::test_max_fetch_bounds_refetches` |
 | [K31](bug-K31-read-waits-forever.md) | Without a launcher's status, a read of a lost chunk waits | Wait | Attempt | `faults/test_mount_limits.py::test_read_of_a_removed_chunk_fails` |
-| [K32](bug-K32-identical-runs.md) | A run is refused as identical although a file whose path it computes has changed | Refusal | Attempt, proof | `integration/test_identical_runs.py::test_run_with_an_input_that_no_argument_names_is_admitted` |
+| [K32](bug-K32-identical-runs.md) | A run is refused as identical although a file whose path it computes has changed | Refusal | Proof | `integration/test_identical_runs.py::test_run_with_an_input_that_no_argument_names_is_admitted` |
 | [F2](bug-F2-damaged-database-wins.md) | An operator must choose between two differing copies if their history is compacted and the third is too old | Wait | Attempt, proof | `faults/test_store_comparison.py::test_members_settle_a_conflict_that_the_third_copy_is_too_old_for` |
 | [F37](bug-F37-export-mixes-versions.md) | An export keeps another dataset's file in a copy without extended attributes | Wrong answer | Attempt, proof | `integration/test_export_versions.py::test_copy_without_a_record_is_not_mixed_with_another_dataset` |
 | [F40](bug-F40-save-keeps-stale-chunks.md), [F171](bug-F171-save-refuses-regions-of-one-array.md) | A saved rerun keeps earlier files that look like another task's | Wrong answer | Attempt, proof | `integration/test_save.py::test_rerun_is_not_merged_with_the_earlier_result` |
 | [F55](bug-F55-background-writer-cut-off.md) | A background process that first writes after another run has written gets `EROFS` | Lost write | Attempt, proof | `faults/test_mount_limits.py::test_idle_background_writer_keeps_its_file_after_a_later_run` |
 | [F86](bug-F86-budget-for-each-dataset.md) | A reading process keeps about 1 MiB of manifest pages for each dataset, outside the budget, and the agent about 0.3 MiB | Memory | Attempt, proof | `unit/test_session_pages.py::test_decoded_pages_of_a_reading_process_do_not_grow_with_its_datasets`, `unit/test_session_pages.py::test_state_of_very_many_datasets_fits_the_budget` |
+| [F90](bug-F90-process-limits.md) | A spin that does I/O is not detected (an attempt detects it in the agent only, and also ends long work) | Wait | Attempt | `integration/test_hung_helpers.py::test_run_ends_if_its_agent_spins_with_writes` |
 | [F118](bug-F118-restore-revives-ended-runs.md) | For 30 days after a restore, `delete` needs `--force` | Refusal | Proof | `faults/test_restore_faults.py::test_restored_version_without_a_job_is_deleted_without_force` |
 | [F159](bug-F159-cut-off-publisher-stays-registered.md) | A run that reaches no replica at its end blocks `delete` | Refusal | Proof | `faults/test_known_issues.py::test_run_that_is_cut_off_at_its_end_does_not_block_deletion` |
 | [F164](bug-F164-old-backup-replaces-later-survivor.md) | An earlier release's backup is refused if it differs from a surviving disk only in tags | Refusal | Proof | `faults/test_restore_faults.py::test_later_backup_without_a_revision_is_restored_if_only_tags_differ` |
 | [F176](bug-F176-http-import-refuses-zarr-3-store.md) | Numeric file names are not imported from a server that forbids dot files | Refusal | Attempt, proof | `faults/test_known_issues.py::test_numeric_file_names_are_imported_from_a_server_that_forbids_dot_files` |
 | [F185](bug-F185-page-allowance-disables-lookahead.md) | Lookahead hardly prefetches paths if the manifest exceeds the cache's share for pages | Speed | Attempt | `unit/test_session_pages.py::test_lookahead_gets_an_evicted_page_that_a_guess_does_not` |
 | [F188](bug-F188-stored-path-vanishes.md) | Files are absent under the temporary path of a killed run. Before Linux 6.9, the kill of a path's server fails concurrent runs | Wrong answer | Attempt | `faults/test_mount_limits.py::test_temporary_path_of_a_killed_run_has_no_absent_files`, `faults/test_mount_limits.py::test_temporary_path_has_no_absent_files_after_the_kill_of_an_ended_run_s_server`, `faults/test_mount_without_resend.py::test_run_outlives_a_kill_of_the_path_s_server_during_its_read` |
+| [F191](bug-F191-child-with-own-environment.md) | If `ulimit -x`, `-R` and `-m` are all finite, a child with an environment of its own survives the kill of its run | Wrong answer | Attempt | `integration/test_failure_propagation.py::test_kill_of_the_launcher_ends_all_descendants_under_a_finite_lock_limit` |
 | [F193](bug-F193-standing-worker-reads-ended-run.md) | A standing worker sees a concurrent run's new files under a stored path | Wrong answer | Attempt, proof | `faults/test_mount_limits.py::test_standing_worker_passes_on_no_new_file_of_a_concurrent_run` |
 | [F194](bug-F194-standing-worker-keeps-mounts.md) | A standing worker keeps each mount that it has read | Memory | Attempt | `faults/test_mount_limits.py::test_standing_worker_keeps_at_most_one_mount` |
 | [F198](bug-F198-allow-damage-commits-lost-chunks.md) | A removal with `--allow-damage` prints a version that inherits lost chunks | Damaged version | Attempt | `faults/test_known_issues.py::test_no_removal_commits_a_version_with_a_lost_chunk` |
@@ -62,8 +64,10 @@ These have a remainder in their file that was not reproduced or is outside the g
 | [F235](bug-F235-other-group-finds-no-files.md) | A process with another group ID finds no files | Wrong answer | Attempt, proof | `faults/test_mount_limits.py::test_process_with_another_group_finds_its_files_under_a_mount_path` |
 | [F238](bug-F238-stored-path-misses-own-output.md) | A changed file under a concurrent run's path gives status 69 | Refusal | Attempt | `faults/test_mount_limits.py::test_continued_run_reads_its_earlier_output_under_a_stored_path` |
 | [F239](bug-F239-stored-temporary-path.md) | A stored temporary path is absent on other machines, and once `/tmp` is cleaned | Wrong answer | Attempt | `faults/test_mount_limits.py::test_temporary_path_leads_to_the_version_after_tmp_is_cleaned` |
+| [F243](bug-F243-orphaned-pool-keeps-run.md) | A plain fork keeps a killed script's run | Refusal | Attempt | `libraries/test_process_tree.py::test_run_of_a_killed_script_ends_although_a_plain_fork_remains` |
 | [F253](bug-F253-find-outside-namespace.md) | `realpath` fails from outside a run's namespace | Refusal | Proof | `faults/test_mount_limits.py::test_real_path_of_a_namespace_s_mount_is_found_from_outside` |
 | [F255](bug-F255-exec-differs.md) | An ignored SIGPIPE or SIGXFSZ is reset for the analysis | Kill | Attempt, proof | `faults/test_mount_limits.py::test_analysis_inherits_an_ignored_sigpipe` |
+| [F256](bug-F256-pool-hangs-after-sigbus.md), [F274](bug-F274-pool-hangs-on-stored-path.md) | A pool hangs after SIGBUS if the mount server has died | Wait | Attempt | `integration/test_mount_server.py::test_pool_whose_worker_gets_sigbus_ends_after_a_kill_of_the_server` |
 | [F275](bug-F275-stat-misses-own-changes.md) | A mapping under a stored path misses the run's own mapped write | Wrong answer | Proof | `faults/test_mount_limits.py::test_mapping_under_a_stored_path_shows_an_own_write_to_a_mapping` |
 | [F279](bug-F279-late-write-lost-while-next-run-reads.md) | A late write gets `EROFS` if a run that only reads keeps the directory for 18 s | Lost write | Attempt | `integration/test_late_writes.py::test_late_write_outlasts_a_long_run_that_only_reads` |
 | [F283](bug-F283-tree-walk-after-lazy-unmount.md) | Tree walks and `realpath` find nothing after a lazy unmount | Wrong answer | Attempt | `integration/test_mount_server.py::test_tree_walk_and_real_path_find_a_file_after_a_lazy_unmount` |
@@ -91,34 +95,34 @@ These have a remainder in their file that was not reproduced or is outside the g
 | [F417](bug-F417-no-prediction-with-small-budget.md) | Below 512 MiB, lookahead and index inference start late, and with a small budget never | Speed | Attempt, proof | `unit/test_memory_pressure.py::test_prediction_process_has_room_after_the_first_reads_below_512_mib`, `unit/test_memory_pressure.py::test_prediction_process_has_room_beside_a_small_tier_below_512_mib` |
 | [F427](bug-F427-growth-before-upgrade-blocks-appends.md) | A growth to a second machine under an earlier release fails appends until it ends, if the storage nodes have changed before | Refusal | Attempt | `unit/test_audit_machines.py::test_original_owners_stay_distinct_if_an_earlier_release_has_written_the_growth` |
 | [F431](bug-F431-overtaking-threads.md) | Lookahead loses a pool whose threads always overtake each other | Speed | Attempt | `unit/test_lookahead.py::test_pool_whose_threads_always_overtake_each_other_is_forecast` |
-| [F432](bug-F432-suspended-run-blocks-other-mount.md) | A run that is suspended during a request under a stored path blocks that file or directory for the path's run | Wait | Attempt | `integration/test_suspended_reader.py::test_directory_changes_while_a_suspended_run_looks_up_a_name_in_it` |
-| [F465](bug-F465-save-keeps-results-after-clean-run.md) | A saved output directory that a run has emptied is refused for another version | Refusal | Attempt | `integration/test_emptied_output.py::test_emptied_output_directory_accepts_a_later_version` |
-| [F444](bug-F444-continued-output-keeps-deleted-results.md) | A second save keeps a deleted result with `--into`, in another dataset, or after a killed `pinch mount` | Wrong answer | Attempt, one idea untried | `integration/test_save_outputs.py::test_second_save_elsewhere_does_not_keep_a_deleted_result`, `integration/test_save_outputs.py::test_second_save_does_not_keep_a_result_that_a_killed_mount_has_deleted` |
-| [F487](bug-F487-save-removes-result-after-version-deletion.md) | A second save keeps a rewritten and deleted result once the first save's version is deleted | Wrong answer | Attempt, one idea untried | `integration/test_save_shared_results.py::test_rewritten_result_of_a_deleted_version_is_removed` |
-| [F445](bug-F445-saved-virtual-dataset-gives-fill-values.md) | Except from an output directory, `pinch publish` stores a virtual dataset with sources under `{data}` | Wrong answer | Attempt, one idea untried | `libraries/test_saved_virtual_datasets.py::test_virtual_dataset_that_is_published_from_another_directory_finds_its_source` |
+| [F432](bug-F432-suspended-run-blocks-other-mount.md) | A run that is suspended during a request under a stored path blocks that file or directory for the path's run | Wait | Attempt, one idea untried | `integration/test_suspended_reader.py::test_directory_changes_while_a_suspended_run_looks_up_a_name_in_it` |
+| [F444](bug-F444-continued-output-keeps-deleted-results.md) | A second save keeps a deleted result with `--into`, in another dataset, or after a kill of both `pinch mount` and its server | Wrong answer | Attempt, one idea untried | `integration/test_save_outputs.py::test_second_save_elsewhere_does_not_keep_a_deleted_result`, `integration/test_save_outputs.py::test_second_save_does_not_keep_a_result_that_a_killed_mount_has_deleted` |
 | [F456](bug-F456-program-of-script-reads-later-version.md) | Without a launcher, a program reads the latest version if its environment was copied before the first open, or if only workers have opened the dataset | Wrong answer | Attempt | `libraries/test_indirect_readers.py::test_program_of_the_main_process_joins_the_run_that_a_worker_has_started`, `libraries/test_indirect_readers.py::test_program_joins_the_run_whose_dataset_only_a_worker_has_opened` |
-| [F475](bug-F475-nested-file-system-pickle.md) | The pickle of a subclass of an outer file system with a constructor of its own reads the latest version | Wrong answer | Attempt | `libraries/test_outer_filesystems.py::test_serialized_nested_filesystem_keeps_the_version` |
-| [F462](bug-F462-killed-export-leaves-destination-writable.md) | Without its extended attribute, a killed export leaves a read-only destination writable | Wrong mode | Attempt | `integration/test_export_modes.py::test_rerun_restores_a_read_only_destination_without_the_attribute` |
+| [F462](bug-F462-killed-export-leaves-destination-writable.md) | Without its extended attribute, a killed export leaves a read-only destination writable | Wrong mode | Attempt, one idea untried | `integration/test_export_modes.py::test_rerun_restores_a_read_only_destination_without_the_attribute` |
+| [F465](bug-F465-save-keeps-results-after-clean-run.md) | A saved output directory that a run has emptied is refused for another version | Refusal | Attempt | `integration/test_emptied_output.py::test_emptied_output_directory_accepts_a_later_version` |
 | [F468](bug-F468-save-removes-result-of-another-task.md) | A result of an earlier release's save stays if runs have rewritten and then deleted it | Wrong answer | Attempt | `integration/test_save_deleted_results.py::test_rewritten_and_deleted_result_is_removed_after_a_save_without_a_marker` |
 | [F469](bug-F469-pool-with-task-limit-hangs.md) | A script's program reads the latest version if the pool that has opened the dataset precedes the import of `pinch` | Wrong answer | Attempt | `libraries/test_pool_imports.py::test_program_joins_the_run_of_a_pool_that_precedes_the_import` |
-| [F485](bug-F485-save-refuses-own-recreated-array.md) | A saved file that a later run has replaced with a directory, or the reverse, is refused | Refusal | Attempt | `integration/test_save_deleted_results.py::test_saved_result_is_replaced_with_another_type` |
+| [F475](bug-F475-nested-file-system-pickle.md) | The pickle of a subclass of an outer file system with a constructor of its own reads the latest version | Wrong answer | Attempt | `libraries/test_outer_filesystems.py::test_serialized_nested_filesystem_keeps_the_version` |
+| [F485](bug-F485-save-refuses-own-recreated-array.md) | A saved file that a later run has replaced with a directory, or the reverse, is refused | Refusal | Attempt, one idea untried | `integration/test_save_deleted_results.py::test_saved_result_is_replaced_with_another_type` |
+| [F487](bug-F487-save-removes-result-after-version-deletion.md) | A second save keeps a rewritten and deleted result once the first save's version is deleted | Wrong answer | Attempt, one idea untried | `integration/test_save_shared_results.py::test_rewritten_result_of_a_deleted_version_is_removed` |
 
-## Not reached: 11
+## A prototype passes the test, but is not included: 7
 
-These remainders are reproduced, but no fix was built for them.
+None of these prototypes has had a tester or the whole test suite. Each bug's file describes its own.
 
-| Bug | What remains | Effect | Expected failure |
-| --- | --- | --- | --- |
-| [K18](bug-K18-hung-scratch-disk.md) | A scratch disk that hangs during the reservation of an explicit budget is waited for | Wait | `integration/test_scratch_faults.py::test_run_starts_if_its_scratch_disk_hangs_during_the_reservation` |
-| [F72](bug-F72-pins-of-pickles-and-jobs.md) | A submitted job lacks a pin that only another process of the run has made since the submitter's last open | Wrong answer | `libraries/test_travelling_pins.py::test_submitted_job_reads_a_version_that_only_a_worker_has_opened` |
-| [F90](bug-F90-process-limits.md) | A spin that does I/O is not detected | Wait | `integration/test_hung_helpers.py::test_run_ends_if_its_agent_spins_with_writes` |
-| [F161](bug-F161-large-backup-cannot-be-restored.md) | One revocation of over about 3,300 `node` tokens is refused | Refusal | `faults/test_restore_faults.py::test_user_with_thousands_of_node_tokens_is_revoked` |
-| [F191](bug-F191-child-with-own-environment.md) | With a finite hard `ulimit -x`, a child with an environment of its own survives the kill of its run | Wrong answer | `integration/test_failure_propagation.py::test_kill_of_the_launcher_ends_all_descendants_under_a_finite_lock_limit` |
-| [F243](bug-F243-orphaned-pool-keeps-run.md) | A plain fork keeps a killed script's run | Refusal | `libraries/test_process_tree.py::test_run_of_a_killed_script_ends_although_a_plain_fork_remains` |
-| [F256](bug-F256-pool-hangs-after-sigbus.md), [F274](bug-F274-pool-hangs-on-stored-path.md) | A pool hangs after SIGBUS if the mount server has died | Wait | `integration/test_mount_server.py::test_pool_whose_worker_gets_sigbus_ends_after_a_kill_of_the_server` |
-| [F278](bug-F278-temporary-path-has-gap.md) | At the end of a concurrent run, a tree walk from the top of its temporary path can miss files | Wrong answer | `integration/test_stored_paths.py::test_tree_walk_of_a_temporary_path_has_no_gap_at_the_end_of_its_run` |
-| [F354](bug-F354-flipped-revision-loses-versions.md) | A replica with a flipped bit can answer reads from its own copy until its peers or its scrub contradict it | Wrong answer | `faults/test_store_confirmation.py::test_damaged_member_answers_no_read_from_its_own_copy` |
-| [F428](bug-F428-url-as-file-system-argument.md) | Pickled Parquet references read the latest version of a dataset that the run had not opened | Wrong answer | `libraries/test_indirect_readers.py::test_pickle_of_unread_parquet_references_resolves_their_dataset` |
+| Bug | What remains | Effect | The prototype's drawback | Expected failure |
+| --- | --- | --- | --- | --- |
+| [K18](bug-K18-hung-scratch-disk.md) | A scratch disk that hangs during the reservation of an explicit budget is waited for | Wait | It covers only some reservations | `integration/test_scratch_faults.py::test_run_starts_if_its_scratch_disk_hangs_during_the_reservation` |
+| [F72](bug-F72-pins-of-pickles-and-jobs.md) | A submitted job lacks a pin that only another process of the run has made since the submitter's last open | Wrong answer | It needs a shared home directory and a new stored format | `libraries/test_travelling_pins.py::test_submitted_job_reads_a_version_that_only_a_worker_has_opened` |
+| [F161](bug-F161-large-backup-cannot-be-restored.md) | One revocation of over about 3,300 `node` tokens is refused | Refusal | A revocation is then not atomic | `faults/test_restore_faults.py::test_user_with_thousands_of_node_tokens_is_revoked` |
+| [F278](bug-F278-temporary-path-has-gap.md) | At the end of a concurrent run, a tree walk from the top of its temporary path can miss files | Wrong answer | It works only as root | `integration/test_stored_paths.py::test_tree_walk_of_a_temporary_path_has_no_gap_at_the_end_of_its_run` |
+| [F354](bug-F354-flipped-revision-loses-versions.md) | A replica with a flipped bit can answer reads from its own copy until its peers or its scrub contradict it | Wrong answer | It changes the protocol and every metadata read, and was not run beside an earlier release | `faults/test_store_confirmation.py::test_damaged_member_answers_no_read_from_its_own_copy` |
+| [F428](bug-F428-url-as-file-system-argument.md) | Pickled Parquet references read the latest version of a dataset that the run had not opened | Wrong answer | It reads all references for each pickle, and was not run with fastparquet | `libraries/test_indirect_readers.py::test_pickle_of_unread_parquet_references_resolves_their_dataset` |
+| [F445](bug-F445-saved-virtual-dataset-gives-fill-values.md) | Except from an output directory, `pinch publish` stores a virtual dataset with sources under `{data}` | Wrong answer | It covers only local directories | `libraries/test_saved_virtual_datasets.py::test_virtual_dataset_that_is_published_from_another_directory_finds_its_source` |
+
+## Not reached: 0
+
+None.
 
 ## Promises that have changed
 
