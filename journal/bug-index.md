@@ -1,6 +1,6 @@
 # Index of bugs
 
-K1 to K32 were known at 820a07a, and those from F1 on were found since. F97 to F100 and F115 are unused. This page covers the 516 that have a file `bug-ID-*.md`.
+K1 to K32 were known at 820a07a, and those from F1 on were found since. F97 to F100 and F115 are unused. This page covers the 517 that have a file `bug-ID-*.md`.
 Each open bug has an expected failure below `tests/`, and a line in the README's [known issues](../README.md#known-issues). Most are the remainder of a bug that is otherwise fixed.
 
 ## Fixed: 429
@@ -25,7 +25,7 @@ These have a remainder in their file that was not reproduced or is outside the g
 
 [K16](bug-K16-long-run.md) was not reproduced. For [F367](bug-F367-run-while-replicas-restart.md), the runbook was corrected: a run that starts while all replicas are stopped exits with 69.
 
-## Tried and failed, or proved: 78
+## Tried and failed, or proved: 79
 
 | Bug | What remains | Effect | Evidence | Expected failure |
 | --- | --- | --- | --- | --- |
@@ -105,6 +105,7 @@ These have a remainder in their file that was not reproduced or is outside the g
 | [F475](bug-F475-nested-file-system-pickle.md) | The pickle of a subclass of an outer file system with a constructor of its own reads the latest version | Wrong answer | Attempt | `libraries/test_outer_filesystems.py::test_serialized_nested_filesystem_keeps_the_version` |
 | [F485](bug-F485-save-refuses-own-recreated-array.md) | A saved file that a later run has replaced with a directory, or the reverse, is refused | Refusal | Attempt, one idea untried | `integration/test_save_deleted_results.py::test_saved_result_is_replaced_with_another_type` |
 | [F487](bug-F487-save-removes-result-after-version-deletion.md) | A second save keeps a rewritten and deleted result once the first save's version is deleted | Wrong answer | Attempt, one idea untried | `integration/test_save_shared_results.py::test_rewritten_result_of_a_deleted_version_is_removed` |
+| [F490](bug-F490-save-removes-shared-copy.md) | `save --overwrite` removes a copy that two tasks have saved with the same content and mtime, once the first has deleted it | Removal from the new version | Proof, one idea untried | `integration/test_save_shared_results.py::test_copy_that_two_tasks_have_saved_with_the_same_mtime_is_kept` |
 
 ## A prototype passes the test, but is not included: 7
 

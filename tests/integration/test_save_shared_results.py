@@ -83,3 +83,12 @@ def test_rewritten_result_of_a_deleted_version_is_removed(cluster, tmp_path, ver
     cluster.run_pinch("delete", f"{version.dataset_name}@2")
     save_output(cluster, version, tmp_path / "a", "echo 2 > model", "rm model; echo 1 > result")
     assert read_results(cluster, version) == {"other": 2, "result": 1}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the second task's save changes no entry")
+def test_copy_that_two_tasks_have_saved_with_the_same_mtime_is_kept(cluster, tmp_path, version):
+    for task in "ab":
+        script = f"echo 1 > copy; touch -d 2020-01-01 copy; echo 2 > {task}"
+        save_output(cluster, version, tmp_path / task, script)
+    save_output(cluster, version, tmp_path / "a", "rm copy")
+    assert read_results(cluster, version) == {"copy": 1, "a": 2, "b": 2}
