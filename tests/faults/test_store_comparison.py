@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from pinch.common.errors import UnavailableError
 from pinch.server.metadata.store.comparison import CopyConflictError
+from pinch.server.metadata.store.directory import MemberDirectory
 from pinch.server.metadata.store.records import _create_value_header
 from pinch.server.metadata.store.wal import read_log_tail
 from tests.store_cluster import NAMES, StoreCluster, wait_until
@@ -259,6 +260,12 @@ def small_disk(tmp_path):
         yield Path(f"/proc/{process.pid}/root{tmp_path}/disk")
 
 
+def fill_disk(directory):
+    with (directory / "filler").open("wb", buffering=0) as file, pytest.raises(OSError, match="No space"):
+        while True:
+            file.write(bytes(1 << 20))
+
+
 async def test_member_with_the_newest_log_recovers_on_a_full_disk(tmp_path, small_disk):
     async with StoreCluster(tmp_path) as cluster:
         cluster.settings["a"] = replace(cluster.settings["a"], data_directory=small_disk)
@@ -268,11 +275,23 @@ async def test_member_with_the_newest_log_recovers_on_a_full_disk(tmp_path, smal
         keys = await write_keys(cluster, "key", 3)
         await kill_members(cluster, "a", "b")
         cluster.erase_disk("b")
-        with (
-            (small_disk / "filler").open("wb", buffering=0) as file,
-            pytest.raises(OSError, match="No space"),
-        ):
-            while True:
-                file.write(bytes(1 << 20))
+        fill_disk(small_disk)
         cluster.start(*NAMES)
         await assert_keys(cluster, keys)
+
+
+async def test_directory_with_a_damaged_member_file_opens_on_a_full_disk(small_disk):
+    (small_disk / "member.json").write_bytes(bytes(512))
+    (small_disk / "copy-0").mkdir()
+    fill_disk(small_disk)
+    directory = MemberDirectory(small_disk, "cluster")
+    await directory.open()
+    assert await directory.read_log_tail() is None
+    assert not (small_disk / "copy-0").exists()
+    (small_disk / "filler").unlink()
+    await directory.reserve_term(7)
+    await directory.close()
+    directory = MemberDirectory(small_disk, "cluster")
+    await directory.open()
+    await directory.close()
+    assert directory.reserved_term == 7

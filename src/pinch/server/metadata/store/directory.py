@@ -9,6 +9,7 @@ corrupt-<id>/   a quarantined copy, kept for the operator
 
 import asyncio
 import dataclasses
+import errno
 import fcntl
 import functools
 import logging
@@ -184,7 +185,11 @@ class MemberDirectory:
         except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
             for copy in self.path.glob("copy-*"):
                 _quarantine_copy(copy)
-            self._write_member_file(self._content)
+            try:
+                self._write_member_file(self._content)
+            except OSError as error:  # Adopting a copy or reserving a term writes it, once there is space.
+                if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                    raise
             return
         if content.format_version != FORMAT_VERSION:
             raise FormatError(
