@@ -1,15 +1,15 @@
 # Index of bugs
 
-K1 to K32 were known at 820a07a, and those from F1 on were found since. F97 to F100 and F115 are unused. This page covers the 519 that have a file `bug-ID-*.md`.
+K1 to K32 were known at 820a07a, and those from F1 on were found since. F97 to F100 and F115 are unused. This page covers the 520 that have a file `bug-ID-*.md`.
 Each open bug has an expected failure below `tests/`, and a line in the README's [known issues](../README.md#known-issues). Most are the remainder of a bug that is otherwise fixed.
 
-## Fixed: 430
+## Fixed: 431
 
 K1–K4, K6, K13, K15, K17, K19–K22, K24, K26, K27, K29, K30, F1, F3–F36, F38, F39, F41–F54, F56–F71, F73–F85, F87–F89, F91–F96, F101–F114, F116, F117,
 F119–F158, F160, F162, F163, F165–F170, F172–F175, F177–F184, F186, F187, F189, F190, F192, F195–F197, F199–F204, F206–F209, F211–F218, F220–F234,
 F236, F237, F240–F242, F244–F252, F254, F257–F273, F276, F277, F280–F282, F284, F285, F289–F309, F311, F312, F314, F317–F322, F325–F327, F329,
 F331–F342, F344–F353, F355–F364, F366, F368–F388, F390, F392–F395, F397–F402, F404, F405, F407–F410, F414–F416, F418–F426, F429, F430, F433–F443,
-F446–F455, F457–F461, F463, F464, F466, F467, F470–F474, F476–F484, F486, F488, F489, F491.
+F446–F455, F457–F461, F463, F464, F466, F467, F470–F474, F476–F484, F486, F488, F489, F491, F493.
 
 These have a remainder in their file that was not reproduced or is outside the guarantees, so they have no expected failure and no known issue:
 

@@ -70,7 +70,7 @@ async def test_peer_of_an_earlier_release_needs_no_confirmation():
         requested_names.add(name)
         raise (UsageError if name == "old" else UnavailableError)(name)
 
-    async def hash_receipts(key, revision):
+    async def hash_receipts(key, revision, timeout_seconds):
         return b"digest"
 
     requested_names = set()

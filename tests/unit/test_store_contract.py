@@ -5,11 +5,13 @@ import contextlib
 import itertools
 import shutil
 
+import aiohttp
 import pytest
 import pytest_asyncio
 
 from pinch.common.errors import UsageError
 from pinch.server.metadata.store.embedded import EmbeddedStore
+from pinch.server.metadata.store.gateway import DEFAULT_TIMEOUT_SECONDS
 from pinch.server.metadata.store.interface import ABSENT, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS
 from tests.store_cluster import create_settings, wait_until
 from tests.store_replica import start_stores
@@ -121,6 +123,19 @@ async def test_concurrent_reads_see_their_own_writes(store):
 
     keys = [str(index) for index in range(210)]
     assert await asyncio.gather(*map(write_and_read, keys)) == keys
+
+
+async def test_commit_outlasts_a_slow_read_of_its_receipt(store, replicas, monkeypatch):
+    send_request, delays = aiohttp.ClientSession._request, [DEFAULT_TIMEOUT_SECONDS + 0.5]
+
+    async def delay_first_receipt_read(session, *arguments, **options):
+        if delays and b"min_mod_revision" in (options.get("data") or b""):
+            await asyncio.sleep(delays.pop())
+        return await send_request(session, *arguments, **options)
+
+    monkeypatch.setattr(aiohttp.ClientSession, "_request", delay_first_receipt_read)
+    assert await store.commit(puts={"key": b"1"})
+    assert not delays or len(replicas) == 1  # The embedded store has no receipts.
 
 
 async def test_transaction_at_the_limits_is_accepted(store):

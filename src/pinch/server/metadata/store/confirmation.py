@@ -14,7 +14,7 @@ from typing import Any
 import msgspec
 
 from pinch.common.errors import PinchError, UnavailableError, UsageError
-from pinch.server.metadata.store.gateway import EtcdGateway
+from pinch.server.metadata.store.gateway import DEFAULT_TIMEOUT_SECONDS, EtcdGateway
 from pinch.server.metadata.store.peers import ConfirmOutcome, PeerClient
 from pinch.server.metadata.store.records import OPERATION_TIMEOUT_SECONDS, CorruptRecordError, RecordClient
 from pinch.server.metadata.store.settings import MemberSettings
@@ -59,7 +59,7 @@ class OutcomeConfirmer:
 
     async def confirm_outcome(self, incarnation: str, receipt_key: bytes, revision: int) -> None:
         """Return once a peer has this member's outcome. Both are asked, so that a damaged one notices."""
-        digest = await self._hash_receipts(receipt_key, revision)
+        digest = await self._hash_receipts(receipt_key, revision, timeout_seconds=30)
         await self._compare_with_peers(incarnation, ConfirmOutcome(receipt_key, revision, digest), digest)
 
     async def handle_request(self, incarnation: str, request: ConfirmOutcome) -> bytes:
@@ -121,8 +121,13 @@ class OutcomeConfirmer:
                 return None
             await asyncio.sleep(RETRY_SECONDS)
 
-    async def _hash_receipts(self, receipt_key: bytes, revision: int) -> bytes:
-        """Hash what the transaction at `revision` has written to receipt_key and below it."""
+    async def _hash_receipts(
+        self, receipt_key: bytes, revision: int, timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
+    ) -> bytes:
+        """Hash what the transaction at `revision` has written to receipt_key and below it.
+
+        A commit passes a timeout_seconds above its own limit, since it does not repeat this read.
+        """
         request = {
             "key": receipt_key,
             "range_end": receipt_key + b"0",  # "0" follows "/".
@@ -134,7 +139,7 @@ class OutcomeConfirmer:
             if is_current:
                 await RecordClient(self._gateway, self._settings.name, str).commit_barrier()
             try:
-                response = await self._gateway.call("kv/range", request, _Receipts)
+                response = await self._gateway.call("kv/range", request, _Receipts, timeout_seconds)
             except UnavailableError as error:
                 if "future revision" not in str(error):
                     raise
