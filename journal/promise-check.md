@@ -589,3 +589,121 @@ Each used a load script and a checker of its own, on one machine. None showed wr
 | 5355bf1 | Seed 9303, 120 s | 9 | 108 commits, 5,150 reads |
 
 These records cover versions, tags, appends, deletion, collection and plain reads. They do not cover budgets, imports, exports, output directories, access or real power cuts.
+
+## The project's checker with all options
+
+`python -m checker run DIRECTORY ALL --metadata-faults also --longest-fault 10 --readers 2 --recording-mib 4 --herd-size 6 --herd-period 60`, with all clients, and the options below.
+Seeds 62 and 107 ran at once, at a load average of 60 to 190, and were chosen because their first 22 faults together include all 36 kinds, partitions among them.
+
+| Build | Options | Node faults | Operations | Violations |
+| --- | --- | --- | --- | --- |
+| be68c76 | `--seed 41 --seconds 600` | 16 | 616,910 | None |
+| bc439e5 | `--seed 107 --seconds 1300 --faults 22` | 24 | 619,871 | None |
+| bc439e5 | `--seed 62 --seconds 1300 --faults 22` | 22 | 868,507 | **2** |
+
+- A run had two caches: [F492](bug-F492-successor-has-second-cache.md).
+- After the last fault, a replica with an old disk rejoined by itself in 158 s, against the checker's limit of 120 s. It copied about 4,100 manifest pages of 304 datasets at a steady 27 a second, one dataset at a time.
+  The other two served throughout. No promise states that time, and the limit is unchanged. The run ended there, without its audit and its restore.
+
+## The fault scripts, and installation
+
+At bc439e5, at a load average of about 100, 157 of the 162 scripts that showed the bugs of 820a07a held. Those of K23 and K28 show their open bugs, and `join_with_strict_umask` cannot set up, since `nobody` cannot run this Python.
+In `replicas_crash_before_restore` no replica crashed, but the restore, which has 20 s, failed; the script does not show whether it timed out. In `verify_hashes_page_cache`, `verify` found the damage, but a later run still read the right bytes,
+which the script takes for a failed setup. Both held in one further run at a load average of about 25. Neither cause was established.
+
+At the same commit, `scripts/demo` on a fresh clone, a wheel and a git URL each ran the demo.
+
+## An independent record of all kinds of request
+
+A tester who wrote none of the code recorded clients' commands under faults at commit `bc439e5`, and checked the records with 212 rules.
+Each profile ran once, with no rule or limit changed, four at a time on one machine with 32 cores and a load average of about 100 to 140 when sampled.
+Seven profiles passed. `network` failed with two violations from one event, a minor bug that is open at that commit.
+No rule reported lost data or a wrong answer.
+
+| Profile | Seed | Duration | Nodes (metadata + storage + cache) | Faults | Commands | Checked reads | Violations |
+|---|---|---|---|---|---|---|---|
+| `quiet` | 4 | 263 s | 3 + 5 + 2 | 0 | 387 | 3,501 | 0 |
+| `core` | 4 | 485 s | 3 + 5 + 2 | 22 | 923 | 9,738 | 0 |
+| `restore` | 4 | 424 s | 3 + 5 + 2 | 6 | 653 | 6,843 | 0 |
+| `network` | 4 | 433 s | 3 + 5 + 2; 2 added, 1 removed | 16 | 948 | 9,650 | **2** |
+| `disk` | 4 | 314 s | 3 + 5 + 0 | 8 | 464 | 5,093 | 0 |
+| `large` | 4 | 406 s | 3 + 36 + 2 | 8 | 655 | 13,185 | 0 |
+| `upgrade-820a07a` | 4 | 368 s | 3 + 4 + 1 | 12, and 8 node upgrades | 535 | 5,942 | 0 |
+| `upgrade-585ef15` | 4 | 307 s | 3 + 4 + 0 | 10, and 7 node upgrades | 519 | 6,029 | 0 |
+| Total | | | | 82, and 15 node upgrades | 5,084 | 59,981 | 2 |
+
+Commands include the steps of scenarios. A checked read is a byte range whose size and checksum were compared with the source's.
+The scenarios add 3,542 rule evaluations, which include comparisons with a local copy.
+
+The faults that occurred:
+
+- `core`: kills, SIGTERM, empty and old disks, one-way partitions, etcd killed and cut off, a paused and a damaged cache node, a corrupt replica, a lost chunk, all replicas paused.
+- `restore`: two restores, a power cut, a restart beside a stopped replica, two kills.
+- `network`: cut links, a split, flapping, paused etcd, full disks, damaged and truncated files, a fault during a drain and during growth.
+- `disk`: ext4 frozen, aborted, and cut without its unsynced data, once on all nodes.
+- `large`: empty and old disks, partitions, a corrupt replica, a lost chunk.
+- The upgrades: kills, pauses and partitions.
+
+Profiles end by time, so on the busy machine several did not reach all their faults. `core` had no full partition and paused no single storage
+node or replica, `large` had no pause or plain kill, and `restore` had no growth, drain or removal. No profile had a forced removal, a cancelled
+drain, a storage node's restart on a full disk, or the faults `cut_from_peers` and, on a storage node, `damage`. In `restore`, 34 of 41 scenarios
+overlapped an outage, where rules about availability do not apply.
+
+### The violations
+
+1. **`crash: node_exit` is a bug in the product** (P8, P10), [F491](bug-F491-damaged-member-file-on-full-disk.md). One fault damaged a replica's files, and the next restarted it on a full disk. It exited
+   with status 2 and "No space left on device", whereas the runbook says that it waits and rejoins by itself. `MemberDirectory.open` rewrites a damaged
+   `member.json`, and treats a lack of space as a usage error. A script reproduced it twice, and at `820a07a`, and passes without the damage.
+   Nothing was lost: the other replicas kept serving, and this one rejoined when it was started with free space.
+2. **`inspect_logs.json_lines` (P120) is the checker's error.** The line that is not JSON is the message of that exit, and monitoring.md says
+   that an error that prevents a node's start is one line of text. The rule lacks that exception.
+
+The checker excuses one known issue that showed in `core`: a run that ended while all replicas were paused stayed registered, and blocked `delete`.
+
+### The self-test
+
+The self-test falsifies a record once for each rule. 211 of 212 rules reported their falsification, so **it exited with 1**. The other,
+`check_tokens.metrics` (P118), had no event to falsify, and checked nothing: it applies only if no fault overlaps its scenario, and `quiet` ended before
+that scenario's turn. During faults, 28 of 30 such requests for metrics returned 200, and 2 got no answer.
+
+### Promises that no rule checks
+
+These are 20 of the 137 promises.
+
+| Promises | Reason |
+|---|---|
+| B9, B14 | No record shows the absence of speculation, or the source's language |
+| B10, B11 | Need 20 GB, 1,000 nodes and memory limits, or 1,500 workers. The largest herd had 26 runs |
+| P13 | Needs 1.8 GiB of etcd history |
+| P69, P82 | Depend on the machine's FUSE, directories and limits, not on requests |
+| P75 | A local property of three libraries |
+| P78, P79 | Need a notebook kernel or task workers |
+| P83 | No fault is applied to a worker's scratch disk |
+| P92, P109 | Need a batch system or Apptainer, or systemd and a system user |
+| P95 | Needs a capture of the traffic between peers |
+| P98 | Needs a deliberate overload of the nodes, on a shared machine |
+| P104, P105, P106 | Clients do not see which memory is read, or what the inference process does |
+| P119 | Needs Prometheus and up to 90 minutes |
+| P121 | Needs other kernels, CPUs and etcd releases |
+
+### Promises that are checked only in part
+
+Nine have no rule of their own, and fall under the general ones (commands succeed, versions survive, health returns within 150 s):
+P4, P8 and P9 (not their times), P11, P60 (concurrent runs only), P108 (one `up` and `down`), P110 (no refusals), P111 (no `metadata move`)
+and P123 (one digest for each version).
+
+Another 51 have rules for only some of their clauses:
+
+| Area | Promises, and the limit of the check |
+|---|---|
+| Brief | B1 (the manifest's copies only indirectly), B7 (not the default limit), B12 (one sequential reader), B13 (about 35 workers, not 200) |
+| Durability | P3 (kills at random times), P5 (no scrub), P7 (the warning only), P14 (no foreign files) |
+| Publishing | P16 (not the volume uploaded), P19 (special files only), P21 (not the timeout), P22 (inner and dangling links), P23 (a token file), P24 (two patterns), P26 (other content only), P27 (no concurrent version), P29 (HTTP and tar; no S3 or resuming), P30 (an empty listing), P32 (failed and killed runs), P33 (not the limit), P36 (no concurrent export) |
+| Deletion and reads | P41 (not the 30 days), P45 (not the limit), P48 (not the 300 s), P53 (a run that avoids a lost chunk), P54 (traces only), P55 (`{data}` as a whole argument), P57 (the run is listed), P58 (nothing runs) |
+| Mount and handles | P64 (a full disk), P67 (a killed agent), P68 (the bytes read), P70 (h5py, Zarr, NumPy), P74 (one release of Zarr), P76 (threads only), P77 (a caught read failure) |
+| Budget and agents | P81 (`ulimit -f`), P86 (identical runs only), P87 (a silent cluster), P90 (SIGKILL only) |
+| Caches | P93, P96, P97 (only that they are used) |
+| Access | P100 (not etcd's ports or file modes), P102 (the listing only), P103 (not traces) |
+| Operations | P107 (`doctor` on a healthy cluster), P113 (no interruption), P118 (here only `targets.json` and the refusal without a token), P120 (not the absence of warnings), P122 (the data of two releases) |
+
+The remaining 57 have rules for their main clauses, which is not every clause.
