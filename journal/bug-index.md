@@ -1,6 +1,6 @@
 # Index of bugs
 
-K1 to K32 were known at 820a07a, and those from F1 on were found since. F97 to F100 and F115 are unused. This page covers the 520 that have a file `bug-ID-*.md`.
+K1 to K32 were known at 820a07a, and those from F1 on were found since. F97 to F100 and F115 are unused. This page covers the 522 that have a file `bug-ID-*.md`.
 Each open bug has an expected failure below `tests/`, and a line in the README's [known issues](../README.md#known-issues). Most are the remainder of a bug that is otherwise fixed.
 
 ## Fixed: 431
@@ -121,13 +121,15 @@ None of these prototypes has had a tester or the whole test suite. Each bug's fi
 | [F428](bug-F428-url-as-file-system-argument.md) | Pickled Parquet references read the latest version of a dataset that the run had not opened | Wrong answer | It reads all references for each pickle, and was not run with fastparquet | `libraries/test_indirect_readers.py::test_pickle_of_unread_parquet_references_resolves_their_dataset` |
 | [F445](bug-F445-saved-virtual-dataset-gives-fill-values.md) | Except from an output directory, `pinch publish` stores a virtual dataset with sources under `{data}` | Wrong answer | It covers only local directories | `libraries/test_saved_virtual_datasets.py::test_virtual_dataset_that_is_published_from_another_directory_finds_its_source` |
 
-## Not reached: 1
+## Not reached: 3
 
 These remainders are reproduced, but no fix was built for them.
 
 | Bug | What remains | Effect | Expected failure |
 | --- | --- | --- | --- |
 | [F492](bug-F492-successor-has-second-cache.md) | After a kill of the path's server, a concurrent run holds a second cache for its successor | Budget | `faults/test_successor_budget.py::test_run_keeps_its_budget_after_a_kill_of_the_path_s_server` |
+| [F494](bug-F494-concurrent-runs-evict-first-blocks.md) | After concurrent runs that exceed the shared disk cache, a rerun reuses almost nothing | Traffic | `unit/test_shared_store.py::test_rerun_after_two_concurrent_runs_of_twice_the_capacity_hits_the_cache` |
+| [F495](bug-F495-node-exits-on-full-disk-without-identity.md) | A node without a valid `identity.json` exits if it starts on a full disk | Refusal | `faults/test_store_comparison.py::test_empty_data_directory_is_claimed_on_a_full_disk` |
 
 ## Promises that have changed
 

@@ -707,3 +707,45 @@ Another 51 have rules for only some of their clauses:
 | Operations | P107 (`doctor` on a healthy cluster), P113 (no interruption), P118 (here only `targets.json` and the refusal without a token), P120 (not the absence of warnings), P122 (the data of two releases) |
 
 The remaining 57 have rules for their main clauses, which is not every clause.
+
+## The record after F491
+
+Another tester who wrote none of the code repeated the record at commit `7637453`. Each profile ran once, with no rule or limit changed, four at
+a time on 32 cores, at a load average of 45 to 225 when sampled. Six profiles passed. `large` and `quiet` each had one violation, from the same
+minor bug. No rule reported lost data or a wrong answer.
+
+| Profile | Seed | Duration | Nodes (metadata + storage + cache) | Faults | Commands | Checked reads | Violations |
+|---|---|---|---|---|---|---|---|
+| `quiet` | 5 | 211 s | 3 + 5 + 2 | 0 | 542 | 4,827 | **1** |
+| `core` | 5 | 433 s | 3 + 5 + 2 | 20 | 1,025 | 11,767 | 0 |
+| `restore` | 5 | 271 s | 3 + 5 + 2 at the start | 11 | 755 | 6,639 | 0 |
+| `network` | 4 | 427 s | 3 + 5 + 2; 2 added, 1 removed | 18 | 999 | 10,336 | 0 |
+| `disk` | 5 | 247 s | 3 + 5 + 0 | 12 | 695 | 6,497 | 0 |
+| `large` | 5 | 360 s | 3 + 36 + 2 | 9 | 776 | 13,883 | **1** |
+| `upgrade-820a07a` | 5 | 319 s | 3 + 4 + 1 | 13, and 8 node upgrades | 576 | 6,494 | 0 |
+| `upgrade-585ef15` | 5 | 224 s | 3 + 4 + 0 | 15, and 7 node upgrades | 527 | 5,663 | 0 |
+| Total | | | | 98, and 15 node upgrades | 5,895 | 66,106 | 2 |
+
+The faults that occurred:
+
+- `core`: kills, SIGTERM, a pause, partitions, empty and old disks, etcd killed and cut off, a damaged cache node, a corrupt replica, a lost chunk, all replicas paused.
+- `restore`: two restores, a power cut, a restart beside a stopped replica, kills, growth, a drain, a removal and a forced removal. 35 of its scenarios overlapped an outage, where rules about availability do not apply.
+- `network`: cut links, a split, flapping, a replica cut from its peers and from storage, paused etcd, full disks and restarts on them, damaged and truncated files, a fault during a drain and during growth.
+- `disk`: ext4 frozen, aborted, and cut without its unsynced data, once on all nodes.
+- `large`: a kill, a pause, a partition, empty and old disks, a corrupt replica, a lost chunk.
+- The upgrades: kills, pauses and partitions.
+
+**Both violations are `share_agent.blocks_reused` (P88), [F494](bug-F494-concurrent-runs-evict-first-blocks.md)**, a bug in the product that is open at that commit. After two concurrent runs that exceed a
+shared agent's disk cache, a rerun reuses almost nothing, whereas workers.md says that such a run keeps its first blocks. The bytes were right: it
+only costs fetches. A script shows it without a fault (0.5 of 32 MiB reused, in 3 of 3 trials, also at `820a07a`), and passes if the two run in turn.
+
+**F491's fix held.** A replica with a damaged `member.json` started three times on a full disk while another replica was down, and kept running.
+With free space and that replica back, it rejoined with all versions and the tag. `network` again damaged a replica and restarted it on a full disk,
+and passed, but its log does not show that `member.json` was hit.
+
+**The same mistake remains one step earlier** ([F495](bug-F495-node-exits-on-full-disk-without-identity.md)), and is open at that commit: a replica with an empty directory or a damaged `identity.json` exits with
+status 2 if it starts on a full disk. `820a07a` does so too (tried with the empty directory). Started again with free space, it rejoins, and nothing is lost.
+
+**The self-test passed:** all 212 rules reported their falsification.
+
+The only later change of the source is the timeout of [F493](bug-F493-slow-receipt-read-fails-commit.md).

@@ -52,6 +52,15 @@ def test_rerun_of_twice_the_capacity_hits_the_whole_cache(store):
     assert hit_counts == [0, SLOT_COUNT, SLOT_COUNT]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each run evicts the other's first blocks")
+def test_rerun_after_two_concurrent_runs_of_twice_the_capacity_hits_the_cache(store):
+    lanes = Lane(store, 0), Lane(store, 1)
+    for number in range(0, 2 * SLOT_COUNT + SLOT_COUNT // 4, 8):
+        for lane in lanes[:: 1 if number % 16 else -1]:
+            count_hits(lane, range(number, number + 8))
+    assert count_hits(Lane(store, 0), range(2 * SLOT_COUNT + SLOT_COUNT // 4)) >= SLOT_COUNT // 2
+
+
 def test_full_disk_is_a_smaller_cache(store, monkeypatch):
     write_views, stored_count = store.file.write_views, SLOT_COUNT // 4
     monkeypatch.setattr(
