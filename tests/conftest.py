@@ -33,6 +33,27 @@ def isolate_user_state(tmp_path_factory):
 
 
 @pytest.fixture(scope="session", autouse=True)
+def session_mount_root():
+    """The mount root of fixtures that outlast a test. Unlike `tmp_path`, every user can write to it."""
+    directory = Path(tempfile.mkdtemp(prefix="pinch-root-", dir="/tmp"))
+    directory.chmod(0o1777)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PINCH_MOUNT_ROOT", str(directory))
+        yield directory
+    subprocess.run(["rm", "--recursive", "--force", "--one-file-system", directory])
+
+
+@pytest.fixture(autouse=True)
+def mount_root(session_mount_root):
+    """A private $PINCH_MOUNT_ROOT, so that no test's runs share a path with another test's."""
+    directory = Path(tempfile.mkdtemp(prefix="", dir=session_mount_root))
+    directory.chmod(0o1777)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("PINCH_MOUNT_ROOT", str(directory))
+        yield directory
+
+
+@pytest.fixture(scope="session", autouse=True)
 def restore_child_signal_actions():
     """nohup and a shell's `&` make children inherit ignored signals. A handler is not inherited."""
     for signal_number in (signal.SIGHUP, signal.SIGINT, signal.SIGQUIT):
