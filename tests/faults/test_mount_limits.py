@@ -7,9 +7,9 @@ import subprocess
 import sys
 
 import pytest
+from pinch.worker.mount.path_locks import PathLocks
 
 from pinch.worker.mount.mountpoint import detach_mount, is_mounted, remove_mount
-from pinch.worker.mount.path_locks import PathLocks
 from pinch.worker.mount.processes import read_start_time
 from tests.faults.test_living_readers import remove_by_force, start_reader
 from tests.integration.test_concurrent_runs import InteractiveRun

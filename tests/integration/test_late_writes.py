@@ -8,9 +8,9 @@ import subprocess
 import sys
 
 import pytest
+from pinch.worker.mount.descendants import add_children
 
 from pinch.tools.publisher.run_output import MAX_CLOCK_SKEW_SECONDS
-from pinch.worker.mount.descendants import add_children
 from pinch.worker.mount.processes import read_start_time
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until

@@ -9,12 +9,12 @@ import threading
 
 import psutil
 import pytest
+from pinch.worker.mount.resumption import MAX_REQUEST_BYTES, fail_lost_requests
 
 from pinch.common.system.procfs import read_process_file, read_process_link, read_thread_state
 from pinch.worker.mount import kernel
 from pinch.worker.mount.mountpoint import create_mount, is_mounted
 from pinch.worker.mount.processes import read_start_time
-from pinch.worker.mount.resumption import MAX_REQUEST_BYTES, fail_lost_requests
 from tests.integration.test_concurrent_runs import SIGNAL, label, start_interactive  # noqa: F401
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.users import create_user_prefix

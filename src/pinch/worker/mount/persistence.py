@@ -100,19 +100,6 @@ def close_overlay(overlay: Overlay, syncs_output: bool, retains_files: bool) -> 
     return summary
 
 
-def reopen_overlay(overlay: Overlay) -> None:
-    """Undo `close_overlay`, as if a new mount had restored the output directory."""
-    overlay.output.resume_writes()
-    overlay.retained_files, overlay.has_changes, overlay.has_state = None, False, overlay.output.has_state
-    for node in overlay.nodes.values():
-        if node.exists:
-            node.close_descriptor()
-            node.is_stored &= overlay.has_state
-            node.is_in_snapshot = node.has_patch or (node.is_stored and stat.S_ISREG(node.mode))
-            if node.source and node.is_directory and overlay.has_state and node.ctime_ns is not None:
-                overlay.restored_times[node] = node.mtime_ns
-
-
 def restore_overlay(overlay: Overlay) -> None:
     state = overlay.output.load_state()
     if state is None:
