@@ -53,9 +53,15 @@ class Analysis:
         )
 
     def get_children(self):
-        """Return the agent, the mount server (if any) and the analysis, in that order."""
-        children = Path(f"/proc/{self.process.pid}/task/{self.process.pid}/children").read_text()
-        return [psutil.Process(int(pid)) for pid in children.split()]
+        """Return the agent, the mount servers (if any) and the analysis, in that order."""
+        children = list_child_processes(self.process.pid)
+        if children and is_supervisor(children[-1]):
+            children += list_child_processes(children.pop().pid)[:1]
+        return children
+
+    def get_supervisor(self):
+        (supervisor,) = filter(is_supervisor, list_child_processes(self.process.pid))
+        return supervisor
 
     def list_leftovers(self):
         return [path for path in os.listdir(self.temporary_directory) if not path.startswith("pymp")]
@@ -71,6 +77,16 @@ class Analysis:
         return Outcome(
             self.process.returncode, stdout, stderr, json.loads(self.report_file.read_text() or "{}")
         )
+
+
+def list_child_processes(pid):
+    """Return them in the order of their start."""
+    children = Path(f"/proc/{pid}/task/{pid}/children").read_text()
+    return [psutil.Process(int(child_pid)) for child_pid in children.split()]
+
+
+def is_supervisor(process):
+    return Path(f"/proc/{process.pid}/comm").read_text() == "pinch-supervise\n"
 
 
 def remove_temporary_directory(directory):
