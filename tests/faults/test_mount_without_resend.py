@@ -19,7 +19,7 @@ from tests.support.waiting import wait_until
 
 def disable_resend(directory, monkeypatch):
     """Make new processes send an unknown notification in its place, which the kernel refuses with EINVAL."""
-    code = "from pinch.worker.mount import kernel; kernel.NOTIFY_RESEND = 1000"
+    code = "from pinch.worker.mount.fuse import kernel; kernel.NOTIFY_RESEND = 1000"
     (directory / "sitecustomize.py").write_text(code)
     monkeypatch.setenv("PYTHONPATH", str(directory), prepend=os.pathsep)
 

@@ -10,7 +10,7 @@ import sys
 
 import pytest
 
-from pinch.worker.mount import snapshot
+from pinch.worker.outputs import snapshot
 from tests.support import file_operations
 from tests.support.cluster import PINCH_COMMAND
 from tests.support.runs import Analysis

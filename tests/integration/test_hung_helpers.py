@@ -12,7 +12,8 @@ from tests.support.waiting import wait_until
 SHORT_TIMEOUTS = """
     import os, threading, time
     from pinch.worker.agent.reads import ReadTracker
-    from pinch.worker.mount import deadlocks, lifetime
+    from pinch.worker.mount.fuse import deadlocks
+    from pinch.worker.mount import lifetime
     from pinch.worker.mount.read_counts import CountingReader
     from pinch.worker.run import spin_meter
 

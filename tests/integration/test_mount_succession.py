@@ -12,7 +12,7 @@ import pytest
 from pinch.worker.mount.resumption import MAX_REQUEST_BYTES, fail_lost_requests
 
 from pinch.common.system.procfs import read_process_file, read_process_link, read_thread_state
-from pinch.worker.mount import kernel
+from pinch.worker.mount.fuse import kernel
 from pinch.worker.mount.mountpoint import create_mount, is_mounted
 from pinch.worker.mount.processes import read_start_time
 from tests.integration.test_concurrent_runs import SIGNAL, label, start_interactive  # noqa: F401

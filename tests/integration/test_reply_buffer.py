@@ -6,7 +6,7 @@ PREPARED_READS = """
     import os, random
     from pinch.worker.client.reader import AgentClient, VersionReader
     from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE
-    from pinch.worker.mount.replies import ReplyBuffer
+    from pinch.worker.mount.filesystem.replies import ReplyBuffer
     reader = VersionReader(AgentClient(os.environ[AGENT_ADDRESS_VARIABLE]), "{label}")
     files = [reader.manifest.find_file(name) for name in (b"a.bin", b"b.bin")]
     contents = {{file.path: reader.read(file, 0, file.entry.size) for file in files}}

@@ -9,7 +9,8 @@ from tests.support.waiting import TIMEOUT_SECONDS, wait_until
 # The writeback starts once the server has read as many MKDIR requests as it has threads.
 EXHAUSTED_THREADS = """
 import os, runpy, threading
-from pinch.worker.mount import kernel, polling, server, threads
+from pinch.worker.mount.fuse import kernel, polling, threads
+from pinch.worker.mount import server
 threads.MAX_THREAD_COUNT = 4
 requests, read_request = threading.Semaphore(0), polling.RequestReader.read_request
 def count_request(self, buffers):

@@ -4,7 +4,7 @@
 # Such a WRITE waits here until the server itself requests a writeback, or has closed its output.
 DELAYED_WRITEBACK = """
 import struct, threading
-from pinch.worker.mount import kernel
+from pinch.worker.mount.fuse import kernel
 from pinch.worker.mount.server import FuseServer
 FUSE_WRITE_CACHE, WRITE_FLAGS_OFFSET = 1, kernel.IN_HEADER.size + 20
 answer_request, invalidate_pages = FuseServer._answer_request, FuseServer._invalidate_pages

@@ -3,7 +3,7 @@ from mmap import PAGESIZE
 
 import pytest
 
-from pinch.worker.mount.fault_windows import FaultWindows
+from pinch.worker.mount.filesystem.fault_windows import FaultWindows
 
 
 def create_ranges(length, count=300, seed=1):

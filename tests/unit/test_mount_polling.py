@@ -3,7 +3,7 @@ import os
 
 import pytest
 
-from pinch.worker.mount import polling
+from pinch.worker.mount.fuse import polling
 
 
 @pytest.mark.parametrize(

@@ -1,7 +1,7 @@
 import queue
 import threading
 
-from pinch.worker.mount.threads import LeaderPool
+from pinch.worker.mount.fuse.threads import LeaderPool
 from tests.support.waiting import TIMEOUT_SECONDS
 
 

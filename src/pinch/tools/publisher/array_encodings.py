@@ -11,7 +11,7 @@ from pinch.model.manifest import create_entry_key, parse_entry_key
 from pinch.tools.datasets.tree import VersionTree, create_entry_ranges
 from pinch.tools.publisher.exclusions import iterate_ancestors
 from pinch.tools.publisher.source import create_source_error
-from pinch.worker.mount.chunk_digests import ARRAY_METADATA_NAMES, is_chunk_name
+from pinch.worker.outputs.chunk_digests import ARRAY_METADATA_NAMES, is_chunk_name
 
 # Of Zarr 2, and of Zarr 3. A later version may change the shape and add attributes.
 ENCODING_FIELDS = ("dtype", "chunks", "compressor", "filters", "order")

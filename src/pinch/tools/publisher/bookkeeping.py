@@ -8,8 +8,8 @@ from urllib.parse import unquote_to_bytes
 
 import msgspec
 
-from pinch.worker.mount.output import OutputDirectory, State
-from pinch.worker.mount.snapshot import STATE_DIRECTORY_NAME, has_unfinished_writes
+from pinch.worker.outputs.directory import OutputDirectory, State
+from pinch.worker.outputs.snapshot import STATE_DIRECTORY_NAME, has_unfinished_writes
 
 EXPORT_MARKER_NAME = b".pinch-export.partial"  # In the destination of an export that has not finished.
 PARTIAL_NAME_PATTERN = re.compile(rb"\.pinch-([0-9a-f]{24}|export)\.partial\Z")

@@ -18,7 +18,7 @@ from pinch.tools.publisher.numbered_files import get_series_numbers, get_series_
 from pinch.tools.publisher.save_history import BaseHistory
 from pinch.tools.publisher.source import create_source_error
 from pinch.tools.publisher.table_parts import TABLE_SUFFIXES, is_numbered_part, is_part_series
-from pinch.worker.mount.chunk_digests import is_chunk_name
+from pinch.worker.outputs.chunk_digests import is_chunk_name
 
 TABLE_MARKER_NAMES = (b"_SUCCESS", b"_metadata", b"_common_metadata")
 ZARR_METADATA_NAMES = (b".zarray", b".zattrs", b".zmetadata", b"zarr.json")

@@ -22,7 +22,7 @@ from pinch.tools.publisher.table_parts import (
     can_replace_part,
     get_part_kind,
 )
-from pinch.worker.mount.output import SAVE_MARKER_PREFIX
+from pinch.worker.outputs.directory import SAVE_MARKER_PREFIX
 
 
 class Replacement(NamedTuple):

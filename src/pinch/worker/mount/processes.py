@@ -8,7 +8,7 @@ import zlib
 from collections.abc import Callable, Iterable, Iterator
 
 from pinch.common.system.procfs import read_process_file
-from pinch.worker.mount.kernel import OperationError
+from pinch.worker.mount.fuse.kernel import OperationError
 
 MAX_LISTING_COUNT = 8
 SHELL_NAMES = frozenset({"ash", "bash", "csh", "dash", "fish", "ksh", "sh", "tcsh", "zsh"})

@@ -15,12 +15,12 @@ from urllib.parse import quote_from_bytes
 
 from pinch.model.manifest import File, Manifest, join_path
 from pinch.model.protocol import Version
-from pinch.worker.mount.kernel import MAX_NAME_BYTES, OperationError
-from pinch.worker.mount.nodes import FIRST_CREATED_NODE_ID, ROOT_NODE_ID, Node
-from pinch.worker.mount.output import Change, OutputDirectory, PendingStep
-from pinch.worker.mount.records import get_directory_times, iterate_changes
-from pinch.worker.mount.retained_files import RetainedFiles
-from pinch.worker.mount.snapshot import (
+from pinch.worker.mount.fuse.kernel import MAX_NAME_BYTES, OperationError
+from pinch.worker.mount.overlay.nodes import FIRST_CREATED_NODE_ID, ROOT_NODE_ID, Node
+from pinch.worker.mount.overlay.records import get_directory_times, iterate_changes
+from pinch.worker.mount.overlay.retained_files import RetainedFiles
+from pinch.worker.outputs.directory import Change, OutputDirectory, PendingStep
+from pinch.worker.outputs.snapshot import (
     STATE_DIRECTORY_NAME,
     copy_file,
     create_unique_suffix,

@@ -9,14 +9,14 @@ from collections.abc import Callable
 from pinch.common.errors import ReadaheadDeclinedError
 from pinch.model.manifest import File
 from pinch.worker.client.reader import VersionReader
-from pinch.worker.mount import kernel
-from pinch.worker.mount.faults import PageFaults
-from pinch.worker.mount.kernel import OperationError
-from pinch.worker.mount.readahead import Readahead
-from pinch.worker.mount.replies import ReplyBuffer
-from pinch.worker.mount.speculation import read_kernel_readahead
-from pinch.worker.mount.threads import LeaderPool
-from pinch.worker.mount.writes import WriteOperations
+from pinch.worker.mount.filesystem.faults import PageFaults
+from pinch.worker.mount.filesystem.readahead import Readahead
+from pinch.worker.mount.filesystem.replies import ReplyBuffer
+from pinch.worker.mount.filesystem.speculation import read_kernel_readahead
+from pinch.worker.mount.filesystem.writes import WriteOperations
+from pinch.worker.mount.fuse import kernel
+from pinch.worker.mount.fuse.kernel import OperationError
+from pinch.worker.mount.fuse.threads import LeaderPool
 
 MIN_LARGE_READ_BYTES = 128 << 10
 MAX_DECLINED_RANGE_COUNT = 1024

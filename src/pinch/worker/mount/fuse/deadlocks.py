@@ -8,7 +8,7 @@ import os
 
 from pinch.common.system.notices import print_notice
 from pinch.common.system.procfs import read_process_file, read_status_numbers
-from pinch.worker.mount.threads import LeaderPool
+from pinch.worker.mount.fuse.threads import LeaderPool
 
 MAX_CHECK_COUNT = 300  # The main thread checks once a second, and not while it is suspended.
 

@@ -12,8 +12,8 @@ import time
 from dataclasses import dataclass
 
 from pinch.common.system.threads import try_start_thread
+from pinch.worker.mount.fuse.threads import LeaderPool
 from pinch.worker.mount.mountpoint import libc
-from pinch.worker.mount.threads import LeaderPool
 
 CLONE_FILES = 0x400
 MAX_ADVICE_BYTES = 128 << 10  # The kernel ignores the rest of a longer range.

@@ -4,8 +4,8 @@ from collections.abc import Iterable, Iterator
 from urllib.parse import quote_from_bytes
 
 from pinch.model.manifest import join_path
-from pinch.worker.mount.nodes import Node
-from pinch.worker.mount.output import Change
+from pinch.worker.mount.overlay.nodes import Node
+from pinch.worker.outputs.directory import Change
 
 
 def iterate_changes(version_nodes: Iterable[Node]) -> Iterator[Change]:

@@ -15,10 +15,10 @@ import msgspec
 from pinch.common.errors import UsageError
 from pinch.common.system.notices import print_notice
 from pinch.model.protocol import Version
-from pinch.worker.mount import snapshot
-from pinch.worker.mount.chunk_digests import compute_chunk_digests
-from pinch.worker.mount.deleted_outputs import update_deleted_paths
-from pinch.worker.mount.snapshot import STATE_DIRECTORY_NAME, sync_path
+from pinch.worker.outputs import snapshot
+from pinch.worker.outputs.chunk_digests import compute_chunk_digests
+from pinch.worker.outputs.deleted_outputs import update_deleted_paths
+from pinch.worker.outputs.snapshot import STATE_DIRECTORY_NAME, sync_path
 
 FORMAT_VERSION = 1
 SAVE_MARKER_PREFIX = "saved-"

@@ -9,12 +9,12 @@ from urllib.parse import quote_from_bytes, unquote_to_bytes
 
 from pinch.common.errors import FormatError
 from pinch.model.manifest import File, join_path
-from pinch.worker.mount.nodes import FIRST_CREATED_NODE_ID, ROOT_NODE_ID, Node
-from pinch.worker.mount.output import Change
-from pinch.worker.mount.overlay import Overlay
-from pinch.worker.mount.records import iterate_changes
-from pinch.worker.mount.retained_files import RetainedFiles
-from pinch.worker.mount.snapshot import STATE_DIRECTORY_NAME, sync_path
+from pinch.worker.mount.overlay.nodes import FIRST_CREATED_NODE_ID, ROOT_NODE_ID, Node
+from pinch.worker.mount.overlay.records import iterate_changes
+from pinch.worker.mount.overlay.retained_files import RetainedFiles
+from pinch.worker.mount.overlay.tree import Overlay
+from pinch.worker.outputs.directory import Change
+from pinch.worker.outputs.snapshot import STATE_DIRECTORY_NAME, sync_path
 
 SYNC_THREAD_COUNT = 16  # A file system commits concurrent syncs together.
 

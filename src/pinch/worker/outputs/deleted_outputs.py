@@ -3,8 +3,8 @@
 import os
 from urllib.parse import quote_from_bytes, unquote_to_bytes
 
-from pinch.worker.mount.chunk_digests import list_entries
-from pinch.worker.mount.snapshot import STATE_DIRECTORY_NAME
+from pinch.worker.outputs.chunk_digests import list_entries
+from pinch.worker.outputs.snapshot import STATE_DIRECTORY_NAME
 
 
 def update_deleted_paths(

@@ -12,11 +12,11 @@ from collections.abc import Callable, Iterator
 
 from pinch.common.errors import FormatError
 from pinch.common.system.notices import print_notice
-from pinch.worker.mount import kernel
-from pinch.worker.mount.attributes import get_version_ctime, pack_attributes_reply, pack_entry
-from pinch.worker.mount.kernel import Opcode, Operation, OperationError
-from pinch.worker.mount.overlay import Overlay
-from pinch.worker.mount.persistence import sync_node
+from pinch.worker.mount.filesystem.attributes import get_version_ctime, pack_attributes_reply, pack_entry
+from pinch.worker.mount.fuse import kernel
+from pinch.worker.mount.fuse.kernel import Opcode, Operation, OperationError
+from pinch.worker.mount.overlay.persistence import sync_node
+from pinch.worker.mount.overlay.tree import Overlay
 
 # A handle with this number counts in its node's `open_count`.
 COUNTED_HANDLE = 1

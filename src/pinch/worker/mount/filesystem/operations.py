@@ -9,16 +9,26 @@ import stat
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.manifest import File, join_path
 from pinch.worker.client.reader import VersionReader
-from pinch.worker.mount import kernel
-from pinch.worker.mount.attributes import get_mode, get_version_ctime, pack_attributes_reply, pack_entry
-from pinch.worker.mount.kernel import Opcode, Operation, OperationError
-from pinch.worker.mount.listings import Listings
-from pinch.worker.mount.nodes import FIRST_CREATED_NODE_ID, ROOT_NODE_ID
-from pinch.worker.mount.readahead import Readahead
-from pinch.worker.mount.reads import ReadOperation
-from pinch.worker.mount.replies import MAX_READ_BYTES
-from pinch.worker.mount.threads import LeaderPool
-from pinch.worker.mount.writes import COUNTED_HANDLE, CREATED_FILE_FLAGS, WRITABLE_HANDLE, WriteOperations
+from pinch.worker.mount.filesystem.attributes import (
+    get_mode,
+    get_version_ctime,
+    pack_attributes_reply,
+    pack_entry,
+)
+from pinch.worker.mount.filesystem.listings import Listings
+from pinch.worker.mount.filesystem.readahead import Readahead
+from pinch.worker.mount.filesystem.reads import ReadOperation
+from pinch.worker.mount.filesystem.replies import MAX_READ_BYTES
+from pinch.worker.mount.filesystem.writes import (
+    COUNTED_HANDLE,
+    CREATED_FILE_FLAGS,
+    WRITABLE_HANDLE,
+    WriteOperations,
+)
+from pinch.worker.mount.fuse import kernel
+from pinch.worker.mount.fuse.kernel import Opcode, Operation, OperationError
+from pinch.worker.mount.fuse.threads import LeaderPool
+from pinch.worker.mount.overlay.nodes import FIRST_CREATED_NODE_ID, ROOT_NODE_ID
 
 MAX_WRITE_BYTES = 256 << 10
 # The kernel's readahead on a buffered mount. The predictors, not the kernel, hide the network's latency.

@@ -16,10 +16,10 @@ from pinch.common.errors import ReadaheadDeclinedError
 from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES
 from pinch.model.manifest import File
 from pinch.worker.client.reader import VersionReader
-from pinch.worker.mount.fault_windows import FaultWindows, Run
-from pinch.worker.mount.readahead import MAX_ADVICE_BYTES, Readahead
-from pinch.worker.mount.speculation import is_near_limit, read_ahead, read_kernel_readahead
-from pinch.worker.mount.writes import WriteOperations
+from pinch.worker.mount.filesystem.fault_windows import FaultWindows, Run
+from pinch.worker.mount.filesystem.readahead import MAX_ADVICE_BYTES, Readahead
+from pinch.worker.mount.filesystem.speculation import is_near_limit, read_ahead, read_kernel_readahead
+from pinch.worker.mount.filesystem.writes import WriteOperations
 
 MAX_MAPPED_FILE_COUNT = 256
 MAX_PENDING_PIECE_COUNT = 8

@@ -5,9 +5,9 @@ from collections.abc import Callable, Iterator
 
 from pinch.model.manifest import File
 from pinch.worker.client.reader import VersionReader
-from pinch.worker.mount import kernel
-from pinch.worker.mount.attributes import get_version_ctime, pack_directory_entry, pack_entry
-from pinch.worker.mount.nodes import Node
+from pinch.worker.mount.filesystem.attributes import get_version_ctime, pack_directory_entry, pack_entry
+from pinch.worker.mount.fuse import kernel
+from pinch.worker.mount.overlay.nodes import Node
 
 DIRECTORY_CACHE_SIZE = 16
 # An offset's higher bits have the number of added names at the start of the listing. A loop that writes into

@@ -6,8 +6,8 @@ import os
 from pinch.model.digest import BLOCK_BYTES
 from pinch.model.manifest import File
 from pinch.model.protocol import Version
-from pinch.worker.mount import kernel
-from pinch.worker.mount.nodes import Node
+from pinch.worker.mount.fuse import kernel
+from pinch.worker.mount.overlay.nodes import Node
 
 LIFETIME_SECONDS = 1 << 30  # A version never changes, and the kernel sees every change to the overlay.
 USER_ID, GROUP_ID = os.getuid(), os.getgid()

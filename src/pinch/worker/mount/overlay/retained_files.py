@@ -6,7 +6,7 @@ import resource
 import stat
 from collections.abc import Callable, Iterable
 
-from pinch.worker.mount.nodes import Node
+from pinch.worker.mount.overlay.nodes import Node
 
 RESERVED_DESCRIPTOR_COUNT = 512  # For the server's connections to its agent, one for each thread.
 

@@ -1,0 +1,1 @@
+"""The FUSE operations on a version and its overlay."""

@@ -1,0 +1,1 @@
+"""The FUSE wire format, and the threads that read its requests."""

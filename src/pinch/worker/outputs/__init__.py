@@ -1,0 +1,1 @@
+"""What a run writes, as it is stored on disk."""
