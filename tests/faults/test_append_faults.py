@@ -1,5 +1,6 @@
 """The first promise covers the chunks and manifest pages that a version inherits."""
 
+import json
 import shutil
 
 import pytest
@@ -68,7 +69,7 @@ def test_version_with_lost_chunks_is_extended_only_without_all_damaged_files(cre
     source = write_tree(tmp_path / "source", {replaced_path: b"new"})
     options = [f"--remove={path}" for path in removed_paths]
     for base_label in (name, base.label):
-        arguments = ["publish", source, name, "--base", base_label, "--overwrite", "--allow-damage"]
+        arguments = ["publish", source, name, "--base", base_label, "--overwrite"]
         result = cluster.run_pinch(*arguments, *options[:-1], check=False)
         assert result.returncode == 69 and removed_paths[-1] in result.stderr, result.stderr
     assert len(cluster.list_versions(name)) == 1
@@ -109,12 +110,48 @@ def test_removal_from_an_earlier_base_brings_no_lost_file_back(create_cluster):
         for (chunk_path,) in cluster.find_chunk_files(base.dataset_id, digest).values():
             chunk_path.unlink()
 
-    def remove_path(label, path):
-        arguments = ["publish", name, "--base", label, "--remove", path, "--allow-damage"]
-        return cluster.run_pinch(*arguments, check=False)
+    def publish_removal(label, *options):
+        return cluster.run_pinch("publish", name, "--base", label, *options, check=False)
 
-    assert remove_path(base.label, lost_paths[0]).stdout == f"{name}@2\n"
-    assert remove_path(name, lost_paths[1]).stdout == f"{name}@3\n"
-    result = remove_path(base.label, intact_path)
+    result = publish_removal(name, "--remove", lost_paths[0])
+    assert result.returncode == 69 and lost_paths[1] in result.stderr, result.stderr
+    assert "--remove-damaged" in result.stderr
+    result = publish_removal(name, "--remove", lost_paths[0], "--allow-damage")
+    assert result.returncode == 2, result.stderr
+    assert f"pinch publish {name} --base {name} --remove {lost_paths[0]} --remove-damaged" in result.stderr
+    assert len(cluster.list_versions(name)) == 1
+    assert publish_removal(name, "--remove-damaged").stdout == f"{name}@2\n"
+    assert publish_removal(name, "--remove-damaged").stdout == f"{name}@2\n"
+    result = publish_removal(base.label, "--remove", intact_path)
     assert result.returncode == 69 and lost_paths[0] in result.stderr, result.stderr
+    assert publish_removal(base.label, "--remove", intact_path, "--remove-damaged").stdout == f"{name}@3\n"
+    assert cluster.read_files(name) == dict(list(FILES.items())[3:])
     cluster.run_pinch("verify", name)
+
+
+def test_remove_damaged_removes_every_lost_file_that_the_source_does_not_replace(create_cluster, tmp_path):
+    """There are more lost files than an audit names by default, and one name is not UTF-8."""
+    cluster, files = create_cluster(2), create_random_files(151, 3000, 0) | {"\udcff": FILES["file-00007"]}
+    base = cluster.publish_files(files)
+    name, (intact_path, replaced_path, *removed_paths) = base.dataset_name, files
+    for path in (replaced_path, *removed_paths):
+        digest = create_chunk_reference(files[path]).digest
+        for (chunk_path,) in cluster.find_chunk_files(base.dataset_id, digest).values():
+            chunk_path.unlink()
+    source = write_tree(tmp_path / "source", {replaced_path: b"new"})
+    arguments = ["publish", source, name, "--base", name, "--overwrite", "--remove-damaged", "--json"]
+    result = json.loads(cluster.run_pinch(*arguments).stdout)
+    assert result["damaged_paths"] == [*removed_paths[:-1], "'\\udcff'"]
+    assert cluster.read_files(name) == {intact_path: files[intact_path], replaced_path: b"new"}
+    cluster.run_pinch("verify", name)
+
+
+def test_remove_damaged_takes_no_file_of_silent_nodes_for_lost(create_cluster):
+    cluster = create_cluster(2)
+    name = cluster.publish_files(FILES).dataset_name
+    arguments = ["publish", name, "--base", name, "--remove-damaged"]
+    cluster.kill_nodes(*cluster.storage_names)
+    assert cluster.run_pinch(*arguments, "--timeout", "2", check=False).returncode == 69
+    for node_name in cluster.storage_names:
+        cluster.start_node(node_name)
+    assert cluster.run_pinch(*arguments).stdout == f"{name}@1\n"

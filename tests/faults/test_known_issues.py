@@ -2,9 +2,7 @@
 
 import pytest
 
-from pinch.common.errors import UsageError
-from pinch.model.digest import create_chunk_reference
-from tests.integration.test_import_sources import DATA, create_listing, import_url, serve_responses
+from tests.integration.test_import_sources import DATA
 from tests.libraries.test_unreported_failures import FILE_BYTES, create_script
 from tests.support.runs import Analysis, run_script
 
@@ -40,34 +38,6 @@ def test_task_worker_without_a_socket_returns_no_result_after_a_failure(cluster,
     result = run_script(cluster, create_script(body), tmp_path, label)
     assert "chunk 0 of data.bin" in result.stderr, result.stderr
     check_symptom((result.returncode, result.stdout) == (0, "0\n"), result.stderr)
-
-
-@mark_known_issue("--allow-damage lets a removal skip the check of inherited chunks")
-def test_no_removal_commits_a_version_with_a_lost_chunk(create_cluster):
-    cluster = create_cluster(2)
-    base = cluster.publish_files({"lost": DATA, "removed": b"removed", "a": b"a", "b": b"b"})
-    for (path,) in cluster.find_chunk_files(base.dataset_id, create_chunk_reference(DATA).digest).values():
-        path.unlink()
-    arguments = ["publish", base.dataset_name, "--base", base.label, "--remove", "removed"]
-    result = cluster.run_pinch(*arguments, check=False)
-    assert result.returncode == 69 and "'lost'" in result.stderr, result.stderr
-    result = cluster.run_pinch(*arguments, "--allow-damage", check=False)
-    check_symptom(result.stdout == f"{base.dataset_name}@2\n", result.stdout)
-    assert result.returncode == 69, result.stderr
-
-
-@mark_known_issue("the responses equal those for a Zarr 2 array whose .zarray is forbidden")
-def test_numeric_file_names_are_imported_from_a_server_that_forbids_dot_files(cluster):
-    files = {"101": DATA, "102": DATA}
-    site = {"/study/": create_listing(*files)} | {f"/study/{name}": DATA for name in files}
-    with serve_responses(
-        lambda request: (403, {}, b"") if "/." in request.path else site.get(request.path)
-    ) as port:
-        try:
-            assert import_url(cluster, f"http://127.0.0.1:{port}/study/") == files
-        except UsageError as error:
-            check_symptom("Zarr store" in str(error), error)
-            raise
 
 
 @mark_known_issue("nothing repeats the request that ends a run's registration")

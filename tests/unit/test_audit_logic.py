@@ -229,7 +229,7 @@ async def test_append_outlasts_two_restarts_during_its_audit():
     send_request = AsyncMock(side_effect=map(msgspec.msgpack.encode, statuses))
     metadata = SimpleNamespace(addresses=["replica"], send_request=send_request)
     base = SimpleNamespace(dataset_name="study", number=1, label="study@1")
-    assert await wait_for_inherited_chunks(metadata, base, lambda path: True, False, 0) == 7
+    assert await wait_for_inherited_chunks(metadata, base, lambda path: True, 0) == 7
 
 
 async def test_audit_of_a_catalog_without_a_placement_has_no_result(store):  # noqa: F811

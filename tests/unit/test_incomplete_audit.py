@@ -48,7 +48,7 @@ async def wait_for_audits(monkeypatch, outcomes):
     monkeypatch.setattr(inherited, "POLL_INTERVAL_SECONDS", 0)
     monkeypatch.setattr(inherited, "decode_message", lambda status, _: status)
     metadata = Mock(send_request=send_request, addresses=["replica"])
-    return await inherited.wait_for_inherited_chunks(metadata, Mock(), lambda path: True, False, 25)
+    return await inherited.wait_for_inherited_chunks(metadata, Mock(), lambda path: True, 25)
 
 
 async def test_long_audit_between_two_restarts_does_not_use_the_timeout(monkeypatch):

@@ -74,6 +74,8 @@ def publish_and_print(source: Source, name: str, options: PublishOptions, as_jso
         version, previous, path_filter = result.version, result.previous_version, result.path_filter
         progress_bar.close()
         print_skipped_paths(path_filter)
+        if result.damaged_paths:
+            print_notice(f"removed for a lost chunk: {summarize_paths(result.damaged_paths)}")
         if result.is_new:
             print_notice(f"{describe_changes(result)}")
         print_notice(
@@ -93,6 +95,7 @@ def publish_and_print(source: Source, name: str, options: PublishOptions, as_jso
                     "uploaded_bytes": result.uploaded_bytes,
                     "previous_version": previous and previous.label,
                     "changes": result.changes and dataclasses.asdict(result.changes),
+                    "damaged_paths": list(map(quote_path, result.damaged_paths)),
                     "excluded_count": path_filter.excluded_count,
                     "unused_patterns": [quote_path(os.fsencode(pattern)) for pattern in unused_patterns],
                     "skipped_repositories": list(map(quote_path, sorted(path_filter.skipped_repositories))),

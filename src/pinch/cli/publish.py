@@ -12,6 +12,7 @@ from pinch.cli._datasets import (
     timeout_option,
 )
 from pinch.cli._publishing import into_option, overwrite_option, publish_and_print
+from pinch.cli._removed_options import create_removed_option
 from pinch.common.config import load_client_config
 from pinch.common.errors import UsageError
 from pinch.model.names import parse_reference
@@ -58,6 +59,9 @@ def parse_derivation(
 @click.option(
     "--remove", metavar="PATH", multiple=True, help="First remove this file or directory of the base."
 )
+@click.option(
+    "--remove-damaged", is_flag=True, help="First remove every file of the base that has a lost chunk."
+)
 @overwrite_option
 @exclude_option
 @click.option(
@@ -71,11 +75,7 @@ def parse_derivation(
 @click.option(
     "--allow-hard-links", is_flag=True, help="Also publish files that are hard links to excluded ones."
 )
-@click.option(
-    "--allow-damage",
-    is_flag=True,
-    help="Without SOURCE, --remove paths even if other damaged files remain. With SOURCE, it has no effect.",
-)
+@create_removed_option("--allow-damage", "no version inherits a lost chunk", "--remove-damaged")
 @processes_option
 @timeout_option
 @json_option
@@ -85,12 +85,12 @@ def command(
     base: str | None,
     into: str | None,
     remove: tuple[str, ...],
+    remove_damaged: bool,
     overwrite: bool,
     exclude: tuple[str, ...],
     include_git: bool,
     allow_removal: bool,
     allow_hard_links: bool,
-    allow_damage: bool,
     processes: int | None,
     timeout: float,
     as_json: bool,
@@ -101,8 +101,10 @@ def command(
     that the dataset lacks are uploaded, so running the command again resumes it. A tree that equals the
     latest version creates no new one.
     """
-    if len(locations) > 1 or not (locations or remove):
+    if len(locations) > 1 or not (locations or remove or remove_damaged):
         raise UsageError(f"expected the arguments SOURCE and NAME, but got {len(locations) + 1}")
+    if remove_damaged and base is None:
+        raise UsageError(f"--remove-damaged needs a base: pass --base {name}")
     derivation = parse_derivation(parse_dataset_name(name), base, into, remove, overwrite)
     if exclude and not locations:
         raise UsageError("--exclude applies to SOURCE, not to the paths of --remove")
@@ -119,7 +121,11 @@ def command(
     else:  # An unset shell variable must not mean the working directory.
         raise UsageError("invalid SOURCE: the path is empty")
     options = PublishOptions(
-        derivation, None, allow_removal, allow_damage and not locations, processes, timeout
+        derivation,
+        allows_removal=allow_removal,
+        removes_damaged=remove_damaged,
+        process_count=processes,
+        timeout_seconds=timeout,
     )
     if derivation and isinstance(source, LocalSource):
         checker = DeletionChecker(source, parse_dataset_name(name), derivation)

@@ -23,7 +23,6 @@ async def wait_for_inherited_chunks(
     metadata: MetadataClient,
     base: Version,
     is_inherited: Callable[[bytes], bool],
-    allows_damage: bool,
     timeout_seconds: float,
     started_at: float = math.inf,
 ) -> int:
@@ -32,7 +31,24 @@ async def wait_for_inherited_chunks(
     Every file is hashed after started_at, the command's monotonic start, so repeated audits share that work.
     timeout_seconds limits the wait for a repair that makes no progress, but not the audit itself.
     """
+    return (await _wait_for_audit(metadata, base, is_inherited, timeout_seconds, started_at)).epoch
 
+
+async def list_lost_paths(
+    metadata: MetadataClient, base: Version, timeout_seconds: float, started_at: float
+) -> list[bytes]:
+    """Return the files of `base` with a chunk that no node has, by an audit that every node has answered."""
+    status = await _wait_for_audit(metadata, base, lambda path: False, timeout_seconds, started_at)
+    return [status.encoded_paths.get(path, path.encode()) for path in status.lost.paths]
+
+
+async def _wait_for_audit(
+    metadata: MetadataClient,
+    base: Version,
+    is_inherited: Callable[[bytes], bool],
+    timeout_seconds: float,
+    started_at: float,
+) -> ReplicationStatus:
     def list_inherited_paths(damage: ChunkDamage) -> list[str]:
         """Manifest pages have no path, and are on the metadata replicas too."""
         return [path for path in damage.paths if is_inherited(status.encoded_paths.get(path, path.encode()))]
@@ -63,8 +79,6 @@ async def wait_for_inherited_chunks(
             waits.pop(True, None)  # Each restart of a node during a long audit gets the whole timeout.
         if count:
             problem = f"{count} placement groups await repair"
-        elif allows_damage:
-            return status.epoch
         elif status.is_audit_running:
             if wait := waits.get(False):  # A restarted node hashes again, which may exceed timeout_seconds.
                 waits[False] = wait[0] + time.monotonic() - sent_at, wait[1]
@@ -73,7 +87,7 @@ async def wait_for_inherited_chunks(
         elif status.error:
             problem = f"its manifest cannot be audited: {status.error}"
         elif paths := list_inherited_paths(status.lost):
-            problem = f"no storage node has a chunk of {paths[0]!r}: {remedy}"
+            problem = f"no storage node has a chunk of {paths[0]!r}: {remedy}, or pass --remove-damaged"
             if status.is_audit_current:
                 raise ChunkUnavailableError(f"cannot derive a version from {base.label}: {problem}")
         elif paths := list_inherited_paths(status.single_copy):
@@ -89,7 +103,7 @@ async def wait_for_inherited_chunks(
         elif not status.is_audit_current:
             problem = "no audit has confirmed them: a storage node is silent, or a replica needs an upgrade"
         else:
-            return status.epoch
+            return status
         deadline, least_count = waits.get(count > 0, (math.inf, math.inf))
         if (remaining_count := count + status.single_copy.chunk_count) < least_count:
             waits[count > 0] = time.monotonic() + timeout_seconds, remaining_count

@@ -42,7 +42,7 @@ from pinch.tools.process_pool import ProcessPool, get_default_process_count
 from pinch.tools.publisher.changes import ChangeSummary, check_file_count, summarize_changes
 from pinch.tools.publisher.derivation import Derivation, ManifestEditor
 from pinch.tools.publisher.digest_cache import CommitAttempt, DigestCache
-from pinch.tools.publisher.inherited import wait_for_inherited_chunks
+from pinch.tools.publisher.inherited import list_lost_paths, wait_for_inherited_chunks
 from pinch.tools.publisher.local_source import LocalSource
 from pinch.tools.publisher.manifest_writer import ManifestSummary, ManifestWriter
 from pinch.tools.publisher.path_filter import PathFilter
@@ -73,13 +73,14 @@ class PublishResult(NamedTuple):
     changes: ChangeSummary | None  # None if the previous version's manifest is unavailable.
     path_filter: PathFilter
     read_bytes: int  # From the source, without second reads.
+    damaged_paths: list[bytes]  # The files that PublishOptions.removes_damaged has removed.
 
 
 class PublishOptions(NamedTuple):
     derivation: Derivation | None = None
     provenance: Provenance | None = None
     allows_removal: bool = False
-    allows_damage: bool = False  # Only for a version that adds no data to the latest one.
+    removes_damaged: bool = False  # Also remove each inherited file that has a lost chunk.
     process_count: int | None = None
     timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS
     report_progress: ProgressCallback = lambda step, done_bytes, total_bytes: None
@@ -231,6 +232,7 @@ class _Publish:
         self._tracking_key = f"{self._registration_path} {self._first_number}"
         try:
             await self._call_with_versions(self._check_versions)
+            damaged_paths = await self._remove_damaged_paths() if self._options.removes_damaged else []
             await self._transfer.upload_source(self._open_tree(self._origin) if self._origin else None)
             result = await self._commit_version()
             if not result.is_new:
@@ -247,6 +249,7 @@ class _Publish:
             self._changes,
             self._source.path_filter,
             self._transfer.read_bytes,
+            damaged_paths,
         )
         if self._source.mount_id and not self._editor:
             attempt = CommitAttempt(result.version.root.chunk.digest, result.version.number, 0)
@@ -369,6 +372,19 @@ class _Publish:
             await self._editor.check_replacements(self._open_tree(base))
         elif not derivation.creates_dataset:
             raise NotFoundError(f"the base {self._dataset_name!r} does not exist or has no versions")
+
+    async def _remove_damaged_paths(self) -> list[bytes]:
+        """Add the base's lost files to the removed paths, so that a concurrent replacement is a conflict."""
+        base = self._pinned_base or self._origin
+        if self._editor is None or base is None:
+            return []
+        self._report_progress("auditing the base", 0, 0)
+        lost_paths = await list_lost_paths(self._metadata, base, self._timeout_seconds, self._started_at)
+        paths = sorted(filter(self._editor.is_inherited, lost_paths))
+        derivation = self._editor.derivation
+        self._editor.derivation = derivation._replace(removed_paths=derivation.removed_paths.union(paths))
+        self._options = self._options._replace(derivation=self._editor.derivation)
+        return paths
 
     async def _compare_with_latest(self, versions: list[Version], root: PageReference) -> Version | None:
         """Set _previous_version and _changes. Return the version that this tree already is, if any."""
@@ -498,7 +514,7 @@ class _Publish:
             raise NotFoundError(f"the base {self._origin.label} was deleted during the publish")
         return versions[-1] if self._editor and versions else None
 
-    async def _confirm_chunks(self, base: Version | None, allows_damage: bool) -> int | None:
+    async def _confirm_chunks(self, base: Version | None) -> int | None:
         """Return an epoch in which every chunk is on 2 nodes, or None if `base` was deleted."""
         while True:
             self._report_progress("confirming replicas", 0, 0)
@@ -517,7 +533,6 @@ class _Publish:
                         self._metadata,
                         base,
                         self._editor.is_inherited,
-                        allows_damage,
                         self._timeout_seconds,
                         started_at=self._started_at,
                     )
@@ -531,12 +546,7 @@ class _Publish:
     async def _prepare_commit(self, nonce: str, versions: list[Version]) -> CommitRequest | Version | None:
         """Return the request, or the version that this tree already is, or None if the base was deleted."""
         manifest = await self._save_manifest(versions)
-        # An earlier base may have damaged files that the latest version has removed or replaced. The roots
-        # are equal if an interrupted attempt has committed this tree.
-        allows_damage = self._options.allows_damage and any(
-            latest == self._base or latest.root == manifest.root for latest in versions[-1:]
-        )
-        if (epoch := await self._confirm_chunks(self._base, allows_damage)) is None:
+        if (epoch := await self._confirm_chunks(self._base)) is None:
             return None
         self._report_progress("comparing with the latest version", 0, 0)
         if equal_version := await self._compare_with_latest(versions, manifest.root):
