@@ -198,6 +198,7 @@ class Report(msgspec.Struct):
     exit_status: int = 0
     failure: str | None = None
     output_directory: str | None = None  # Set if the analysis wrote under the mount.
+    results_directory: str | None = None  # Of {results}, unless that was a default one and stayed empty.
     late_output_directory: str | None = None  # Set if a background process may write there after the run.
     missing_chunks: list[MissingChunk] = []
     read_count: int = 0

@@ -1,0 +1,150 @@
+"""The record of what a run has left in a directory. `pinch save` saves nothing else.
+
+The record is a file in that directory and has content digests, so the directory can be moved or copied.
+"""
+
+import contextlib
+import os
+import stat
+from collections.abc import Callable, Iterable, Iterator
+from functools import partial
+from urllib.parse import quote_from_bytes
+
+import msgspec
+from blake3 import blake3
+
+from pinch.common.errors import UsageError
+from pinch.model.digest import CHUNK_BYTES, create_chunk_reference
+from pinch.worker.outputs.snapshot import STATE_DIRECTORY_NAME
+
+FORMAT_VERSION = 1
+RESULTS_RECORD_NAME = ".pinch-results.json"
+OUTPUT_RECORD_NAME = f"{STATE_DIRECTORY_NAME}/results.json"  # A rollback restores it with the files.
+TEMPORARY_SUFFIX = ".new"
+MAX_HASH_THREAD_COUNT = 4  # Each holds one chunk.
+
+
+class RunSummary(msgspec.Struct):
+    run_id: str
+    exit_status: int
+    version: str  # NAME@NUMBER.
+    manifest_digest: str
+    input_versions: dict[str, str]  # The manifest digest by label.
+    command: list[str]
+
+
+class RecordedFile(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A file of any type, directories included."""
+
+    path: str  # Relative and percent-encoded, since it need not be UTF-8.
+    mode: int
+    size: int  # 0 unless it is a regular file.
+    mtime_ns: int
+    digest: str | None  # See `compute_file_digest`. None if it is unreadable or a special file.
+
+
+class Record(msgspec.Struct):
+    format_version: int
+    run: RunSummary
+    files: list[RecordedFile]  # Empty unless the exit status is 0.
+
+
+def compute_file_digest(chunk_digests: Iterable[bytes]) -> str:
+    """Combine the digests that a manifest has, so that a file is compared with a version without a fetch.
+
+    An empty file and a directory have no chunk. The only chunk of a symlink is its target.
+    """
+    return blake3(b"".join(chunk_digests)).hexdigest()
+
+
+def compute_data_digest(data: bytes) -> str:
+    """Return the digest of a file or symlink that has at most one chunk."""
+    return compute_file_digest([create_chunk_reference(data).digest] if data else [])
+
+
+def iterate_entries(
+    root: bytes, record_name: str, is_excluded: Callable[[bytes], bool] = lambda path: False
+) -> Iterator[tuple[bytes, os.stat_result]]:
+    """Yield what is below `root` apart from Pinch's state, depth first and sorted. No symlink is followed."""
+    state_name = os.fsencode(record_name.partition("/")[0])
+    own_names = {state_name, state_name + os.fsencode(TEMPORARY_SUFFIX) * ("/" not in record_name)}
+    stack = sorted(set(os.listdir(root)) - own_names, reverse=True)
+    while stack:
+        if not is_excluded(path := stack.pop()):
+            yield path, (status := os.lstat(local_path := root + b"/" + path))
+            if stat.S_ISDIR(status.st_mode) and _is_listable(local_path):
+                stack += (path + b"/" + name for name in sorted(os.listdir(local_path), reverse=True))
+
+
+def _is_listable(directory: bytes) -> bool:
+    return os.access(directory, os.R_OK | os.X_OK)
+
+
+def describe_files(directory: str, record_name: str) -> Iterator[RecordedFile]:
+    """Hash each file of `directory`."""
+    root = os.fsencode(directory)
+    for path, status in iterate_entries(root, record_name):
+        size = status.st_size if stat.S_ISREG(status.st_mode) else 0
+        digest = hash_entry(root + b"/" + path, status.st_mode, size)
+        yield RecordedFile(quote_from_bytes(path), status.st_mode, size, status.st_mtime_ns, digest)
+
+
+def hash_entry(path: bytes, mode: int, size: int) -> str | None:
+    if stat.S_ISDIR(mode):
+        return compute_file_digest([]) if _is_listable(path) else None
+    if stat.S_ISLNK(mode):
+        return compute_data_digest(os.readlink(path))
+    if not stat.S_ISREG(mode):
+        return None
+    try:
+        descriptor = os.open(path, os.O_RDONLY | os.O_NONBLOCK)
+    except PermissionError:
+        return None
+    try:
+        hash_chunk, offsets = partial(_hash_chunk, descriptor, size), range(0, size, CHUNK_BYTES)
+        if len(offsets) <= 1:
+            return compute_file_digest(map(hash_chunk, offsets))
+        from pinch.common.system.executor import FallbackExecutor
+
+        with FallbackExecutor(min(MAX_HASH_THREAD_COUNT, len(os.sched_getaffinity(0)))) as executor:
+            return compute_file_digest(executor.map(hash_chunk, offsets))
+    finally:
+        os.close(descriptor)
+
+
+def _hash_chunk(descriptor: int, file_size: int, offset: int) -> bytes:
+    size = min(CHUNK_BYTES, file_size - offset)
+    data = os.pread(descriptor, size, offset)
+    while len(data) < size and (rest := os.pread(descriptor, size - len(data), offset + len(data))):
+        data += rest
+    return create_chunk_reference(data).digest
+
+
+def write_record(directory: str, record_name: str, run: RunSummary) -> None:
+    """Raises OSError. Nothing is synced: after a power loss, the digests show which files are incomplete."""
+    path = f"{directory}/{record_name}"
+    try:
+        with open(path + TEMPORARY_SUFFIX, "wb") as file:  # Streamed, since the launcher has little memory.
+            file.write(msgspec.json.encode(Record(FORMAT_VERSION, run, [])).removesuffix(b"]}"))
+            for index, item in enumerate(() if run.exit_status else describe_files(directory, record_name)):
+                file.write((b",\n" if index else b"\n") + msgspec.json.encode(item))
+            file.write(b"]}\n")
+        os.replace(file.name, path)
+    except BaseException:
+        with contextlib.suppress(OSError):
+            os.unlink(path + TEMPORARY_SUFFIX)
+        raise
+
+
+def load_record(directory: str, record_name: str) -> Record | None:
+    path = f"{directory}/{record_name}"
+    try:
+        with open(path, "rb") as file:
+            record = msgspec.json.decode(file.read(), type=Record)
+    except FileNotFoundError:
+        return None
+    except (OSError, msgspec.DecodeError) as error:
+        raise UsageError(f"cannot read the run's record {path}: {error}") from None
+    if record.format_version != FORMAT_VERSION:
+        raise UsageError(f"{path} has the unsupported format version {record.format_version}: upgrade Pinch")
+    return record

@@ -1,0 +1,154 @@
+"""The directory {results}, which belongs to one run, and the records that a run writes when it ends."""
+
+import contextlib
+import fcntl
+import os
+import re
+from collections.abc import Sequence
+
+from pinch.common.errors import UsageError
+from pinch.common.system.notices import print_notice
+from pinch.worker.ipc.messages import Report
+from pinch.worker.outputs.record import OUTPUT_RECORD_NAME, RESULTS_RECORD_NAME, RunSummary, write_record
+from pinch.worker.outputs.snapshot import STATE_DIRECTORY_NAME, create_unique_suffix
+from pinch.worker.reports.history import get_history_directory
+
+LOCK_NAME_PREFIX = ".pinch-lock-"
+MAX_NAME_BYTES = 255
+UNAVAILABLE_PATH = "/dev/null/pinch-needs-the-option-results-directory"
+
+
+def decode_report_path(text: str) -> str:
+    """A report has a backslash escape for each byte of a path that is not UTF-8."""
+    return re.sub(r"\\u(dc[89a-f][0-9a-f])", lambda match: chr(int(match[1], 16)), text)
+
+
+def _escape_text(text: str) -> str:
+    return text.encode(errors="backslashreplace").decode()
+
+
+class ResultsDirectory:
+    def __init__(self, path: str | None, run_id: str, command: Sequence[str] = ()) -> None:
+        """Raise UsageError unless `path` is empty or absent, and no other run has it.
+
+        The default is not in the working directory, which may be read-only, a mount, or the analysis's input.
+        """
+        self._run_id = run_id
+        self._command = command
+        self._is_default = path is None
+        self._owner_pid = os.getpid()
+        self._locks: list[int] = []
+        self._lock_path: bytes | None = None
+        if path is None:
+            self.path = _create_default_directory()
+        elif not path:
+            raise UsageError("invalid --results-directory: the path is empty")
+        else:
+            try:
+                self.path = os.path.realpath(path)
+                self._acquire_directory()
+            except (OSError, UsageError) as error:
+                self.close()
+                problem = "another run is using it" if isinstance(error, BlockingIOError) else error
+                raise UsageError(
+                    f"cannot use the results directory {path}: {problem}. "
+                    "Give each run an empty or absent --results-directory of its own"
+                ) from None
+
+    def _acquire_directory(self) -> None:
+        os.makedirs(self.path, exist_ok=True)
+        self._locks.append(os.open(self.path, os.O_RDONLY | os.O_DIRECTORY))
+        _lock_exclusively(self._locks[0])
+        self._lock_sibling_file()
+        names = os.listdir(self.path)
+        if other_names := set(names) - {RESULTS_RECORD_NAME}:
+            raise UsageError(f"it is not empty, since it has {min(other_names)!r}")
+        if names:
+            os.unlink(f"{self.path}/{RESULTS_RECORD_NAME}")
+
+    def _lock_sibling_file(self) -> None:
+        """A directory's lock holds only on one machine, and only until the analysis recreates the directory.
+
+        The file is not inside, where the analysis expects nothing.
+        """
+        parent, name = os.path.split(os.fsencode(self.path))
+        path = os.path.join(parent, (os.fsencode(LOCK_NAME_PREFIX) + name)[:MAX_NAME_BYTES])
+        while self._lock_path is None and os.access(parent, os.W_OK):
+            self._locks.append(descriptor := os.open(path, os.O_RDWR | os.O_CREAT, 0o666))
+            _lock_exclusively(descriptor)
+            with contextlib.suppress(FileNotFoundError):  # Its last holder has removed it meanwhile.
+                if os.path.samestat(os.fstat(descriptor), os.stat(path)):
+                    self._lock_path = path
+
+    def finish(self, report: Report) -> None:
+        """Record the run in this directory and in its output directory. If that fails, 0 becomes 74.
+
+        Call it once all processes and mounts have ended, `report` is final, and both are still locked.
+        """
+        directories = []
+        if (output := report.output_directory and decode_report_path(report.output_directory)) and (
+            os.path.isdir(f"{output}/{STATE_DIRECTORY_NAME}")
+        ):
+            directories.append((output, OUTPUT_RECORD_NAME))
+        if not self._remove_empty_default():
+            directories.append((self.path, RESULTS_RECORD_NAME))
+            report.results_directory = _escape_text(self.path)
+            if self._is_default:
+                print_notice(f"results are in {self.path}")
+        if (failure := self._write_records(report, directories)) and not report.exit_status:
+            report.mark_write_failure(_escape_text(failure))
+            self._write_records(report, directories)
+
+    def _write_records(self, report: Report, directories: list[tuple[str, str]]) -> str | None:
+        """Return a description of the last error."""
+        failure = None
+        for directory, record_name in directories:
+            version, digest = report.version or "", report.manifest_digest or ""
+            inputs, command = {version: digest} | report.input_versions, map(_escape_text, self._command)
+            run = RunSummary(self._run_id, report.exit_status, version, digest, inputs, list(command))
+            try:
+                os.makedirs(directory, exist_ok=True)  # The analysis may have removed it.
+                write_record(directory, record_name, run)
+            except OSError as error:
+                failure = f"cannot record the results in {directory}: {error}"
+        return failure
+
+    def _remove_empty_default(self) -> bool:
+        """Return whether this is a default directory that no longer exists."""
+        if self._is_default:
+            with contextlib.suppress(OSError):
+                os.rmdir(self.path)
+        return self._is_default and not os.path.lexists(self.path)
+
+    def close(self) -> None:
+        """Unlock the directory. Further calls do nothing, and a forked child only closes its descriptors."""
+        if os.getpid() == self._owner_pid:
+            self._remove_empty_default()
+            if self._lock_path:
+                with contextlib.suppress(OSError):
+                    os.unlink(self._lock_path)
+        self._lock_path = None
+        while self._locks:
+            os.close(self._locks.pop())
+
+
+def _create_default_directory() -> str:
+    name = create_unique_suffix()
+    for path in (
+        f"{os.path.dirname(get_history_directory())}/results/{name}",
+        f"{os.environ.get('TMPDIR') or '/tmp'}/pinch-results-{name}",
+    ):
+        with contextlib.suppress(OSError):
+            os.makedirs(path := os.path.abspath(path), 0o700)
+            return path
+    return UNAVAILABLE_PATH  # Most runs write nothing there.
+
+
+def _lock_exclusively(descriptor: int) -> None:
+    """Raises BlockingIOError. Any other error means that the file system has no locks of this kind."""
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        raise
+    except OSError:
+        pass
