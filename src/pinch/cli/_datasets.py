@@ -9,6 +9,7 @@ import click
 from rich.console import Console
 from rich.progress import BarColumn, DownloadColumn, Progress, TimeRemainingColumn, TransferSpeedColumn
 
+from pinch.cli._output import print_resolution
 from pinch.common.config import load_client_config
 from pinch.common.system.interruption import interrupt_on_sigterm
 from pinch.common.transport.client import MetadataClient
@@ -65,6 +66,7 @@ async def open_pinned_version(
             fetcher = await stack.enter_async_context(
                 open_fetcher(metadata, pinned.reference, timeout_seconds)
             )
+        print_resolution(pinned.reference, fetcher.version.label)
         yield fetcher
 
 

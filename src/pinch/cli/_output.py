@@ -56,3 +56,9 @@ class RecordPrinter:
             sys.stdout.write(f"{self._head if self._is_empty else ''}\n], {json.dumps(fields)[1:]}\n")
         sys.stdout.flush()
         click.echo(f"pinch: {message}", err=True)
+
+
+def print_resolution(reference: str, label: str) -> None:
+    """Say on standard error which version a name or a tag has been resolved to."""
+    if reference != label:
+        click.echo(f"pinch: {reference} is {label}", err=True)

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING
 import click
 
 from pinch.cli._analysis import AnalysisCommand, analysis_argument
-from pinch.cli._output import print_json
+from pinch.cli._output import print_json, print_resolution
 from pinch.common.config import load_client_config
 from pinch.common.errors import FormatError, UsageError
 from pinch.common.system.notices import print_notice
@@ -90,6 +90,7 @@ def command(
     config = load_client_config()
     reference = pin_reference(reference, config)
     download = call_cluster(lambda metadata: download_trace(metadata, reference, query), config)
+    print_resolution(reference, download.admission.version.label)
     link = LinkProfile(
         download.round_trip_seconds if round_trip is None else round_trip / 1000, bytes_per_second
     )

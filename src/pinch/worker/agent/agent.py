@@ -42,7 +42,6 @@ from pinch.worker.fetch.pool import ProcessPool
 from pinch.worker.ipc import messages
 from pinch.worker.ipc.enclosing_run import create_version_error
 from pinch.worker.ipc.messages import Done, Failure, Request, RunEndedError
-from pinch.worker.ipc.pins import create_pin_key
 from pinch.worker.ipc.settings import AgentSettings
 
 if TYPE_CHECKING:
@@ -292,13 +291,8 @@ class Agent:
             elif isinstance(request, messages.KeepRegistration):
                 for session in self._sessions:
                     session.keeps_registration |= session.registration.run_id == request.run_id
-            elif isinstance(request, messages.ListPins):
-                reply = messages.PinList(
-                    [
-                        (create_pin_key(*key), session.version.label, session.version.manifest_digest)
-                        for key, session in self._pinned_references.items()
-                    ]
-                )
+            elif isinstance(request, messages.ListVersions):
+                reply = messages.VersionList([session.version.label for session in self._sessions])
             elif services.record.failure is not None:
                 raise services.record.failure
             elif isinstance(request, messages.OpenVersion):

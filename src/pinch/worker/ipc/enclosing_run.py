@@ -23,10 +23,11 @@ from pinch.worker.ipc.messages import (
     RunEndedError,
 )
 from pinch.worker.ipc.pins import VERSION_VARIABLE as VERSION_VARIABLE
-from pinch.worker.ipc.pins import Pins, apply_task_pins, create_pin_key, read_inherited_pins, read_task_pins
+from pinch.worker.ipc.pins import Pins, create_pin_key, read_inherited_pins
 
 # The agent addresses of all runs from whose analyses a process descends, the outermost first.
 RUNS_VARIABLE = "PINCH_RUNS"
+SCRIPT_ADDRESS_PREFIX = "pinch-script-"  # Of the agent of a script that has no launcher.
 
 
 class LauncherStatus(msgspec.Struct):
@@ -56,11 +57,9 @@ class EnclosingRun(msgspec.Struct, frozen=True):
     agent_address: str = ""
     version_label: str = ""
     pins: Pins = {}  # They apply if the agent is out of reach.
-    task_pins: Pins = {}  # Set if a dask task has started the command without its client's environment.
 
     def pin_reference(self, reference: str, config: ClientConfig) -> PinnedReference:
         """Resolve `reference` as a handle would. Raises UsageError for another version than a pinned one."""
-        reference = apply_task_pins(reference, self.task_pins)
         name, version = parse_reference(reference)
         if self.agent_address:
             try:
@@ -127,9 +126,15 @@ def request_launcher_status(agent_address: str) -> LauncherStatus:
     return msgspec.msgpack.decode(packet, type=LauncherStatus) if packet else LauncherStatus()
 
 
+def get_launcher_agent_address() -> str:
+    """Return $PINCH_AGENT, unless a script without a launcher has set it."""
+    address = os.environ.get(AGENT_ADDRESS_VARIABLE, "")
+    return "" if address.startswith(SCRIPT_ADDRESS_PREFIX) else address
+
+
 def find_enclosing_run() -> EnclosingRun:
-    address, label = (os.environ.get(name, "") for name in (AGENT_ADDRESS_VARIABLE, VERSION_VARIABLE))
-    return EnclosingRun(address, label, read_inherited_pins(), read_task_pins())
+    label = os.environ.get(VERSION_VARIABLE, "")
+    return EnclosingRun(get_launcher_agent_address(), label, read_inherited_pins())
 
 
 def pin_reference(reference: str, config: ClientConfig) -> str:
@@ -139,6 +144,7 @@ def pin_reference(reference: str, config: ClientConfig) -> str:
 
 def create_version_error(pinned_label: str, reference: str) -> UsageError:
     return UsageError(
-        f"this run has pinned {pinned_label}, so it cannot open {reference}. A command that is no part of "
-        f"the run can start with `env -u {AGENT_ADDRESS_VARIABLE} -u {VERSION_VARIABLE}`"
+        f"this run has pinned {pinned_label}, so it cannot open {reference}: a run opens one version of each "
+        "dataset. Restart a notebook's kernel or a standing worker, or start a separate run with "
+        f"`env -u {AGENT_ADDRESS_VARIABLE} -u {VERSION_VARIABLE} COMMAND`"
     )

@@ -15,9 +15,7 @@ from pinch.model.protocol import Version
 
 MAX_MESSAGE_BYTES = 2 * BLOCK_BYTES
 AGENT_ADDRESS_VARIABLE = "PINCH_AGENT"
-LIST_PINS_PROTOCOL_VERSION = 1
 READ_BLOCKS_PROTOCOL_VERSION = 2
-PATH_HINT_PROTOCOL_VERSION = 3
 READER_PROTOCOL_VERSION = 3
 RELEASE_MISMATCH_MESSAGE = (
     "the analysis and its agent are different releases of Pinch, and cannot understand each other: "
@@ -52,12 +50,12 @@ class OpenedVersion(Message):
     max_fetch_bytes: int | None = None  # The limit that is in force for this version.
 
 
-class ListPins(Message):
+class ListVersions(Message):
     pass
 
 
-class PinList(Message):
-    entries: list[tuple[str, str, str]]  # Each resolved reference, with its label and manifest digest.
+class VersionList(Message):
+    labels: list[str]  # NAME@NUMBER of each opened version.
 
 
 class KeepRegistration(Message):
@@ -250,7 +248,7 @@ class ReportFailure(Message):
 
 Request = (
     OpenVersion
-    | ListPins
+    | ListVersions
     | GetPage
     | Read
     | Demand
@@ -266,7 +264,7 @@ Request = (
     | ReportFailure
     | Finish
 )
-Reply = Greeting | OpenedVersion | PinList | PageData | Done | Failure | Finished
+Reply = Greeting | OpenedVersion | VersionList | PageData | Done | Failure | Finished
 
 encode_packet = msgspec.msgpack.Encoder().encode
 decode_request = msgspec.msgpack.Decoder(tuple[int, Request]).decode
