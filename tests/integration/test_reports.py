@@ -65,6 +65,13 @@ def test_runs_are_listed_and_reported_without_a_flag(
     assert "128 miss" in page and "data &lt;b&gt;.bin" in page and "<i>" not in page
     assert call_pinch("report", "run.json", "-o", "-").stdout == page
 
+    stalls = launched["stalls"]
+    assert stalls["unpredicted"]["wait_count"] == 128
+    assert sum(stall["seconds"] for stall in stalls.values()) == pytest.approx(launched["stall_seconds"])
+    assert launched["cpu_seconds"]["agent"] > 0
+    for text in (shown, page):
+        assert "No predictor had named the block: 128 waits, median" in text
+
 
 def test_an_unwritable_history_does_not_fail_a_run(cluster, call_pinch, tmp_path):
     label = cluster.publish_files({"file": b"content"}).label

@@ -17,6 +17,7 @@ from pinch.worker.reports.formatting import (
     print_fields,
 )
 from pinch.worker.reports.history import RecordedRun, find_run, iterate_runs
+from pinch.worker.reports.time_account import format_cpu_times, list_account_rows
 
 MAX_COMMAND_WIDTH = 60
 
@@ -78,6 +79,11 @@ def print_run(run: RecordedRun) -> None:
         hit_share = format_share(run.read_count - run.miss_count, run.read_count)
         fields += [
             ("Time", f"{format_duration(run.wall_seconds)}, stalled {format_duration(run.stall_seconds)}"),
+            *(
+                (f"  {name}", f"{format_duration(seconds)}. {description}")
+                for name, seconds, description in list_account_rows(run)
+            ),
+            ("Pinch's CPU", format_cpu_times(run)),
             ("Read", f"{format_size(run.bytes_read)} in {run.read_count:,} reads, {hit_share} hits"),
             (
                 "Fetched",

@@ -70,6 +70,12 @@ def read_process_status(pid: int) -> ProcessStatus:
     return parse_process_status(read_process_file(pid, "stat"))
 
 
+def read_cpu_seconds(pid: int) -> float:
+    """Return the user and system time of the process's threads, or 0 once it has been reaped."""
+    fields = read_process_file(pid, "stat").rpartition(b")")[2].split()
+    return sum(map(int, fields[11:13])) / os.sysconf("SC_CLK_TCK")
+
+
 def read_thread_state(thread_id: int) -> bytes:
     """Return the letter that `ps` shows, or no bytes if the thread has exited."""
     return read_process_file(thread_id, "stat").rpartition(b") ")[2][:1]

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import functools
 import socket
+import time
 from collections.abc import Coroutine
 from typing import TYPE_CHECKING
 
@@ -135,8 +136,18 @@ class Agent:
 
     def create_report(self, exit_status: int) -> messages.Report:
         self._consume_logs()
+        cpu_seconds = {
+            "agent": time.process_time(),
+            "prediction": sum(host.get_cpu_seconds() for host in self._inference_hosts),
+            "fetch": self._fetch_processes.get_cpu_seconds(),
+        }
         return create_report(
-            self._services, self._sessions, self._reads.timeline, self._lookahead.state, exit_status
+            self._services,
+            self._sessions,
+            self._reads.timeline,
+            self._lookahead.state,
+            cpu_seconds,
+            exit_status,
         )
 
     async def close(self, exit_status: int) -> None:

@@ -21,6 +21,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from pinch.common.errors import PinchError
+from pinch.common.system.procfs import read_cpu_seconds
 from pinch.common.system.resources import get_memory_limit
 from pinch.model.access import Extent, get_block_keys
 from pinch.model.digest import BLOCK_BYTES, ChunkReference, count_blocks
@@ -136,6 +137,7 @@ class InferenceHost:
         self._last_read_time = 0.0
         self._process_id: int | None = None
         self._process_count = 0
+        self._ended_cpu_seconds = 0.0
         self._is_starting = False
         self._index_reads: dict[str, source.Read] = {}  # What a later process must learn again.
         self._plans: list[Plan] = []
@@ -145,6 +147,9 @@ class InferenceHost:
         self._predictor.on_index = self._start_early
         self._predictor.on_reads = self._announce_reads
         self._session.predictors.table.read_cached = self._read_cached
+
+    def get_cpu_seconds(self) -> float:
+        return self._ended_cpu_seconds + (read_cpu_seconds(self._process_id) if self._process_id else 0)
 
     def stop_process(self) -> None:
         """The process asks to die with the agent only after its imports, and may be suspended before that."""
@@ -244,6 +249,7 @@ class InferenceHost:
             sender.cancel()
             self._cancel_plans()
             self._kill_process()
+            self._ended_cpu_seconds = self.get_cpu_seconds()
             self._process_id = None
             try:
                 await asyncio.to_thread(os.waitpid, process_id, 0)

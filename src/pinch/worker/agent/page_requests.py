@@ -11,6 +11,7 @@ from pinch.worker.agent.limit_stalls import LimitStalls
 from pinch.worker.agent.record import RunRecord
 from pinch.worker.agent.server import Reader
 from pinch.worker.agent.session import Session
+from pinch.worker.agent.stall_meter import Stall
 from pinch.worker.ipc.messages import Done, Failure, GetPage, PageData, Reply
 
 
@@ -20,6 +21,7 @@ class PageRequest:
     request_id: int
     session: Session
     chunk: ChunkReference
+    stall: Stall
 
 
 class PageRequests:
@@ -31,9 +33,9 @@ class PageRequests:
 
     def add_request(self, reader: Reader, request_id: int, message: GetPage) -> None:
         session = self._sessions[message.file_id_base >> ORDINAL_BITS]
-        request = PageRequest(reader, request_id, session, message.chunk)
+        stall = self._record.stall_meter.start_stall(time.monotonic(), "manifest")
+        request = PageRequest(reader, request_id, session, message.chunk, stall)
         self._requests.add(request)
-        self._record.start_stall(time.monotonic())
         self._send_page(request)
 
     def retry_blocked_requests(self) -> None:
@@ -58,6 +60,7 @@ class PageRequests:
             return
         new_bytes = session.read_blocks.count_new_page_bytes(chunk)
         if session.exceeds_limit(new_bytes):
+            request.stall.cause = "limit"
             self._stalls.block_request(request, session, new_bytes, session.pages.describe_page(chunk, {}))
             return
         self._stalls.release_request(request)
@@ -71,5 +74,5 @@ class PageRequests:
     def _end_request(self, request: PageRequest, reply: Reply) -> None:
         self._requests.remove(request)
         self._stalls.release_request(request)
-        self._record.end_stall()
+        self._record.stall_meter.end_stall(request.stall)
         request.reader.send(request.request_id, reply)

@@ -13,6 +13,7 @@ from pinch.worker.agent.driver import Driver, describe_block
 from pinch.worker.agent.limit_stalls import LimitStalls
 from pinch.worker.agent.server import Reader
 from pinch.worker.agent.session import Services, Session
+from pinch.worker.agent.stall_meter import Stall, classify_miss
 from pinch.worker.agent.timeline import TimelineRecorder
 from pinch.worker.ipc.access_log import Record
 from pinch.worker.ipc.messages import Demand, Done, Failure
@@ -30,6 +31,7 @@ class Miss:
     reader: Reader
     request_id: int
     demand: Demand
+    stall: Stall
     scheduler_id: int | None = None  # Set while the scheduler has the request.
     reply_time: float | None = None
     is_released: bool = False
@@ -79,16 +81,17 @@ class ReadTracker:
             record.read_count += 1
             record.miss_count += 1
             record.bytes_read += demand.length
-        record.start_stall(demand.time)
+        # The cause is known once the file's manifest page is loaded.
+        stall = record.stall_meter.start_stall(demand.time, "manifest")
         self.poll_seconds = MIN_POLL_SECONDS
-        miss = self._misses[reader, request_id] = Miss(reader, request_id, demand)
+        miss = self._misses[reader, request_id] = Miss(reader, request_id, demand, stall)
         self._admit_miss(miss)
 
     def reply(self, scheduler_id: int) -> None:
         if miss := self._scheduled_misses.get(scheduler_id):
             miss.reply_time = time.monotonic()
             miss.reader.send(miss.request_id, Done())
-            self._services.record.end_stall()
+            self._services.record.stall_meter.end_stall(miss.stall)
 
     def release_miss(self, reader: Reader, request_id: int) -> None:
         miss = self._misses.pop((reader, request_id), None)
@@ -97,7 +100,7 @@ class ReadTracker:
         miss.is_released = True
         self._stalls.release_request(miss)
         if miss.reply_time is None:
-            self._services.record.end_stall()
+            self._services.record.stall_meter.end_stall(miss.stall)
         if miss.scheduler_id is not None:
             del self._scheduled_misses[miss.scheduler_id]
             self._services.scheduler.release_request(miss.scheduler_id)
@@ -155,6 +158,8 @@ class ReadTracker:
         file = session.get_file(file_id & ORDINAL_MASK)
         self._last_keys, session.last_read_time = keys, wall_time
         self.timeline.add_access(wall_time, file, offset, keys, miss is not None)
+        if miss is not None and miss.stall.cause != "limit":
+            miss.stall.cause = classify_miss(self._services.scheduler, keys)
         session.read_blocks.add_blocks(keys, file.entry.size)
         blocks = self._services.scheduler.record_read(stream, keys)
         if miss is not None:
@@ -174,6 +179,7 @@ class ReadTracker:
             file = session.get_file(demand.file_id & ORDINAL_MASK)
             new_bytes = session.read_blocks.count_new_bytes(keys, file.entry.size)
             if session.exceeds_limit(new_bytes):
+                miss.stall.cause = "limit"
                 if demand.is_readahead:
                     self._decline_readahead(miss)
                     return

@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 from pinch.common.errors import ChunkUnavailableError, PinchError
 from pinch.common.system.notices import print_notice
+from pinch.worker.agent.stall_meter import StallMeter
 from pinch.worker.ipc.messages import MissingChunk
 
 MAX_MISSING_CHUNK_COUNT = 8
@@ -53,29 +54,12 @@ class RunRecord:
         self.stall_callbacks: list[Callable[[], None]] = []  # Called with each notice of a stall.
         self._on_failure = on_failure
         self._start_time = time.monotonic()
-        self._stall_count = 0
-        self._stall_start_time = self._start_time
-        self._stall_seconds = 0.0
+        self.stall_meter = StallMeter()
         self._next_notice_time = 0.0
         self.prediction_guard = PredictionGuard()
 
-    def start_stall(self, start_time: float) -> None:
-        """A busy agent learns of a stall late, so `start_time` is the reader's."""
-        if not self._stall_count:
-            self._stall_start_time = min(max(start_time, self._stall_start_time), time.monotonic())
-        self._stall_count += 1
-
-    def end_stall(self) -> None:
-        self._stall_seconds = self.get_stall_seconds(time.monotonic())
-        self._stall_start_time = time.monotonic()
-        self._stall_count -= 1
-
-    def get_stall_seconds(self, now: float) -> float:
-        """Return the time during which at least one read waited."""
-        return self._stall_seconds + (max(now - self._stall_start_time, 0) if self._stall_count else 0)
-
     def get_compute_seconds(self, now: float) -> float:
-        return now - self._start_time - self.get_stall_seconds(now)
+        return now - self._start_time - self.stall_meter.get_total_seconds(now)
 
     def report_stall(self, chunk: MissingChunk, is_final: bool) -> None:
         if is_final:

@@ -13,6 +13,7 @@ def create_report(
     sessions: list[Session],
     timeline: TimelineRecorder,
     lookahead_state: LookaheadState,
+    cpu_seconds: dict[str, float],
     exit_status: int,
 ) -> Report:
     record, scheduler = services.record, services.scheduler
@@ -42,7 +43,9 @@ def create_report(
         distinct_bytes_read=sum(session.read_blocks.size for session in sessions),
         distinct_bytes_fetched=sum(session.fetched_blocks.total_bytes for session in sessions),
         unused_prefetch_bytes=scheduler.unused_prefetch_bytes,
-        stall_seconds=record.get_stall_seconds(time.monotonic()),
+        stall_seconds=record.stall_meter.get_total_seconds(time.monotonic()),
+        stalls=record.stall_meter.create_reports(),
+        cpu_seconds=cpu_seconds,
         cache_budget_bytes=services.budget.total_bytes,
         peak_cache_bytes=services.budget.get_used_bytes(scheduler.cache.peak_slot_count),
         predictors=predictors,

@@ -82,7 +82,7 @@ class TimelineRecorder:
                 record.miss_count,
                 self._access_counts["late"],
                 record.bytes_fetched,
-                record.get_stall_seconds(now),
+                record.stall_meter.get_total_seconds(now),
                 self._budget.get_used_bytes(len(cache.slots)),
                 len(cache.disk_slots) * BLOCK_BYTES,
             )

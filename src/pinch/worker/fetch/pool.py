@@ -49,6 +49,7 @@ class ProcessPool:
         self._loop = asyncio.get_running_loop()
         self._timer: asyncio.TimerHandle | None = None
         self._failure_count = 0
+        self._ended_cpu_seconds = 0.0
         self._next_start_time = 0.0
         self._sample_time = self._busy_time = time.monotonic()
         self._sample_bytes = 0
@@ -73,6 +74,9 @@ class ProcessPool:
             if self._target_count and self._timer is None:
                 self._timer = self._loop.call_later(0, self._check_processes)
         self._sample_time, self._sample_bytes, self._cpu_seconds = now, 0, cpu_seconds
+
+    def get_cpu_seconds(self) -> float:
+        return self._ended_cpu_seconds + sum(process.cpu_seconds for process in self._processes.values())
 
     def choose_process(self, source: Source) -> "FetchProcess | None":
         """Return the process that has the connection to `source`, or None for the agent."""
@@ -190,6 +194,7 @@ class ProcessPool:
 
     def _remove_process(self, process: "FetchProcess") -> None:
         del self._processes[process.process_id]
+        self._ended_cpu_seconds += process.cpu_seconds
         if self._target_count:
             self._delay_start()
 

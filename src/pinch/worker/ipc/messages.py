@@ -12,6 +12,7 @@ from pinch.common import errors
 from pinch.model.digest import BLOCK_BYTES, ChunkReference
 from pinch.model.names import format_size
 from pinch.model.protocol import Version
+from pinch.model.stalls import StallReport
 
 MAX_MESSAGE_BYTES = 2 * BLOCK_BYTES
 AGENT_ADDRESS_VARIABLE = "PINCH_AGENT"
@@ -209,7 +210,11 @@ class Report(msgspec.Struct):
     distinct_bytes_read: int = 0
     distinct_bytes_fetched: int = 0
     unused_prefetch_bytes: int = 0
+    launch_seconds: float = 0  # From the launcher's start to the command's.
+    exit_seconds: float = 0  # From the end of the command's last process to the writing of the report.
     stall_seconds: float = 0
+    stalls: dict[str, StallReport] = {}  # By StallCause.
+    cpu_seconds: dict[str, float] = {}  # Of Pinch's processes, by role.
     cache_budget_bytes: int = 0
     peak_cache_bytes: int = 0
     predictors: dict[str, PredictorReport] = {}

@@ -9,6 +9,7 @@ from pinch.worker.reports.advice import create_advice
 from pinch.worker.reports.charts import TimelineCharts
 from pinch.worker.reports.formatting import format_command, format_duration, format_share, format_time
 from pinch.worker.reports.history import RecordedRun
+from pinch.worker.reports.time_account import format_cpu_times, list_account_rows
 
 SOURCE_DESCRIPTIONS = {
     "hint": "Announced with dataset.prefetch",
@@ -57,4 +58,6 @@ def render_page(run: RecordedRun) -> str:
         charts=timeline and TimelineCharts(timeline),
         advice=create_advice(run, timeline),
         predictors=predictors,
+        account_rows=list_account_rows(run),
+        cpu_times=format_cpu_times(run),
     )
