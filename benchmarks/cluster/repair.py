@@ -18,6 +18,7 @@ import click
 from benchmarks.cluster.fixtures import create_cluster
 from pinch.common.config import ClientConfig
 from pinch.common.transport.client import MetadataClient, decode_message
+from pinch.common.transport.protocol_version import SCHEME
 from pinch.model.digest import CHUNK_BYTES, ChunkReference, create_chunk_reference
 from pinch.model.messages import Chunk, ClusterStatus, PublishRegistration
 from pinch.model.names import parse_size
@@ -58,7 +59,7 @@ def read_chunks(
         connection = connections[max(placement.get_group(digest).owners)]
         path = f"/v1/chunks/{registration.dataset_id}/{digest.hex()}?first=0&count=16&epoch=1"
         started_at = time.monotonic()
-        connection.request("GET", path, headers={"Authorization": f"Bearer {registration.capability}"})
+        connection.request("GET", path, headers={"Authorization": f"{SCHEME} {registration.capability}"})
         assert len(connection.getresponse().read()) > 1 << 20
         samples.append((started_at, time.monotonic() - started_at))
 

@@ -18,6 +18,7 @@ import psutil
 from benchmarks.cluster.fixtures import create_cluster, create_source
 from pinch.common.config import ClientConfig
 from pinch.common.transport.addresses import parse_address
+from pinch.common.transport.protocol_version import SCHEME
 from pinch.common.transport.tls import create_client_context, requires_tls
 from pinch.model.chunk_request import format_response_head
 from pinch.model.digest import BLOCK_BYTES, BLOCKS_PER_CHUNK, CHUNK_BYTES, DIGEST_BYTES, hash_blocks
@@ -53,7 +54,8 @@ def read_ranges(server: Server, ranges: list[tuple[Path, int]], block_count: int
             batch = ranges[index : index + depth]
             requests = (
                 f"GET /v1/chunks/{path.parts[-3]}/{path.name}?first={first_block}&count={block_count}&epoch=1"
-                f" HTTP/1.1\r\nHost: {server.address}\r\nAuthorization: Bearer {server.config.token}\r\n\r\n"
+                f" HTTP/1.1\r\nHost: {server.address}\r\n"
+                f"Authorization: {SCHEME} {server.config.token}\r\n\r\n"
                 for path, first_block in batch
             )
             connection.sendall("".join(requests).encode())

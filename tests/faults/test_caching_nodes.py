@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from pinch.common.transport.addresses import parse_address
+from pinch.common.transport.protocol_version import SCHEME
 from pinch.model.chunk_request import IS_REDIRECTED, RangeRequest
 from pinch.model.digest import BLOCK_BYTES, create_chunk_reference, hash_blocks
 from tests.faults.test_proxies import count_forwarded_bytes
@@ -84,7 +85,7 @@ def test_pipelined_requests_are_authorized_and_answered_in_order_while_the_cache
             connection.makefile("rb") as file,
         ):
             while requests:
-                head = f" HTTP/1.1\r\nAuthorization: Bearer {run.capability}\r\n\r\n"
+                head = f" HTTP/1.1\r\nAuthorization: {SCHEME} {run.capability}\r\n\r\n"
                 connection.sendall("".join(f"GET {item.format_target()}{head}" for item in requests).encode())
                 for request in list(requests):
                     status, body = read_response(file)

@@ -14,6 +14,7 @@ import pytest
 
 from pinch.common.transport.addresses import parse_address
 from pinch.common.transport.certificates import create_peer_certificate
+from pinch.common.transport.protocol_version import SCHEME
 from pinch.common.transport.tls import create_pinning_context, create_server_context_from_pem
 from pinch.model.chunk_request import (
     ACCEPTS_CACHES,
@@ -48,7 +49,7 @@ def send_range_request(address, request, token, offer=None, is_peer=False):
         connection = http.client.HTTPSConnection(*parse_address(address), context=create_pinning_context())
     else:
         connection = http.client.HTTPConnection(*parse_address(address))
-    headers = {"Authorization": f"Bearer {token}"}
+    headers = {"Authorization": f"{SCHEME} {token}"}
     if offer is not None:
         headers["Pinch-Offer"] = msgspec.json.encode(offer)
     with contextlib.closing(connection):
@@ -180,7 +181,7 @@ def test_faulty_peer_costs_only_time(cluster, herd, tmp_path, fault):
     assert outcome.stdout == EXPECTED_OUTPUT
     assert connections
     assert not (fault == "impostor" and heads)
-    assert not any(b"Bearer ey" in head or b"offer" in head.lower() for head in heads)
+    assert not any(b" ey" in head or b"offer" in head.lower() for head in heads)
 
 
 def test_another_node_caches_a_hot_chunk_for_authorized_readers(cluster, herd, tmp_path):

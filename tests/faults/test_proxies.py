@@ -11,6 +11,7 @@ import msgspec
 import pytest
 
 from pinch.common.transport.addresses import parse_address
+from pinch.common.transport.protocol_version import SCHEME
 from pinch.model.chunk_request import ACCEPTS_PEERS, RangeRequest, Redirect
 from pinch.model.digest import BLOCK_BYTES, create_chunk_reference, hash_blocks
 from pinch.policy.routing.router import Route
@@ -118,7 +119,7 @@ def test_pipelined_requests_are_forwarded_in_order_and_authorized_one_by_one(clu
             target = RangeRequest(run.dataset_id, CHUNK.digest.hex(), first, 2, 1, False, 0, 0, first % 2)
             token = (other_run if first % 5 == 4 else run).capability
             requests += (
-                f"GET {target.format_target()} HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n".encode()
+                f"GET {target.format_target()} HTTP/1.1\r\nAuthorization: {SCHEME} {token}\r\n\r\n".encode()
             )
             body = hash_blocks(CONTENT) + CONTENT[first * BLOCK_BYTES : (first + 2) * BLOCK_BYTES]
             expected.append(403 if first % 5 == 4 else body)

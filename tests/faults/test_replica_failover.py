@@ -11,13 +11,12 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from pinch.common.errors import NotFoundError, UnavailableError
-from pinch.common.transport.client import HttpClient, connect_cluster
+from pinch.common.errors import NotFoundError, ProtocolMismatchError, UnavailableError
+from pinch.common.transport.client import connect_cluster
 from pinch.common.transport.status import DiskFullError
 from pinch.model.digest import create_chunk_reference
-from pinch.model.messages import ChunkDamage, ReplicationStatus
+from pinch.model.messages import ChunkDamage, Inspection, ReplicationStatus
 from pinch.server.metadata.audit_client import AuditClient
-from pinch.server.metadata.auditor import Auditor
 from pinch.server.metadata.catalog import DatasetRecord, DatasetSnapshot, VersionRecord
 from pinch.server.metadata.dataset_endpoints import DatasetEndpoints
 from pinch.server.metadata.deduplication import RequestGuard
@@ -81,28 +80,23 @@ async def test_page_that_is_damaged_after_its_verification_is_repaired_without_a
         assert path.read_bytes() == content
 
 
-async def test_audit_lists_the_files_of_a_node_without_audit_endpoints(create_cluster, tmp_path, monkeypatch):
-    """As release 0.1.0 during an upgrade."""
-    send_original = HttpClient.send_request
-
-    async def send_without_audit(client, address, method, path, *arguments, **options):
-        if path.startswith("/v1/audit/"):
-            raise NotFoundError(path)
-        return await send_original(client, address, method, path, *arguments, **options)
+@pytest.mark.parametrize("error_type", [NotFoundError, ProtocolMismatchError])
+async def test_node_that_refuses_an_audit_has_confirmed_nothing(create_cluster, tmp_path, error_type):
+    async def refuse_request(address, *arguments, **options):
+        if address == cluster.get_node("storage-0").address:
+            raise error_type(address)
+        return await replica.http.send_request(address, *arguments, **options)
 
     cluster = await asyncio.to_thread(create_cluster, 2)
     version = await asyncio.to_thread(cluster.publish_files, FILES)
-    monkeypatch.setattr(HttpClient, "send_request", send_without_audit)
     async with open_manifest_store(cluster, tmp_path, version) as replica:
-        client = AuditClient(replica.http, lambda name: True, ())
-        auditor = Auditor(replica.catalog, replica.fence, replica.manifests, client)
-        assert await auditor.update_report(time.monotonic(), TIMEOUT_SECONDS)
-        assert auditor.report.damaged_versions == []
-        digest = create_chunk_reference(FILES[min(FILES)]).digest
-        for (path,) in cluster.find_chunk_files(version.dataset_id, digest).values():
-            path.unlink()
-        assert await auditor.update_report(time.monotonic(), TIMEOUT_SECONDS)
-        assert [item.lost.paths for item in auditor.report.damaged_versions] == [[min(FILES)]]
+        placement = await replica.fence.refresh_placement()
+        for http, count in ((replica.http, 2), (SimpleNamespace(send_request=refuse_request), 1)):
+            client = AuditClient(http, lambda name: True, ())
+            fingerprints = await client.fetch_fingerprints(placement, Inspection.STATUS, None)
+            assert len(fingerprints.by_dataset[version.dataset_id]) == count
+            assert fingerprints.is_complete == (count == 2)
+            assert len(await client.hash_files(version.dataset_id, placement, time.monotonic())) == count
 
 
 async def test_append_asks_another_replica_than_one_that_cannot_read_the_manifest():
@@ -117,13 +111,16 @@ async def test_append_asks_another_replica_than_one_that_cannot_read_the_manifes
     assert await wait_for_inherited_chunks(metadata, base, lambda path: True, 0) == 7
 
 
-@pytest.mark.parametrize(("error", "has_verdict"), [(UnavailableError, False), (NotFoundError, True)])
+@pytest.mark.parametrize(
+    ("error", "has_verdict"), [(UnavailableError, False), (NotFoundError, False), (None, True)]
+)
 async def test_replica_that_reaches_no_peer_declares_no_node_dead(cluster, error, has_verdict):
-    """A peer that answers with NotFoundError has an earlier release."""
     changes = []
 
-    async def raise_error(*arguments, **options):
-        raise error("the peer")
+    async def list_responsive_nodes(*arguments, **options):
+        if error:
+            raise error("the peer")
+        return msgspec.msgpack.encode([])
 
     async def record_change(change):
         changes.append(change(await fetch_placement(metadata)))
@@ -136,7 +133,7 @@ async def test_replica_that_reaches_no_peer_declares_no_node_dead(cluster, error
         monitor = Monitor(
             SimpleNamespace(change_placement=record_change, rollback_checked=asyncio.Event()),
             EpochFence(lambda: fetch_placement(metadata)),
-            SimpleNamespace(send_request=raise_error),
+            SimpleNamespace(send_request=list_responsive_nodes),
             ["first", "second"],
             replace(settings, tuning=Tuning(failure_timeout_seconds=1e-6)),
         )

@@ -8,9 +8,9 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from pinch.common.errors import NotFoundError, UsageError
+from pinch.common.errors import UsageError
 from pinch.common.system.files import read_checked_file, write_checked_file
-from pinch.common.transport.client import HttpClient, connect_cluster, decode_message
+from pinch.common.transport.client import connect_cluster, decode_message
 from pinch.common.transport.revocations import MAX_REVOCATION_COUNT, RevocationRequest, RevocationResult
 from pinch.common.transport.status import ConflictError
 from pinch.model.messages import TokenRequest
@@ -208,8 +208,7 @@ def test_restarted_storage_node_refuses_the_placement_of_an_outdated_catalog(cre
         assert (status, b"they run on outdated disks" in body) == (503, True)
 
 
-def test_restore_of_more_records_than_one_transaction_holds(create_cluster, monkeypatch):
-    monkeypatch.setattr(backup_module, "MAX_BATCH_RECORD_COUNT", 1023)  # As every released command sends.
+def test_restore_of_more_records_than_one_transaction_holds(create_cluster):
     cluster = create_cluster(2)
     version = cluster.publish_files(FIRST_FILES, "study")
     backup = call_cluster(fetch_backup, cluster.config)
@@ -253,28 +252,6 @@ def test_later_backup_without_a_revision_is_restored_if_only_tags_differ(create_
     bootstrap_replicas(cluster, ["metadata-1", "metadata-2"])
     call_cluster(lambda metadata: backup_module.restore_backup(metadata, backup, ()), cluster.config)
     assert cluster.read_files("study@paper") == FIRST_FILES
-
-
-def test_restore_keeps_the_registrations_for_a_replica_of_an_earlier_release(create_cluster, monkeypatch):
-    """Such a replica honors registrations only. The second version's job begins after the backup."""
-    cluster = create_cluster(2)
-    labels = [cluster.publish_files(files, "study").label for files in (FIRST_FILES, SECOND_FILES)]
-    Run(cluster.config, labels[0])
-    backup = call_cluster(fetch_backup, cluster.config)
-    Run(cluster.config, labels[1])
-    bootstrap_replicas(cluster, cluster.metadata_names)
-    send_http_request = HttpClient.send_request
-
-    async def send_without_clock(self, address, method, path, *arguments, **options):
-        if path == "/v1/clock":
-            raise NotFoundError(path)
-        return await send_http_request(self, address, method, path, *arguments, **options)
-
-    monkeypatch.setattr(HttpClient, "send_request", send_without_clock)
-    call_cluster(lambda metadata: backup_module.restore_backup(metadata, backup, ()), cluster.config)
-    for label in labels:
-        assert "has 1 registered run(s)" in cluster.run_pinch("delete", label, check=False).stderr
-    cluster.run_pinch("delete", labels[1], "--force")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an ended job looks like a suspended one")

@@ -85,7 +85,6 @@ def test_cache_node_serves_only_while_it_can_learn_of_revocations(create_cluster
 
 
 def test_storage_node_without_the_endpoint_has_not_confirmed_a_revocation(create_cluster, tmp_path):
-    """Earlier releases lack the endpoint."""
     cluster = create_cluster(2)
     (tmp_path / "sitecustomize.py").write_text(
         "from pinch.server.storage.revocation_endpoints import RevocationEndpoints\n"

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from pinch.common.errors import UnavailableError, UsageError
+from pinch.common.errors import NotFoundError, ProtocolMismatchError, UnavailableError, UsageError
 from pinch.server.metadata.store.confirmation import OutcomeConfirmer
 from pinch.server.metadata.store.process import EtcdExitedError
 from tests.faults.test_store_comparison import assert_keys, cluster, get_database, write_keys  # noqa: F401
@@ -65,21 +65,26 @@ async def test_damaged_member_that_misses_a_revision_replaces_its_copy(cluster):
     await assert_keys(cluster, keys)
 
 
-async def test_peer_of_an_earlier_release_needs_no_confirmation():
+@pytest.mark.parametrize("error_type", [UsageError, NotFoundError, ProtocolMismatchError])
+async def test_refusal_by_a_peer_is_no_confirmation(error_type):
     async def send_request(name, request, result_type):
-        requested_names.add(name)
-        raise (UsageError if name == "old" else UnavailableError)(name)
+        if name == "refusing":
+            answers.append(b"digest" if len(answers) == 3 else None)
+            if answers[-1]:
+                return answers[-1]
+            raise error_type(name)
+        raise UnavailableError(name)
 
     async def hash_receipts(key, revision, timeout_seconds):
         return b"digest"
 
-    requested_names = set()
-    settings, peers = SimpleNamespace(peer_names=["dead", "old"]), SimpleNamespace(send_request=send_request)
-    confirmer = OutcomeConfirmer(settings, peers, None, pytest.fail)
+    answers = []
+    settings = SimpleNamespace(peer_names=["dead", "refusing"])
+    confirmer = OutcomeConfirmer(settings, SimpleNamespace(send_request=send_request), None, pytest.fail)
     confirmer._hash_receipts = hash_receipts
     await confirmer.confirm_outcome("incarnation", b"receipt", 7)
     await confirmer.close()
-    assert requested_names == {"dead", "old"}
+    assert answers == [None, None, None, b"digest"]
 
 
 def test_etcd_that_is_too_old_to_join_names_the_remedy():

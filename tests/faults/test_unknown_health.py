@@ -6,11 +6,10 @@ import os
 import shutil
 import time
 from pathlib import Path
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import Mock
 
 import msgspec
 import pytest
-from aiohttp.test_utils import make_mocked_request
 from click.testing import CliRunner
 
 from pinch.cli import verify
@@ -19,11 +18,8 @@ from pinch.common.transport.client import decode_message
 from pinch.common.transport.tokens import TokenVerifier
 from pinch.model.digest import CHUNK_BYTES, create_chunk_reference
 from pinch.model.manifest import MAX_LEVEL, Entry, Page, PageReference, create_entry_key
-from pinch.model.messages import CacheStatus, Chunk, ClusterStatus, CommitRequest, PublishRegistration
-from pinch.model.ownership import Placement
+from pinch.model.messages import CacheStatus, Chunk, CommitRequest, PublishRegistration
 from pinch.model.protocol import AdmissionRequest
-from pinch.server.metadata import cluster_endpoints
-from pinch.server.metadata.auditor import Auditor
 from pinch.server.node.settings import Enrollment, load_node_settings
 from pinch.server.storage.chunk_store import ChunkStore
 from pinch.server.storage.client import fetch_placement
@@ -368,36 +364,6 @@ def test_start_succeeds_during_a_long_audit(create_cluster, monkeypatch):
         cluster.start_nodes()
         assert cluster.wait_for_status(lambda status: status.is_audit_running).storage_nodes
     cluster.wait_until_healthy()
-
-
-async def test_status_client_of_an_earlier_release_gets_the_audit_of_its_previous_request(monkeypatch):
-    auditor = Auditor(None, None, None, None)
-    monkeypatch.setattr(cluster_endpoints, "AUDIT_TIMEOUT_SECONDS", 0)
-    monkeypatch.setattr(cluster_endpoints, "check_placement_confirmed", AsyncMock())
-    auditor._refresh_report = asyncio.Event().wait  # Every audit outlasts its request.
-    endpoints = cluster_endpoints.ClusterEndpoints(
-        Mock(replicas=[]),
-        None,
-        None,
-        Mock(refresh_placement=AsyncMock(return_value=Placement())),
-        Mock(probe_nodes=AsyncMock(return_value={}), check_rollback=AsyncMock()),
-        auditor,
-        None,
-        Mock(list_nodes=list),
-    )
-
-    async def is_audit_running(query=""):
-        response = await endpoints._get_status(make_mocked_request("GET", f"/v1/status{query}"))
-        return decode_message(response.body, ClusterStatus).is_audit_running
-
-    auditor._inspected_at = time.monotonic()
-    assert [await is_audit_running() for _ in range(2)] == [True, True]
-    auditor._inspected_at = time.monotonic()
-    assert await is_audit_running("?max_audit_age_ms=0")
-    assert [await is_audit_running() for _ in range(2)] == [False, True]
-    auditor._inspected_at = time.monotonic()
-    monkeypatch.setattr(cluster_endpoints, "MAX_STATUS_POLL_INTERVAL_SECONDS", 0, raising=False)
-    assert await is_audit_running()
 
 
 def test_verification_during_a_drain_reports_only_chunks_that_lack_2_replicas(create_cluster):

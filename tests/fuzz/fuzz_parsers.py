@@ -21,6 +21,7 @@ import msgspec
 with atheris.instrument_imports(include=["pinch", "jwt"]):
     from pinch.common.errors import FormatError, PinchError, UnavailableError
     from pinch.common.transport.client import decode_message
+    from pinch.common.transport.protocol_version import SCHEME
     from pinch.common.transport.tokens import TokenSigner, TokenVerifier
     from pinch.model import messages, protocol
     from pinch.model.digest import CHUNK_BYTES, create_chunk_reference
@@ -127,7 +128,7 @@ def prepare_read():
 
     request = f"GET /v1/chunks/{DATASET_ID}/{REFERENCE.digest.hex()}?first=0&count=2&epoch=1 HTTP/1.1\r\n"
     seeds = [
-        f"{request}Authorization: Bearer {text}\r\n|\r\n".encode() * 2 for text in ("TOKEN", token.decode())
+        f"{request}Authorization: {SCHEME} {text}\r\n|\r\n".encode() * 2 for text in ("TOKEN", token.decode())
     ]
     return lambda data: loop.run_until_complete(serve_connection(data)), (), seeds
 

@@ -10,6 +10,7 @@ import psutil
 import pytest
 
 from pinch.common.transport.addresses import parse_address
+from pinch.common.transport.protocol_version import SCHEME
 from pinch.model.digest import BLOCK_BYTES, CHUNK_BYTES, create_chunk_reference, hash_blocks
 from pinch.model.placement import ClusterMap
 from pinch.server.storage.reader import MAX_ACTIVE_RESPONSES_FOR_PREFETCH
@@ -39,7 +40,7 @@ def connect_node(run):
 
 def format_request(run, first, count, reference=REFERENCE, suffix="", header=""):
     path = create_range_path(run.dataset_id, reference, run.cluster_map.epoch, first, count)
-    headers = f"Host: node\r\nAuthorization: Bearer {run.capability}\r\n{header}"
+    headers = f"Host: node\r\nAuthorization: {SCHEME} {run.capability}\r\n{header}"
     return f"GET {path}{suffix} HTTP/1.1\r\n{headers}\r\n".encode()
 
 
@@ -149,7 +150,7 @@ def test_oversized_body_is_refused_before_it_is_sent(cluster, run):
     with connect_node(run) as connection, connection.makefile("rb") as stream:
         connection.sendall(
             f"POST /v1/chunks/{run.dataset_id}/write?epoch={epoch} HTTP/1.1\r\nHost: node\r\n"
-            f"Authorization: Bearer {cluster.config.token}\r\nContent-Length: {1 << 40}\r\n\r\n".encode()
+            f"Authorization: {SCHEME} {cluster.config.token}\r\nContent-Length: {1 << 40}\r\n\r\n".encode()
         )
         status, body = read_response(stream)
         assert (status, b"Content-Length of at most" in body) == (400, True)

@@ -8,6 +8,7 @@ import uuid
 import msgspec
 
 from pinch.common.transport.addresses import parse_address
+from pinch.common.transport.protocol_version import SCHEME
 from pinch.common.transport.tls import create_client_context, requires_tls
 from pinch.model.digest import DIGEST_BYTES, count_blocks, create_chunk_reference, hash_blocks
 from pinch.model.manifest import Manifest, decode_page
@@ -30,7 +31,7 @@ def send_request(config, address, method, path, message=None, token=None, timeou
     token = config.token if token is None else token
     body = message if message is None or isinstance(message, bytes) else msgspec.msgpack.encode(message)
     with contextlib.closing(connection):
-        connection.request(method, path, body, {"Authorization": f"Bearer {token}"} if token else {})
+        connection.request(method, path, body, {"Authorization": f"{SCHEME} {token}"} if token else {})
         response = connection.getresponse()
         return response.status, response.read()
 

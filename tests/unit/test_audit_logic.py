@@ -154,7 +154,7 @@ class EmptyNodes:
 
     async def fetch_fingerprints(self, placement, inspection, dataset_id):
         await self._before_listing()
-        return SimpleNamespace(placement=placement, by_dataset={}, unlisted_indexes=set(), is_complete=True)
+        return SimpleNamespace(placement=placement, by_dataset={}, is_complete=True)
 
     async def hash_files(self, dataset_id, placement, since):
         return {member.name: time.monotonic() for member in placement.members}

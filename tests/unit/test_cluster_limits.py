@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from pinch.common.errors import AuthorizationError
 from pinch.common.transport import clock, corruption
 from pinch.common.transport.client import create_probing_socket
+from pinch.common.transport.protocol_version import SCHEME
 from pinch.common.transport.revocations import RevocationFollower, RevocationUpdate
 from pinch.common.transport.status import StaleEpochError
 from pinch.common.transport.tokens import Claims, TokenSigner, TokenVerifier, create_signing_key
@@ -43,8 +44,8 @@ def reply_with(create_message):
 
 async def test_storage_node_with_a_fast_clock_follows_the_replicas(monkeypatch):
     signer = TokenSigner(create_signing_key())
-    header = f"Bearer {signer.create_capability('read', '0' * 32)}"
-    expired_header = f"Bearer {signer.sign_claims(Claims('read', expires_at=int(time.time()) - 60))}"
+    header = f"{SCHEME} {signer.create_capability('read', '0' * 32)}"
+    expired_header = f"{SCHEME} {signer.sign_claims(Claims('read', expires_at=int(time.time()) - 60))}"
     verifier = TokenVerifier(signer.public_key)
     shift_clock(monkeypatch, 40)
     with pytest.raises(AuthorizationError):
@@ -68,17 +69,14 @@ async def test_replica_with_a_slow_clock_issues_valid_capabilities(monkeypatch):
 
 def test_ticket_expires():
     offer, request = (
-        Offer("127.0.0.1", 1, bytes(32), bytes(32), True),
+        Offer("127.0.0.1", 1, bytes(32), bytes(32)),
         RangeRequest("0" * 32, "1" * 64, 0, 1, 1, False),
     )
     ticket = offer.create_ticket(request, 1000).encode()
     assert offer.is_ticket_valid(ticket, request, 1000 + TICKET_LIFETIME_SECONDS)
     for altered in (ticket, ticket.replace(b"_1000", b"_2000"), ticket.removesuffix(b"_1000"), ticket + b"x"):
         assert not offer.is_ticket_valid(altered, request, 2000)
-    # An earlier release's worker and an earlier release's storage node use the same ticket.
-    untimed_ticket = replace(offer, checks_ticket_age=False).create_ticket(request, 1000)
-    assert untimed_ticket == offer.create_ticket(request)
-    assert offer.is_ticket_valid(untimed_ticket.encode(), request, 2000)
+    assert not offer.is_ticket_valid(ticket.removesuffix(b"_1000"), request, 1000)
 
 
 def test_nodes_that_have_never_run_do_not_stop_a_repair():

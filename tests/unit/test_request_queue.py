@@ -4,7 +4,7 @@ from hypothesis import strategies as st
 from pinch.model.chunk_request import RangeRequest
 from pinch.server.storage.request_queue import LOOKAHEAD_BLOCKS, RequestQueue
 
-OTHER_REQUEST = b"GET /v1/map HTTP/1.1\r\nAuthorization: Bearer token\r\n\r\n"
+OTHER_REQUEST = b"GET /v1/map HTTP/1.1\r\nAuthorization: Pinch-2 token\r\n\r\n"
 REQUESTS = st.builds(
     RangeRequest,
     st.just("0" * 32),
@@ -18,7 +18,7 @@ REQUESTS = st.builds(
 
 
 def format_request(request):
-    return f"GET {request.format_target()} HTTP/1.1\r\nAuthorization: Bearer token\r\n\r\n".encode()
+    return f"GET {request.format_target()} HTTP/1.1\r\nAuthorization: Pinch-2 token\r\n\r\n".encode()
 
 
 @given(st.lists(REQUESTS, max_size=30), st.randoms())

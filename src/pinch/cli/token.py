@@ -169,8 +169,7 @@ def revoke_tokens(token_ids: tuple[str, ...], users: tuple[str, ...], paths: tup
     if names := result.unconfirmed_names:
         click.echo(
             f"pinch: {len(names)} storage node(s) have not confirmed: {', '.join(names[:10])}. "
-            "Each applies it once it reaches another node. Stop one that workers alone can reach. "
-            "A node of an earlier release cannot confirm: upgrade it.",
+            "Each applies it once it reaches another node. Stop one that workers alone can reach.",
             err=True,
         )
     for user in sorted(set(result.unlisted_subjects) - set(result.storage_node_subjects)):

@@ -41,6 +41,10 @@ class UnavailableError(PinchError):
     exit_status = os.EX_UNAVAILABLE
 
 
+class ProtocolMismatchError(UnavailableError):
+    """A node uses another protocol, and has not executed the request. Other nodes treat it as down."""
+
+
 class ChunkUnavailableError(UnavailableError):
     """A chunk that the run needs could not be fetched and verified. The run has failed."""
 

@@ -104,7 +104,6 @@ class Offer(msgspec.Struct, frozen=True, array_like=True):
     port: Annotated[int, msgspec.Meta(ge=1, le=65535)]
     fingerprint: Digest  # The SHA-256 of its certificate.
     ticket_key: Digest
-    checks_ticket_age: bool = False  # False from earlier releases, whose tickets have no time.
 
     def __post_init__(self) -> None:
         if "%" in self.host:
@@ -114,21 +113,21 @@ class Offer(msgspec.Struct, frozen=True, array_like=True):
     def format_header(self) -> str:
         return f"{OFFER_HEADER}: {msgspec.json.encode(self).decode()}\r\n"
 
-    def create_ticket(self, request: RangeRequest, issued_at: int | None = None) -> str:
+    def create_ticket(self, request: RangeRequest, issued_at: int) -> str:
         """Return the token that lets its bearer read the request's chunk, and no other, from this worker.
 
-        With the Unix time issued_at, it is valid for TICKET_LIFETIME_SECONDS.
+        It is valid for TICKET_LIFETIME_SECONDS from the Unix time issued_at.
         """
-        suffix = f"_{issued_at}" if issued_at is not None and self.checks_ticket_age else ""
-        subject = f"{request.dataset_id}/{request.digest_hex}{suffix}"
-        return blake3(subject.encode(), key=self.ticket_key).hexdigest(16) + suffix
+        subject = f"{request.dataset_id}/{request.digest_hex}_{issued_at}"
+        return f"{blake3(subject.encode(), key=self.ticket_key).hexdigest(16)}_{issued_at}"
 
     def is_ticket_valid(self, ticket: bytes, request: RangeRequest, now: float) -> bool:
-        """Only a storage node of an earlier release issues a ticket without a time."""
         suffix = ticket.partition(b"_")[2]
-        issued_at = int(suffix) if suffix.isdigit() and len(suffix) < 19 else None
-        return hmac.compare_digest(ticket, self.create_ticket(request, issued_at).encode()) and (
-            issued_at is None or abs(now - issued_at) <= TICKET_LIFETIME_SECONDS
+        return (
+            suffix.isdigit()
+            and len(suffix) < 19
+            and hmac.compare_digest(ticket, self.create_ticket(request, int(suffix)).encode())
+            and abs(now - int(suffix)) <= TICKET_LIFETIME_SECONDS
         )
 
 

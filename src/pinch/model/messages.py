@@ -73,10 +73,10 @@ class Heartbeat(msgspec.Struct, frozen=True):
     free_bytes: int
     quarantined_chunk_count: int
     error: str
-    machine_id: str = ""  # Empty from release 0.1.0.
+    machine_id: str = ""
     device_number: int | None = None  # Of the data directory's file system.
     task_failures: list[str] = []
-    epoch: int = 0  # Of the node's placement. It is 0 from an earlier release.
+    epoch: int = 0  # Of the node's placement.
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True):

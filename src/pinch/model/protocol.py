@@ -1,9 +1,9 @@
 """The wire protocol between workers and the cluster: HTTP/1.1 with MessagePack bodies.
 
-Every request has `Authorization: Bearer TOKEN`. Every response has a Content-Length, and connections stay
-open and accept pipelined requests. An error response has a plain text message for the user and one of:
+Every request has `Authorization: Pinch-PROTOCOL_VERSION TOKEN`. Every response has a Content-Length, and
+connections stay open and accept pipelined requests. An error response has a plain text message and one of:
 
-    400 malformed    401, 403 token refused    404 absent    421 the request's map epoch is stale
+    400 malformed    401 token or protocol refused    403 not granted    404 absent    421 stale map epoch
     503 busy or not ready: retry here or elsewhere, after Retry-After seconds if given
 
 Storage nodes, and metadata replicas for manifest pages; the token is a capability:

@@ -8,14 +8,20 @@ import socket
 import ssl
 import time
 from collections.abc import AsyncIterator, Callable, Mapping
-from contextlib import asynccontextmanager, suppress
+from contextlib import asynccontextmanager
 from typing import Any, TypeVar
 
 import aiohttp
 import msgspec
 
 from pinch.common.config import ClientConfig
-from pinch.common.errors import AuthorizationError, NotFoundError, PinchError, UnavailableError, UsageError
+from pinch.common.errors import (
+    AuthorizationError,
+    PinchError,
+    ProtocolMismatchError,
+    UnavailableError,
+    UsageError,
+)
 from pinch.common.system.notices import print_notice
 from pinch.common.transport.addresses import parse_address
 from pinch.common.transport.failover import (
@@ -24,6 +30,7 @@ from pinch.common.transport.failover import (
     create_request_id,
     send_with_failover,
 )
+from pinch.common.transport.protocol_version import format_authorization
 from pinch.common.transport.status import ForbiddenError, StaleEpochError, create_error
 from pinch.common.transport.tls import create_client_context, requires_tls
 
@@ -50,7 +57,7 @@ class HttpClient:
     def __init__(self, session: aiohttp.ClientSession, tls_context: ssl.SSLContext, token: str) -> None:
         self.tls_context = tls_context
         self._session = session
-        self._headers = {"Authorization": f"Bearer {token}"}
+        self._headers = {"Authorization": format_authorization(token)}
 
     def with_token(self, token: str) -> "HttpClient":
         return HttpClient(self._session, self.tls_context, token)
@@ -94,7 +101,7 @@ class HttpClient:
         if response.status == 429:
             delay = response.headers.get("Retry-After", "")
             raise BusyError(text, int(delay) if delay.isdecimal() else 1)
-        raise create_error(response.status, text)
+        raise create_error(response.status, text, address)
 
 
 class _Mutation:
@@ -109,19 +116,14 @@ class _Mutation:
     async def send_attempt(
         self, address: str, method: str, path: str, message: Any, query: Mapping[str, str | int]
     ) -> bytes:
-        with suppress(NotFoundError):  # An earlier release takes no deadline.
-            clock_milliseconds = decode_message(
-                await self._http.send_request(address, "GET", "/v1/clock"), int
-            )
-            query = {
-                **query,
-                "deadline": clock_milliseconds + int(1000 * (self._deadline - time.monotonic())),
-            }
+        clock_milliseconds = decode_message(await self._http.send_request(address, "GET", "/v1/clock"), int)
+        query = {**query, "deadline": clock_milliseconds + int(1000 * (self._deadline - time.monotonic()))}
         self.unanswered_count += 1
         try:
             return await self._http.send_request(address, method, path, message, query=query)
         except PinchError as error:
-            if isinstance(error, ConnectionFailedError) or not isinstance(error, UnavailableError):
+            is_refused = isinstance(error, ConnectionFailedError | ProtocolMismatchError)
+            if is_refused or not isinstance(error, UnavailableError):
                 self.unanswered_count -= 1
             raise
 
@@ -144,10 +146,9 @@ class MetadataClient:
 
         A configuration that shares no address with the cluster reaches it by other names, and is kept.
         """
-        with suppress(NotFoundError):  # From an earlier release.
-            addresses = decode_message(await self.send_request("GET", "/v1/replicas"), list[str])
-            if kept := [address for address in self.addresses if address in addresses]:
-                self.addresses = list(dict.fromkeys([*kept, *addresses]))
+        addresses = decode_message(await self.send_request("GET", "/v1/replicas"), list[str])
+        if kept := [address for address in self.addresses if address in addresses]:
+            self.addresses = list(dict.fromkeys([*kept, *addresses]))
 
     async def send_request(
         self,
@@ -195,6 +196,8 @@ class MetadataClient:
             body = await send_to_replicas(
                 timeout_seconds, unreachable_timeout_seconds=math.inf if self._has_contact else 0
             )
+        except ProtocolMismatchError:
+            raise
         except UnavailableError as error:
             remaining_seconds = deadline - time.monotonic()
             if not waits_for_start or self._has_contact or remaining_seconds < hedge_delay_seconds:

@@ -22,6 +22,7 @@ import httptools
 from pinch.common.errors import UsageError
 from pinch.common.system.executor import FallbackExecutor
 from pinch.common.transport.addresses import parse_address
+from pinch.common.transport.protocol_version import SCHEME
 from pinch.common.transport.sockets import open_socket, wait_for_socket
 from pinch.common.transport.tls import create_pinning_context, requires_tls
 
@@ -121,7 +122,7 @@ class Connection:
         handler: ResponseHandler,
         headers: str = "",
     ) -> None:
-        head = f"{method} {target} HTTP/1.1\r\nHost: {self.address}\r\nAuthorization: Bearer {token}\r\n"
+        head = f"{method} {target} HTTP/1.1\r\nHost: {self.address}\r\nAuthorization: {SCHEME} {token}\r\n"
         if body is not None:
             head += f"Content-Length: {len(body)}\r\n"
         if not self.handlers:

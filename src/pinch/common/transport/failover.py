@@ -11,7 +11,7 @@ import time
 from collections.abc import Callable, Coroutine
 from typing import Any
 
-from pinch.common.errors import AdmissionError, UnavailableError
+from pinch.common.errors import AdmissionError, ProtocolMismatchError, UnavailableError
 from pinch.common.transport.retries import draw_backoff_seconds
 from pinch.common.transport.status import StaleEpochError
 
@@ -53,7 +53,8 @@ async def send_with_failover(
 
     The replica that answers moves to the front of `addresses`. A slow attempt stays open while the next
     replica is tried. If every replica refuses connections, this fails after unreachable_timeout_seconds. A
-    busy replica is asked again when it says, for MAX_BUSY_SECONDS; then this raises AdmissionError.
+    busy replica is asked again when it says, for MAX_BUSY_SECONDS; then this raises AdmissionError. If a
+    majority uses another protocol, no quorum can use this one, and this raises ProtocolMismatchError at once.
     """
     busy_deadline = time.monotonic() + MAX_BUSY_SECONDS
     while True:
@@ -92,6 +93,7 @@ async def _send_hedged(
     errors = {address: f"the request to {address} timed out" for address in addresses}
     round_count = 0
     has_contact = False
+    mismatched_addresses: set[str] = set()
     try:
         while time.monotonic() < deadline:
             if untried:
@@ -107,6 +109,10 @@ async def _send_hedged(
                 if not isinstance(error, UnavailableError) or isinstance(error, StaleEpochError | BusyError):
                     addresses.sort(key=address.__ne__)
                     return task.result()
+                if isinstance(error, ProtocolMismatchError):
+                    mismatched_addresses.add(address)
+                    if 2 * len(mismatched_addresses) > len(addresses):
+                        raise error
                 errors[address] = str(error)
                 has_contact |= not isinstance(error, ConnectionFailedError)
             if untried:

@@ -13,6 +13,7 @@ from pinch.common.errors import (
     ForbiddenError,
     NotFoundError,
     PinchError,
+    ProtocolMismatchError,
     UnavailableError,
     UsageError,
 )
@@ -69,8 +70,9 @@ class PipelinedClient:
         message = content[:1000].decode(errors="replace")
         if status == 429:
             raise BusyError(message, response.retry_after_seconds)
-        if isinstance(disk_error := create_error(status, message), DiskFailedError):
-            raise disk_error
+        node_error = create_error(status, message, address)
+        if isinstance(node_error, DiskFailedError | ProtocolMismatchError):
+            raise node_error
         raise ERROR_TYPES.get(status, UnavailableError)(message)
 
     def _get_connection(self, address: str) -> Connection:

@@ -12,9 +12,10 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 from aiohttp.typedefs import Handler
 
-from pinch.common.errors import PinchError, UnavailableError, UsageError
+from pinch.common.errors import PinchError, ProtocolMismatchError, UnavailableError, UsageError
 from pinch.common.transport.client import decode_message
 from pinch.common.transport.metrics import METRICS_PATH, NodeMetrics
+from pinch.common.transport.protocol_version import BEARER_SCHEME, SCHEME
 from pinch.common.transport.status import DiskFullError, ForbiddenError, get_error_status
 from pinch.common.transport.tokens import Claims, TokenVerifier
 from pinch.model.messages import Role
@@ -38,7 +39,10 @@ logger.addFilter(lambda record: not (record.exc_info and isinstance(record.exc_i
 
 
 def get_claims(request: web.Request) -> Claims:
-    return request.app[_VERIFIER].verify_header(request.headers.get("Authorization", ""))
+    authorization = request.headers.get("Authorization", "")
+    if request.path == METRICS_PATH:  # Prometheus scrapes every release alike.
+        authorization = authorization.replace(f"{BEARER_SCHEME} ", f"{SCHEME} ", 1)
+    return request.app[_VERIFIER].verify_header(authorization)
 
 
 def is_token_valid(request: web.Request, claims: Claims) -> bool:
@@ -143,6 +147,8 @@ def create_application(node_name: str, verifier: TokenVerifier, metrics: NodeMet
                 raise UnavailableError(f"{node_name} is busy: too many requests are in progress")
             try:
                 return await handler(request)
+            except ProtocolMismatchError as error:  # With another node. It is not the client's mismatch.
+                raise UnavailableError(str(error)) from error
             except OSError as error:
                 raise convert_disk_error(node_name, error) from error
         except PinchError as error:

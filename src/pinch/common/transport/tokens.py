@@ -17,6 +17,7 @@ from jwt.algorithms import OKPAlgorithm
 
 from pinch.common.errors import REVOKED_TOKEN_MESSAGE, AuthorizationError, UnavailableError
 from pinch.common.transport.clock import ClusterClock
+from pinch.common.transport.protocol_version import parse_authorization
 from pinch.common.transport.status import ForbiddenError
 from pinch.model.messages import Role
 
@@ -52,7 +53,7 @@ class Claims(msgspec.Struct, frozen=True, omit_defaults=True):
     token_id: str = msgspec.field(name="i", default="")
     issued_at: int = msgspec.field(name="t", default=0)
     token_expires_at: int | None = msgspec.field(name="e", default=None)
-    # Restricts the role `node` to what a cache node needs. Earlier releases ignore it, unlike a new role.
+    # Restricts the role `node` to what a cache node needs.
     is_cache: bool = msgspec.field(name="c", default=False)
 
     def is_revoked(self, revocations: Revocations) -> bool:
@@ -163,10 +164,7 @@ class TokenVerifier:
         return claims
 
     def _decode_header(self, authorization: str) -> Claims:
-        scheme, _, token = authorization.partition(" ")
-        if scheme.lower() != "bearer":
-            raise AuthorizationError("the request has no bearer token")
-        claims = self.decode_token(token)
+        claims = self.decode_token(parse_authorization(authorization))
         if claims.is_revoked(self.revocations):
             raise AuthorizationError(REVOKED_TOKEN_MESSAGE)
         return claims

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import math
 import time
 from collections.abc import AsyncIterator, Callable, Collection, Coroutine, Mapping
 from dataclasses import dataclass, field
@@ -11,15 +10,15 @@ from typing import TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from pinch.common.errors import NotFoundError, PinchError, UnavailableError
+from pinch.common.errors import PinchError, UnavailableError
 from pinch.common.transport.client import HttpClient, decode_message
 from pinch.common.transport.tasks import capture_error, gather_all, run_for_each
 from pinch.model.digest import DIGEST_PREFIX_BYTES, ChunkReference
-from pinch.model.messages import MAX_REFERENCE_COUNT, Chunk, Inspection, InventoryRequest
+from pinch.model.messages import MAX_REFERENCE_COUNT, Chunk, Inspection
 from pinch.model.ownership import REPLICA_COUNT, Member, Placement
 from pinch.model.topology import find_equivalent_holder
 from pinch.server.metadata.dataset_audit import CopyCounts, DatasetIndex
-from pinch.server.metadata.references import PageLoader, Prefixes, decode_prefixes, get_prefixes
+from pinch.server.metadata.references import PageLoader, Prefixes, decode_prefixes
 from pinch.server.storage.client import ChunkClient, group_by_owner, split_into_batches
 
 FILES_PER_LISTING = 1 << 16
@@ -37,8 +36,6 @@ class Fingerprints:
 
     placement: Placement
     by_dataset: dict[str, dict[int, bytes]] = field(default_factory=dict)  # Dataset ID -> node -> value.
-    # Release 0.1.0, during a rolling upgrade. It has no fingerprints, so every audit reads its inventory.
-    unlisted_indexes: set[int] = field(default_factory=set)
     is_complete: bool = True  # Every live holder has answered.
 
 
@@ -70,8 +67,6 @@ class AuditClient:
             )
             try:
                 values = decode_message(await self._wait_for_node(member, request), dict[str, bytes])
-            except NotFoundError:
-                fingerprints.unlisted_indexes.add(index)
             except PinchError:
                 fingerprints.is_complete = False
             else:
@@ -97,13 +92,8 @@ class AuditClient:
                 sent_at - since,
                 timeout_seconds=INSPECTION_TIMEOUT_SECONDS,
             )
-            try:
+            with contextlib.suppress(PinchError):
                 offset_seconds = decode_message(await self._wait_for_node(member, request), float)
-            except NotFoundError:  # An earlier release cannot hash, and appends continue during an upgrade.
-                start_times[member.name] = math.inf
-            except PinchError:
-                pass
-            else:
                 start_times[member.name] = sent_at + offset_seconds
 
         # All nodes hash at once, since the slowest one's time would otherwise be multiplied.
@@ -116,8 +106,8 @@ class AuditClient:
         self, dataset_id: str, index: DatasetIndex, fingerprints: Fingerprints
     ) -> tuple[CopyCounts, bool]:
         """Count only the files on a group's holders, where readers look. Return also whether all answered."""
-        placement, unlisted_indexes = fingerprints.placement, fingerprints.unlisted_indexes
-        member_indexes = [*fingerprints.by_dataset.get(dataset_id, ()), *unlisted_indexes]
+        placement = fingerprints.placement
+        member_indexes = list(fingerprints.by_dataset.get(dataset_id, ()))
         group_count = len(placement.groups)
         held_groups: dict[int, list[int]] = {}
         for group_index, group in enumerate(placement.groups):
@@ -130,16 +120,9 @@ class AuditClient:
         is_complete = True
 
         async def iterate_listings(member_index: int) -> AsyncIterator[Prefixes]:
-            member, starts = placement.members[member_index], range(0, 256, step)
-            for slice_index, start in enumerate(starts):
-                if member_index in unlisted_indexes:
-                    selection = InventoryRequest(slice_index, len(starts), dataset_id)
-                    request = ChunkClient(self._http, member.address).list_chunks(selection)
-                    chunks = (await self._wait_for_node(member, request)).chunks.get(dataset_id, [])
-                    yield get_prefixes(chunk.digest for chunk in chunks)
-                else:
-                    target = f"digests/{dataset_id}?start={start}&stop={start + step}"
-                    yield decode_prefixes(await self._call_node(member, target, bytes))
+            for start in range(0, 256, step):
+                target = f"digests/{dataset_id}?start={start}&stop={start + step}"
+                yield decode_prefixes(await self._call_node(placement.members[member_index], target, bytes))
 
         async def count_files(member_index: int) -> None:
             nonlocal is_complete

@@ -107,10 +107,6 @@ class Auditor:
                     return self._inspected_at >= since or self.report is None
         return self._inspected_at >= since
 
-    def has_report_since(self, since: float) -> bool:
-        """Return whether an audit that began after the monotonic time `since` has ended."""
-        return self._inspected_at >= since
-
     async def update_dataset(
         self, dataset: DatasetSnapshot, since: float, timeout_seconds: float, hashed_since: float = math.inf
     ) -> DatasetAudit:
@@ -256,13 +252,8 @@ class Auditor:
     ) -> int:
         """Return the number of files that were listed."""
         dataset_id, versions = dataset.record.dataset_id, [item.version for item in dataset.versions.values()]
-        inputs = (
-            versions,
-            layout_epoch,
-            fingerprints.by_dataset.get(dataset_id),
-            fingerprints.unlisted_indexes,
-        )
-        if inputs == state.inputs and not fingerprints.unlisted_indexes:
+        inputs = (versions, layout_epoch, fingerprints.by_dataset.get(dataset_id))
+        if inputs == state.inputs:
             return 0
         state.revision, state.inputs = dataset.revision, None
         await state.index.update_versions(versions)

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import math
 import time
 from collections.abc import Callable
 from functools import partial
@@ -42,7 +41,6 @@ from pinch.server.node.settings import NodeSettings
 from pinch.server.storage.epoch import EpochFence
 
 AUDIT_TIMEOUT_SECONDS = 8
-MAX_STATUS_POLL_INTERVAL_SECONDS = 600  # Of a client that sends no max_audit_age_ms.
 PUBLISH_AUDIT_TIMEOUT_SECONDS = (
     0.5  # Below a client's hedge delay, so that one replica audits. It asks again.
 )
@@ -70,8 +68,6 @@ class ClusterEndpoints:
         self._monitor = monitor
         self._auditor = auditor
         self._http = http
-        # Monotonic times of consecutive requests without max_audit_age_ms whose audit had not ended.
-        self._first_poll_time = self._last_poll_time = -math.inf
 
     def get_routes(self) -> list[web.RouteDef]:
         admin_routes = [
@@ -110,8 +106,6 @@ class ClusterEndpoints:
             self._auditor.update_report(since, AUDIT_TIMEOUT_SECONDS),
         )
         await self._monitor.check_rollback(placement, heartbeats)
-        if "max_audit_age_ms" not in request.query:
-            has_audit_ended = self._record_poll(since, has_audit_ended)
         status = create_cluster_status(
             placement,
             heartbeats,
@@ -122,32 +116,20 @@ class ClusterEndpoints:
         )
         return create_response(replace(status, cache_nodes=self._caches.list_nodes()))
 
-    def _record_poll(self, requested_at: float, has_audit_ended: bool) -> bool:
-        """Return whether an audit has answered this request, or an earlier one that it repeats.
-
-        A client of an earlier release cannot state when it began to wait, so the replica remembers that.
-        """
-        if requested_at - self._last_poll_time > MAX_STATUS_POLL_INTERVAL_SECONDS:
-            self._first_poll_time = requested_at
-        has_audit_ended = has_audit_ended or self._auditor.has_report_since(self._first_poll_time)
-        self._last_poll_time = -math.inf if has_audit_ended else requested_at
-        return has_audit_ended
-
     async def _get_replication(self, request: web.Request) -> web.Response:
         get_claims(request).require_dataset_name("publish", name := request.match_info["name"])
         since = _get_earliest_audit_start(request)
         hashed_since = time.monotonic() - get_integer_parameter(request, "max_hash_age_ms", 0) / 1000
         dataset = await self._catalog.load_dataset(name)
         version = dataset.find_version(request.match_info["number"]).version
-        # A publisher of an earlier release accepts an old audit, and does not ask again.
-        is_polling = "max_audit_age_ms" in request.query
-        timeout_seconds = PUBLISH_AUDIT_TIMEOUT_SECONDS if is_polling else AUDIT_TIMEOUT_SECONDS
         placement = await self._fence.refresh_placement()
         if count := count_under_replicated_groups(placement, await self._monitor.probe_nodes(placement)):
             return create_response(
                 ReplicationStatus(placement.epoch, count, ChunkDamage(), ChunkDamage(), False)
             )
-        audit = await self._auditor.update_dataset(dataset, since, timeout_seconds, hashed_since)
+        audit = await self._auditor.update_dataset(
+            dataset, since, PUBLISH_AUDIT_TIMEOUT_SECONDS, hashed_since
+        )
         is_running = audit.started_at < since
         status = ReplicationStatus(
             placement.epoch, 0, ChunkDamage(), ChunkDamage(), audit.is_complete and not is_running, is_running

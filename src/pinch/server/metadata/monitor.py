@@ -9,7 +9,7 @@ import time
 
 from msgspec.structs import replace
 
-from pinch.common.errors import PinchError, UnavailableError
+from pinch.common.errors import PinchError
 from pinch.common.transport.client import HttpClient, decode_message
 from pinch.common.transport.status import ConflictError
 from pinch.common.transport.tasks import capture_error, gather_all, repeat_forever
@@ -165,7 +165,7 @@ class Monitor:
             for address in self._peer_addresses
         )
         # With a quorum, a peer is running. If none answers, this replica's own connections are at fault.
-        if results and all(isinstance(result, UnavailableError) for result in results):
+        if results and not any(isinstance(result, bytes) for result in results):
             return set()
         return names - {
             name for body in results if isinstance(body, bytes) for name in decode_message(body, list[str])

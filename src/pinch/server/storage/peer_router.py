@@ -56,7 +56,7 @@ class PeerRouter:
                 body = await self._http.send_request(address, "POST", relay_path, message, **options)
             except StaleEpochError:
                 raise
-            except PinchError:  # NotFoundError is from an earlier release.
+            except PinchError:
                 continue
             self._replica_addresses.sort(key=address.__ne__)
             return body

@@ -11,11 +11,11 @@ import msgspec
 from pinch.common.errors import PinchError, UnavailableError, UsageError
 from pinch.common.transport.client import HttpClient, MetadataClient, decode_message
 from pinch.common.transport.status import ConflictError
-from pinch.common.transport.tasks import capture_error, gather_all, run_for_each
+from pinch.common.transport.tasks import run_for_each
 from pinch.common.transport.tokens import Revocations
 from pinch.model.ownership import Member, Placement
 from pinch.server.metadata.backup import Backup
-from pinch.server.metadata.catalog import PLACEMENT_KEY, DatasetRecord, RunRecord, VersionRecord
+from pinch.server.metadata.catalog import PLACEMENT_KEY, DatasetRecord, VersionRecord
 from pinch.server.metadata.restores import (
     COLLECTION_HOLD_KEY,
     DELETION_HOLD_KEY,
@@ -27,7 +27,7 @@ from pinch.server.metadata.restores import (
     get_first_version_number,
     get_next_generation_epoch,
 )
-from pinch.server.metadata.store.interface import MAX_TRANSACTION_BYTES
+from pinch.server.metadata.store.interface import MAX_TRANSACTION_BYTES, MAX_TRANSACTION_KEYS
 from pinch.server.metadata.token_endpoints import (
     REVOCATION_PREFIX,
     REVOCATION_REVISION_KEY,
@@ -41,7 +41,7 @@ from pinch.tools.cluster.administration import fetch_revocations
 CHECKPOINT_CONCURRENCY = 64
 CHECKPOINT_TIMEOUT_SECONDS = 10
 EXPORT_TIMEOUT_SECONDS = 120
-MAX_BATCH_RECORD_COUNT = 1023  # The most that a replica of an earlier release accepts.
+MAX_BATCH_RECORD_COUNT = MAX_TRANSACTION_KEYS // 4  # The replica adds keys and conditions of its own.
 
 
 class RestoreResult(NamedTuple):
@@ -114,7 +114,6 @@ async def restore_backup(
         **backup.records,
         # The deletion hold stands for all runs, and those of the backup have mostly ended.
         **dict.fromkeys(backup.select_records("runs/")),
-        **({} if await _supports_deletion_hold(metadata) else _create_placeholder_runs(backup, now)),
         **encode_revocations(latest.revocations),
         DELETION_HOLD_KEY: msgspec.msgpack.encode(
             DeletionHold(now, get_first_version_number(placement.epoch))
@@ -179,30 +178,6 @@ async def collect_checkpoints(
     if all(errors.values()):
         raise UnavailableError("no storage node of the backup answered: start them, or use a later backup")
     return Checkpoint(placement, revocations)
-
-
-async def _supports_deletion_hold(metadata: MetadataClient) -> bool:
-    """Return True if every replica has `/v1/clock`, which the releases that ignore the hold lack."""
-    results = await gather_all(
-        capture_error(
-            metadata.http.send_request(
-                address, "GET", "/v1/clock", timeout_seconds=CHECKPOINT_TIMEOUT_SECONDS
-            )
-        )
-        for address in metadata.addresses
-    )
-    return all(isinstance(result, bytes) for result in results)
-
-
-def _create_placeholder_runs(backup: Backup, now: float) -> dict[str, bytes]:
-    """Return one registration for each version. It lasts as long as the hold, and every release honors it."""
-    records = (decode_message(value, VersionRecord) for value in backup.select_records("versions/").values())
-    return {
-        f"runs/{version.dataset_id}/{version.number:032x}": msgspec.msgpack.encode(
-            RunRecord(version.number, "any job from before the restore", now)
-        )
-        for version in (record.version for record in records)
-    }
 
 
 def _get_placement_record(backup: Backup) -> bytes:

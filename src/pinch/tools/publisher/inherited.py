@@ -101,7 +101,7 @@ async def _wait_for_audit(
                 f"over {status.max_path_count} files are damaged, and may be inherited: see `pinch verify`"
             )
         elif not status.is_audit_current:
-            problem = "no audit has confirmed them: a storage node is silent, or a replica needs an upgrade"
+            problem = "no audit has confirmed them: a storage node is silent"
         else:
             return status
         deadline, least_count = waits.get(count > 0, (math.inf, math.inf))

@@ -269,10 +269,9 @@ class _Publish:
 
     async def _complete_publish(self) -> None:
         """Nobody reruns a publish that has succeeded, so its registration must stop excluding `gc` first."""
-        with contextlib.suppress(NotFoundError):  # A replica of an earlier release has only _end_publish.
-            await self._metadata.send_request(
-                "POST", f"{self._registration_path}/completion", retry_seconds=self._timeout_seconds
-            )
+        await self._metadata.send_request(
+            "POST", f"{self._registration_path}/completion", retry_seconds=self._timeout_seconds
+        )
 
     async def _end_publish(self) -> None:
         await self._end_registration(self._registration_path)
@@ -538,7 +537,7 @@ class _Publish:
                     )
                 except NotFoundError:
                     if base in await self._fetch_versions():
-                        raise UsageError("the cluster cannot derive versions: upgrade its nodes") from None
+                        raise
                     return None
                 if self._inherited_epoch != epoch:
                     await capture_error(self._uploader.refresh_placement())

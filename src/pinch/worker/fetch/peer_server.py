@@ -15,6 +15,7 @@ from functools import partial
 from pinch.common.errors import NotFoundError
 from pinch.common.system.linux import TCP_NOTSENT_LOWAT
 from pinch.common.transport.connection import MAX_HEAD_BYTES, TLS_RECORD_BYTES
+from pinch.common.transport.protocol_version import SCHEME
 from pinch.common.transport.sockets import call_when_ready
 from pinch.common.transport.tls import create_server_context_from_pem
 from pinch.model.chunk_request import (
@@ -35,7 +36,7 @@ RESPONSE_TIMEOUT_SECONDS = 5
 # For blocks that are on their way. Waiting longer would look like silence, and two peers could deadlock.
 MAX_WAIT_SECONDS = 0.2
 
-_TICKET = re.compile(rb"\r\nAuthorization: Bearer (\w+)\r\n")
+_TICKET = re.compile(rf"\r\nAuthorization: {SCHEME} (\w+)\r\n".encode())
 
 
 def open_listener(host: str, ports: range) -> socket.socket:
@@ -52,7 +53,7 @@ class PeerServer:
         self._tls_context = create_server_context_from_pem(invitation.certificate_pem + invitation.key_pem)
         self._listener = open_listener(host, ports)
         fingerprint = hashlib.sha256(ssl.PEM_cert_to_DER_cert(invitation.certificate_pem)).digest()
-        self.offer = Offer(host, self._listener.getsockname()[1], fingerprint, os.urandom(32), True)
+        self.offer = Offer(host, self._listener.getsockname()[1], fingerprint, os.urandom(32))
         self._tasks: dict[ssl.SSLSocket, asyncio.Task[None]] = {}  # Least recently authorized first.
         self._authorized: weakref.WeakSet[ssl.SSLSocket] = weakref.WeakSet()
         self._response_slots = asyncio.Semaphore(MAX_RESPONSE_COUNT)

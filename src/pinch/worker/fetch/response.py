@@ -10,6 +10,7 @@ from collections.abc import Callable
 import msgspec
 
 from pinch.common.transport.connection import Connection, Head, ResponseError
+from pinch.common.transport.protocol_version import parse_mismatch
 from pinch.model.chunk_request import (
     ACCEPTS_CACHES,
     ACCEPTS_PEERS,
@@ -141,7 +142,8 @@ class RangeResponse:
                 outcome.redirect, outcome.error = msgspec.msgpack.decode(body, type=Redirect), None
                 outcome.local_host = self._connection.local_host
         else:
-            outcome.error = f"{outcome.error}: {bytes(body[:200]).decode(errors='replace')}"
+            message = bytes(body[:200]).decode(errors="replace")
+            outcome.error = parse_mismatch(outcome.status, message) or f"{outcome.error}: {message}"
 
     def finish(self) -> None:
         destination, outcome = self._destination, self._outcome

@@ -13,7 +13,7 @@ from typing import Any
 
 import msgspec
 
-from pinch.common.errors import PinchError, UnavailableError, UsageError
+from pinch.common.errors import PinchError, UnavailableError
 from pinch.server.metadata.store.gateway import DEFAULT_TIMEOUT_SECONDS, EtcdGateway
 from pinch.server.metadata.store.peers import ConfirmOutcome, PeerClient
 from pinch.server.metadata.store.records import OPERATION_TIMEOUT_SECONDS, CorruptRecordError, RecordClient
@@ -85,11 +85,11 @@ class OutcomeConfirmer:
 
     async def _compare_with_peers(self, incarnation: str, request: ConfirmOutcome, digest: bytes) -> None:
         tasks = [asyncio.create_task(self._fetch_digest(name, request)) for name in self._settings.peer_names]
-        other_digests: list[bytes | None] = []
+        other_digests: list[bytes] = []
         try:
             for result in asyncio.as_completed(tasks):
                 other_digest = await result
-                if other_digest == digest or (other_digest is None and not other_digests):
+                if other_digest == digest:
                     return
                 other_digests.append(other_digest)
         finally:
@@ -100,8 +100,8 @@ class OutcomeConfirmer:
             self._report_corruption(incarnation, CorruptRecordError(message))
         raise UnavailableError(message)
 
-    async def _fetch_digest(self, name: str, request: ConfirmOutcome) -> bytes | None:
-        """Return None for a peer of an earlier release. A request that was sent outlives a cancellation."""
+    async def _fetch_digest(self, name: str, request: ConfirmOutcome) -> bytes:
+        """Retry until the peer answers. A request that was sent outlives a cancellation."""
 
         async def send_request() -> bytes | PinchError:
             try:
@@ -117,8 +117,6 @@ class OutcomeConfirmer:
             task.add_done_callback(self._tasks.discard)
             if isinstance(result := await asyncio.shield(task), bytes):
                 return result
-            if isinstance(result, UsageError):
-                return None
             await asyncio.sleep(RETRY_SECONDS)
 
     async def _hash_receipts(

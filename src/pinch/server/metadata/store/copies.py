@@ -85,7 +85,7 @@ class CopyComparer:
         peers = {
             report.name: (report, tail.contains_position(report.position or EMPTY_POSITION))
             for report in reports
-            if report.can_summarize and report.position != EMPTY_POSITION
+            if report.position != EMPTY_POSITION
         }
         results: dict[str, SummaryResult] = {}
 
@@ -141,7 +141,7 @@ class CopyComparer:
 
         catch_up returns once this member has applied every write that was committed before the call.
         """
-        peers = [report for report in reports if report.can_summarize and report.members]
+        peers = [report for report in reports if report.members]
         if not peers:
             await catch_up()
             await self._summarize_records(self._gateway)

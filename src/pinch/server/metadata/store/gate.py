@@ -32,8 +32,6 @@ class MemberReport(msgspec.Struct, frozen=True):
     may_bootstrap: bool = False
     members: list[Member] = []
     """The membership, if this member is a voter that knows a leader. Otherwise empty."""
-    can_summarize: bool = False
-    """False for a release that does not know the request SummarizeCopy."""
 
 
 @dataclass(frozen=True)

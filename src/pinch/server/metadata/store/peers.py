@@ -51,7 +51,7 @@ class AddLearner(SponsorRequest):
     stale_learner_id: int | None = None
     """The learner of a third member whose join has failed, to remove first if it is still a learner."""
     is_listening: bool = False
-    """The sender accepts connections on its etcd port during this request. Earlier releases do not."""
+    """The sender accepts connections on its etcd port during this request."""
 
 
 class CommitBarrier(SponsorRequest):

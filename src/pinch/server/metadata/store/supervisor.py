@@ -205,7 +205,7 @@ class Supervisor:
             with contextlib.suppress(UnavailableError):
                 if self._is_voter and (await self.gateway.get_status()).leader:
                     members = await self.gateway.list_members()
-            return MemberReport(name, incarnation, is_stopped=False, members=members, can_summarize=True)
+            return MemberReport(name, incarnation, is_stopped=False, members=members)
         if self._tail_task is None or not self._tail_task.done():
             return MemberReport(name, incarnation, is_stopped=True)
         try:
@@ -220,7 +220,6 @@ class Supervisor:
             position=tail.position if tail else EMPTY_POSITION,
             highest_term=max(self._directory.reserved_term, tail.highest_term if tail else 0),
             may_bootstrap=self._may_bootstrap,
-            can_summarize=True,
         )
 
     async def _run_member(self) -> None:
