@@ -25,9 +25,9 @@ def fail_enclosing_run(error: PinchError) -> None:
     if type(error) is AuthorizationError:  # Revoked or expired. A token's scope gives ForbiddenError instead.
         error = UnavailableError(f"a nested command could not read its data: {error}")
     if isinstance(error, UnavailableError | AdmissionError) and "PINCH_AGENT" in os.environ:
-        from pinch.worker.client.failures import report_to_enclosing_run
+        from pinch.worker.client.failures import report_to_launcher
 
-        report_to_enclosing_run(error)
+        report_to_launcher(error)
 
 
 def enable_gil() -> None:

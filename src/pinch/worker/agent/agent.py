@@ -32,6 +32,7 @@ from pinch.worker.agent.reads import MIN_POLL_SECONDS, ReadTracker
 from pinch.worker.agent.record import RunRecord
 from pinch.worker.agent.report import create_report
 from pinch.worker.agent.scratch import ScratchFile, get_cache_directory
+from pinch.worker.agent.script_report import ScriptReporter
 from pinch.worker.agent.server import Reader, ReaderServer
 from pinch.worker.agent.session import Services, Session
 from pinch.worker.agent.session_memory import CHECK_SECONDS, limit_session_memory
@@ -42,6 +43,7 @@ from pinch.worker.fetch.fetcher import Fetcher
 from pinch.worker.fetch.pool import ProcessPool
 from pinch.worker.ipc import messages
 from pinch.worker.ipc.enclosing_run import create_version_error
+from pinch.worker.ipc.launch import Script
 from pinch.worker.ipc.messages import Done, Failure, Request, RunEndedError
 from pinch.worker.ipc.settings import AgentSettings
 
@@ -69,7 +71,9 @@ class Agent:
         admissions: AdmissionClient,
         lease: "Lease | None",
         memory_descriptor: int | None,
+        script: Script | None = None,
     ) -> None:
+        self._script_reporter = None if script is None else ScriptReporter(script)
         self._loop = asyncio.get_running_loop()
         self._tasks: set[asyncio.Task[None]] = set()
         self._sessions: list[Session] = []
@@ -149,6 +153,10 @@ class Agent:
             cpu_seconds,
             exit_status,
         )
+
+    def report_script(self, exit_status: int | None) -> None:
+        if self._script_reporter is not None:
+            self._script_reporter.write_report(self.create_report(exit_status or 0), exit_status)
 
     async def close(self, exit_status: int) -> None:
         """Store the traces, end the registrations and free the cache, once."""
@@ -298,7 +306,15 @@ class Agent:
                 reply = messages.Finished(self.create_report(request.exit_status))
                 await self.close(request.exit_status)
             elif isinstance(request, messages.ReportFailure):
+                if isinstance(services.record.failure, RunEndedError):
+                    raise services.record.failure
                 services.record.fail(request.failure.create_error())
+            elif isinstance(request, messages.ReportScript):
+                if request.failure is not None:
+                    services.record.fail(request.failure.create_error())
+                self.report_script(request.exit_status)
+                is_complete = not request.exit_status and services.record.failure is None
+                await asyncio.gather(*(session.store_trace(is_complete) for session in self._sessions))
             elif isinstance(request, messages.KeepRegistration):
                 for session in self._sessions:
                     session.keeps_registration |= session.registration.run_id == request.run_id

@@ -19,12 +19,11 @@ from pinch.common.system.notices import print_notice
 from pinch.common.system.process_exit import wait_for_exit
 from pinch.worker.agent.admission import AdmissionClient
 from pinch.worker.agent.early_connection import EarlyConnection
-from pinch.worker.ipc.launch import Launch, UnreportedScript
+from pinch.worker.ipc.launch import Launch
 from pinch.worker.ipc.memory_access import mark_as_infrastructure
 from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES, Failure, encode_packet
 
 if TYPE_CHECKING:
-    from pinch.worker.agent.agent import Agent
     from pinch.worker.shared_agent.cache import Lease
 
 # Each adds a few milliseconds of imports to the ones before it.
@@ -63,7 +62,7 @@ def run_agent(
     loop = uvloop.new_event_loop()
     loop.set_exception_handler(exit_on_exception)
     loop.set_default_executor(FallbackExecutor())
-    end = watch_owner(loop, owner, pidfds, lease, launch.unreported_script)
+    end = watch_owner(loop, owner, pidfds, lease)
     loop.run_until_complete(
         serve(launch, socket.socket(fileno=listener_descriptor), end, lease, early_connection)
     )
@@ -78,18 +77,9 @@ def watch_owner(
     owner: socket.socket,
     pidfds: list[int],
     lease: "Lease | None",
-    script: UnreportedScript | None,
 ) -> asyncio.Event:
-    """Return an event that is set when the agent is to exit.
-
-    If the cause is the exit of `script`, this clears `script.may_report`.
-    """
+    """Return an event that is set when the agent is to exit."""
     end = asyncio.Event()
-
-    def handle_exit() -> None:
-        if script:
-            script.may_report = False
-        end.set()
 
     def handle_event(descriptor: int) -> None:
         loop.remove_reader(descriptor)
@@ -97,9 +87,7 @@ def watch_owner(
             packet = b""
             with contextlib.suppress(ConnectionError):
                 packet = owner.recv(MAX_MESSAGE_BYTES)
-            if not packet:
-                if not pidfds:
-                    handle_exit()
+            if not packet and pidfds:
                 return
         else:
             print_notice("the shared agent has exited, so this run can read no more data")
@@ -107,7 +95,7 @@ def watch_owner(
 
     def watch_process(descriptor: int) -> None:
         wait_for_exit(descriptor)
-        loop.call_soon_threadsafe(handle_exit)
+        loop.call_soon_threadsafe(end.set)
 
     for descriptor in pidfds:
         threading.Thread(target=watch_process, args=[descriptor], daemon=True).start()
@@ -137,29 +125,15 @@ async def serve(
             gc.freeze()
             gc.set_threshold(20_000)
             gc.enable()
-            agent = Agent(launch.settings, budget, listener, admissions, lease, launch.memory_descriptor)
+            agent = Agent(
+                launch.settings, budget, listener, admissions, lease, launch.memory_descriptor, launch.script
+            )
             stack.push_async_callback(agent.close, exit_status=1)
-            if launch.unreported_script:
-                stack.callback(report_script, agent, launch.unreported_script)
+            stack.callback(agent.report_script, exit_status=None)
         except PinchError as error:
             loop = asyncio.get_running_loop()
             loop.add_reader(listener.fileno(), refuse_reader, listener, Failure.from_error(error))
         await end.wait()
-
-
-def report_script(agent: "Agent", script: UnreportedScript) -> None:
-    """Print the summary and add the run to the history. The script has exited, with an unknown status."""
-    if script.may_report or agent._is_finished:  # Its exit handler finishes the agent.
-        return
-    from pinch.worker.reports.history import record_run
-
-    report = agent.create_report(exit_status=0)
-    if report.failure is None:
-        report.status = "unknown"
-    if report.version is not None:
-        command = os.fsdecode(script.command).split("\0")
-        record_run(report, command, script.started_at, directory=os.fsdecode(script.history_directory))
-        print_notice(report.format_summary().removeprefix("pinch: "))
 
 
 async def import_modules() -> None:

@@ -20,7 +20,7 @@ from pinch.worker.ipc.access_log import LOG_BYTES, AccessLog, Record
 from pinch.worker.ipc.credentials import get_peer_credentials, is_same_user
 from pinch.worker.ipc.messages import (
     MAX_MESSAGE_BYTES,
-    READER_PROTOCOL_VERSION,
+    PROTOCOL_VERSION,
     RELEASE_MISMATCH_MESSAGE,
     Failure,
     Greeting,
@@ -141,7 +141,7 @@ class ReaderServer:
             budget.memory_slot_count,
             budget.max_request_blocks,
             log_index,
-            READER_PROTOCOL_VERSION,
+            PROTOCOL_VERSION,
             os.environb.get(b"PINCH_CONFIG", b""),
             is_transient,
         )

@@ -93,6 +93,7 @@ class Session:
         self.blocked_bytes = 0  # The distinct bytes that the run would have read but for the limit.
         self.last_read_time = 0.0
         self._services = services
+        self._trace_upload: asyncio.Task[None] | None = None
         self._renewals: asyncio.Task[None] | None = None
         self._next_refresh_time = 0.0
         self.warmer: ConnectionWarmer | None = None
@@ -181,11 +182,18 @@ class Session:
             self._next_refresh_time = time.monotonic() + MAP_REFRESH_SECONDS * random.uniform(0.5, 1)
             self._services.start_task(self._fetch_map())
 
+    async def store_trace(self, is_complete: bool) -> None:
+        """Only the first call has an effect."""
+        if self._trace_upload is None:
+            upload = self.traces.upload_last_segment(is_complete)
+            self._trace_upload = self._services.start_prediction_task(upload)
+        await self._trace_upload
+
     async def close(self, is_complete: bool) -> None:
         if self._renewals is not None:
             self._renewals.cancel()
         await asyncio.gather(
-            self._services.start_prediction_task(self.traces.upload_last_segment(is_complete)),
+            self.store_trace(is_complete),
             *([] if self.keeps_registration else [self.registration.end()]),
         )
 

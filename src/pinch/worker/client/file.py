@@ -80,11 +80,18 @@ class LazyFile(io.BufferedIOBase):
         return self._links.create_repr()
 
     def __del__(self) -> None:
-        """There is nothing to release, and a failed run must not raise from a finalizer."""
+        """There is nothing to release."""
 
     @property
     def name(self) -> str:
         return self._links.get_name()
+
+    @property
+    def blocksize(self) -> int:
+        """fsspec's block cache asks for it."""
+        raise AttributeError(
+            f"blockcache:: cannot read {self._links.url}: use pinch:// alone, which has a cache"
+        )
 
     def readable(self) -> bool:
         return True
@@ -195,14 +202,12 @@ class LazyFile(io.BufferedIOBase):
         return self._peek_bytes(self._cursor[0])
 
     def close(self) -> None:
-        """Raises if the run has failed."""
         if not self.closed:
             super().close()
             self._buffer = EMPTY_BUFFER
             if self._read_functions is not None:
                 self._read_functions = None
                 del self.read, self.readinto  # They form reference cycles.
-            self._reader.client.check_run_at_close()
 
     def _bind_read_functions(self) -> tuple[FunctionType, FunctionType]:
         read = FunctionType(type(self).read.__code__, globals(), argdefs=(-1, None))

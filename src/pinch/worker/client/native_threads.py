@@ -1,10 +1,12 @@
 """Threads of a native library, such as pyarrow's, which may still read ahead when the script ends."""
 
+import atexit
 import os
 import sys
 import threading
 import time
 
+from pinch.common.errors import ReadaheadDeclinedError
 from pinch.common.system.os_errors import suppress_system_errors
 from pinch.common.system.procfs import read_process_file
 
@@ -12,6 +14,7 @@ IDLE_SECONDS = 0.05
 TIMEOUT_SECONDS = 5
 
 _reader_thread_ids: set[int] = set()
+_is_exiting = False
 
 
 def is_native_thread() -> bool:
@@ -20,19 +23,28 @@ def is_native_thread() -> bool:
 
 def register_reader_thread() -> None:
     if is_native_thread():
+        if not _reader_thread_ids:
+            atexit.register(wait_for_native_readers)
         _reader_thread_ids.add(threading.get_ident())
+
+
+def decline_readahead_at_exit() -> None:
+    """Called while a read waits. The script has ended, so nothing will use a native thread's result."""
+    if _is_exiting and is_native_thread():
+        raise ReadaheadDeclinedError("the interpreter is exiting")
 
 
 def wait_for_native_readers() -> None:
     """A native thread that needs the GIL while the interpreter ends hangs or aborts the process."""
+    global _is_exiting
+    _is_exiting = True
     _reader_thread_ids.discard(threading.get_ident())
     deadline = (active_time := time.monotonic()) + TIMEOUT_SECONDS
-    while _reader_thread_ids and time.monotonic() < deadline:
+    while time.monotonic() < min(deadline, active_time + IDLE_SECONDS):
         time.sleep(IDLE_SECONDS / 10)
         if _reader_thread_ids & sys._current_frames().keys() or has_running_native_thread():
             active_time = time.monotonic()
-        elif time.monotonic() > active_time + IDLE_SECONDS:
-            return
+    _is_exiting = False  # A later exit handler may read.
 
 
 def has_running_native_thread() -> bool:

@@ -107,9 +107,6 @@ class AgentClient:
         if self.arena.failure_flag[0]:
             self.get_thread_state().channel.call(GetFailure(), Done)
 
-    def check_run_at_close(self) -> None:
-        self.check_run()
-
     def read_cached_piece(
         self, file_id: int, offset: int, length: int, copy: Callable[[list[memoryview]], Result], stream: int
     ) -> Result | None:

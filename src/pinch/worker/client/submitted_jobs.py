@@ -8,8 +8,7 @@ import os
 import socket
 
 from pinch.common.system.procfs import iterate_ancestor_pids, read_initial_environment
-from pinch.worker.client.failures import MAIN_PID_VARIABLE
-from pinch.worker.client.process_tree import get_tree_address
+from pinch.worker.client.script_exit import find_agent_owner_pid
 from pinch.worker.ipc.credentials import get_peer_credentials, is_same_user
 from pinch.worker.ipc.enclosing_run import get_launcher_address
 from pinch.worker.ipc.messages import AGENT_ADDRESS_VARIABLE
@@ -25,7 +24,7 @@ def can_join_agent(address: str) -> bool:
 def is_submitted_job(address: str) -> bool:
     """Whether a program outside the run of `address`, such as a batch system, has started this process."""
     own_ancestors = list(iterate_ancestor_pids(os.getpid()))
-    owner_pid = find_owner_pid(address)
+    owner_pid = find_agent_owner_pid() or find_listener_pid(get_launcher_address(address))
     if not owner_pid or owner_pid in (os.getpid(), *own_ancestors):
         return False
     job_entries = {
@@ -37,14 +36,6 @@ def is_submitted_job(address: str) -> bool:
     agent_entry = os.fsencode(f"{AGENT_ADDRESS_VARIABLE}={address}")
     other_ancestors = set(own_ancestors) - set(iterate_ancestor_pids(owner_pid))
     return any(agent_entry not in read_initial_environment(pid) for pid in other_ancestors)
-
-
-def find_owner_pid(address: str) -> int | None:
-    """Return the script or the launcher whose exit ends the run, if this PID namespace has it."""
-    main_pid = os.environ.get(MAIN_PID_VARIABLE)
-    if main_pid and get_tree_address(int(main_pid)) == address:
-        return int(main_pid)
-    return find_listener_pid(get_launcher_address(address))
 
 
 def find_listener_pid(socket_address: str) -> int | None:

@@ -16,6 +16,7 @@ from pinch.worker.ipc.credentials import is_same_user
 from pinch.worker.ipc.messages import (
     AGENT_ADDRESS_VARIABLE,
     MAX_MESSAGE_BYTES,
+    PROTOCOL_VERSION,
     RELEASE_MISMATCH_MESSAGE,
     Failure,
     Finish,
@@ -44,6 +45,7 @@ class Channel:
         address: str,
         on_wait: Callable[[], None] | None = None,
         on_error: Callable[[PinchError], None] = lambda error: None,
+        checks_protocol: bool = True,
     ) -> None:
         """`on_wait` is called before each wait for a reply and periodically during it. It may raise.
 
@@ -71,6 +73,11 @@ class Channel:
                     f"read under $PINCH_DATA, or unset {AGENT_ADDRESS_VARIABLE} to start a separate run"
                 )
             self.greeting = check_reply(decode_packet(packet)[1], Greeting)
+            if checks_protocol and (agent_version := self.greeting.protocol_version) != PROTOCOL_VERSION:
+                self.close_descriptors()
+                raise UnavailableError(
+                    f"{RELEASE_MISMATCH_MESSAGE} (protocols {PROTOCOL_VERSION} and {agent_version})"
+                )
         except PinchError as error:
             on_error(error)
             raise
@@ -149,7 +156,7 @@ def decode_packet(packet: bytes) -> tuple[int, Reply]:
     try:
         return decode_reply(packet)
     except msgspec.DecodeError as error:
-        raise AgentLostError(f"{RELEASE_MISMATCH_MESSAGE} ({error})") from None
+        raise UnavailableError(f"{RELEASE_MISMATCH_MESSAGE} ({error})") from None
 
 
 def check_reply(reply: Reply, reply_type: type[ExpectedReply]) -> ExpectedReply:

@@ -12,22 +12,19 @@ from collections.abc import Callable, Sequence
 
 import msgspec
 
-from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES, encode_packet
+from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES, PROTOCOL_VERSION, encode_packet
 from pinch.worker.ipc.settings import AgentSettings
 
-# Of these messages, the readers' messages and the shared memory. A shared agent may be another installation.
-PROTOCOL_VERSION = 4
 MAX_DESCRIPTOR_COUNT = 4
 EXIT_TIMEOUT_SECONDS = 15
 
 
-class UnreportedScript(msgspec.Struct):
-    """A script whose run the agent reports, unless an exit handler of Pinch in its main process does."""
+class Script(msgspec.Struct):
+    """A script without a launcher. The agent reports its run."""
 
     command: bytes  # Its words, separated by NUL.
     started_at: float
     history_directory: bytes
-    may_report: bool = False  # Whether the script has that handler, and can still call it.
 
 
 class Launch(msgspec.Struct, tag=True):
@@ -36,7 +33,7 @@ class Launch(msgspec.Struct, tag=True):
     variables: dict[bytes, bytes] = {}  # For a shared agent: the owner's PINCH_* environment.
     protocol_version: int = PROTOCOL_VERSION
     memory_descriptor: int | None = None  # Each process replaces the number with its own.
-    unreported_script: UnreportedScript | None = None
+    script: Script | None = None
 
 
 class AgentHandle:

@@ -1,7 +1,8 @@
 """Messages between a reader and the agent, one for each packet of a Unix socket.
 
 A reader sends (request ID, message). The agent answers with (request ID, reply), except to notifications.
-The two may be of different releases, so a new field goes last and has a default.
+Both must have the same PROTOCOL_VERSION. So that a mismatch can be reported, no release changes Failure,
+ReportFailure, Done, or the position of the number in Greeting.
 """
 
 import os
@@ -16,11 +17,11 @@ from pinch.model.stalls import StallReport
 
 MAX_MESSAGE_BYTES = 2 * BLOCK_BYTES
 AGENT_ADDRESS_VARIABLE = "PINCH_AGENT"
-READ_BLOCKS_PROTOCOL_VERSION = 2
-READER_PROTOCOL_VERSION = 3
+# Increase it with any change to these messages, launch.py, the shared memory or the shared agent's requests.
+PROTOCOL_VERSION = 5
 RELEASE_MISMATCH_MESSAGE = (
-    "the analysis and its agent are different releases of Pinch, and cannot understand each other: "
-    "install the launcher's release in the analysis's environment"
+    "the analysis and its agent are different releases of Pinch: upgrade the older of the `pinch` command "
+    "and the `pinch` package in the analysis's environment, so that both have the same release"
 )
 
 
@@ -34,12 +35,14 @@ class Greeting(Message):
     slot_count: int
     max_request_blocks: int
     log_index: int | None
-    protocol_version: int = 0  # A reader may be of another release, and sends only what the agent knows.
-    config_path: bytes | None = None  # The PINCH_CONFIG of the run's owner.
-    is_transient: bool = False  # The agent is short of descriptors, so the reader disconnects after each use.
+    protocol_version: int
+    config_path: bytes  # The PINCH_CONFIG of the run's owner.
+    is_transient: bool  # The agent is short of descriptors, so the reader disconnects after each use.
 
 
-class OpenVersion(Message):
+class OpenVersion(Message, tag=f"OpenVersion{PROTOCOL_VERSION}"):
+    """With this tag, an agent cannot decode the request of a reader of another release, and fails the run."""
+
     reference: str
     ca_certificate: str | None = None  # If it is that of another cluster than the run's, nothing is found.
 
@@ -152,23 +155,17 @@ class Failure(Message):
     error_name: str
     text: str
     is_run_end: bool = False  # Only the agent of that run sets it. To any other run, the error is a failure.
-    is_invalid_token: bool = False  # Release 0.1 sends and expects AuthorizationError for a 403 too.
 
     @classmethod
     def from_error(cls, error: errors.PinchError) -> "Failure":
         error_type = errors.UnavailableError if isinstance(error, RunEndedError) else type(error)
-        is_invalid_token = error_type is errors.AuthorizationError
-        if error_type is errors.ForbiddenError:
-            error_type = errors.AuthorizationError
         # Paths may hold surrogates, which MessagePack strings cannot.
         text = str(error).encode(errors="backslashreplace").decode()
-        return cls(error_type.__name__, text, is_invalid_token=is_invalid_token)
+        return cls(error_type.__name__, text)
 
     def create_error(self) -> errors.PinchError:
         if self.is_run_end:
             return RunEndedError(self.text)
-        if self.error_name == errors.AuthorizationError.__name__ and not self.is_invalid_token:
-            return errors.ForbiddenError(self.text)
         error: errors.PinchError = getattr(errors, self.error_name, errors.PinchError)(self.text)
         return error
 
@@ -251,6 +248,13 @@ class ReportFailure(Message):
     failure: Failure
 
 
+class ReportScript(Message):
+    """Has the agent print and record the run of a script without a launcher, and store its traces."""
+
+    exit_status: int | None  # None if it is unknown.
+    failure: Failure | None
+
+
 Request = (
     OpenVersion
     | ListVersions
@@ -267,6 +271,7 @@ Request = (
     | Interrupt
     | GetFailure
     | ReportFailure
+    | ReportScript
     | Finish
 )
 Reply = Greeting | OpenedVersion | VersionList | PageData | Done | Failure | Finished

@@ -11,7 +11,6 @@ from pinch.model.manifest import File
 from pinch.policy.scheduler.limit import BlockSet
 from pinch.worker.client.reader import AgentClient, VersionReader
 from pinch.worker.ipc.messages import (
-    READ_BLOCKS_PROTOCOL_VERSION,
     AddReadBlocks,
     Done,
     OpenedVersion,
@@ -52,10 +51,9 @@ class CountingReader(VersionReader):
 
     def adopt_agent(self, other: VersionReader) -> None:
         channel = other.client.get_thread_state().channel
-        if channel.greeting.protocol_version >= READ_BLOCKS_PROTOCOL_VERSION:
-            masks, page_ids = self._read_blocks.encode_masks(), iter(self._read_blocks.list_page_ids())
-            while any(batches := (list(islice(masks, BATCH_SIZE)), list(islice(page_ids, BATCH_SIZE)))):
-                channel.call(AddReadBlocks(*batches), Done)
+        masks, page_ids = self._read_blocks.encode_masks(), iter(self._read_blocks.list_page_ids())
+        while any(batches := (list(islice(masks, BATCH_SIZE)), list(islice(page_ids, BATCH_SIZE)))):
+            channel.call(AddReadBlocks(*batches), Done)
         super().adopt_agent(other)
 
     def read(self, file: File, offset: int, length: int, stream: int = 0) -> bytes:

@@ -14,7 +14,6 @@ from pinch.worker.ipc.messages import Report
 MAX_RUN_COUNT = 500
 MAX_COMMAND_CHARACTERS = 8192
 MAX_REPORT_BYTES = 4 << 20
-EXIT_STATUS_SUFFIX = ".exit"  # Appended to the path of a script's report.
 
 
 class RecordedRun(Report):
@@ -46,12 +45,8 @@ def record_run(
     started_at: float,
     run_id: str = "",
     directory: str = "",
-    awaits_own_exit: bool = False,
 ) -> RecordedRun:
-    """Add a run to the history, unless its directory is read-only or full.
-
-    With `awaits_own_exit`, the exit status of this process replaces the one in `report`.
-    """
+    """Add a run to the history, unless its directory is read-only or full."""
     text = "\0".join(command).encode(errors="backslashreplace").decode()
     run = RecordedRun(
         **msgspec.structs.asdict(report),
@@ -63,24 +58,19 @@ def record_run(
     with contextlib.suppress(OSError):
         directory = create_history_directory(directory)
         for expired_path in list_run_files(directory)[MAX_RUN_COUNT - 1 :]:
-            remove_run_files(expired_path)
+            remove_run_file(expired_path)
         path = os.path.join(directory, f"{time.time_ns():020}-{run.run_id}.json")
-        if awaits_own_exit:
-            from pinch.common.system.exit_status_file import store_exit_status
-
-            store_exit_status(path + EXIT_STATUS_SUFFIX)
         try:
             with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
                 file.write(msgspec.json.encode(run))
         except OSError:
-            remove_run_files(path)
+            remove_run_file(path)
     return run
 
 
-def remove_run_files(path: str) -> None:
-    for suffix in ("", EXIT_STATUS_SUFFIX):
-        with contextlib.suppress(FileNotFoundError):  # Another run may have removed it.
-            os.remove(path + suffix)
+def remove_run_file(path: str) -> None:
+    with contextlib.suppress(FileNotFoundError):  # Another run may have removed it.
+        os.remove(path)
 
 
 def list_run_files(directory: str = "") -> list[str]:
@@ -106,19 +96,9 @@ def load_run(path: str) -> RecordedRun:
             run = msgspec.json.decode(file.read(MAX_REPORT_BYTES), type=RecordedRun)
         if run.version is None and run.failure is None:
             raise ValueError("it has neither a version nor a failure")
-        apply_exit_status(run, path + EXIT_STATUS_SUFFIX)
     except (OSError, ValueError, RecursionError) as error:
         raise UsageError(f"cannot read {path} as a report of `pinch run --report`: {error}") from None
     return run
-
-
-def apply_exit_status(run: RecordedRun, status_path: str) -> None:
-    """A script writes its report before it exits. The file is empty if it has not exited normally."""
-    with contextlib.suppress(FileNotFoundError), open(status_path, "rb") as file:
-        if content := file.read(1):
-            run.status, run.exit_status = "failed" if content[0] else "succeeded", content[0]
-        elif run.status == "succeeded":
-            run.status = "unknown"
 
 
 def find_run(selector: str | None) -> RecordedRun:

@@ -35,8 +35,8 @@ from pinch.worker.agent.scratch import (
 )
 from pinch.worker.fetch.block_file import BlockFile
 from pinch.worker.ipc.credentials import get_peer_credentials, is_same_user
-from pinch.worker.ipc.launch import MAX_DESCRIPTOR_COUNT, PROTOCOL_VERSION, Launch, create_listener
-from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES, Done, Failure, encode_packet
+from pinch.worker.ipc.launch import MAX_DESCRIPTOR_COUNT, Launch, create_listener
+from pinch.worker.ipc.messages import MAX_MESSAGE_BYTES, PROTOCOL_VERSION, Done, Failure, encode_packet
 from pinch.worker.shared_agent.address import get_address
 from pinch.worker.shared_agent.cache import Lease
 from pinch.worker.shared_agent.job_process import find_job_pid
