@@ -6,18 +6,15 @@ import stat
 from collections.abc import Iterable
 from pathlib import Path
 
-from pinch.worker.client.own_record import SCRIPT_RECORD_NAME
-
 
 def find_unlinked_files(process_id: int) -> list[str]:
-    """Return the /proc paths of the process's memfds and unlinked files, except the script's record."""
+    """Return the /proc paths of the process's memfds and unlinked files."""
     paths = []
     with contextlib.suppress(FileNotFoundError, ProcessLookupError, PermissionError):
         for name in os.listdir(f"/proc/{process_id}/fd"):
             path = f"/proc/{process_id}/fd/{name}"
             with contextlib.suppress(FileNotFoundError):
-                target = os.readlink(path)
-                if target.endswith(" (deleted)") and not target.startswith(f"/memfd:{SCRIPT_RECORD_NAME}"):
+                if os.readlink(path).endswith(" (deleted)"):
                     paths.append(path)
     return paths
 

@@ -36,13 +36,15 @@ class Run:
     edits: tuple[tuple[str, str], ...] = ()
 
     source_directory: ClassVar[Path] = ANALYSES_DIRECTORY
-    # The module in source_directory that the scripts import.
-    support_module: ClassVar[str] = "study_io.py"
+    pinch_options: ClassVar[tuple[str, ...]] = ()
     memory_limit_bytes: ClassVar[int] = 256 * MIB
 
     @property
     def name(self) -> str:
         return f"{self.analysis}.{self.kind}"
+
+    def matches_any(self, patterns: list[str]) -> bool:
+        return not {self.analysis, self.kind, self.name}.isdisjoint(patterns)
 
     def get_budget_bytes(self, default_bytes: int) -> int:
         return FIXED_BUDGET_BYTES.get(self.analysis, default_bytes)
@@ -56,7 +58,7 @@ class Run:
                 raise ValueError(f"{self.name}: expected exactly one occurrence of {old_text!r}")
             source = source.replace(old_text, new_text)
         directory.mkdir(parents=True, exist_ok=True)
-        shutil.copy(self.source_directory / self.support_module, directory)
+        shutil.copy(ANALYSES_DIRECTORY / "study_io.py", directory)
         script_path = directory / source_path.name
         script_path.write_text(source)
         return script_path
@@ -113,9 +115,9 @@ MIX = (
 def select_runs(patterns: list[str] | None, runs: tuple[Run, ...] = MIX) -> list[Run]:
     """Return, in the mix's order, the runs that a pattern names by analysis, kind or full name."""
     for pattern in patterns or ():
-        if not any(pattern in (run.analysis, run.kind, run.name) for run in runs):
+        if not any(run.matches_any([pattern]) for run in runs):
             raise ValueError(f"{pattern!r} is not the analysis, kind or name of a run")
-    return [run for run in runs if not patterns or {run.analysis, run.kind, run.name} & set(patterns)]
+    return [run for run in runs if not patterns or run.matches_any(patterns)]
 
 
 def build_environment() -> dict[str, str]:

@@ -9,10 +9,11 @@ from pathlib import Path
 
 from benchmarks.emulated_link import PROFILES
 from benchmarks.generate import DEFAULT_SEED, generate_dataset
+from benchmarks.idioms.mix import IDIOM_MIX
 from benchmarks.layout_mix.mix import LAYOUT_MIX
 from benchmarks.mix import MIB, MIX, select_runs
 from benchmarks.mix_definition import MixDefinition
-from benchmarks.second_mix.mix import SECOND_MIX
+from benchmarks.real_worker.mix import REAL_WORKER_MIX
 from benchmarks.systems import LOCAL, MOUNT_PEERS, PEERS, PINCH_SYSTEMS
 from benchmarks.workload import characterize_run
 
@@ -20,15 +21,9 @@ DEFAULT_DIRECTORY = Path(__file__).parent.parent / "build" / "benchmark"
 SYSTEM_GROUPS = {"pinch": PINCH_SYSTEMS, "peers": PEERS}
 ALL_SYSTEMS = (LOCAL, *PINCH_SYSTEMS, *PEERS)
 MIXES = {
-    "day": MixDefinition(
-        MIX,
-        ALL_SYSTEMS,
-        generate_dataset,
-        characterize_run,
-        concurrent_run_count=8,
-        default_seed=DEFAULT_SEED,
-    ),
-    "second": SECOND_MIX,
+    "day": MixDefinition(MIX, ALL_SYSTEMS, generate_dataset, characterize_run, DEFAULT_SEED),
+    "idioms": IDIOM_MIX,
+    "real": REAL_WORKER_MIX,
     "layout": LAYOUT_MIX,
 }
 
@@ -45,6 +40,12 @@ def parse_count(text: str) -> int:
     return int(text)
 
 
+def parse_cpus(text: str) -> list[int]:
+    if not (match := re.fullmatch(r"([0-9]+)-([0-9]+)", text)) or int(match[1]) > int(match[2]):
+        raise argparse.ArgumentTypeError(f"expected a range of CPUs such as 24-31, got {text!r}")
+    return list(range(int(match[1]), int(match[2]) + 1))
+
+
 def parse_path(text: str) -> Path:
     return Path(text).resolve()
 
@@ -52,7 +53,7 @@ def parse_path(text: str) -> Path:
 def build_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
         "python -m benchmarks.run",
-        description="Run the day's mix on the local copy, Pinch and the peers, and print the slowdowns.",
+        description="Run a mix on the local copy, Pinch and the peers, and print the slowdowns.",
         formatter_class=argparse.ArgumentDefaultsHelpFormatter,
     )
     add = parser.add_argument
@@ -63,7 +64,14 @@ def build_parser() -> argparse.ArgumentParser:
     add("--peer-configurations", nargs="+", metavar="NAME", help="names in systems/peers.py; all if omitted")
     add("--config", type=parse_path, help="client.toml of a running cluster, to use over the real network")
     add("--link", choices=PROFILES, default="wan", help="link profile")
-    add("--budget", type=parse_size, default="128MiB", help="cache budget; lfp_spectra always gets 48MiB")
+    add("--budget", type=parse_size, help="instead of the mix's cache budget; lfp_spectra always gets 48MiB")
+    add("--memory", type=parse_size, help="instead of the mix's memory limit")
+    add(
+        "--worker-cpus",
+        type=parse_cpus,
+        metavar="FIRST-LAST",
+        help="the worker gets the last 8 or 4 of these",
+    )
     add("--repeats", type=parse_count, default=1, help="passes of the mix on each system, alternating")
     add("--timeout", type=parse_count, default=180, metavar="SECONDS", help="limit of one run")
     add(
@@ -98,6 +106,11 @@ def parse_options(arguments: list[str] | None = None) -> argparse.Namespace:
     mix = options.mix_definition = MIXES[options.mix]
     if options.seed is None:
         options.seed = mix.default_seed
+    if options.scale != 1 and not mix.is_scalable:
+        parser.error(f"--mix {options.mix} has one size: expected --scale 1, got {options.scale:g}")
+    size = mix.get_worker_size(options.scale)
+    options.budget, options.memory = options.budget or size.budget_bytes, options.memory or size.memory_bytes
+    options.worker_cpus = (options.worker_cpus or sorted(os.sched_getaffinity(0)))[-size.cpu_count :]
     if unsupported := sorted(set(options.systems) - {*mix.systems, *SYSTEM_GROUPS}):
         parser.error(f"--mix {options.mix} does not run on {', '.join(unsupported)}")
     options.systems = [system for system in mix.systems if system in selected]

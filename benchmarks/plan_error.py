@@ -9,11 +9,10 @@ import tempfile
 from pathlib import Path
 
 from benchmarks.emulated_link import PROFILES
-from benchmarks.generate import get_version_directory
 from benchmarks.mix import MIB, Kind, build_environment
 from benchmarks.options import parse_options
 from benchmarks.report import print_table
-from benchmarks.run import characterize_runs, open_systems
+from benchmarks.run import characterize_runs, create_job, open_systems
 from benchmarks.systems.pinch_worker import PinchWorker
 from benchmarks.worker import Job
 
@@ -62,15 +61,7 @@ def main() -> None:
         worker.begin_pass()
         rows = []
         for run in options.runs:
-            job = Job(
-                run,
-                workloads[run.name],
-                run.stage_script(Path(script_directory)),
-                get_version_directory(options.data_directory, run.version),
-                options.work_directory,
-                run.get_budget_bytes(options.budget),
-                options.timeout,
-            )
+            job = create_job(run, workloads[run.name], Path(script_directory), options)
             rows.append(compare_job(worker, job, options.link))
     print_table("Planned and measured", rows)
 

@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from benchmarks.cache_sampler import sample_cache_bytes
-from benchmarks.cgroup import create_memory_cgroup
+from benchmarks.cgroup import count_cpu_time, create_memory_cgroup
 from benchmarks.emulated_link import Link
 from benchmarks.mix import Run, build_environment
 from benchmarks.workload import Workload, parse_digest
@@ -42,6 +42,8 @@ class Job:
     work_directory: Path
     budget_bytes: int
     timeout_seconds: float
+    memory_limit_bytes: int
+    cpus: list[int]
 
 
 @dataclass
@@ -60,6 +62,10 @@ class Measurement:
     system: str = ""
     # The time of the same run on the local copy, measured immediately before.
     local_seconds: float = 0
+    # Of all processes in the worker.
+    cpu_seconds: float = 0
+    local_cpu_seconds: float = 0
+    started_at: float = 0  # Unix time.
     # Peers: the chosen configuration, and the seconds or the status of each one that was tried.
     configuration: str = ""
     attempts: dict[str, float | str] = field(default_factory=dict)
@@ -93,13 +99,15 @@ def measure_command(
     initial_link_bytes = link.get_downloaded_bytes() if link else 0
     peak_cache_bytes = peak_unreclaimable_bytes = 0
     with (
-        create_memory_cgroup(job.run.memory_limit_bytes) as cgroup,
+        create_memory_cgroup(job.memory_limit_bytes) as cgroup,
+        count_cpu_time(cgroup) as (cpu_prefix, get_cpu_seconds),
         stdout_path.open("w") as stdout,
         stderr_path.open("w") as stderr,
     ):
-        start_time = time.perf_counter()
+        prefix = [*cgroup.build_prefix(), *cpu_prefix, "taskset", "-c", ",".join(map(str, job.cpus))]
+        started_at, start_time = time.time(), time.perf_counter()
         process = subprocess.Popen(
-            [*cgroup.build_prefix(), *(link.worker_prefix if link else []), *command],
+            [*prefix, *(link.worker_prefix if link else []), *command],
             stdin=subprocess.DEVNULL,
             stdout=stdout,
             stderr=stderr,
@@ -114,7 +122,7 @@ def measure_command(
                 if time.perf_counter() - start_time > job.timeout_seconds:
                     break
         seconds = time.perf_counter() - start_time
-        exit_status = process.poll()
+        exit_status, cpu_seconds = process.poll(), get_cpu_seconds()
         peak_memory_bytes, oom_kill_count = cgroup.get_peak_bytes(), cgroup.get_oom_kill_count()
     process.wait()
     digest = parse_digest(stdout_path.read_text(errors="replace"))
@@ -123,7 +131,8 @@ def measure_command(
     elif exit_status != 0:
         status = Status.TIMEOUT if exit_status is None else Status.FAILED
     else:
-        status = Status.OK if digest == job.workload.digest else Status.WRONG_DIGEST
+        is_expected = digest is not None and job.workload.digest in (digest, None)
+        status = Status.OK if is_expected else Status.WRONG_DIGEST
     return Measurement(
         run=job.run.name,
         status=status,
@@ -136,4 +145,6 @@ def measure_command(
         peak_cache_bytes=peak_cache_bytes,
         load_average=os.getloadavg()[0],
         stderr=stderr_path.read_text(errors="replace")[-2000:],
+        cpu_seconds=cpu_seconds,
+        started_at=started_at,
     )

@@ -18,7 +18,7 @@ BLOCK_BYTES = 64 * 1024
 
 @dataclass(frozen=True)
 class Workload:
-    digest: str
+    digest: str | None  # If it is None, each timed local run gives the expected digest.
     read_count: int
     bytes_read: int
     chunk_share: float

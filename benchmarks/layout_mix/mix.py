@@ -1,16 +1,14 @@
 """The layout mix: runs that read across the layout of their files. The predictors were tuned on it."""
 
-import dataclasses
 from pathlib import Path
 
-from benchmarks.generate import generate_dataset, get_version_directory
-from benchmarks.mix import Kind
-from benchmarks.second_mix.mix import SECOND_MIX, PathRun
+from benchmarks.mix import MIB, Kind
+from benchmarks.mix_definition import SMALL_WORKER
+from benchmarks.path_mix import PathRun, define_path_mix
 
 
 class LayoutRun(PathRun):
     source_directory = Path(__file__).with_name("analyses")
-    support_module = str(PathRun.source_directory / PathRun.support_module)
 
 
 RUNS = (
@@ -24,14 +22,13 @@ RUNS = (
 )
 
 
-def generate_layout_dataset(data_directory: Path, scale: float, seed: int) -> None:
+def write_layout_dataset(directory: Path, scale: float, seed: int) -> None:
     # nibabel is optional, so it is imported only when selected.
     from benchmarks.layout_mix.dataset import write_dataset
 
-    if scale != 1:
-        raise SystemExit(f"the layout mix has one size: expected --scale 1, got {scale}")
-    directory = get_version_directory(data_directory, 1)
-    generate_dataset(data_directory, scale, seed, lambda: write_dataset(directory, seed))
+    write_dataset(directory, seed)
 
 
-LAYOUT_MIX = dataclasses.replace(SECOND_MIX, runs=RUNS, generate_dataset=generate_layout_dataset)
+LAYOUT_MIX = define_path_mix(
+    RUNS, write_layout_dataset, 4100, lambda scale: SMALL_WORKER._replace(memory_bytes=1024 * MIB)
+)

@@ -1,5 +1,6 @@
 """The reference: a full local copy in the page cache."""
 
+import os
 import sys
 
 from benchmarks.systems import System
@@ -8,11 +9,11 @@ from benchmarks.worker import Job, Measurement, create_scratch_directory, measur
 
 def warm_page_cache(job: Job) -> None:
     """Read the job's files here, so that their pages are not charged to the worker's cgroup."""
-    buffer = bytearray(1 << 20)
-    for path in job.workload.paths:
-        with open(job.version_directory / path, "rb", buffering=0) as file:
-            while file.readinto(buffer):
-                pass
+    with open(os.devnull, "wb") as null_device:
+        for path in job.workload.paths:
+            with open(job.version_directory / path, "rb", buffering=0) as file:
+                while os.sendfile(null_device.fileno(), file.fileno(), None, 1 << 30):
+                    pass
 
 
 class LocalCopy(System):

@@ -122,7 +122,7 @@ class RcloneMount(Peer):
             {shlex.join(job.run.build_command(sys.executable, job.script_path, mount_point))}
         """
         # Without a limit, Go's collector lets the heap grow until the cgroup kills a process.
-        environment = {"GOMEMLIMIT": f"{job.run.memory_limit_bytes * 5 // 16 // MIB}MiB"}
+        environment = {"GOMEMLIMIT": f"{job.memory_limit_bytes * 5 // 16 // MIB}MiB"}
         command = ["sh", "-c", script]
         return measure_command(
             job, command, scratch_directory, self.origin.link, environment, cache_directory

@@ -29,11 +29,12 @@ class PinchWorker(System):
             cache_directory = scratch_directory / "cache"
             cache_directory.mkdir()
             command = [
-                *(str(self.cluster.executable), "run", reference, *self.options),
+                *(str(self.cluster.executable), "run", reference, *self.options, *job.run.pinch_options),
                 *("--cache-budget", f"{job.budget_bytes // 1024}KiB", "--report", str(report_path), "--"),
                 *job.run.build_command(self.python, job.script_path, location),
             ]
             environment = self.cluster.environment | {"PINCH_CACHE_DIR": str(cache_directory)}
+            environment |= dict.fromkeys(("PINCH_MOUNT_ROOT", "XDG_STATE_HOME"), str(scratch_directory))
             measurement = measure_command(job, command, scratch_directory, self.cluster.link, environment)
             if report_path.exists():
                 measurement.report = json.loads(report_path.read_text() or "{}")

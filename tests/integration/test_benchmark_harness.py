@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -10,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from benchmarks.cgroup import create_memory_cgroup
-from benchmarks.generate import get_version_directory
+from benchmarks.generate import DEFAULT_SEED, get_version_directory
 from benchmarks.mix import MIB, MIX, Kind, build_environment
 from benchmarks.results import load_results
 from benchmarks.worker import Job, Status, measure_command
@@ -94,7 +95,10 @@ def test_analyses_print_the_same_digest_by_path_and_by_handle(data_directory, tm
 )
 def test_worker_classifies_the_outcome(tmp_path, source, timeout_seconds, expected_status):
     workload = Workload("expected", 0, 0, 0, 0, [])
-    job = Job(MIX[0], workload, tmp_path / "script.py", tmp_path, tmp_path, MIB, timeout_seconds)
+    cpus = sorted(os.sched_getaffinity(0))
+    job = Job(
+        MIX[0], workload, tmp_path / "script.py", tmp_path, tmp_path, MIB, timeout_seconds, 256 * MIB, cpus
+    )
     assert measure_command(job, [sys.executable, "-c", source], tmp_path).status == expected_status
 
 
@@ -113,6 +117,34 @@ def test_harness_runs_pinch_over_the_link(data_directory, tmp_path):
     measurements = load_results(tmp_path / "results.json").measurements
     assert len(measurements) == 8
     assert all(item.link_bytes > 0 for item in measurements if item.system != "local")
+
+
+@requires_cgroup
+@requires_link
+def test_main_job_ends_with_the_account_and_the_totals(data_directory, tmp_path):
+    (tmp_path / f"day-scale-0-seed-{DEFAULT_SEED}").symlink_to(data_directory)
+    output = run_module(
+        "benchmarks.main_job",
+        *(
+            "--scale",
+            0,
+            "--storage-nodes",
+            3,
+            "--link",
+            "lan",
+            "--runs",
+            "cell_cutouts.first",
+            "whiten_probe",
+        ),
+        *("--work-directory", tmp_path, "--scratch-directory", tmp_path),
+    )
+    shutil.rmtree(tmp_path / "real-scale-0-seed-1")
+    totals_pattern = r"total slowdown: day [0-9.]+, real [0-9.]+; geometric mean [0-9.]+; 0 failed"
+    assert re.fullmatch(totals_pattern, output.splitlines()[-1])
+    assert re.search(r"^slowdown +day +real$.*^ unpredicted .*^ agent ", output[-2000:], re.M | re.S)
+    local, mounted = load_results(tmp_path / "real.json").measurements
+    assert mounted.digest == local.digest and mounted.report["bytes_fetched"] > 0
+    assert mounted.cpu_seconds > mounted.report["cpu_seconds"]["agent"] > 0
 
 
 @requires_cgroup

@@ -4,7 +4,7 @@ import sys
 
 import h5py
 import numpy as np
-from result_digest import print_digest
+from study_io import print_digest
 
 with h5py.File(f"{sys.argv[1]}/recording.h5") as file:
     signal, onsets = file["signal"], file["onsets"][:]

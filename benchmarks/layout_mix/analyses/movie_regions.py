@@ -4,7 +4,7 @@ import sys
 
 import numpy as np
 import zarr
-from result_digest import print_digest
+from study_io import print_digest
 
 movie = zarr.open_array(f"{sys.argv[1]}/movie.zarr", mode="r")
 corners = np.random.default_rng(int(sys.argv[2])).integers(0, 512 - 24, (30, 2))

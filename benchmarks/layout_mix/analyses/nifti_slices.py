@@ -4,7 +4,7 @@ import sys
 
 import nibabel
 import numpy as np
-from result_digest import print_digest
+from study_io import print_digest
 
 series = nibabel.load(f"{sys.argv[1]}/bold.nii").dataobj
 print_digest([np.abs(np.fft.rfft(series[:, :, index, :]))[..., 1:30].sum(axis=2) for index in range(12, 60)])

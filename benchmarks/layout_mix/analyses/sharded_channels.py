@@ -4,7 +4,7 @@ import sys
 
 import numpy as np
 import zarr
-from result_digest import print_digest
+from study_io import print_digest
 
 signal = zarr.open_array(f"{sys.argv[1]}/signal.zarr", mode="r")
 spectra = []

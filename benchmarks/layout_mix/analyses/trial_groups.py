@@ -3,7 +3,7 @@
 import sys
 
 import h5py
-from result_digest import print_digest
+from study_io import print_digest
 
 with h5py.File(f"{sys.argv[1]}/trials.h5") as file:
     print_digest([(group.attrs["condition"], group["response"][:].mean()) for group in file.values()])

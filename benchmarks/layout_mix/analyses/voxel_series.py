@@ -4,7 +4,7 @@ import sys
 
 import nibabel
 import numpy as np
-from result_digest import print_digest
+from study_io import print_digest
 
 series = np.asanyarray(nibabel.load(f"{sys.argv[1]}/rest.nii").dataobj)
 voxels = np.random.default_rng(1).integers(0, series.shape[:3], (24, 3))

@@ -1,1 +1,0 @@
-"""First runs of loops whose read order is computed."""

@@ -1,0 +1,26 @@
+"""The idioms as a mix. No run finds another's trace, because each script has its idiom's name."""
+
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+from benchmarks.idioms.analyze import IDIOMS
+from benchmarks.mix import Kind
+from benchmarks.path_mix import PathRun, define_path_mix
+
+
+class IdiomRun(PathRun):
+    def stage_script(self, directory: Path) -> Path:
+        return shutil.copy(Path(__file__).with_name("analyze.py"), directory / f"{self.analysis}.py")
+
+
+def write_dataset(directory: Path, scale: float, seed: int) -> None:
+    subprocess.run(
+        [sys.executable, Path(__file__).with_name("generate.py"), directory, str(seed)], check=True
+    )
+
+
+IDIOM_MIX = define_path_mix(
+    tuple(IdiomRun(name, Kind.FIRST, name) for name in IDIOMS), write_dataset, default_seed=0
+)
