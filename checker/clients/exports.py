@@ -36,5 +36,5 @@ def inspect_version(load: Load, generator: random.Random) -> None:
         call_recorded("verify", *local_arguments)
         flip_bit(generator.choice(sorted(directory.rglob("*.bin"))), generator)
         call_recorded("verify", *local_arguments)
-        call_recorded("export", *local_arguments, "--overwrite")
+        call_recorded("export", *local_arguments, "--delete")
     shutil.rmtree(directory)

@@ -68,7 +68,7 @@ def export_over_another_version(workflow: Workflow) -> None:
     # The export is killed as soon as it has removed or replaced, or else created, this file.
     path = generator.choice(["array/020", "array/060", "only-1", ".pinch-export.partial"])
     inode = get_inode(path)
-    process = workflow.start_script(f"pinch export {new_version} copy --overwrite --processes 1")
+    process = workflow.start_script(f"pinch export {new_version} copy --delete --processes 1")
     wait_until(lambda: process.poll() is not None or get_inode(path) != inode, HANG_TIMEOUT_SECONDS, 0.002)
     signal_group(process.pid)
     process.communicate()
@@ -77,7 +77,7 @@ def export_over_another_version(workflow: Workflow) -> None:
     is_mixed = all(any(tree.get(path) != entry for path, entry in files.items()) for tree in trees.values())
     workflow.record_observation("a killed export mixes versions", is_mixed, False)
     version = generator.choice([old_version, new_version, new_version])
-    workflow.run_step("resumed export", f"pinch export {version} copy --overwrite --processes 1")
+    workflow.run_step("resumed export", f"pinch export {version} copy --delete --processes 1")
     files = describe_tree(copy)
     differences = sorted(
         path for path in files | trees[version] if files.get(path) != trees[version].get(path)

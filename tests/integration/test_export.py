@@ -74,11 +74,11 @@ def test_differing_files_are_replaced_only_on_request_and_symlinks_are_not_follo
     (destination / ("n" * 255)).symlink_to(outside / "target")
     before = describe_tree(tmp_path)
     result = cluster.run_pinch("export", label, destination, check=False)
-    assert (result.returncode, "3 existing path(s) differ" in result.stderr) == (1, True)
+    assert (result.returncode, "4 existing path(s) differ" in result.stderr) == (1, True)
     assert describe_tree(tmp_path) == before
 
     outside_before = describe_tree(outside)
-    cluster.run_pinch("export", label, destination, "--overwrite")
+    cluster.run_pinch("export", label, destination, "--delete", "--exclude", "unrelated")
     assert describe_tree(outside) == outside_before
     (destination / "unrelated").unlink()
     assert describe_tree(destination) == describe_tree(source)

@@ -263,8 +263,8 @@ def test_export_refuses_a_long_name_before_it_replaces_anything(cluster, tmp_pat
         for member in ("a", "notes/" + "x" * 300):
             archive.writestr(member, b"2")
     cluster.run_pinch("publish", f"zip://::{path}", name)
-    assert_refused(cluster, copy, "too long", name, copy, "--overwrite")
-    cluster.run_pinch("export", name, copy, "--overwrite", "--exclude", "x*")
+    assert_refused(cluster, copy, "too long", name, copy, "--delete")
+    cluster.run_pinch("export", name, copy, "--delete", "--exclude", "x*")
     assert (copy / "a").read_bytes() == b"2"
 
 

@@ -168,7 +168,7 @@ def test_commands_keep_follow_and_compare_links(cluster, source, tmp_path):
     assert cluster.run_pinch("verify", old.label, source, check=False).stdout == "modified  chain\n"
     new = cluster.publish_directory(source, old.label.partition("@")[0])
     assert cluster.run_pinch("diff", old.label, new.label).stdout == "modified  chain\n"
-    cluster.run_pinch("export", "--overwrite", new.label, tmp_path / "copy")
+    cluster.run_pinch("export", "--delete", new.label, tmp_path / "copy")
     assert read_tree(tmp_path / "copy") == read_tree(source)
 
 

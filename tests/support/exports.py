@@ -4,7 +4,6 @@ from pinch.tools.cluster.administration import call_cluster
 from pinch.tools.datasets.directory import create_selection
 from pinch.tools.datasets.export import export_selection
 from pinch.tools.datasets.fetcher import open_fetcher
-from pinch.tools.datasets.leftovers import ExportOptions
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.process_pool import ProcessPool
 
@@ -21,12 +20,19 @@ def describe_tree(directory):
 
 
 def export_version(
-    cluster, label, destination, process_count=1, report_progress=lambda *_: None, overwrites=False, path=b""
+    cluster,
+    label,
+    destination,
+    process_count=1,
+    report_progress=lambda *_: None,
+    deletes=False,
+    path=b"",
+    exclude=(),
 ):
     async def export(metadata):
         async with open_fetcher(metadata, label, 60) as fetcher:
-            selection = await create_selection(VersionTree(fetcher), path, (), bytes(destination))
+            selection = await create_selection(VersionTree(fetcher), path, exclude, bytes(destination))
             pool = ProcessPool(cluster.config, metadata, process_count)
-            return await export_selection(pool, selection, ExportOptions(overwrites), report_progress)
+            return await export_selection(pool, selection, deletes, report_progress)
 
     return call_cluster(export, cluster.config)

@@ -16,11 +16,11 @@ from pinch.cli._datasets import (
     show_progress,
     timeout_option,
 )
-from pinch.cli._output import print_json, quote_path, summarize_paths
+from pinch.cli._output import print_json
+from pinch.cli._removed_options import create_removed_option
 from pinch.model.names import format_size, parse_location
 from pinch.tools.datasets.directory import create_selection
 from pinch.tools.datasets.export import export_selection
-from pinch.tools.datasets.leftovers import ExportOptions
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.process_pool import ProcessPool
 
@@ -29,18 +29,16 @@ from pinch.tools.process_pool import ProcessPool
 @click.argument("location", metavar="NAME[@VERSION][/PATH]")
 @click.argument("directory", type=click.Path(file_okay=False), callback=refuse_empty_path)
 @click.option(
+    "--delete",
+    is_flag=True,
+    help="Replace files that differ, and remove every path that the version lacks, except excluded ones.",
+)
+@create_removed_option(
     "--overwrite",
-    is_flag=True,
-    help="Replace files whose content differs, and remove unchanged files of other versions.",
+    "--delete replaces files, but also removes your own unless you name them with --exclude",
+    "--delete",
 )
-@click.option(
-    "--delete", is_flag=True, help="Remove every path that the version lacks, except excluded ones and .git."
-)
-@click.option(
-    "--keep-extra",
-    is_flag=True,
-    help="Keep the paths that would remain of other versions, instead of refusing.",
-)
+@create_removed_option("--keep-extra", "name each path to keep with --exclude", "--exclude", "./PATH")
 @exclude_option
 @processes_option
 @timeout_option
@@ -48,17 +46,16 @@ from pinch.tools.process_pool import ProcessPool
 def command(
     location: str,
     directory: str,
-    overwrite: bool,
     delete: bool,
-    keep_extra: bool,
     exclude: tuple[str, ...],
     processes: int | None,
     timeout: float,
     as_json: bool,
 ) -> None:
-    """Copy a version, or the contents of its directory PATH, or its file PATH, into DIRECTORY.
+    """Make DIRECTORY exactly a version, or its directory PATH. If PATH is a file, copy it into DIRECTORY.
 
-    Every byte is verified. Data that is already there is kept, so running the command again resumes it.
+    Any other file in DIRECTORY is refused, unless it is excluded or --delete is given. Every byte is
+    verified. Data that is already there is kept, so running the command again resumes it.
     """
     reference, path = parse_location(location)
     started_at = time.monotonic()
@@ -66,13 +63,9 @@ def command(
     async def export_version(pool: ProcessPool, tree: VersionTree) -> None:
         selection = await create_selection(tree, path, exclude, os.fsencode(directory))
         with show_progress() as report_progress:
-            result = await export_selection(
-                pool, selection, ExportOptions(overwrite, delete, keep_extra), report_progress
-            )
+            result = await export_selection(pool, selection, delete, report_progress)
         version = tree.version
         print_unused_patterns(selection.exclusions.check_unused_patterns(version.label))
-        if paths := result.kept_paths:
-            click.echo(f"pinch: kept {summarize_paths(paths)}, which {version.label} lacks", err=True)
         changes = f"replaced {result.replaced_count} and removed {result.removed_count} path(s); "
         click.echo(
             f"pinch: exported {version.label}: {result.file_count} files, {format_size(result.size)}; "
@@ -86,7 +79,6 @@ def command(
                     "version": version.label,
                     "manifest_digest": version.manifest_digest,
                     **dataclasses.asdict(result),
-                    "kept_paths": list(map(quote_path, result.kept_paths)),
                 }
             )
 

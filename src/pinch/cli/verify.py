@@ -28,6 +28,7 @@ from pinch.tools.datasets.directory import (
     convert_os_errors,
     create_selection,
 )
+from pinch.tools.datasets.extra_paths import iterate_extra_paths, list_mount_points
 from pinch.tools.datasets.replicas import Problem, ProblemKind, verify_replicas
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.process_pool import ProcessPool
@@ -86,6 +87,7 @@ async def print_differences(
 ) -> Outcome:
     counts = {state.name.lower(): 0 for state in FileState if state != FileState.EQUAL}
     skipped_repositories: list[bytes] = []
+    mount_points = list_mount_points(selection.directory.path)
 
     def is_disposable_state(path: bytes) -> bool:
         """An output directory's state may have the only copy of a patch."""
@@ -94,8 +96,11 @@ async def print_differences(
             return name == OVERLAY_NAME and not list_partial_paths(parent)
         return False
 
+    def is_all_excluded(path: bytes) -> bool:
+        return not any(iterate_extra_paths(selection, path, mount_points))
+
     def print_difference(path: bytes, state: FileState) -> None:
-        if state == FileState.EQUAL or (state == FileState.EXTRA and selection.exclusions.is_excluded(path)):
+        if state == FileState.EQUAL or (state == FileState.EXTRA and is_all_excluded(path)):
             return
         if state == FileState.EXTRA and (is_git_repository(path) or is_disposable_state(path)):
             skipped_repositories.append(path)

@@ -53,6 +53,10 @@ class Selection(NamedTuple):
     size: int  # 0 if it is unknown.
     source_root: bytes  # `root` without symlinks.
 
+    @property
+    def is_directory(self) -> bool:
+        return self.root == self.directory.base
+
     def iterate_pieces(self) -> AsyncIterator[VersionPiece]:
         origin = Origin(self.source_root, self.root)
         return iterate_contained_pieces(self.tree, origin, self.exclusions.is_excluded)
@@ -67,7 +71,7 @@ async def create_selection(
 ) -> Selection:
     """If `root` is a file, it corresponds to the file of that name in `directory`."""
     _, source_root, entry = await tree.resolve_file(root)
-    if b".." in (names := root.split(b"/")):  # Other versions and --exclude are searched by this path.
+    if b".." in (names := root.split(b"/")):  # --exclude is matched against this path.
         index = len(names) - names[::-1].index(b"..")
         parent = (await tree.resolve_file(b"/".join(names[:index]))).path
         root = b"/".join(filter(None, [parent, *names[index:]]))

@@ -30,6 +30,6 @@ def list_obstacles(written_directories: Iterable[bytes], removed_paths: Iterable
         directories.add(parent := os.path.dirname(path))
         parent_status = os.stat(parent)
         is_restricted = parent_status.st_mode & stat.S_ISVTX and parent_status.st_uid != os.geteuid()
-        if os.path.ismount(path) or (is_restricted and not can_set_attributes(path)):
+        if is_restricted and not can_set_attributes(path):
             obstacles.append(path)
     return obstacles + [directory for directory in directories if not can_write_directory(directory)]

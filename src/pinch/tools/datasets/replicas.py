@@ -1,7 +1,6 @@
 """Has every node hash its replicas of a version's chunks. Nodes repair those that fail."""
 
 import asyncio
-import contextlib
 import itertools
 import time
 from collections.abc import Callable, Iterable
@@ -78,48 +77,6 @@ async def verify_replicas(
             verification.unchecked_nodes,
             count_machines(placement.members) == 1,
         )
-
-
-async def find_unconfirmed_chunks(
-    metadata: MetadataClient, fetcher: ChunkFetcher, references: Iterable[ChunkReference]
-) -> set[ChunkReference]:
-    """Return the `references` of which no node has a valid replica. One answer for each is sufficient."""
-    pending = set(references)
-
-    async def confirm_chunks(work: tuple[str, list[ChunkReference]]) -> None:
-        for batch in split_into_batches(
-            (item for item in work[1] if item in pending), MAX_VERIFICATION_BYTES
-        ):
-            result = await capture_error(_verify_batch(fetcher, work[0], batch))
-            if isinstance(result, AuthorizationError):
-                raise result
-            if isinstance(result, PinchError):
-                return
-            pending.difference_update(set(batch).difference(result.damaged, result.missing))
-            if not pending:
-                raise _AllChunksConfirmedError
-
-    previous = None
-    while pending:  # Chunks that have moved during the verification are sought again.
-        placement = await fetch_placement(metadata)
-        chunks_by_address: dict[str, list[ChunkReference]] = {}
-        for reference in pending:
-            if not previous or _describe_holders(previous, reference) != _describe_holders(
-                placement, reference
-            ):
-                for index in placement.get_group(reference.digest).holders:
-                    if (member := placement.members[index]).is_live:
-                        chunks_by_address.setdefault(member.address, []).append(reference)
-        if not chunks_by_address:
-            break
-        with contextlib.suppress(_AllChunksConfirmedError):
-            await run_for_each(confirm_chunks, chunks_by_address.items(), NODE_CONCURRENCY)
-        previous = placement
-    return pending
-
-
-class _AllChunksConfirmedError(Exception):
-    """Cancels the requests to nodes that have yet to answer."""
 
 
 async def _verify_batch(
