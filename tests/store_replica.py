@@ -15,6 +15,7 @@ from aiohttp import web
 
 from pinch.common.errors import UnavailableError
 from pinch.server.metadata.store.interface import Transaction
+from pinch.server.metadata.store.records import RecordClient
 from pinch.server.metadata.store.replicated import EtcdStore
 from pinch.server.metadata.store.settings import MemberSettings
 
@@ -64,8 +65,16 @@ def create_application(settings, http_port, bootstrap=False, before_join=None):
 
     async def sync_database():
         """Apply every acknowledged write. etcd commits its database's open batch before it hashes."""
-        await store.get("key")
+        await store._get_supervisor().records.commit_barrier()
         return await store._get_supervisor().gateway.call("maintenance/hash", {}, dict)
+
+    async def get_own_revision(key):
+        """Return the key's revision in this member's copy, without a peer's confirmation."""
+        gateway = store._get_supervisor().gateway
+        (record,) = await RecordClient(gateway, settings.name, str).read_range(
+            key.encode(), key.encode() + b"\0"
+        )
+        return record.revision
 
     async def compact_history():
         gateway = store._get_supervisor().gateway
@@ -74,6 +83,7 @@ def create_application(settings, http_port, bootstrap=False, before_join=None):
 
     operations = {
         "compact_history": compact_history,
+        "get_own_revision": get_own_revision,
         "sync_database": sync_database,
         "get": store.get,
         "get_range": store.get_range,

@@ -28,7 +28,7 @@ async def damage_revision(cluster, key):  # noqa: F811
         await cluster.call("a", "commit", {}, {"marker": ""})
         await cluster.call("c", "sync_database")
         flip_revision_bit(get_database(cluster, "c"), key.encode())
-        revisions = [(await read_record(cluster, name, key)).revision for name in "ca"]
+        revisions = [await cluster.call(name, "get_own_revision", key) for name in "ca"]
         return revisions if revisions[0] != revisions[1] else None
 
     return await wait_until(flip_bit_of_current_page)
@@ -92,11 +92,27 @@ def test_etcd_that_is_too_old_to_join_names_the_remedy():
     assert "upgrade this one's" in str(EtcdExitedError(1, line))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="reads are not confirmed")
 async def test_damaged_member_answers_no_read_from_its_own_copy(cluster):  # noqa: F811
     (key,) = await write_keys(cluster, "key", 1)
-    for _ in range(20):  # etcd may have copied the page just before a flip.
-        await wait_until(lambda: cluster.call("a", "commit", {}, {"marker": ""}))
+    _, revision = await damage_revision(cluster, key)
+    assert [(await read_record(cluster, name, key)).revision for name in "abc"] == [revision] * 3
+    assert await cluster.call("c", "get_own_revision", key) == revision  # It has replaced its copy.
+
+
+async def test_damaged_member_that_has_missed_a_write_does_not_read_the_previous_state(cluster):  # noqa: F811
+    """Its copy equals the peers' at its own revision, and the write's confirmation does not reach it."""
+    await write_keys(cluster, "key", 1)
+    for _ in range(3):  # etcd may have copied the page just before a flip.
         await wait_until(lambda: cluster.call("c", "sync_database"))
-        flip_revision_bit(get_database(cluster, "c"), key.encode())
-        assert await read_record(cluster, "c", key) == await read_record(cluster, "a", key)
+        flip_revision_bit(get_database(cluster, "c"), b"receipts/a/63")
+    await cluster.call("a", "set_unreachable", ["c"])
+    (key,) = await write_keys(cluster, "later", 1)
+    assert await read_record(cluster, "c", key) is not None
+
+
+async def test_reads_continue_with_either_peer_paused(cluster):  # noqa: F811
+    (key,) = await write_keys(cluster, "key", 1)
+    for name in "bc":
+        cluster.pause(name)
+        assert await read_record(cluster, "a", key) is not None
+        cluster.resume(name)

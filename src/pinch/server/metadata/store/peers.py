@@ -89,8 +89,32 @@ class ConfirmOutcome(msgspec.Struct, tag=True):
     """The sender's, if it has proposed the transaction."""
 
 
+class HashPage(msgspec.Struct, tag=True):
+    """Returns the PageDigest of the receiver's first `limit` records in [start, end)."""
+
+    start: bytes
+    end: bytes
+    limit: int
+    revision: int
+    """0 means the receiver's latest."""
+    min_revision: int
+
+
+class PageDigest(msgspec.Struct):
+    revision: int
+    """0 if the receiver has applied the log, but lacks the requested revision."""
+    digest: bytes
+
+
 PeerRequest = (
-    GetReport | StopNotice | AddLearner | CommitBarrier | PromoteLearner | SummarizeCopy | ConfirmOutcome
+    GetReport
+    | StopNotice
+    | AddLearner
+    | CommitBarrier
+    | PromoteLearner
+    | SummarizeCopy
+    | ConfirmOutcome
+    | HashPage
 )
 
 
@@ -113,7 +137,7 @@ class PeerClient:
         await asyncio.gather(*self._report_tasks, return_exceptions=True)
 
     async def send_request(self, name: str, request: PeerRequest, result_type: type[T]) -> T:
-        is_query = isinstance(request, GetReport | ConfirmOutcome)
+        is_query = isinstance(request, GetReport | ConfirmOutcome | HashPage)
         timeout_seconds = REPORT_TIMEOUT_SECONDS if is_query else CHANGE_TIMEOUT_SECONDS
         try:
             async with asyncio.timeout(timeout_seconds):

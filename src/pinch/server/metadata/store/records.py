@@ -7,6 +7,7 @@ fails the comparison and reads the outcome from the receipt.
 
 etcd's own linearizable reads can be stale after a process pause (3.4.20 to 3.4.41, and early 3.5 and 3.6).
 So a read waits for a *barrier*, a log entry that changes nothing, and then reads the local copy.
+A peer confirms each outcome (see `confirmation`) and each page that is read (see `read_confirmation`).
 """
 
 import asyncio
@@ -51,10 +52,17 @@ class _KeyValue(msgspec.Struct):
     mod_revision: int = 0
 
 
-class _RangeResponse(msgspec.Struct):
+class Page(msgspec.Struct):
     header: Header = msgspec.field(default_factory=Header)
     kvs: list[_KeyValue] = []
     more: bool = False
+
+
+PageConfirmer = Callable[[str, dict[str, Any], int, Callable[[], Awaitable[Page]]], Awaitable[Page]]
+
+
+class _BarrierResponse(msgspec.Struct):
+    header: Header
 
 
 class _NestedResponse(msgspec.Struct):
@@ -63,7 +71,7 @@ class _NestedResponse(msgspec.Struct):
 
 
 class _OperationResponse(msgspec.Struct):
-    response_range: _RangeResponse = msgspec.field(default_factory=_RangeResponse)
+    response_range: Page = msgspec.field(default_factory=Page)
     response_txn: _NestedResponse = msgspec.field(default_factory=_NestedResponse)
 
 
@@ -86,16 +94,20 @@ class RecordClient:
         member_name: str,
         get_incarnation: Callable[[], str],
         confirm_outcome: Callable[[str, bytes, int], Awaitable[None]] | None = None,
+        confirm_page: PageConfirmer | None = None,
     ) -> None:
         """get_incarnation identifies the serving etcd process, or raises UnavailableError if none serves.
 
         confirm_outcome gets the incarnation, the receipt's key and the revision of each transaction.
+        confirm_page is ReadConfirmer.confirm_page.
         """
         self._confirm_outcome = confirm_outcome
+        self._confirm_page = confirm_page
         self._get_incarnation = get_incarnation
         self._gateway = gateway
         self._barrier_lock = asyncio.Lock()
         self._last_started_barrier = self._last_applied_barrier = 0
+        self._barrier_revision = 0  # This member's, when it applied the last barrier.
         self._free_receipts: asyncio.LifoQueue[_Receipt] = asyncio.LifoQueue()
         for index in range(MAX_CONCURRENT_COMMITS):
             key = _RECEIPT_PREFIX + f"{member_name}/{index}".encode()
@@ -106,11 +118,22 @@ class RecordClient:
         if end == b"\0":  # The range holds only the empty key, but etcd would take it for "all keys".
             return []
         async with _limit_duration():
-            await self._wait_for_barrier()
+            min_revision = await self._wait_for_barrier()
 
-        async def read_page(request: dict[str, Any]) -> _RangeResponse:
+        async def read_page(request: dict[str, Any]) -> Page:
+            async def read_own_page() -> Page:
+                page = await self._call_with_retries("kv/range", request, Page)
+                page.header.revision = request.get("revision", page.header.revision)  # etcd gives the latest.
+                return page
+
             async with _limit_duration():
-                return await self._call_with_retries("kv/range", request, _RangeResponse)
+                if self._confirm_page is None:
+                    return await read_own_page()
+                incarnation = self._get_incarnation()
+                page = await self._confirm_page(incarnation, request, min_revision, read_own_page)
+                if self._get_incarnation() != incarnation:
+                    raise UnavailableError("etcd has restarted during the read")
+                return page
 
         return [
             Record(key.decode(), value, revision)
@@ -144,7 +167,7 @@ class RecordClient:
 
     async def rename_record(self, key: str, new_key: str) -> None:
         """Rename key, if it exists. Only for a member that is the only voter, and does not serve yet."""
-        response = await self._gateway.call("kv/range", {"key": key.encode()}, _RangeResponse)
+        response = await self._gateway.call("kv/range", {"key": key.encode()}, Page)
         for item in response.kvs:
             put = _create_put(new_key.encode(), _decode_value(item))
             await self._gateway.call(
@@ -161,7 +184,7 @@ class RecordClient:
         for keys in (receipts, *({"key": key.encode()} for key in renamed_keys)):
             request = {**keys, **options, "serializable": True, "keys_only": True}
             try:
-                if (await self._gateway.call("kv/range", request, _RangeResponse, timeout_seconds=30)).kvs:
+                if (await self._gateway.call("kv/range", request, Page, timeout_seconds=30)).kvs:
                     return True
             except UnavailableError as error:
                 if "has been compacted" in str(error):
@@ -180,20 +203,22 @@ class RecordClient:
         With revision 0, each page is read at the latest revision.
         """
 
-        async def read_page(request: dict[str, Any]) -> _RangeResponse:
+        async def read_page(request: dict[str, Any]) -> Page:
             request = request | {"revision": str(revision)}
-            return await self._gateway.call("kv/range", request, _RangeResponse, timeout_seconds=30)
+            return await self._gateway.call("kv/range", request, Page, timeout_seconds=30)
 
         return _iterate_range(read_page, b"\0", b"\0", is_snapshot=False)
 
-    async def _wait_for_barrier(self) -> None:
-        """Wait until this member applies a barrier sent after this call. Concurrent reads share one."""
+    async def _wait_for_barrier(self) -> int:
+        """Return this member's revision at a barrier sent after this call. Concurrent reads share one."""
         last_earlier_barrier = self._last_started_barrier
         async with self._barrier_lock:
             if self._last_applied_barrier <= last_earlier_barrier:
                 self._last_started_barrier += 1
-                await self._call_with_retries("kv/deleterange", _BARRIER_REQUEST, dict)
+                response = await self._call_with_retries("kv/deleterange", _BARRIER_REQUEST, _BarrierResponse)
+                self._barrier_revision = response.header.revision
                 self._last_applied_barrier = self._last_started_barrier
+            return self._barrier_revision
 
     async def _apply_operations(
         self, comparisons: list[dict[str, Any]], create_operations: Callable[[bytes], list[dict[str, Any]]]
@@ -258,7 +283,7 @@ class RecordClient:
 
 
 async def _iterate_range(
-    read_page: Callable[[dict[str, Any]], Awaitable[_RangeResponse]],
+    read_page: Callable[[dict[str, Any]], Awaitable[Page]],
     start: bytes,
     end: bytes,
     is_snapshot: bool,
@@ -282,7 +307,7 @@ async def _iterate_range(
             return
         request["key"] = response.kvs[-1].key + b"\0"
         if is_snapshot:
-            request.setdefault("revision", str(response.header.revision))
+            request.setdefault("revision", response.header.revision)
 
 
 @contextlib.asynccontextmanager
@@ -317,6 +342,12 @@ def _create_put(key: bytes, value: bytes) -> dict[str, Any]:
 
 def _create_value_header(key: bytes, value: bytes) -> bytes:
     return bytes([FORMAT_VERSION]) + zlib.crc32(value, zlib.crc32(key)).to_bytes(4, "little")
+
+
+def verify_page(page: Page) -> None:
+    """Raise CorruptRecordError if a record fails its checksum."""
+    for item in page.kvs:
+        _decode_value(item)
 
 
 def _decode_value(item: _KeyValue) -> bytes:

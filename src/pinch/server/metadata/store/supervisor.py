@@ -36,6 +36,7 @@ from pinch.server.metadata.store.peers import (
     CommitBarrier,
     ConfirmOutcome,
     GetReport,
+    HashPage,
     PeerClient,
     PeerRequest,
     PromoteLearner,
@@ -50,6 +51,7 @@ from pinch.server.metadata.store.process import (
     wait_until,
 )
 from pinch.server.metadata.store.quota import CHECK_INTERVAL_SECONDS, reclaim_space
+from pinch.server.metadata.store.read_confirmation import ReadConfirmer
 from pinch.server.metadata.store.records import CorruptRecordError, RecordClient
 from pinch.server.metadata.store.settings import JoinHook, MemberSettings
 from pinch.server.metadata.store.wal import EMPTY_POSITION, LogPosition, LogTail
@@ -76,8 +78,13 @@ class Supervisor:
         self._listener = ClientListener()
         self.gateway = EtcdGateway(self._listener.url, self._listener.tls_context)
         self._confirmer = OutcomeConfirmer(settings, peers, self.gateway, self._report_corruption)
+        self._read_confirmer = ReadConfirmer(settings, peers, self.gateway, self._report_corruption)
         self.records = RecordClient(
-            self.gateway, settings.name, self._get_serving_incarnation, self._confirmer.confirm_outcome
+            self.gateway,
+            settings.name,
+            self._get_serving_incarnation,
+            self._confirmer.confirm_outcome,
+            self._read_confirmer.confirm_page,
         )
         self.state = StoreState("waiting")
         self.corruption: CorruptRecordError | None = None
@@ -146,9 +153,11 @@ class Supervisor:
         if isinstance(request, StopNotice):
             self._stop_notice = request
             return None
-        if isinstance(request, ConfirmOutcome):
+        if isinstance(request, ConfirmOutcome | HashPage):
             if not self._is_voter:
                 raise UnavailableError(f"metadata replica {self._settings.name} is not a voter")
+            if isinstance(request, HashPage):
+                return await self._read_confirmer.handle_request(request)
             return await self._confirmer.handle_request(self._incarnation, request)
         if isinstance(request, SummarizeCopy):
             if request.incarnation != self._incarnation:
