@@ -6,6 +6,8 @@ import signal
 
 import click
 
+from pinch.cli._urls import refuse_url_arguments
+
 
 class LazyGroup(click.Group):
     """Imports only the subcommand that runs, which keeps a worker's start-up time and memory low."""
@@ -34,6 +36,7 @@ class LazyGroup(click.Group):
         finally:
             signal.pthread_sigmask(signal.SIG_SETMASK, mask)
         command.short_help = command.get_short_help_str(limit=200)  # Wrap it, rather than cut it off.
+        refuse_url_arguments(command)
         return command
 
 

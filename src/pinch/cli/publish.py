@@ -1,7 +1,8 @@
 """`pinch publish`."""
 
-import re
+import os
 from pathlib import Path
+from urllib.parse import unquote_to_bytes
 
 import click
 
@@ -13,6 +14,7 @@ from pinch.cli._datasets import (
 )
 from pinch.cli._publishing import into_option, overwrite_option, publish_and_print
 from pinch.cli._removed_options import create_removed_option
+from pinch.cli._urls import URL_PATTERN
 from pinch.common.config import load_client_config
 from pinch.common.errors import UsageError
 from pinch.model.names import parse_reference
@@ -24,8 +26,6 @@ from pinch.tools.publisher.publish import PublishOptions
 from pinch.tools.publisher.source import Source
 from pinch.tools.publisher.virtual_datasets import check_published_output
 from pinch.worker.ipc.enclosing_run import pin_reference
-
-URL_PATTERN = re.compile(r"(?!file://)[a-z][a-z0-9+.-]*://")
 
 
 def parse_derivation(
@@ -45,6 +45,16 @@ def parse_derivation(
         raise UsageError("--remove cannot remove the root directory: publish without --base")
     directory = b"" if into is None else parse_version_path(into, "--into")
     return Derivation(base_version, directory, removed_paths, overwrite)
+
+
+def convert_file_url(location: str) -> str:
+    """Return the path of a file:// URL, and any other `location` as it is."""
+    scheme, separator, path = location.partition("://")
+    if not separator or scheme.lower() != "file":
+        return location
+    if not path.startswith("/"):
+        raise UsageError(f"invalid SOURCE {location!r}: expected file:///PATH, without a host")
+    return os.fsdecode(unquote_to_bytes(os.fsencode(path)))
 
 
 @click.command()
@@ -109,15 +119,16 @@ def command(
     if exclude and not locations:
         raise UsageError("--exclude applies to SOURCE, not to the paths of --remove")
     prefix = derivation.directory if derivation else b""
+    location = convert_file_url(locations[0]) if locations else None
     source: Source
-    if not locations:
+    if location is None:
         source = EmptySource()
-    elif URL_PATTERN.match(locations[0]):
+    elif URL_PATTERN.match(location):
         from pinch.tools.publisher.remote_source import RemoteSource
 
-        source = RemoteSource(locations[0], exclude, include_git, prefix, timeout, allow_hard_links)
-    elif path := locations[0].removeprefix("file://"):
-        source = LocalSource(Path(path), exclude, include_git, allow_hard_links, prefix)
+        source = RemoteSource(location, exclude, include_git, prefix, timeout, allow_hard_links)
+    elif location:
+        source = LocalSource(Path(location), exclude, include_git, allow_hard_links, prefix)
     else:  # An unset shell variable must not mean the working directory.
         raise UsageError("invalid SOURCE: the path is empty")
     options = PublishOptions(
