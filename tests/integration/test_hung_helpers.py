@@ -13,11 +13,11 @@ SHORT_TIMEOUTS = """
     import os, threading, time
     from pinch.worker.agent.reads import ReadTracker
     from pinch.worker.mount.fuse import deadlocks
-    from pinch.worker.mount import lifetime
-    from pinch.worker.mount.read_counts import CountingReader
+    from pinch.worker.mount import run_server
+    from pinch.worker.client.reader import VersionReader
     from pinch.worker.run import spin_meter
 
-    lifetime.SAVE_INTERVAL_SECONDS = 0.1
+    run_server.SAVE_INTERVAL_SECONDS = 0.1
     deadlocks.MAX_CHECK_COUNT = 20
 
     def spin(*arguments):
@@ -43,8 +43,8 @@ def start_analysis(cluster, tmp_path, injected_code):
     ("injected_code", "expected_notice"),
     [
         ("spin_meter.TICKS_PER_SECOND = 5; ReadTracker.add_miss = spin", "the agent was killed"),
-        ("spin_meter.TICKS_PER_SECOND = 1; CountingReader.read = spin", "the mount server was killed"),
-        ("CountingReader.read = lambda *arguments: threading.Event().wait()", "requests were deadlocked"),
+        ("spin_meter.TICKS_PER_SECOND = 1; VersionReader.read = spin", "the mount server was killed"),
+        ("VersionReader.read = lambda *arguments: threading.Event().wait()", "requests were deadlocked"),
     ],
     ids=["spinning agent", "spinning request", "deadlocked request"],
 )

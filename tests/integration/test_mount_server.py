@@ -17,7 +17,7 @@ from pinch.worker.ipc.channel import Channel
 from pinch.worker.ipc.messages import GetPage
 from pinch.worker.mount.mountpoint import MNT_DETACH, detach_mount, libc
 from pinch.worker.mount.processes import read_start_time
-from pinch.worker.mount.read_counts import CountingReader
+from pinch.worker.mount.standalone.read_counts import CountingReader
 from tests.faults.test_living_readers import remove_by_force
 from tests.integration.test_default_paths import start_shell_run, start_standing_worker
 from tests.integration.test_failure_propagation import start_shell

@@ -278,9 +278,9 @@ def test_analysis_may_end_before_the_mount_server_has_attached(cluster, version,
     code = """
         import time
         from pinch.cli import main
-        from pinch.worker.mount import server
-        attach = server.CountingReader
-        server.CountingReader = lambda *arguments: time.sleep(1) or attach(*arguments)
+        from pinch.worker.mount import run_server
+        attach = run_server.VersionReader
+        run_server.VersionReader = lambda *arguments: time.sleep(1) or attach(*arguments)
         main()
     """
     command = [sys.executable, write_script(tmp_path, code), "run", version.label, "--", "true"]

@@ -15,6 +15,7 @@ import zarr
 
 from pinch.worker.mount.mountpoint import is_mounted
 from pinch.worker.mount.processes import read_start_time
+from pinch.worker.mount.standalone import guard
 from tests.integration.test_mount_command import get_helpers, start_mount
 from tests.libraries.launching import create_variables
 from tests.support.cluster import PINCH_COMMAND
@@ -70,7 +71,7 @@ def kill_process(process):
 
 def list_agents(server):
     running_children = [child for child in server.children() if child.status() != "zombie"]
-    return [child for child in running_children if "pinch.worker.mount.guard" not in child.cmdline()]
+    return [child for child in running_children if guard.__name__ not in child.cmdline()]
 
 
 @for_both_zarr_versions

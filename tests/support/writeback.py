@@ -7,11 +7,11 @@ import struct, threading
 from pinch.worker.mount.fuse import kernel
 from pinch.worker.mount.server import FuseServer
 FUSE_WRITE_CACHE, WRITE_FLAGS_OFFSET = 1, kernel.IN_HEADER.size + 20
-answer_request, invalidate_pages = FuseServer._answer_request, FuseServer._invalidate_pages
+answer_request, write_back_pages = FuseServer._answer_request, FuseServer._write_back_pages
 is_requested = threading.Event()
 def request_writeback(server, node_id):
     is_requested.set()
-    invalidate_pages(server, node_id)
+    write_back_pages(server, node_id)
     is_requested.clear()
 def delay_writeback(server, buffer, length):
     is_write = kernel.IN_HEADER.unpack_from(buffer)[0] == kernel.Opcode.WRITE
@@ -20,5 +20,5 @@ def delay_writeback(server, buffer, length):
         while not (server._writes.is_closed or is_requested.wait(0.01)):
             pass
     answer_request(server, buffer, length)
-FuseServer._answer_request, FuseServer._invalidate_pages = delay_writeback, request_writeback
+FuseServer._answer_request, FuseServer._write_back_pages = delay_writeback, request_writeback
 """

@@ -8,8 +8,8 @@ from urllib.parse import unquote_to_bytes
 
 import msgspec
 
-from pinch.worker.outputs.directory import OutputDirectory, State
 from pinch.worker.outputs.snapshot import STATE_DIRECTORY_NAME, has_unfinished_writes
+from pinch.worker.outputs.state import State, load_state
 
 EXPORT_MARKER_NAME = b".pinch-export.partial"  # In the destination of an export that has not finished.
 PARTIAL_NAME_PATTERN = re.compile(rb"\.pinch-([0-9a-f]{24}|export)\.partial\Z")
@@ -71,7 +71,7 @@ def load_output_state(directory: bytes) -> State | None:
             "unfinished writes aside with `pinch run DATASET@VERSION --output-directory DIRECTORY true`"
         )
     try:
-        return OutputDirectory(os.fsdecode(directory), None, False).load_state()
+        return load_state(os.fsdecode(directory))
     except (OSError, msgspec.DecodeError) as error:
         raise OutputError(f"it is an output directory whose state cannot be read: {error}") from None
 

@@ -14,7 +14,7 @@ from pinch.tools.publisher.path_filter import is_git_repository
 from pinch.tools.publisher.result_merge import iterate_files
 from pinch.tools.publisher.save_history import BaseHistory
 from pinch.tools.publisher.source import create_source_error
-from pinch.worker.outputs.directory import Change
+from pinch.worker.outputs.state import Change
 
 
 class DeletionChecker:

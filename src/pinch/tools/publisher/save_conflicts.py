@@ -22,7 +22,8 @@ from pinch.tools.publisher.table_parts import (
     can_replace_part,
     get_part_kind,
 )
-from pinch.worker.outputs.directory import SAVE_MARKER_PREFIX
+
+SAVE_MARKER_PREFIX = "saved-"
 
 
 class Replacement(NamedTuple):

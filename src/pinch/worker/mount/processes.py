@@ -44,15 +44,6 @@ class ProcessSet:
                 # A shell keeps no array open, and each command that it runs begins as its fork.
                 self._add_process(pid, 0 if status["Name"] in SHELL_NAMES else hash_image(pid))
 
-    def add_processes(self, table: ProcessTable) -> None:
-        with self._lock:
-            self._table |= table
-
-    def has_running_member(self, ignored_pids: set[int]) -> bool:
-        """Unlike `list_running`, this does not search for forks."""
-        table = self._table.copy()
-        return any(read_start_time(pid) == table[pid][0] for pid in table.keys() - ignored_pids)
-
     def list_running(self) -> list[int]:
         """Replace each member that has exited by its forks, which inherit its arrays without any request."""
         self.thread_ids.clear()

@@ -3,7 +3,6 @@
 from msgspec.structs import replace
 
 from pinch.common.errors import UsageError
-from pinch.worker.outputs.directory import OutputDirectory, State
 from pinch.worker.outputs.record import (
     OUTPUT_RECORD_NAME,
     RESULTS_RECORD_NAME,
@@ -11,6 +10,7 @@ from pinch.worker.outputs.record import (
     load_record,
     write_record,
 )
+from pinch.worker.outputs.state import State, load_state
 from pinch.worker.reports.history import iterate_runs
 
 
@@ -24,13 +24,15 @@ def summarize_writer(state: State) -> RunSummary:
 
 def record_adoption(directory: str) -> None:
     """`directory` is a results directory, or a locked output directory without unfinished writes."""
-    state = OutputDirectory(directory, None, False).load_state()
+    state = load_state(directory)
     record_name = OUTPUT_RECORD_NAME if state else RESULTS_RECORD_NAME
     record = load_record(directory, record_name)
     if state and not (record and record.run.run_id == state.writer_run_id):
         run = summarize_writer(state)
     elif record:
         run = record.run
+        if state:  # The user may have stated further ones.
+            run = replace(run, input_versions=run.input_versions | state.input_versions)
     else:
         raise UsageError(
             f"cannot adopt {directory}: no run has ended there, so its inputs are unknown. "

@@ -2,7 +2,7 @@
 
 A mount's first change makes a snapshot of the directory from hard links, and the overlay copies a linked file
 before it changes it. A run that ends well deletes the snapshot. Any other is rolled back to it, in steps that
-can be repeated after a crash.
+can be repeated after a crash. An adoption moves a failed run's content back with the same steps.
 """
 
 import contextlib
@@ -17,17 +17,48 @@ STATE_DIRECTORY_NAME = ".pinch-overlay"
 SNAPSHOT_NAME = "unfinished"
 RESTORING_NAME = "restoring"  # The snapshot, once the failed run's content has been moved away.
 FAILED_NAME = "failed"  # That content, until it has its final name.
-TEMPORARY_NAME = "temporary"  # A snapshot to which nothing is rolled back.
+ADOPTING_NAME = "adopting"  # A failed run's content that the user has accepted.
+ADOPTED_NAME = "adopted"  # The same, once the content that it replaces has been moved away.
+REPLACED_NAME = "replaced"  # That content, until it has its final name.
+TEMPORARY_NAME = "discarded"  # A snapshot that is being created or deleted.
+KILLED_MOUNT_NAME = "temporary"  # The snapshot that a killed `pinch mount` of an earlier release has left.
 FICLONE = 0x40049409
 
 
 def has_unfinished_writes(output_directory: str | bytes | os.PathLike[str]) -> bool:
     """Whether a run that has failed, was killed or is still running has written to `output_directory`."""
-    state_directory = f"{os.fsdecode(output_directory)}/{STATE_DIRECTORY_NAME}"
-    return any(os.path.exists(f"{state_directory}/{name}") for name in (SNAPSHOT_NAME, RESTORING_NAME))
+    names = (SNAPSHOT_NAME, RESTORING_NAME, ADOPTING_NAME, ADOPTED_NAME)
+    return _has_any(os.fsdecode(output_directory), names)
+
+
+def is_rollback_interrupted(output_directory: str) -> bool:
+    return _has_any(output_directory, (FAILED_NAME, RESTORING_NAME))
+
+
+def _has_any(output_directory: str, names: tuple[str, ...]) -> bool:
+    return any(os.path.exists(f"{output_directory}/{STATE_DIRECTORY_NAME}/{name}") for name in names)
+
+
+def list_failed_directories(output_directory: str) -> list[str]:
+    """Return the directories to which the writes of failed runs were moved, the oldest first."""
+    state_directory = f"{output_directory}/{STATE_DIRECTORY_NAME}"
+    names = sorted(name for name in os.listdir(state_directory) if name.startswith(f"{FAILED_NAME}-"))
+    return [f"{state_directory}/{name}" for name in names]
+
+
+def find_failed_origin(path: str) -> str | None:
+    """If `path` is as `restore_snapshot` has left it, return the output directory of that call."""
+    state_directory, name = os.path.split(path)
+    if os.path.basename(state_directory) == STATE_DIRECTORY_NAME and name.startswith(f"{FAILED_NAME}-"):
+        with contextlib.suppress(OSError):
+            is_unused = not os.listdir(f"{path}/{STATE_DIRECTORY_NAME}/{SNAPSHOT_NAME}")
+            if is_unused and not list_failed_directories(path):
+                return os.path.dirname(state_directory)
+    return None
 
 
 def create_snapshot(output_directory: str) -> None:
+    """Later writes are unfinished until `delete_snapshot`."""
     state_directory = f"{output_directory}/{STATE_DIRECTORY_NAME}"
     temporary_directory = f"{state_directory}/{TEMPORARY_NAME}"
     remove_tree(temporary_directory)
@@ -38,12 +69,7 @@ def create_snapshot(output_directory: str) -> None:
         for path in paths:
             link_tree(f"{output_directory}/{path}", f"{temporary_directory}/{path}")
         sync_content_directories(temporary_directory)
-
-
-def mark_unfinished(output_directory: str) -> None:
-    """Make the snapshot from `create_snapshot` the one that is restored, unless it is deleted first."""
-    state_directory = f"{output_directory}/{STATE_DIRECTORY_NAME}"
-    os.rename(f"{state_directory}/{TEMPORARY_NAME}", f"{state_directory}/{SNAPSHOT_NAME}")
+    os.rename(temporary_directory, f"{state_directory}/{SNAPSHOT_NAME}")
     sync_content_directories(output_directory)
 
 
@@ -59,23 +85,46 @@ def delete_snapshot(output_directory: str) -> None:
 def restore_snapshot(output_directory: str) -> str:
     """Return the directory that now has the content which the failed run left."""
     state_directory = f"{output_directory}/{STATE_DIRECTORY_NAME}"
-    snapshot, restoring, failed = (
-        f"{state_directory}/{name}" for name in (SNAPSHOT_NAME, RESTORING_NAME, FAILED_NAME)
-    )
-    if os.path.exists(snapshot):
-        # With an empty snapshot, `failed` is itself an output directory that has unfinished writes.
-        os.makedirs(f"{failed}/{STATE_DIRECTORY_NAME}/{SNAPSHOT_NAME}", 0o700, exist_ok=True)
-        move_content(output_directory, failed)
-        os.rename(snapshot, restoring)
+    if _has_any(output_directory, (SNAPSHOT_NAME,)):
+        # With an empty snapshot, it is itself an output directory that has unfinished writes.
+        marker = f"{state_directory}/{FAILED_NAME}/{STATE_DIRECTORY_NAME}/{SNAPSHOT_NAME}"
+        os.makedirs(marker, 0o700, exist_ok=True)
+    path = _exchange_content(output_directory, SNAPSHOT_NAME, RESTORING_NAME, FAILED_NAME)
+    return path or max(list_failed_directories(output_directory), default=output_directory)
+
+
+def begin_adoption(output_directory: str, failed_directory: str) -> None:
+    """Commit to `failed_directory` as the new content. Whoever locks the directory next completes that."""
+    state_directory = f"{output_directory}/{STATE_DIRECTORY_NAME}"
+    os.rename(failed_directory, f"{state_directory}/{ADOPTING_NAME}")
+    sync_path(state_directory)
+
+
+def complete_adoption(output_directory: str) -> str | None:
+    """Return the directory that now has the earlier content, if there was any and an adoption had begun."""
+    if not _has_any(output_directory, (ADOPTING_NAME, ADOPTED_NAME)):
+        return None
+    return _exchange_content(output_directory, ADOPTING_NAME, ADOPTED_NAME, REPLACED_NAME)
+
+
+def _exchange_content(output_directory: str, new_name: str, moving_name: str, old_name: str) -> str | None:
+    """Move the content to `old_name` with a suffix, and that of `new_name` into its place.
+
+    `new_name` becomes `moving_name` between the two. Return None if this call has named no directory.
+    """
+    state_directory = f"{output_directory}/{STATE_DIRECTORY_NAME}"
+    new, moving, old = (f"{state_directory}/{name}" for name in (new_name, moving_name, old_name))
+    if os.path.exists(new):
+        if list_content(output_directory) or os.path.exists(old):
+            os.makedirs(f"{old}/{STATE_DIRECTORY_NAME}", 0o700, exist_ok=True)
+            move_content(output_directory, old)
+        os.rename(new, moving)
         sync_path(state_directory)
-    move_content(restoring, output_directory)
-    final_path = f"{failed}-{create_unique_suffix()}"
-    if os.path.exists(failed):
-        os.rename(failed, final_path)
-    else:  # An interrupted call has renamed it.
-        names = [name for name in os.listdir(state_directory) if name.startswith(f"{FAILED_NAME}-")]
-        final_path = f"{state_directory}/{max(names, default=FAILED_NAME)}"
-    remove_tree(restoring)
+    move_content(moving, output_directory)
+    final_path = None
+    if os.path.exists(old):
+        os.rename(old, final_path := f"{old}-{create_unique_suffix()}")
+    remove_tree(moving)
     sync_path(state_directory)
     return final_path
 

@@ -48,7 +48,6 @@ class Operations:
         allows_direct_io: bool,
     ) -> None:
         self._reader = reader
-        self._state = threads.state
         self._ctime_ns = get_version_ctime(reader.version)
         self._writes = writes
         self._nodes = writes.overlay.nodes
@@ -78,13 +77,8 @@ class Operations:
             Opcode.BATCH_FORGET: self._forget_nodes,
         }
 
-    def get_direct_io_flag(self) -> int:
-        """Return 0 on a buffered mount."""
-        return self._open_flags & kernel.FOPEN_DIRECT_IO
-
     def _check_run(self) -> None:
-        if not self._state.ignores_failure:
-            self._reader.client.check_run()
+        self._reader.client.check_run()
 
     def _get_file(self, node_id: int) -> File:
         if file := self._files.get(node_id):

@@ -30,6 +30,7 @@ class OpenFile:
 class Readahead:
     def __init__(self, directory: str, threads: LeaderPool) -> None:
         self._directory = os.fsencode(directory)
+        self.is_enabled = True  # After an unmount, the directory may have another mount.
         self._threads = threads
         self._files: dict[int, OpenFile] = {}
         self._lock = threading.Lock()
@@ -38,7 +39,7 @@ class Readahead:
 
     def request_pages(self, node_id: int, path: bytes, start: int, end: int) -> None:
         """Make the kernel request the absent pages of a range, if the file can be opened."""
-        if file := self._files.get(node_id) or self._add_file(node_id, path):
+        if self.is_enabled and (file := self._files.get(node_id) or self._add_file(node_id, path)):
             file.is_used = True
             self._threads.run_watched(lambda: self._advise_kernel(file, start, end))
 

@@ -2,7 +2,6 @@
 
 import contextlib
 import errno
-import math
 import os
 import stat
 import threading
@@ -33,7 +32,6 @@ class WriteOperations:
         self.overlay = overlay
         self.is_closed = False  # The output directory is released, so the mount is read-only.
         self.writer_counts: Counter[int] = Counter()  # The positive ones, by node ID.
-        self.change_time = -math.inf  # The end of the last change, on the monotonic clock.
         self._pass_lead = pass_lead
         self._on_failure = on_failure
         self._ctime_ns = get_version_ctime(overlay.version)
@@ -47,6 +45,7 @@ class WriteOperations:
             Opcode.UNLINK: self._remove,
             Opcode.RMDIR: self._remove,
             Opcode.RENAME: self._rename,
+            Opcode.RENAME2: self._rename_with_flags,
             Opcode.WRITE: self._write_file,
             Opcode.FALLOCATE: self._allocate_range,
             Opcode.SETATTR: self._set_attributes,
@@ -63,9 +62,8 @@ class WriteOperations:
         try:
             yield self.overlay
         except (OSError, FormatError) as error:
-            text = f"cannot use the output directory {self.overlay.output.path}: {error}"
+            text = self.overlay.output.describe_error(error)
             if self.overlay.retained_files is None:
-                self.overlay.output.record_write_failure()
                 self._on_failure(text)
             else:  # Another run may have the directory.
                 print_notice(text)
@@ -82,24 +80,10 @@ class WriteOperations:
             if is_writable:
                 self.writer_counts[node_id] += 1
 
-    def close_if_idle(self, is_writing: Callable[[], bool]) -> bool:
-        """Refuse further writes and return True, unless an operation is in progress or `is_writing`."""
-        if self._lock.acquire(blocking=False):
-            self.is_closed = not is_writing()
-            self._lock.release()
-        return self.is_closed
-
-    def report_active_writers(self) -> None:
-        """Fail the run, unless the only files that are open for writing are deleted. Needs the lock."""
-        nodes = [self.overlay.nodes[node_id] for node_id in self.writer_counts]
-        paths = [os.fsdecode(node.path) for node in nodes if node.exists]
-        if paths or not nodes:
-            activity = f"writing {paths[0]}" if paths else "producing output"
-            self._on_failure(
-                f"a background process was still {activity} at the end of the "
-                "run, so the output may be incomplete. Make the analysis wait for that process, or have the "
-                "process write outside {data}"
-            )
+    def list_writable_paths(self) -> set[str]:
+        """Return the files that are open for writing, apart from deleted ones. Needs the lock."""
+        nodes = (self.overlay.nodes[node_id] for node_id in self.writer_counts)
+        return {os.fsdecode(node.path) for node in nodes if node.exists}
 
     def release_file(self, node_id: int, is_writable: bool) -> None:
         with self.lock_overlay() as overlay:
@@ -116,11 +100,7 @@ class WriteOperations:
             with self.lock_overlay():
                 if self.is_closed:
                     raise OperationError(errno.EROFS)
-                self.change_time = math.inf
-                try:
-                    return operation(node_id, arguments, thread_id)
-                finally:
-                    self.change_time = time.monotonic()
+                return operation(node_id, arguments, thread_id)
 
         return run_operation
 
@@ -173,6 +153,14 @@ class WriteOperations:
         name, new_name = bytes(arguments[kernel.NODE_ID.size : -1]).split(b"\0")
         self.overlay.rename_child(self.overlay.get_node(node_id), name, new_parent, new_name)
         return b""
+
+    def _rename_with_flags(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
+        """The kernel has checked that the new name is absent, and holds the locks of both directories."""
+        new_parent_id, flags = kernel.RENAME2_IN.unpack_from(arguments)
+        if flags != kernel.RENAME_NOREPLACE:
+            raise OperationError(errno.EINVAL)
+        names = arguments[kernel.RENAME2_IN.size :]
+        return self._rename(node_id, memoryview(kernel.NODE_ID.pack(new_parent_id) + names), thread_id)
 
     def _write_file(self, node_id: int, arguments: memoryview, thread_id: int) -> bytes:
         offset, size = kernel.WRITE_IN.unpack_from(arguments)

@@ -27,16 +27,16 @@ HANDLE = NODE_ID = struct.Struct("<Q")
 CREATE_IN = struct.Struct("<II8x")  # flags, mode; the name follows
 MKNOD_IN = struct.Struct("<I12x")  # mode; the name follows
 MKDIR_IN = struct.Struct("<I4x")  # mode; the name follows
+RENAME2_IN = struct.Struct("<QI4x")  # new parent's node ID, flags; both names follow
 WRITE_IN = struct.Struct("<8xQI20x")  # offset, size; the data follows
+WRITE_FLAGS = struct.Struct("<20xI")
 WRITE_OUT = struct.Struct("<I4x")  # size
 # valid fields, size, mtime in seconds and nanoseconds, mode, user, group
 SETATTR_IN = struct.Struct("<I12xQ16xq12xI4xI4xII")
 BATCH_FORGET_IN_BYTES = 8
 FORGET_ONE = struct.Struct("<Q8x")  # node ID
 NOTIFY_INVALIDATE_INODE = 2
-NOTIFY_INVALIDATE_ENTRY = 3
 NOTIFY_RESEND = 7
-INVALIDATE_ENTRY_OUT = struct.Struct("<QII")  # parent's node ID, name length, flags; the name follows
 INVALIDATE_INODE_OUT = struct.Struct("<Qqq")  # node ID, offset, length
 DIRECTORY_ENTRY = struct.Struct("<QQII")  # inode, next offset, name length, type; the padded name follows
 # blocks, free, available, files, free files, block size, name length, fragment size
@@ -55,8 +55,9 @@ FOPEN_KEEP_CACHE = 1 << 1
 FOPEN_CACHE_DIR = 1 << 3
 FOPEN_NOFLUSH = 1 << 5
 
-FUSE_EXPIRE_ONLY = 1 << 0  # From Linux 6.2, the entry stays for those who use it.
+RENAME_NOREPLACE = 1 << 0
 
+FUSE_WRITE_CACHE = 1 << 0
 FUSE_READ_LOCKOWNER = 1 << 1  # Set for direct I/O, and never for the page cache.
 
 FATTR_MODE = 1 << 0
@@ -71,11 +72,6 @@ Operation = Callable[[int, memoryview, int], bytes | memoryview]  # node ID, arg
 
 def pack_notification(code: int, arguments: bytes) -> bytes:
     return OUT_HEADER.pack(OUT_HEADER.size + len(arguments), code, 0) + arguments
-
-
-def pack_attribute_invalidation(node_id: int) -> bytes:
-    """The offset -1 keeps the cached pages."""
-    return pack_notification(NOTIFY_INVALIDATE_INODE, INVALIDATE_INODE_OUT.pack(node_id, -1, 0))
 
 
 class OperationError(Exception):
@@ -117,6 +113,7 @@ class Opcode(IntEnum):
     BATCH_FORGET = 42
     FALLOCATE = 43
     READDIRPLUS = 44
+    RENAME2 = 45
 
 
 UNANSWERED_OPCODES = frozenset({Opcode.FORGET, Opcode.BATCH_FORGET, Opcode.INTERRUPT})

@@ -19,7 +19,6 @@ WATCHDOG_INTERVAL_SECONDS = 0.02
 
 class ThreadState(threading.local):
     is_leader = False
-    ignores_failure = False  # The current request needs no data, and comes from outside the run.
     request: memoryview | None = None  # The buffer that holds the thread's current request.
     interrupted_unique = 0  # The last request during which SIGINT was logged.
     waiting_unique = 0  # The last request that has waited.

@@ -8,18 +8,20 @@ from collections.abc import Iterator
 from urllib.parse import quote_from_bytes, unquote_to_bytes
 
 from pinch.common.errors import FormatError
-from pinch.model.manifest import File, join_path
+from pinch.model.manifest import join_path
 from pinch.worker.mount.overlay.nodes import FIRST_CREATED_NODE_ID, ROOT_NODE_ID, Node
 from pinch.worker.mount.overlay.records import iterate_changes
 from pinch.worker.mount.overlay.retained_files import RetainedFiles
 from pinch.worker.mount.overlay.tree import Overlay
-from pinch.worker.outputs.directory import Change
 from pinch.worker.outputs.snapshot import STATE_DIRECTORY_NAME, sync_path
+from pinch.worker.outputs.state import Change
 
 SYNC_THREAD_COUNT = 16  # A file system commits concurrent syncs together.
 
 
 def sync_node(overlay: Overlay, node: Node) -> None:
+    """The state that this saves hides the version's rewritten files, so it syncs their content too."""
+    overlay.sync_files(overlay.unsynced_rewrites)
     if not node.is_directory and (node.is_stored or node.has_patch):
         os.fsync(overlay.get_descriptor(node))
     overlay.sync_directory(node if node.is_directory else node.links[0][0] if node.links else None)
@@ -60,7 +62,6 @@ def close_overlay(overlay: Overlay, syncs_output: bool, retains_files: bool) -> 
     # A record states whether its path is replaced, which changes without a write of the state.
     directories = (node for node in overlay.version_nodes.values() if node.is_directory)
     overlay.has_unsaved_changes |= overlay.has_changes and any(node.hidden_names for node in directories)
-    overlay.output.is_closing = True
     overlay.save_changes(includes_times=True)
     for node in overlay.nodes.values():
         # A read-only handle of the version's file is not counted if it precedes the first change.
@@ -81,7 +82,6 @@ def close_overlay(overlay: Overlay, syncs_output: bool, retains_files: bool) -> 
         overlay.has_changes
         and not (changes or overlay.has_set_directory_time or has_earlier_times)
         and all(node.source for node in stored)
-        and not overlay.output.is_saved
     ):
         for path in sorted(map(overlay.get_stored_path, stored), reverse=True):
             overlay.remove_directory(path)
@@ -101,10 +101,10 @@ def close_overlay(overlay: Overlay, syncs_output: bool, retains_files: bool) -> 
 
 
 def restore_overlay(overlay: Overlay) -> None:
-    state = overlay.output.load_state()
+    state = overlay.output.load_earlier_state()
     if state is None:
         return
-    overlay.output.restored_writer_id = state.writer_run_id
+    overlay.has_state = True
     # Parents come first. For one path, a deletion precedes what replaces it, and ordinary files come last.
     changes = [
         (unquote_to_bytes(change.path), int(change.source is not None), change) for change in state.changes
@@ -156,16 +156,12 @@ def find_directory(overlay: Overlay, path: bytes, creates_missing: bool) -> Node
 
 def restore_change(overlay: Overlay, parent: Node, name: bytes, change: Change) -> None:
     if change.source is None:
-        if isinstance(file := overlay.find_child(parent, name), File):
-            overlay.record_source_change(file)
         parent.children[name] = None
         parent.hidden_names.add(name)
         return
     source = overlay.manifest.find_file(unquote_to_bytes(change.source))
     if source is None:
         raise FormatError(f"{overlay.version.label} has no path {change.source}")
-    if not stat.S_ISDIR(source.entry.mode) or change.source != change.path:
-        overlay.record_source_change(source)
     node = overlay.get_child(parent, name)
     if node is None:
         node = overlay.add_node(Node.from_file(source))

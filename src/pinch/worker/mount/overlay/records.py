@@ -5,7 +5,7 @@ from urllib.parse import quote_from_bytes
 
 from pinch.model.manifest import join_path
 from pinch.worker.mount.overlay.nodes import Node
-from pinch.worker.outputs.directory import Change
+from pinch.worker.outputs.state import Change
 
 
 def iterate_changes(version_nodes: Iterable[Node]) -> Iterator[Change]:

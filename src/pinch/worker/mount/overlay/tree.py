@@ -2,6 +2,8 @@
 
 New files are ordinary files in the output directory. Writes to a file of the version go to a sparse patch
 file, and never fetch anything. Callers hold one lock around every method that changes something.
+
+Steps are ordered so that a kill leaves a tree that has existed, which the user may adopt.
 """
 
 import contextlib
@@ -19,7 +21,7 @@ from pinch.worker.mount.fuse.kernel import MAX_NAME_BYTES, OperationError
 from pinch.worker.mount.overlay.nodes import FIRST_CREATED_NODE_ID, ROOT_NODE_ID, Node
 from pinch.worker.mount.overlay.records import get_directory_times, iterate_changes
 from pinch.worker.mount.overlay.retained_files import RetainedFiles
-from pinch.worker.outputs.directory import Change, OutputDirectory, PendingStep
+from pinch.worker.outputs.directory import OutputDirectory
 from pinch.worker.outputs.snapshot import (
     STATE_DIRECTORY_NAME,
     copy_file,
@@ -27,6 +29,7 @@ from pinch.worker.outputs.snapshot import (
     link_file,
     sync_path,
 )
+from pinch.worker.outputs.state import Change, PendingStep
 
 
 class Overlay:
@@ -38,7 +41,7 @@ class Overlay:
         self.manifest, self.version, self.output = manifest, version, output
         self.nodes: dict[int, Node] = {}
         self.version_nodes: dict[int, Node] = {}
-        self.has_state = output.has_state
+        self.has_state = False
         self.has_changes = False  # By this mount.
         self.has_unsaved_changes = False
         self.has_outdated_state = False  # A killed server left it. A mount that only reads leaves it too.
@@ -47,14 +50,11 @@ class Overlay:
         self.restored_times: dict[Node, int] = {}  # The mtime_ns that earlier mounts gave such directories.
         self._has_unsaved_renames = False
         self._discarded_directories: list[str] = []
-        self._rewritten_nodes: set[Node] = set()  # Under `pinch mount`, those that were the version's.
+        self._rewritten_nodes: set[Node] = set()  # The stored files that were the version's.
         self.unsynced_patches: set[Node] = set()
+        self.unsynced_rewrites: set[Node] = set()
         self.unsynced_directories: set[Node] = set()
         self.retained_files: RetainedFiles | None = None  # Set once the output directory is released.
-        # The version's changed, moved and removed entries. A directory's names do not count.
-        self.changed_sources: dict[int, File] = {}  # By ordinal.
-        self.source_change_listeners: list[Callable[[File], None]] = []
-        self.lost_change_paths: set[bytes] = set()  # Those of a killed server that had the same connection.
         self._node_ids = itertools.count(FIRST_CREATED_NODE_ID)
 
     def get_node(self, node_id: int) -> Node:
@@ -101,6 +101,7 @@ class Overlay:
             del self.nodes[node_id]
             self.version_nodes.pop(node_id, None)
             self._rewritten_nodes.discard(node)
+            self.unsynced_rewrites.discard(node)
             self.unsynced_directories.discard(node)
             node.close_descriptor()
 
@@ -132,7 +133,6 @@ class Overlay:
             self._save_renames()
         self.begin_change(node)
         if node.is_stored:
-            self._prepare_unlink(parent, name)
             (self.remove_directory if node.is_directory else os.unlink)(self._get_child_path(parent, name))
         if node.has_patch:
             os.unlink(self.get_stored_path(node))
@@ -146,19 +146,15 @@ class Overlay:
         if replaced:
             self._prepare_removal(replaced)
         self.begin_change(node)
-        if node.source:
-            self.record_source_change(node.source)
         removed_path = None  # Of the one step on disk that completes the rename.
         if node.is_stored:
             self._save_renames()
             self._store_directory(new_parent)
-            self._prepare_unlink(parent, name)
             removed_path = self._get_child_path(parent, name)
         elif replaced and (replaced.is_stored or replaced.has_patch):
-            self._prepare_unlink(new_parent, new_name)
             removed_path = self.get_stored_path(replaced) if replaced.has_patch else new_path
         is_recorded = has_version_node(node)
-        is_pending = is_recorded and removed_path is not None and self.output.is_standalone
+        is_pending = is_recorded and removed_path is not None
         earlier_records = self._list_records() if is_pending else None
 
         def rename_node() -> None:
@@ -170,7 +166,7 @@ class Overlay:
             self._link_node(new_parent, new_name, node)
 
         if earlier_records and removed_path:  # A kill must leave the records that fit the disk.
-            self._sync_patches()
+            self.sync_files(self.unsynced_patches)
             rename_node()
             relative_path = quote_from_bytes(removed_path[len(os.fsencode(self.output.path)) + 1 :])
             step = PendingStep(relative_path, *self._list_records())
@@ -194,11 +190,9 @@ class Overlay:
 
     def save_changes(self, includes_times: bool = False) -> None:
         """Unless `includes_times`, the mtime of a directory alone is no reason to write the state."""
-        self._sync_patches()
+        # After a power failure, a range that is recorded as written must not read as zeros.
+        self.sync_files(self.unsynced_patches)
         if self.has_unsaved_changes or (includes_times and self.has_unsaved_times):
-            if self.output.is_standalone:  # After a power failure, a recorded replacement must exist.
-                for directory in filter(has_replacement, self.version_nodes.values()):
-                    self.sync_directory(directory)
             self.output.save_state(self.version, *self._list_records())
             self.has_unsaved_changes = self.has_unsaved_times = self._has_unsaved_renames = False
 
@@ -210,31 +204,20 @@ class Overlay:
                 self.unsynced_directories.remove(directory)
             directory = directory.links[0][0] if directory.links else None
 
-    def _prepare_unlink(self, parent: Node, name: bytes) -> None:
-        """After a kill, a replacement that this mount has deleted or renamed must not seem lost."""
-        if self.output.is_standalone and parent.source and name in parent.hidden_names:
-            self.output.clear_replacement_modes()
-            self.has_unsaved_changes = True
-
     def _list_records(self) -> tuple[list[Change], dict[str, int]]:
         nodes = self.version_nodes.values()
         return list(iterate_changes(nodes)), get_directory_times(nodes)
 
-    def _sync_patches(self) -> None:
-        """After a power failure, a range that is recorded as written must not read as zeros."""
-        while self.unsynced_patches:
-            if (node := self.unsynced_patches.pop()).exists and (
-                node.has_patch or node in self._rewritten_nodes
-            ):
+    def sync_files(self, nodes: set[Node]) -> None:
+        """Sync and remove the members of `unsynced_patches` or `unsynced_rewrites`."""
+        while nodes:
+            if (node := nodes.pop()).exists:
                 os.fsync(self.get_descriptor(node))
                 self.release_descriptor(node)
 
     def _save_renames(self) -> None:
-        """Call this before a name changes on disk, where it could hide an entry under its recorded name.
-
-        A run needs no such order, since a kill rolls back all of its writes.
-        """
-        if self._has_unsaved_renames and self.output.is_standalone:
+        """Call this before a name changes on disk, where it could hide an entry under its recorded name."""
+        if self._has_unsaved_renames:
             self.save_changes()
 
     def remove_directory(self, path: bytes) -> None:
@@ -281,7 +264,7 @@ class Overlay:
 
     def truncate_file(self, node: Node, size: int) -> None:
         if size != node.size or (node.source and not size):  # That rewrites an empty file of the version.
-            is_recorded_first = node.has_patch and size < node.size and self.output.is_standalone
+            is_recorded_first = node.has_patch and size < node.size
             self._prepare_write(node, node.size if is_recorded_first else min(size, node.size))
             if is_recorded_first:  # Otherwise a kill would leave zeros in place of the patch's end.
                 node.remove_inherited_range(size, node.size)
@@ -359,21 +342,10 @@ class Overlay:
     def begin_change(self, node: Node | None = None) -> None:
         if not self.has_changes:
             self._pass_lead()
-            self.output.begin_writes()
-            self.output.record_writer(self.version)
+            self.output.begin_writes(self.version)
             self.has_unsaved_changes |= self.has_outdated_state
-            # `record_writer` has cleared the modes of an earlier mount's replacements.
-            self.has_unsaved_changes |= self.output.is_standalone and self.has_state
             self.has_changes = self.has_state = True
         self.has_unsaved_changes |= bool(node and node.source)
-        if node and node.source and not node.is_directory:
-            self.record_source_change(node.source)
-
-    def record_source_change(self, file: File) -> None:
-        if file.ordinal not in self.changed_sources:
-            self.changed_sources[file.ordinal] = file
-            for listener in self.source_change_listeners:
-                listener(file)
 
     def _store_directory(self, directory: Node) -> None:
         if directory.links and not directory.is_stored:
@@ -407,13 +379,9 @@ class Overlay:
         elif node.has_patch or (node.is_stored and stat.S_ISREG(node.mode)):
             self.get_descriptor(node)  # An open file outlives its name.
         self.begin_change(node)
-        if node.source:
-            self.record_source_change(node.source)
 
     def _link_node(self, parent: Node, name: bytes, node: Node) -> None:
         parent.attach_child(name, node)
-        if self.output.is_standalone and parent.source and name in parent.hidden_names:
-            self.has_unsaved_changes = True
         node.ctime_ns = self._touch_directory(parent)
 
     def _touch_directory(self, directory: Node) -> int:
@@ -454,8 +422,10 @@ class Overlay:
     def _prepare_write(self, node: Node, kept_bytes: int) -> None:
         self.begin_change(node)
         self._copy_from_snapshot(node, kept_bytes)
-        if node.source or node in self._rewritten_nodes:
+        if node.source:
             self.unsynced_patches.add(node)
+        elif node in self._rewritten_nodes:
+            self.unsynced_rewrites.add(node)
         if node.source and not node.has_patch:
             path = self.get_stored_path(node)
             node.close_descriptor()
@@ -473,14 +443,13 @@ class Overlay:
         node.mtime_ns = node.ctime_ns = time.time_ns()
         if node.source and node.exists and not node.inherited:  # The patch has become the whole file.
             os.ftruncate(self.get_descriptor(node), size)
-            if size and self.output.is_standalone:  # After a power failure, zeros must not replace the file.
-                os.fsync(self.get_descriptor(node))
+            self.unsynced_patches.discard(node)
+            self.unsynced_rewrites.add(node)
             self._save_renames()
             self._store_directory(node.links[0][0])
             self.unsynced_directories.add(node.links[0][0])
             self.has_unsaved_changes = True
-            if self.output.is_standalone:
-                self._rewritten_nodes.add(node)
+            self._rewritten_nodes.add(node)
             os.rename(self.get_stored_path(node), self._get_child_path(*node.links[0]))
             node.hide_source()
             node.source, node.has_patch, node.is_stored = None, False, True
@@ -492,12 +461,6 @@ def has_version_node(node: Node) -> bool:
     """Whether `node` is or contains an entry of the version, whose place the state records."""
     children = node.children.values() if node.is_directory else ()
     return node.source is not None or any(map(has_version_node, filter(None, children)))
-
-
-def has_replacement(node: Node) -> bool:
-    """Whether `node` is a directory in which a stored entry replaces one of the version."""
-    children = map(node.children.get, node.hidden_names) if node.is_directory else ()
-    return any(child and child.is_stored and not child.source for child in children)
 
 
 def undo_umask(path: bytes, mode: int) -> os.stat_result:

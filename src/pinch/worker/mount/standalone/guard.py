@@ -1,8 +1,7 @@
 """Protects the readers of a mount that no launcher supervises (journal/mount-lifetime.md).
 
 While there are readers, the server keeps the mount busy, so that an unmount fails. A guard process has a copy
-of the /dev/fuse descriptor, so that after the server's death requests block instead of failing. Fallback
-links keep the files reachable after a lazy unmount.
+of the /dev/fuse descriptor, so that after the server's death requests block instead of failing.
 """
 
 import contextlib
@@ -29,6 +28,7 @@ class MountGuard:
 
     def __init__(self, mount_point: MountPoint, descriptor: int) -> None:
         self._lock = threading.Lock()
+        self._is_stopped = False
         self._mount_point = mount_point
         self._descriptor = descriptor
         self._busy_descriptor: int | None = None
@@ -36,6 +36,8 @@ class MountGuard:
 
     def update_readers(self, readers: ProcessTable) -> None:
         """Start the guard process unless it is running. Calls must not overlap."""
+        if self._is_stopped:
+            return
         if not readers:
             self.release_mount()
         elif self._busy_descriptor is None and self._mount_point.is_mounted():
@@ -48,15 +50,18 @@ class MountGuard:
             self._process.stdin.flush()
 
     def release_mount(self) -> None:
-        """Remove the fallback links, and stop keeping the mount busy."""
+        """Stop keeping the mount busy."""
         with self._lock:
             if self._busy_descriptor is not None:
                 os.close(self._busy_descriptor)
                 self._busy_descriptor = None
 
     def stop(self) -> None:
+        self._is_stopped = True
+        self.release_mount()
         if self._process is not None:
             self._process.kill()
+            self._process.wait()
 
     def _start_process(self) -> "subprocess.Popen[bytes]":
         arguments = json.dumps([self._mount_point, self._descriptor])
@@ -80,10 +85,7 @@ def is_standard_error_awaited() -> bool:
 
 
 def run_guard(mount_point: MountPoint, descriptor: int) -> None:
-    """Wait for the server's death, and then remove the mount once its readers have exited.
-
-    On a version's path, other runs' readers do not count: those runs start a successor, or have failed.
-    """
+    """Wait for the server's death, and then remove the mount once its readers have exited."""
     os.chdir("/")
     last_line = b"{}"
     for line in sys.stdin.buffer:

@@ -1,26 +1,15 @@
 """Lets a mount's next agent continue the --max-fetch count, without counting a block twice."""
 
-import contextlib
-import contextvars
 from itertools import islice
 
-from pinch.common.errors import PinchError
 from pinch.model.access import get_block_keys
 from pinch.model.digest import ChunkReference
 from pinch.model.manifest import File
 from pinch.policy.scheduler.limit import BlockSet
 from pinch.worker.client.reader import AgentClient, VersionReader
-from pinch.worker.ipc.messages import (
-    AddReadBlocks,
-    Done,
-    OpenedVersion,
-    OpenVersion,
-)
+from pinch.worker.ipc.messages import AddReadBlocks, Done
 
 BATCH_SIZE = 512  # So that a message fits into one packet.
-
-# While it is set, manifest pages come from that reader's agent.
-page_source = contextvars.ContextVar[VersionReader | None]("page_source", default=None)
 
 
 class CountingReader(VersionReader):
@@ -30,21 +19,10 @@ class CountingReader(VersionReader):
         super().__init__(client, reference)
         self._read_blocks = BlockSet()
         self._last_keys = range(0)
-        self._max_fetch_bytes: int | None = None
-        self.update_limit()
-
-    def update_limit(self) -> None:
-        """Ask the agent for the limit of a version other than its first, which `pinch limit` may change."""
-        if self._file_id_base:
-            with contextlib.suppress(PinchError):  # The run has failed, so the last known limit stays.
-                channel = self.client.get_thread_state().channel
-                self._max_fetch_bytes = channel.call(OpenVersion(self.label), OpenedVersion).max_fetch_bytes
 
     def get_fetch_count(self) -> tuple[int, int | None]:
-        """Return the distinct bytes read and the limit. An agent publishes those of its first version."""
+        """Return the distinct bytes read and the limit."""
         read_bytes, max_fetch_bytes = self.client.arena.fetch_counters
-        if self._file_id_base:
-            return self._read_blocks.size, self._max_fetch_bytes
         if not (read_bytes or max_fetch_bytes):  # It has published nothing yet.
             return self._read_blocks.size, None
         return max(read_bytes, self._read_blocks.size), max_fetch_bytes  # It may not have seen the last hits.
@@ -74,8 +52,6 @@ class CountingReader(VersionReader):
         return length
 
     def _fetch_page_data(self, chunk: ChunkReference) -> bytes:
-        if other := page_source.get():
-            return other._fetch_page_data(chunk)
         data = super()._fetch_page_data(chunk)
         self._read_blocks.add_page(chunk)
         return data

@@ -1,7 +1,6 @@
 """Keeps a mount's version registered while the mount has readers and perhaps no agent."""
 
 import contextlib
-import os
 import threading
 import time
 
@@ -28,10 +27,6 @@ class MountRegistration:
         self._thread: threading.Thread | None = None
         self._is_check_due = False
         self._is_ending = threading.Event()
-
-    def leave_run(self) -> None:
-        """Make `take_over` create a registration, and leave the first agent's to its run."""
-        self._run_id = os.urandom(16).hex()
 
     def take_over(self) -> None:
         """Call this before the first agent finishes. It needs no metadata replica."""

@@ -16,8 +16,8 @@ from pinch.worker.ipc.channel import AgentLostError, finish_agent
 from pinch.worker.ipc.enclosing_run import EnclosingRun
 from pinch.worker.ipc.launch import AgentHandle, Launch
 from pinch.worker.ipc.settings import AgentSettings
-from pinch.worker.mount.read_counts import CountingReader
-from pinch.worker.mount.registration import MountRegistration
+from pinch.worker.mount.standalone.read_counts import CountingReader
+from pinch.worker.mount.standalone.registration import MountRegistration
 from pinch.worker.reports.history import record_run
 from pinch.worker.shared_agent.protocol import launch_shared_run
 
@@ -36,16 +36,14 @@ class DisconnectedClient(AgentClient):
 
 
 class AgentRecovery:
-    def __init__(self, reader: CountingReader, settings: AgentSettings, agent: AgentHandle | None) -> None:
-        """`agent` is the handle of the reader's current agent, if this process may stop that agent."""
-        self.is_allowed = threading.Event()  # Set once no other process needs the current agent's report.
+    def __init__(self, reader: CountingReader, settings: AgentSettings, agent: AgentHandle) -> None:
         self.has_started_agent = False
         self.registration = MountRegistration(reader, settings.config)
         self._reader = reader
         self._settings = msgspec.structs.replace(
             settings, trace_query=None, stall_timeout=math.inf, enclosing_run=EnclosingRun()
         )
-        self._agent = agent
+        self._agent: AgentHandle | None = agent
         self._address: str | None = None  # Of an agent that this process has started.
         self._started_at = 0.0
         self._lock = threading.Lock()
@@ -89,7 +87,6 @@ class AgentRecovery:
         self._agent = self._address = None
 
     def _replace_agent(self, reason: str) -> None:
-        self.is_allowed.wait()
         self.registration.take_over()
         if self._is_disconnected():
             reason = "a process has used the mount after its command exited"

@@ -1,0 +1,1 @@
+"""The server of `pinch mount`, whose readers no exit status can warn (journal/mount-lifetime.md)."""
