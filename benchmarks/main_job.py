@@ -34,7 +34,7 @@ def build_parser() -> argparse.ArgumentParser:
         allow_abbrev=False,
     )
     add = parser.add_argument
-    add("--suites", nargs="+", choices=SUITES, default=SUITES, help="default: all")
+    add("--suites", nargs="+", choices=MIXES, default=SUITES, metavar="MIX", help="default: day idioms real")
     add("--short", action="store_true", help="smaller datasets, 8 storage nodes, and every second idiom")
     add("--runs", nargs="+", metavar="NAME", help="analyses, kinds or full run names; default: all")
     add("--scale", type=float, help="of the day's mix and the real worker's; default: 1, less with --short")

@@ -46,10 +46,11 @@ def format_outcome(results: Results, measurement: Measurement) -> str:
 
 def print_columns(title: str, rows_by_suite: dict[str, Row]) -> None:
     """Print a column for each suite, and omit the figures that no suite has."""
-    print(f"{title:16}" + "".join(f"{suite:>8}" for suite in rows_by_suite))
+    width = max(8, *(len(suite) + 1 for suite in rows_by_suite))
+    print(f"{title:12}" + "".join(suite.rjust(width) for suite in rows_by_suite))
     for name in dict.fromkeys(name for row in rows_by_suite.values() for name in row):
         if any(cells := [row.get(name, "") for row in rows_by_suite.values()]):
-            print(f" {name:15}" + "".join(f"{cell or '-':>8}" for cell in cells))
+            print(f" {name:11}" + "".join((cell or "-").rjust(width) for cell in cells))
 
 
 def print_main_job_report(results_by_suite: dict[str, Results], system: str) -> None:

@@ -3,6 +3,7 @@
 import os
 import shlex
 import shutil
+import sys
 from dataclasses import dataclass
 from enum import StrEnum
 from pathlib import Path
@@ -122,8 +123,9 @@ def select_runs(patterns: list[str] | None, runs: tuple[Run, ...] = MIX) -> list
 
 def build_environment() -> dict[str, str]:
     """Return the environment of every measured process: no proxies, credentials or BLAS threads."""
-    inherited = {name: os.environ[name] for name in ("PATH", "HOME", "LANG") if name in os.environ}
+    inherited = {name: os.environ[name] for name in ("HOME", "LANG") if name in os.environ}
     return inherited | {
+        "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}",
         "PYTHONPATH": str(Path(__file__).parent.parent),
         "OPENBLAS_NUM_THREADS": "1",
         "OMP_NUM_THREADS": "1",

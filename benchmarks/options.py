@@ -11,6 +11,7 @@ from benchmarks.emulated_link import PROFILES
 from benchmarks.generate import DEFAULT_SEED, generate_dataset
 from benchmarks.idioms.mix import IDIOM_MIX
 from benchmarks.layout_mix.mix import LAYOUT_MIX
+from benchmarks.library_mixes import LIBRARY_MIXES
 from benchmarks.mix import MIB, MIX, select_runs
 from benchmarks.mix_definition import MixDefinition
 from benchmarks.real_worker.mix import REAL_WORKER_MIX
@@ -25,6 +26,7 @@ MIXES = {
     "idioms": IDIOM_MIX,
     "real": REAL_WORKER_MIX,
     "layout": LAYOUT_MIX,
+    **LIBRARY_MIXES,
 }
 
 

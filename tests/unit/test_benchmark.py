@@ -2,6 +2,7 @@
 
 import math
 import os
+import subprocess
 from collections import Counter
 from functools import cache
 
@@ -9,8 +10,11 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from benchmarks.account import attribute_seconds, compute_floor_seconds
 from benchmarks.cache_sampler import sample_cache_bytes
 from benchmarks.cgroup import V1_FILES, V2_FILES, find_parent_cgroup
+from benchmarks.library_mixes import WORKLOAD_DIRECTORIES, define_library_mix
+from benchmarks.main_job_report import print_main_job_report
 from benchmarks.mix import MIB, MIX, Kind, select_runs
 from benchmarks.report import format_headline, print_report
 from benchmarks.results import Results, load_results
@@ -144,3 +148,45 @@ def test_reuse_takes_only_peers_measured_under_the_same_conditions(tmp_path):
     assert results.get_systems() == ["local", "rclone"]
     with pytest.raises(SystemExit, match="expected lan"):
         create_results(link="lan").reuse_peers(tmp_path / "saved.json", [])
+
+
+def test_added_seconds_are_launch_exit_stall_and_residual():
+    measurement = create_results(("mount", "a", 10)).get_typical("mount", "a")
+    measurement.started_at = 100
+    measurement.report = {"started_at": 100.25, "wall_seconds": 9.5, "stall_seconds": 4}
+    assert attribute_seconds(measurement) == {"added": 9, "stall": 4, "residual": 5}
+    measurement.report |= {"launch_seconds": 1, "exit_seconds": 0.5, "stalls": {"late": {"seconds": 4}}}
+    expected_parts = {"launch": 1.25, "exit": 0.75, "stall": 4, "late": 4, "residual": 3}
+    assert attribute_seconds(measurement) == {"added": 9, **expected_parts}
+
+
+def test_floor_is_the_larger_of_the_local_time_and_the_transfer_time():
+    results = create_results(("mount", "a", 4), ("mount", "b", 4))
+    results.workloads = dict.fromkeys("ab", Workload("digest", 1, 1, 0.01, 1_250_000_000, []))
+    assert [compute_floor_seconds(results, results.get_typical("mount", run)) for run in "ab"] == [2, 3]
+
+
+def test_main_job_totals_are_infinite_after_a_wrong_output(capsys):
+    correct = create_results(("mount", "a", 4), ("mount", "b", 6))
+    print_main_job_report(
+        {"day": correct, "real": create_results(("mount", "a", 10), ("mount", "b", 30))}, "mount"
+    )
+    assert capsys.readouterr().out.endswith("day 2.50, real 10.00; geometric mean 5.000; 0 failed\n")
+    wrong = create_results(("mount", "a", 1, Status.WRONG_DIGEST), ("mount", "b", 3))
+    print_main_job_report({"day": correct, "real": wrong}, "mount")
+    assert capsys.readouterr().out.endswith("day 2.50, real inf; geometric mean inf; 1 failed\n")
+
+
+def test_library_mix_reuses_its_subjects_unless_the_generator_failed(tmp_path, monkeypatch):
+    monkeypatch.setitem(WORKLOAD_DIRECTORIES, "scan", tmp_path)
+    source = "import pathlib, sys; pathlib.Path(sys.argv[1], 'seed').write_text(sys.argv[2])"
+    (tmp_path / "generate.py").write_text(source)
+    mix = define_library_mix("scan")
+    mix.generate_dataset(tmp_path / "data", 1, 7)
+    (tmp_path / "generate.py").write_text(f"{source}; sys.exit(3)")
+    mix.generate_dataset(tmp_path / "data", 1, 7)
+    assert [path.read_text() for path in sorted(tmp_path.glob("data/v1/*/seed"))] == ["7", "8"]
+    with pytest.raises(subprocess.CalledProcessError):
+        mix.generate_dataset(tmp_path / "failed", 1, 7)
+    with pytest.raises(SystemExit, match="incomplete dataset"):
+        mix.generate_dataset(tmp_path / "failed", 1, 7)

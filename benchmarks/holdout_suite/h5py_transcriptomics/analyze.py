@@ -29,4 +29,4 @@ variances = expression.power(2).mean(axis=0) - expression.mean(axis=0) ** 2
 components = PCA(30, random_state=0).fit_transform(expression[:, np.argsort(variances)[-2000:]].toarray())
 labels = KMeans(8, n_init=300, random_state=0).fit_predict(components)
 print("cluster sizes:", np.bincount(labels))
-print(hashlib.sha256(labels.tobytes()).hexdigest())
+print("digest", hashlib.sha256(labels.tobytes()).hexdigest())

@@ -31,4 +31,4 @@ for path in sorted(Path(sys.argv[1]).glob("*.edf")):
     coupling = abs(np.exp(1j * np.array(phases)).mean())
     results.append(f"{path.stem}: {len(phases)} spindles, coupling {coupling:.8f}")
 print(*results, sep="\n")
-print(hashlib.sha256("".join(results).encode()).hexdigest())
+print("digest", hashlib.sha256("".join(results).encode()).hexdigest())

@@ -31,4 +31,4 @@ for name in cells.file:
     results.append([measure_events(cell[condition], cell["rate_hz"]) for condition in conditions])
 results = np.round(results, 6)
 print("p for frequency and amplitude:", stats.wilcoxon(results[:, 0], results[:, 1]).pvalue)
-print(hashlib.sha256(results.tobytes()).hexdigest())
+print("digest", hashlib.sha256(results.tobytes()).hexdigest())

@@ -32,4 +32,4 @@ for partner in partners:
     features.append([cable_length, linearity, *sholl_counts])
 labels = fcluster(linkage(zscore(features), "ward"), 8, "maxclust")
 print("cluster sizes:", np.bincount(labels)[1:])
-print(hashlib.sha256(np.round(features, 6).tobytes() + labels.tobytes()).hexdigest())
+print("digest", hashlib.sha256(np.round(features, 6).tobytes() + labels.tobytes()).hexdigest())

@@ -18,4 +18,4 @@ for path in sorted(Path(sys.argv[1]).glob("*.wav")):
         contour = frequencies[power.argmax(axis=0)]
         features.append([contour.mean(), np.polyfit(times, contour, 1)[0], stats.entropy(power.mean(axis=1))])
 print(len(features), "calls, mean features", np.mean(features, axis=0))
-print(hashlib.sha256(np.round(features, 4).tobytes()).hexdigest())
+print("digest", hashlib.sha256(np.round(features, 4).tobytes()).hexdigest())

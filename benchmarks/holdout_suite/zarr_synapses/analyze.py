@@ -21,4 +21,4 @@ for z, y, x in candidates[["z", "y", "x"]].itertuples(index=False):
     labels, _ = ndimage.label(ndimage.binary_opening(smoothed < threshold_otsu(smoothed)))
     voxel_counts.append(np.bincount(labels.ravel())[1:].max(initial=0))
 print(len(voxel_counts), "synapses, median voxel count", np.median(voxel_counts))
-print(hashlib.sha256(np.array(voxel_counts).tobytes()).hexdigest())
+print("digest", hashlib.sha256(np.array(voxel_counts).tobytes()).hexdigest())

@@ -15,4 +15,6 @@ QUERIES = [
        time - lag(time) OVER (PARTITION BY session, unit ORDER BY time) AS interval_seconds FROM spikes)
        GROUP BY ALL ORDER BY ALL""",
 ]
-print(hashlib.sha256(repr([duckdb.sql(query).fetchall() for query in QUERIES]).encode()).hexdigest())
+print(
+    "digest", hashlib.sha256(repr([duckdb.sql(query).fetchall() for query in QUERIES]).encode()).hexdigest()
+)

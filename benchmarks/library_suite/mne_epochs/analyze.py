@@ -15,4 +15,4 @@ digest = hashlib.sha256()
 for condition in ("face", "house", "scrambled"):
     digest.update(epochs[condition].average().data.tobytes())
     digest.update(epochs[condition].compute_psd("welch", fmax=80).get_data().tobytes())
-print(digest.hexdigest())
+print("digest", digest.hexdigest())

@@ -14,4 +14,4 @@ for cluster in range(40):
     selected = np.sort(generator.choice(times[clusters == cluster], 100, replace=False))
     waveforms = np.stack([raw[time - 40 : time + 42] for time in selected])
     digest.update(np.median(signal.sosfiltfilt(sections, waveforms, axis=1), axis=0).tobytes())
-print(digest.hexdigest())
+print("digest", digest.hexdigest())

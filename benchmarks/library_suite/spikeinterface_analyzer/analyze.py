@@ -18,4 +18,4 @@ analyzer.compute("waveforms")
 analyzer.compute("templates")
 analyzer.compute("spike_amplitudes")
 results = [analyzer.get_extension(name).get_data().tobytes() for name in ("templates", "spike_amplitudes")]
-print(hashlib.sha256(b"".join(results)).hexdigest())
+print("digest", hashlib.sha256(b"".join(results)).hexdigest())

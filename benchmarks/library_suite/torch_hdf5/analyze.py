@@ -41,4 +41,4 @@ for _ in range(3):
         optimizer.zero_grad()
         torch.nn.functional.cross_entropy(model(windows), labels).backward()
         optimizer.step()
-print(hashlib.sha256(model[0].weight.detach().numpy().tobytes()).hexdigest())
+print("digest", hashlib.sha256(model[0].weight.detach().numpy().tobytes()).hexdigest())

@@ -1,1 +1,0 @@
-"""Analyses that use real libraries, and the runner that compares any suite of them with a local copy."""
