@@ -99,8 +99,10 @@ def measure_sources(directory: Path, label: str) -> None:
         run_pinch(
             "run", name, "--output-directory", f"{scratch}/output", "--", "cp", "-r", source, "{data}/result"
         )
+        delete_version(
+            measure_pinch(f"{label}: save", "save", f"{scratch}/output", uuid.uuid4().hex, "result")
+        )
         delete_version(version)
-        delete_version(measure_pinch(f"{label}: save", "save", f"{scratch}/output", uuid.uuid4().hex))
         shutil.rmtree(f"{scratch}/output")
         with run_minio(Path(scratch)) as (port, client):
             os.environ.update(create_client_environment(port))

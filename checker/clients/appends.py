@@ -103,7 +103,7 @@ def save_results(workflow: Workflow) -> None:
     def run_task(index: int) -> None:
         analysis = f"cp {{data}}/sub-{index}/raw.bin {{data}}/sub-{index}/result.bin"
         workflow.run_step("run", f"pinch run $DATASET@1 --output-directory output-{index} -- {analysis}")
-        workflow.run_step("save", f"pinch save output-{index} $DATASET --processes 1")
+        workflow.run_step("save", f"pinch save output-{index} $DATASET sub-{index} --processes 1")
         contents[f"sub-{index}/result.bin"] = contents[f"sub-{index}/raw.bin"]
 
     with ThreadPoolExecutor(2) as pool:

@@ -1,4 +1,4 @@
-"""`pinch save`."""
+"""`pinch save`: its arguments, its refusals and concurrent commits. test_save_model.py has its rule."""
 
 import fcntl
 import json
@@ -6,18 +6,18 @@ import os
 import shlex
 import shutil
 import subprocess
-import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from pinch.model.digest import CHUNK_BYTES
+from pinch.model.manifest import CHUNKS_PER_SEGMENT
 from tests.support.cluster import PINCH_COMMAND, create_dataset_name
+from tests.support.exports import describe_tree, export_version
+from tests.support.saves import assert_refused, run_shell, run_successfully, save_interleaved
 from tests.support.trees import create_random_bytes, write_tree
 
 FILES = {f"sub-{index}/raw.bin": create_random_bytes(5000, index) for index in range(3)}
-RERUN_MARK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a rerun cannot be told from another task"
-)
 
 
 @pytest.fixture
@@ -25,30 +25,28 @@ def version(cluster):
     return cluster.publish_files(FILES)
 
 
-def run_shell(cluster, version, output_directory, script):
-    command = ["sh", "-ec", f"cd $PINCH_DATA; {script}"]
-    options = ["--output-directory", output_directory, "--report", f"{output_directory}.json"]
-    cluster.run_pinch("run", version.label, *options, "--", *command, check=False)
-    return command
+def run_suggested_command(cluster, message):
+    words = shlex.split(message.rpartition(": pinch ")[2])
+    return cluster.run_pinch(*words)
 
 
-def assert_refused(cluster, message, *arguments):
-    result = cluster.run_pinch("save", *arguments, check=False)
-    assert result.returncode == 2 and message in result.stderr, result.stderr
-
-
+@pytest.mark.parametrize("in_results", [False, True])
 @pytest.mark.parametrize("is_same_dataset", [False, True])
-def test_array_tasks_all_save_their_results(cluster, version, tmp_path, is_same_dataset):
+def test_concurrent_tasks_all_save_their_results(cluster, version, tmp_path, is_same_dataset, in_results):
     name = version.dataset_name if is_same_dataset else create_dataset_name()
 
     def run_task(index):
-        script = f"head -c 3000 sub-{index}/raw.bin > sub-{index}/result.bin"
-        command = run_shell(cluster, version, tmp_path / str(index), script)
-        return cluster.run_pinch("save", tmp_path / str(index), name).stdout.strip(), shlex.join(command)
+        path = "result.bin" if in_results else f"sub-{index}/new/result.bin"
+        script = f"put 1 {path}; head -c 3000 $PINCH_DATA/sub-{index}/raw.bin > {path}"
+        directory = run_successfully(cluster, version, tmp_path / str(index), script, in_results)
+        result = cluster.run_pinch("save", directory, name, *["--into"] * in_results, f"sub-{index}/new")
+        return result.stdout.strip(), shlex.join(
+            json.loads(directory.with_suffix(".json").read_text())["command"]
+        )
 
     with ThreadPoolExecutor(3) as pool:
         commands = dict(pool.map(run_task, range(3)))
-    results = {path.replace("raw", "result"): content[:3000] for path, content in FILES.items()}
+    results = {path.replace("raw", "new/result"): content[:3000] for path, content in FILES.items()}
     assert cluster.read_files(name) == (FILES | results if is_same_dataset else results)
     inputs = [{"version": version.label, "manifest_digest": version.manifest_digest}]
     listing = json.loads(cluster.run_pinch("versions", name, "--json").stdout)
@@ -57,346 +55,381 @@ def test_array_tasks_all_save_their_results(cluster, version, tmp_path, is_same_
     }
 
 
-def test_every_opened_version_is_recorded(cluster, version, tmp_path):
+@pytest.mark.parametrize("in_results", [False, True])
+def test_every_opened_version_is_recorded(cluster, version, tmp_path, in_results):
     other, name = cluster.publish_files({"labels": b"labels"}), create_dataset_name()
-    run_shell(
-        cluster, version, tmp_path / "a", f"{sys.executable} -m pinch cat {other.label}/labels > result"
-    )
-    cluster.run_pinch("save", tmp_path / "a", name)
+    script = f"{shlex.join(PINCH_COMMAND)} cat {other.label}/labels > result"
+    directory = run_successfully(cluster, version, tmp_path / "a", script, in_results)
+    cluster.run_pinch("save", directory, name, *["--into"] * in_results, "result")
     assert list(cluster.list_versions(name)[0].provenance.inputs) == [version.label, other.label]
 
 
-def test_deleted_and_rewritten_files_are_saved_unless_another_run_changed_them(cluster, version, tmp_path):
-    name = version.dataset_name
-    run_shell(cluster, version, tmp_path / "a", "rm -r sub-0; echo a > sub-1/raw.bin")
-    run_shell(cluster, version, tmp_path / "b", "echo b > sub-1/raw.bin")
-    cluster.run_pinch("save", tmp_path / "a.json", name)
-    assert_refused(cluster, "conflict at 'sub-1/raw.bin'", tmp_path / "b", name)
-    assert cluster.read_files(name) == {"sub-1/raw.bin": b"a\n", "sub-2/raw.bin": FILES["sub-2/raw.bin"]}
-    cluster.run_pinch("save", tmp_path / "b", name, "--overwrite")
-    assert cluster.read_files(name)["sub-1/raw.bin"] == b"b\n"
+@pytest.mark.parametrize("step", ["uploading", "committing"])
+@pytest.mark.parametrize(
+    ("other_path", "options", "is_kept"),
+    [("sub-1/a", [], True), ("sub-0/a", [], None), ("sub-0/a", ["--replace"], False)],
+)
+def test_version_that_appears_during_the_save_is_compared(
+    cluster, version, tmp_path, step, other_path, options, is_kept
+):
+    name, other = version.dataset_name, write_tree(tmp_path / "other", {other_path: b"2"})
+    directory = run_successfully(cluster, version, tmp_path / "output", "put 1 sub-0/result")
+    publish = shlex.join([*PINCH_COMMAND, "publish", str(other), name, "--base", name])
+    result = save_interleaved(cluster, step, publish, directory, name, "sub-0", *options)
+    if is_kept is None:
+        assert result.returncode == 2 and "conflict at 'sub-0/a'" in result.stderr, result.stderr
+        assert cluster.read_files(name) == FILES | {other_path: b"2"}
+    else:
+        assert result.returncode == 0, result.stderr
+        assert cluster.read_files(name) == FILES | {"sub-0/result": b"1\n"} | (
+            {other_path: b"2"} if is_kept else {}
+        )
 
 
-def test_output_of_a_failed_run_is_refused(cluster, version, tmp_path):
-    name, output_directory = create_dataset_name(), tmp_path / "output"
-    run_shell(cluster, version, output_directory, "echo complete > result")
-    os.rename(tmp_path / "output.json", tmp_path / "first.json")
-    run_shell(cluster, version, output_directory, "echo partial > result; exit 1")
-    assert_refused(cluster, "has failed with status 1", output_directory, name)
-    assert_refused(cluster, "the later run", tmp_path / "first.json", name)
-    assert_refused(cluster, "no run in the history", tmp_path, name)
+def test_repeated_save_creates_no_version(cluster, version, tmp_path):
+    directory = run_successfully(cluster, version, tmp_path / "output", "rm -r sub-0; put 1 new/a sub-1/a")
+    labels = [cluster.run_pinch("save", directory, version.dataset_name, ".").stdout for _ in range(2)]
+    assert labels == [f"{version.dataset_name}@2\n"] * 2
 
 
-def test_results_outside_the_mount_are_saved_unless_they_were_written_later(cluster, version, tmp_path):
-    name, results, report = create_dataset_name(), tmp_path / "results", tmp_path / "output.json"
-    run_shell(
-        cluster, version, tmp_path / "output", f"mkdir {results}; wc -c < sub-0/raw.bin > {results}/size"
+def test_replace_restores_inherited_files_of_every_size(cluster, tmp_path):
+    sizes = {"empty": 0, "inline": 100, "chunks": CHUNK_BYTES + 1}
+    source = write_tree(
+        tmp_path / "source", {f"d/{name}": create_random_bytes(size, 0) for name, size in sizes.items()}
     )
-    assert_refused(cluster, "pass --from", report, name)
-    cluster.run_pinch("save", report, name, "--from", results, "--into", "sub-0")
-    assert cluster.read_files(name) == {"sub-0/size": b"5000\n"}
-    report.write_text(json.dumps(json.loads(report.read_text()) | {"started_at": 1e9}))
-    assert_refused(cluster, "was written after run", report, name, "--from", results)
+    with (source / "d/segments").open("wb") as file:
+        file.truncate((CHUNKS_PER_SEGMENT + 1) * CHUNK_BYTES)
+    version = cluster.publish_directory(source)
+    name = version.dataset_name
+    directory = run_successfully(cluster, version, tmp_path / "output", "put 1 d/result")
+    cluster.publish_files({"d/inline": b"later", "other": b"later"}, name)
+    cluster.run_pinch("save", directory, name, "d", "--replace")
+    difference = cluster.run_pinch("diff", version.label, f"{name}@3", "--json", check=False).stdout
+    assert [path for path in [*sizes, "segments", "result", "other"] if path in difference] == [
+        "result",
+        "other",
+    ]
+    cluster.run_pinch("delete", version.label)
+    cluster.run_pinch("verify", f"{name}@3")
+
+
+def test_large_file_is_compared_with_the_version_by_content(cluster, tmp_path):
+    size = (CHUNKS_PER_SEGMENT + 1) * CHUNK_BYTES
+    version = cluster.publish_files(FILES)
+    for task, script in {
+        "a": "",
+        "b": "",
+        "c": f"; printf 1 | dd of=large bs=1 seek={size - 1} conv=notrunc",
+    }.items():
+        run_successfully(cluster, version, tmp_path / task, f"truncate -s {size} large{script}")
+    for task in "ab":
+        cluster.run_pinch("save", tmp_path / task, version.dataset_name, "large")
+    assert_refused(cluster, "conflict at 'large'", tmp_path / "c", version.dataset_name, "large")
+
+
+@pytest.mark.parametrize("options", [[], ["--overwrite"], ["--exclude", "*.log"]])
+def test_save_without_a_path_prints_the_command(cluster, version, tmp_path, options):
+    script = "rm -r sub-0; put 1 sub-1/result 'new/a b' './-[1]*'"
+    directory = run_successfully(cluster, version, tmp_path / "output", script)
+    message = assert_refused(
+        cluster, "'./-[[]1][*]' new sub-0 sub-1/result", directory, version.dataset_name, *options
+    )
+    assert len(cluster.list_versions(version.dataset_name)) == 1
+    assert ("--overwrite" in options) == message.endswith("--replace\n")
+    run_suggested_command(cluster, message)
+    assert cluster.read_files(version.dataset_name).keys() == {*FILES, "sub-1/result", "new/a b", "-[1]*"} - {
+        "sub-0/raw.bin"
+    }
+
+
+def test_change_outside_every_path_prints_the_command(cluster, version, tmp_path):
+    directory = run_successfully(cluster, version, tmp_path / "output", "put 1 result $(seq -f sub-1/%g 30)")
+    message = assert_refused(
+        cluster, "and 29 more path(s), outside every PATH", directory, version.dataset_name, "result"
+    )
+    assert message.endswith(" result sub-1\n")
+    run_suggested_command(cluster, message)
+    assert len(cluster.read_files(version.dataset_name)) == len(FILES) + 31
+
+
+def test_removed_options_print_the_new_command(cluster, version, tmp_path):
+    name, results = (
+        version.dataset_name,
+        run_successfully(cluster, version, tmp_path / "results", "put 1 a", True),
+    )
+    command = f"pinch save {results} {name} --into new"
+    assert_refused(cluster, f"{command} --replace\n", results, name, "--into", "new", "--overwrite")
+    message = assert_refused(
+        cluster, f"{command}\n", f"{results}.json", name, "--from", results, "--into", "new"
+    )
+    assert f"pinch run --results-directory {results}" in message
+    assert len(cluster.list_versions(name)) == 1
+    run_suggested_command(cluster, message)
+    assert cluster.read_files(name) == FILES | {"new/a": b"1\n"}
+
+
+def test_run_with_both_directories_is_saved_by_its_report_or_its_id(cluster, version, tmp_path):
+    name, report, output = version.dataset_name, tmp_path / "report.json", tmp_path / "output"
+    options = ["--output-directory", output, "--results-directory", tmp_path / "results", "--report", report]
+    cluster.run_pinch("run", version.label, *options, "--", "touch", "{data}/a", "{results}/b")
+    assert_refused(cluster, "but not both", report, name, "a", "--into", "new")
+    assert_refused(cluster, "--into saves {results}", output, name, "--into", "new")
+    assert_refused(cluster, "--into DIRECTORY", tmp_path / "results", name, "b")
+    for arguments in (["../a"], [""], ["--into", ""], ["--into", "a/../b"]):
+        assert_refused(cluster, "expected a path in the version", report, name, *arguments)
+    cluster.run_pinch("save", report, name, "a")
+    cluster.run_pinch("save", json.loads(report.read_text())["run_id"], name, "--into", "new [1]")
+    assert cluster.read_files(name) == FILES | {"a": b"", "new [1]/b": b""}
+
+
+def test_run_that_wrote_nothing_is_refused(cluster, version, tmp_path):
+    run_successfully(cluster, version, tmp_path / "output", "ls")
+    assert_refused(cluster, "wrote nothing under", tmp_path / "output.json", version.dataset_name, ".")
+    assert_refused(
+        cluster, "no run has ended with it", tmp_path, version.dataset_name, "--into", "new", "--replace"
+    )
+
+
+def test_another_dataset_gets_only_results(cluster, version, tmp_path):
+    name, script = (
+        create_dataset_name(),
+        "put 1 sub-0/result; ln -s raw.bin sub-0/input; ln -s result sub-0/link",
+    )
+    directory = run_successfully(cluster, version, tmp_path / "output", script)
+    for path in (".", "sub-0", "*/*"):
+        assert_refused(cluster, f"it is part of {version.label}, not a result", directory, name, path)
+    assert_refused(cluster, "symlink to 'sub-0/raw.bin'", directory, name, "sub-0", "--exclude=raw.bin")
+    cluster.publish_files({"sub-0/result": b"2\n", "sub-0/raw.bin": b"2\n"}, name)
+    arguments = [directory, name, "sub-0", "--exclude=raw.bin", "--exclude=input"]
+    assert_refused(cluster, f"conflict at 'sub-0/result': {name}@1 has other content", *arguments)
+    cluster.run_pinch("save", *arguments, "--replace")
+    outputs = [cluster.run_pinch("cat", f"{name}@2/sub-0/{path}").stdout for path in ("link", "raw.bin")]
+    assert outputs == ["1\n", "2\n"]
+
+
+@pytest.mark.parametrize("in_results", [False, True])
+def test_failed_run_is_saved_only_once_it_is_adopted(cluster, version, tmp_path, in_results):
+    name, directory = create_dataset_name(), tmp_path / "output"
+    run_shell(cluster, version, directory, "put partial result; exit 3", in_results)
+    arguments = [name, *["--into"] * in_results, "result"]
+    for selector in (directory, f"{directory}.json"):
+        assert_refused(cluster, "has failed with status 3", selector, *arguments, "--replace")
+    cluster.run_pinch("output", "adopt", directory)
+    cluster.run_pinch("save", f"{directory}.json", *arguments)
+    assert list(cluster.read_files(name).values()) == [b"partial\n"]
+    assert "exit 3" in cluster.list_versions(name)[0].provenance.command
+
+
+def test_only_the_last_writer_of_an_output_directory_is_saved(cluster, version, tmp_path):
+    name, directory, first_report = version.dataset_name, tmp_path / "output", tmp_path / "first.json"
+    run_successfully(cluster, version, directory, "put complete result")
+    os.rename(tmp_path / "output.json", first_report)
+    assert run_shell(cluster, version, directory, "put rejected result; exit 69").returncode == 69
+    assert_refused(cluster, "cannot save", tmp_path / "output.json", name, ".")
+    cluster.run_pinch("save", first_report, name, ".")
+    assert cluster.read_files(name) == FILES | {"result": b"complete\n"}
+    run_shell(cluster, version, directory, "rm -r sub-0; exit 1")
+    run_successfully(cluster, version, directory, "ls")  # A reader does not become the writer.
+    assert_refused(cluster, "has failed with status 1", directory, name, ".")
+    assert_refused(cluster, "the later run", first_report, name, ".")
+
+
+def test_output_directory_without_its_record_is_refused(cluster, version, tmp_path):
+    """A launcher that is killed while it hashes leaves that."""
+    directory = run_successfully(cluster, version, tmp_path / "output", "put 1 result")
+    (directory / ".pinch-overlay/results.json").unlink()
+    assert_refused(cluster, "pinch output adopt", directory, version.dataset_name, "result", "--replace")
+    cluster.run_pinch("output", "adopt", directory)
+    cluster.run_pinch("save", directory, version.dataset_name, "result")
+    assert cluster.read_files(version.dataset_name) == FILES | {"result": b"1\n"}
+
+
+@pytest.mark.parametrize("exit_status", [0, 3])
+def test_output_directory_of_an_earlier_release_needs_replace(cluster, version, tmp_path, exit_status):
+    name, directory = version.dataset_name, tmp_path / "output"
+    run_shell(cluster, version, directory, f"rm -r sub-0; put 1 result; exit {exit_status}")
+    (directory / ".pinch-overlay/results.json").unlink()
+    state = json.loads((state_path := directory / ".pinch-overlay/changes.json").read_text())
+    fields = ("format_version", "version", "manifest_digest", "changes", "writer_run_id", "input_versions")
+    state_path.write_text(json.dumps({field: state[field] for field in fields}))
+    assert_refused(cluster, "an earlier release has written it", directory, name, ".")
+    if exit_status:
+        assert_refused(cluster, "has failed with status 3", directory, name, ".", "--replace")
+    else:
+        cluster.run_pinch("save", directory, name, ".", "--replace")
+        assert sorted(cluster.read_files(name)) == ["result", "sub-1/raw.bin", "sub-2/raw.bin"]
+
+
+@pytest.mark.parametrize("in_results", [False, True])
+@pytest.mark.parametrize(
+    ("script", "path", "action"),
+    [
+        ("echo 1 > d/later", "d/later", "added"),
+        ("mkdir d/later", "d/later", "added"),
+        ("rm d/small", "d/small", "removed"),
+        ("rm -r d", "d", "removed"),
+        ("echo 1 >> d/small", "d/small", "changed"),
+        ("cp -p d/small ../old; echo 2 > d/small; touch -r ../old d/small", "d/small", "changed"),
+        ("printf x | dd of=d/large bs=1 seek=5000000 conv=notrunc", "d/large", "changed"),
+        ("ln -sf large d/link", "d/link", "changed"),
+    ],
+)
+def test_change_after_the_run_is_refused_by_name(
+    cluster, version, tmp_path, in_results, script, path, action
+):
+    name, first_script = version.dataset_name, "put 1 d/small kept; seq 1000000 > d/large; ln -s small d/link"
+    directory = run_successfully(cluster, version, tmp_path / "output", first_script, in_results)
+    subprocess.run(["sh", "-ec", script], cwd=directory, check=True)
+    arguments = [directory, name, *(["--into", "new"] if in_results else ["."]), "--replace"]
+    assert_refused(cluster, f"output/{path}: it was {action} after the run had ended", *arguments)
+    assert len(cluster.list_versions(name)) == 1
+    cluster.run_pinch("save", *arguments, "--exclude", f"./{path}")
+    files = cluster.read_files(name)
+    assert files["new/" * in_results + "kept"] == b"1\n" and "new/" * in_results + path not in files
+
+
+def test_change_during_the_save_is_refused(cluster, version, tmp_path):
+    directory = run_successfully(cluster, version, tmp_path / "output", "put 1 result")
+    result = save_interleaved(
+        cluster, "uploading", f"echo 2 > {directory}/result", directory, version.dataset_name, "."
+    )
+    assert result.returncode == 2 and "result: it changed" in result.stderr, result.stderr
+    assert len(cluster.list_versions(version.dataset_name)) == 1
+
+
+def test_removed_rewrite_does_not_remove_the_versions_file(cluster, version, tmp_path):
+    directory = run_successfully(cluster, version, tmp_path / "output", "put 1 sub-0/raw.bin result")
+    (directory / "sub-0/raw.bin").unlink()
+    assert_refused(
+        cluster, "sub-0/raw.bin: it was removed", directory, version.dataset_name, ".", "--replace"
+    )
+    cluster.run_pinch("save", directory, version.dataset_name, ".", "--exclude", "sub-0/raw.bin")
+    assert cluster.read_files(version.dataset_name) == FILES | {"result": b"1\n"}
+
+
+@pytest.mark.parametrize("in_results", [False, True])
+def test_copy_is_saved_without_the_history_and_with_the_runs_attributes(
+    cluster, version, tmp_path, in_results
+):
+    name, script = create_dataset_name(), "put 1 d/a d/b; chmod 700 d/a; touch -d @5 d/b"
+    directory = run_successfully(
+        cluster, version, tmp_path / os.fsdecode(b"r\xe9sultats"), script, in_results
+    )
+    arguments = [name, *(["--into", "."] if in_results else ["d"])]
+    expected = {path: value for path, value in describe_tree(directory).items() if path.parts[0] == "d"}
+    subprocess.run(["cp", "-r", "--no-preserve=all", directory, tmp_path / "copy"], check=True)
+    environment = cluster.environment | {"XDG_STATE_HOME": str(tmp_path / "state")}
+    label = cluster.run_pinch("save", tmp_path / "copy", *arguments, environment=environment).stdout
+    export_version(cluster, name, tmp_path / "saved")
+    assert describe_tree(tmp_path / "saved") == expected
+    assert cluster.run_pinch("save", f"{directory}.json", *arguments).stdout == label
+    shutil.rmtree(directory)
+    assert_refused(cluster, "pass its new path as RUN", f"{directory}.json", *arguments)
 
 
 @pytest.mark.parametrize(
-    ("script", "path"),
+    ("script", "paths"),
     [
-        ("mv sub-0 held; mv held sub-0", "sub-0"),
-        ("mv sub-0/raw.bin held; mv held sub-0/raw.bin", "sub-0/raw.bin"),
-        ("chmod 755 sub-0/raw.bin", "sub-0/raw.bin"),
-        ("truncate -s 3000 sub-0/raw.bin", "sub-0/raw.bin"),
-        ("echo 1 >> sub-0/raw.bin", "sub-0/raw.bin"),
+        ("mv sub-0 held; mv held sub-0", ["sub-0"]),
+        ("mv sub-0/raw.bin moved", ["moved", "sub-0/raw.bin"]),
+        ("mv sub-0 moved; put 1 moved/a", ["moved", "sub-0"]),
+        ("mv sub-0/raw.bin held; rm -r sub-0; mkdir sub-0; mv held sub-0/raw.bin", ["sub-0/raw.bin"]),
+        ("chmod 755 sub-0/raw.bin", ["sub-0/raw.bin"]),
+        ("truncate -s 3000 sub-0/raw.bin", ["sub-0/raw.bin"]),
+        ("echo 1 >> sub-0/raw.bin", ["sub-0/raw.bin"]),
     ],
 )
 def test_change_that_a_save_cannot_represent_is_refused_unless_excluded(
-    cluster, version, tmp_path, script, path
+    cluster, version, tmp_path, script, paths
 ):
-    name, output_directory = version.dataset_name, tmp_path / "output"
-    run_shell(cluster, version, output_directory, f"echo 1 > result; {script}")
-    for options in ([], ["--exclude", ".pinch-overlay"], ["--from", output_directory]):
-        assert_refused(cluster, f"output/{path}: ", output_directory, name, *options)
-    cluster.run_pinch("save", output_directory, name, "--exclude", f"./{path}")
-    assert cluster.read_files(name) == FILES | {"result": b"1\n"}
-
-
-def test_exclusion_removes_nothing_from_the_dataset(cluster, tmp_path):
-    files = {"a.log": b"old", "b.log": b"old", "code/.git/index": b"old", "d/c.log": b"old", "raw": b"old"}
-    version = cluster.publish_files(files, includes_git=True)
-    name = version.dataset_name
-    run_shell(cluster, version, tmp_path / "a", "mv raw moved")
-    assert_refused(cluster, "only as a change to", tmp_path / "a", name, "--exclude", ".pinch-overlay")
-    assert (
-        cluster.run_pinch("save", tmp_path / "a", name, "--exclude", "moved").stdout.strip() == version.label
+    name, directory = (
+        version.dataset_name,
+        run_successfully(cluster, version, tmp_path / "out", f"put 1 a; {script}"),
     )
-    run_shell(cluster, version, tmp_path / "b", "cp -r d copy; rm -r d; mv copy d")
-    assert_refused(cluster, "would remove it", tmp_path / "b", name, "--exclude", "*.log")
-    run_shell(cluster, version, tmp_path / "c", "rm b.log; echo new | tee a.log code/.git/index raw")
-    cluster.run_pinch("save", tmp_path / "c", name, "--exclude", "*.log")
-    assert cluster.read_files(name) == files | {"raw": b"new\n"}
+    for arguments in (["."], ["a"], [".", "--exclude", ".pinch-overlay"]):
+        assert_refused(cluster, f"cannot save '{paths[0]}': the run has", directory, name, *arguments)
+    cluster.run_pinch("save", directory, name, ".", *(f"--exclude=./{path}" for path in paths))
+    assert cluster.read_files(name) == FILES | {"a": b"1\n"}
 
 
-def test_writes_of_a_run_on_another_machine_are_not_saved(cluster, version, tmp_path):
-    output_directory = tmp_path / "output"
-    run_shell(cluster, version, output_directory, "echo 1 > result")
-    arguments = [
-        "run",
-        version.label,
-        "--output-directory",
-        output_directory,
-        "--",
-        "rm",
-        "-r",
-        "{data}/sub-0",
-    ]
-    cluster.run_pinch(*arguments, environment=cluster.environment | {"XDG_STATE_HOME": str(tmp_path)})
-    for options in ([], ["--from", output_directory]):
-        assert_refused(cluster, "the later run", tmp_path / "output.json", version.dataset_name, *options)
+@pytest.mark.parametrize(
+    ("script", "problem"),
+    [
+        ("ln -s ../neighbor bad", "it is a symlink that leaves the results"),
+        ("ln -s $PINCH_DATA/sub-0/raw.bin bad", "it is a symlink that leaves the results"),
+        ("mkfifo bad", "it is a special file"),
+        ("put 1 bad/.git/config", "it is a Git repository"),
+        ("put 1 bad/a bad/.pinch-results.json", "it shows that another run"),
+    ],
+)
+def test_file_that_no_version_may_have_is_refused_unless_excluded(
+    cluster, version, tmp_path, script, problem
+):
+    name, directory = (
+        version.dataset_name,
+        run_successfully(cluster, version, tmp_path / "out", f"put 1 a; {script}", True),
+    )
+    assert_refused(cluster, problem, directory, name, "--into", "new")
+    cluster.run_pinch("save", directory, name, "--into", "new", "--exclude", "bad")
+    assert cluster.read_files(name) == FILES | {"new/a": b"1\n"}
 
 
-@pytest.mark.parametrize("first_status", [0, 1])
-def test_output_that_an_earlier_release_has_continued_is_saved(cluster, version, tmp_path, first_status):
-    name, output_directory = create_dataset_name(), tmp_path / "output"
-    run_shell(cluster, version, output_directory, f"echo 1 > first; exit {first_status}")
-    state_path = output_directory / ".pinch-overlay/changes.json"
-    first_state = state_path.read_bytes()
-    run_shell(cluster, version, output_directory, "echo 2 > second")
-    state_path.write_bytes(first_state)  # An earlier release does not rewrite it for a new file.
-    if first_status:  # Such a release also records a run that only reads as a writer.
-        assert_refused(cluster, "is not the output of run", output_directory, name)
-    else:
-        cluster.run_pinch("save", output_directory, name)
-        assert cluster.read_files(name) == {"first": b"1\n", "second": b"2\n"}
+def test_symlink_to_a_file_of_the_version_is_saved(cluster, version, tmp_path):
+    directory = run_successfully(
+        cluster, version, tmp_path / "output", "mkdir new; ln -s ../sub-0/raw.bin new/input"
+    )
+    label = cluster.run_pinch("save", directory, version.dataset_name, "new").stdout.strip()
+    assert cluster.run_pinch("cat", f"{label}/new/input", text=False).stdout == FILES["sub-0/raw.bin"]
 
 
-def test_output_directory_in_use_is_refused_and_a_copy_is_saved(cluster, version, tmp_path):
-    name, output_directory = version.dataset_name, tmp_path / "output"
-    run_shell(cluster, version, output_directory, "rm -r sub-0; echo 1 > result")
-    for path in (output_directory, output_directory / ".pinch-overlay/lock"):
+def test_exclusion_keeps_another_tasks_file_and_a_mistyped_one_is_refused(cluster, version, tmp_path):
+    name, directory = (
+        version.dataset_name,
+        run_successfully(cluster, version, tmp_path / "out", "put 1 sub-0/a"),
+    )
+    cluster.publish_files(FILES | {"sub-0/other": b"2"}, name)
+    assert_refused(
+        cluster, "matches nothing", directory, name, "sub-0", "--replace", "--exclude", "sub-0/oter"
+    )
+    cluster.run_pinch("save", directory, name, "sub-0", "--exclude", "sub-0/other")
+    assert cluster.read_files(name) == FILES | {"sub-0/other": b"2", "sub-0/a": b"1\n"}
+
+
+def test_output_directory_in_use_is_refused(cluster, version, tmp_path):
+    directory = run_successfully(cluster, version, tmp_path / "output", "put 1 result")
+    for path in (directory, directory / ".pinch-overlay/lock"):
         descriptor = os.open(path, os.O_RDONLY)
         fcntl.flock(descriptor, fcntl.LOCK_EX)  # As a mount does.
-        assert_refused(cluster, "is in use", output_directory, name)
+        assert_refused(cluster, "is in use", directory, version.dataset_name, ".")
         os.close(descriptor)
-    cluster.run_pinch(
-        "save", tmp_path / "output.json", name, "--from", shutil.copytree(output_directory, tmp_path / "copy")
-    )
-    assert sorted(cluster.read_files(name)) == ["result", "sub-1/raw.bin", "sub-2/raw.bin"]
+    cluster.run_pinch("save", directory, version.dataset_name, ".")
 
 
-def test_read_only_run_does_not_make_a_failed_runs_output_its_own(cluster, version, tmp_path):
-    run_shell(cluster, version, tmp_path / "output", "echo partial > result; exit 1")
-    run_shell(cluster, version, tmp_path / "output", "ls")
-    assert_refused(cluster, "has failed with status 1", tmp_path / "output", create_dataset_name())
-    arguments = [tmp_path / "output.json", create_dataset_name(), "--from", tmp_path / "output"]
-    assert_refused(cluster, "is not the output of run", *arguments)
-
-
-@pytest.mark.parametrize("script", ["mkdir part; mv sub-0/raw.bin part", "mv sub-0 part"])
-def test_part_of_an_output_directory_that_lacks_a_moved_file_is_refused(cluster, version, tmp_path, script):
-    name, output_directory = create_dataset_name(), tmp_path / "output"
-    run_shell(cluster, version, output_directory, f"{script}; mkdir other; echo 1 | tee part/a other/a")
-    assert_refused(
-        cluster, "only as a change to", output_directory, name, "--from", output_directory / "part"
-    )
-    (tmp_path / "source").mkdir()
-    (tmp_path / "source/link").symlink_to(output_directory / "part")
-    for source in (output_directory / "part", tmp_path / "source"):
-        result = cluster.run_pinch("publish", source, name, check=False)
-        assert result.returncode == 2 and "only as a change to" in result.stderr
-    cluster.run_pinch("save", output_directory, name, "--from", output_directory / "other")
-
-
-def test_symlink_is_not_resolved_outside_the_output_directory(cluster, version, tmp_path):
-    name, output_directory = create_dataset_name(), tmp_path / "output"
-    (tmp_path / "neighbor").write_bytes(b"the run never saw this")
-    run_shell(cluster, version, output_directory, "echo 1 > a; ln -s a inner; ln -s ../neighbor outer")
-    assert_refused(cluster, "outer: it is a symlink that leaves", output_directory, name)
-    cluster.run_pinch("save", output_directory, name, "--exclude", "outer")
-    assert cluster.run_pinch("cat", f"{name}/inner").stdout == "1\n"
-
-
-@pytest.mark.parametrize("marker", [".zarray", "zarr.json"])
-def test_array_is_not_merged_with_the_chunks_of_an_earlier_result(cluster, version, tmp_path, marker):
+def test_run_of_a_deleted_version(cluster, tmp_path):
+    version = cluster.publish_directory(source := write_tree(tmp_path / "source", FILES))
     name = version.dataset_name
-    write_marker = f"""echo '{{"node_type": "array"}}' > array/{marker}"""
-    run_shell(cluster, version, tmp_path / "a", f"mkdir array; {write_marker}; echo 1 | tee array/0 array/1")
-    run_shell(cluster, version, tmp_path / "b", f"mkdir array; {write_marker}; echo 1 > array/0")
-    for options in (["--into", "sub-0"], []):
-        cluster.run_pinch("save", tmp_path / "a", name, *options)
-        assert_refused(cluster, "array/1 would become", tmp_path / "b", name, "--overwrite", *options)
-    # A run that has seen the array may update a part of it.
-    run_shell(cluster, cluster.list_versions(name)[-1], tmp_path / "c", f"{write_marker}; echo 2 > array/0")
-    cluster.run_pinch("save", tmp_path / "c", name)
-    assert [cluster.read_files(name)[f"array/{index}"] for index in range(2)] == [b"2\n", b"1\n"]
-
-
-def create_array_script(*indexes):
-    return "mkdir array; echo {} > array/.zarray; " + "; ".join(f"echo 1 > array/{item}" for item in indexes)
-
-
-def test_tasks_save_their_own_regions_of_one_array(cluster, version, tmp_path):
-    name = create_dataset_name()
-    for index in range(3):
-        run_shell(cluster, version, tmp_path / str(index), create_array_script(index))
-    cluster.run_pinch("save", tmp_path / "0", name)
-    assert_refused(cluster, "array/0 would become", tmp_path / "1", name, "--overwrite")
-    for index in (1, 2):
-        cluster.run_pinch("save", tmp_path / str(index), name)
-    assert sorted(cluster.read_files(name)) == ["array/.zarray", "array/0", "array/1", "array/2"]
-    run_shell(cluster, version, tmp_path / "empty", create_array_script())
-    assert_refused(cluster, "would become", tmp_path / "empty", name)
-
-
-def test_parts_with_random_names_are_not_added_to_an_earlier_results(cluster, version, tmp_path):
-    name = version.dataset_name
-    paths = [f"table/day={day}/{index:032x}-0.parquet" for index, day in enumerate([1, 2, 1, 1])]
-    scripts = [f"mkdir -p {os.path.dirname(path)}; echo 1 > {path}" for path in paths]
-    for index in range(3):
-        run_shell(cluster, version, tmp_path / str(index), scripts[index])
-    for index in (0, 1, 0):
-        cluster.run_pinch("save", tmp_path / str(index), name)
-    assert_refused(cluster, f"{paths[0]} would become", tmp_path / "2", name)
-    # A run that has seen the partition may append to it.
-    run_shell(cluster, cluster.list_versions(name)[-1], tmp_path / "3", scripts[3])
-    cluster.run_pinch("save", tmp_path / "3", name)
-    assert cluster.read_files(name).keys() == {*FILES, *paths} - {paths[2]}
-
-
-def test_save_of_an_array_region_can_be_repeated(cluster, version, tmp_path):
-    name = create_dataset_name()
-    for index in range(2):
-        run_shell(cluster, version, tmp_path / str(index), create_array_script(index, index + 2))
-        label = cluster.run_pinch("save", tmp_path / str(index), name).stdout
-    assert cluster.run_pinch("save", tmp_path / "1", name).stdout == label
-    cluster.run_pinch("save", tmp_path / "0", name)
-    assert len(cluster.read_files(name)) == 5
-    # Neither a continued nor a new output directory that lacks a chunk is a repeat.
-    run_shell(cluster, version, tmp_path / "1", "rm array/3")
-    run_shell(cluster, version, tmp_path / "2", create_array_script(1))
-    for directory in ("1", "2"):
-        assert_refused(cluster, "would become", tmp_path / directory, name)
-
-
-def test_partition_is_replaced_by_only_one_of_two_runs(cluster, tmp_path):
-    paths = [f"table/day=1/{index:032x}-0.parquet" for index in range(5)]
-    version = cluster.publish_files(dict.fromkeys(paths[:2], b"1\n"))
-    name = version.dataset_name
-    for index, removed_path in ((2, paths[0]), (3, paths[0]), (4, paths[1])):
-        run_shell(cluster, version, tmp_path / str(index), f"rm {removed_path}; echo 1 > {paths[index]}")
-    for index in (2, 2, 4):
-        cluster.run_pinch("save", tmp_path / str(index), name)
-    for options in ([], ["--overwrite"]):
-        assert_refused(cluster, "would become", tmp_path / "3", name, *options)
-    assert cluster.read_files(name).keys() == {paths[2], paths[4]}
-
-
-@pytest.mark.parametrize(
-    ("template", "exit_status"),
-    [
-        ("tables/trials_{}.parquet", 0),
-        ("day=1/trials_{}.parquet", 2),
-        ("trials.parquet/trials_{}.parquet", 2),
-        ("table/part-00000-{}-c000.snappy.parquet", 2),
-        ("table/{}.parquet", 2),
-    ],
-)
-def test_uuid_after_a_custom_prefix_is_a_part_only_in_a_table(
-    cluster, version, tmp_path, template, exit_status
-):
-    name = create_dataset_name()
-    for index in range(2):
-        path = template.format(f"4b7fbad4-f6de-43b4-9b15-c7c7ef44db4{index}")
-        run_shell(cluster, version, tmp_path / str(index), f"mkdir {os.path.dirname(path)}; echo 1 > {path}")
-        result = cluster.run_pinch("save", tmp_path / str(index), name, check=not index)
-    assert result.returncode == exit_status, result.stderr
-
-
-@pytest.mark.parametrize(
-    "scripts",
-    [
-        ("mkdir array; echo 1 | tee array/part-0 array/part-1", "mkdir array; echo 1 > array/part-0"),
-        pytest.param((create_array_script(0), create_array_script(1)), marks=RERUN_MARK),
-        pytest.param(
-            ("mkdir array; echo 1 | tee array/a array/b", "mkdir array; echo 1 > array/a"), marks=RERUN_MARK
-        ),
-    ],
-    ids=["fewer_files", "disjoint_chunks", "unnumbered_files"],
-)
-def test_rerun_is_not_merged_with_the_earlier_result(cluster, version, tmp_path, scripts):
-    name = create_dataset_name()
-    for index, script in enumerate(scripts):
-        run_shell(cluster, version, tmp_path / str(index), script)
-        result = cluster.run_pinch("save", tmp_path / str(index), name, check=not index)
-    expected_paths = {f"array/{item}" for item in os.listdir(tmp_path / "1/array")}
-    assert result.returncode == 2 or cluster.read_files(name).keys() == expected_paths
-
-
-@pytest.mark.parametrize("prefix", [[], ["env", "-u", "PINCH_AGENT", "-u", "PINCH_VERSION"]])
-def test_publish_from_a_mount_does_not_undo_a_later_version(cluster, version, prefix):
-    name = version.dataset_name
-    cluster.publish_files(FILES | {"appended": b"1"}, name)
-    arguments = [
-        "run",
-        version.label,
-        "--max-fetch",
-        "100%",
-        "--",
-        *prefix,
-        *PINCH_COMMAND,
-        "publish",
-        "{data}",
-        name,
-    ]
-    result = cluster.run_pinch(*arguments, check=False)
-    assert result.returncode == 2 and "would undo the change to 'appended'" in result.stderr, result.stderr
-    cluster.run_pinch(*arguments, "--allow-removal")
-    assert cluster.read_files(name) == FILES
-
-
-def test_mount_may_replace_only_the_changes_that_it_has_published(cluster, version, tmp_path):
-    name, pinch = version.dataset_name, shlex.join(PINCH_COMMAND)
-    publish = f"{pinch} publish . {name}"
-    other = write_tree(tmp_path / "other", {"appended": b"1"})
-    script = f"""cd $PINCH_DATA; echo 1 | tee notes removed; {publish}; echo 2 > notes; rm removed; {publish}
-        {pinch} publish {other} {name} --base {name}@3; echo 3 > notes; {publish}"""
-    for index, text in enumerate([script, f"cd $PINCH_DATA; {publish}"]):
-        options = ["--output-directory", tmp_path / str(index), "--max-fetch", "100%"]
-        result = cluster.run_pinch("run", version.label, *options, "--", "sh", "-ec", text, check=False)
-        assert result.returncode == 2 and "would undo the change to 'appended'" in result.stderr, (
-            result.stderr
-        )
-    assert cluster.read_files(name) == FILES | {"notes": b"2\n", "appended": b"1"}
-
-
-def test_base_tag_is_resolved_once_in_a_run(cluster, version, tmp_path):
-    name, pinch = version.dataset_name, shlex.join(PINCH_COMMAND)
+    output = run_successfully(cluster, version, tmp_path / "output", "rm -r sub-0")
+    results = run_successfully(cluster, version, tmp_path / "results", "put 1 a", True)
     cluster.publish_files(FILES | {"later": b"1"}, name)
-    cluster.run_pinch("tag", version.label, "stable")
-    script = f"""env -u PINCH_AGENT -u PINCH_VERSION {pinch} tag {name}@2 stable --force
-        {pinch} publish {name} --base {name}@stable --remove sub-0"""
-    cluster.run_pinch("run", f"{name}@stable", "--", "sh", "-ec", script)
+    cluster.run_pinch("delete", version.label)
+    assert_refused(cluster, "Publish that content again", output, name, "sub-0", "--replace")
+    assert_refused(cluster, "has other content there", results, name, "--into", "sub-1")
+    cluster.run_pinch("save", results, name, "--into", "new")
+    assert cluster.publish_directory(source, name).manifest_digest == version.manifest_digest
+    cluster.run_pinch("save", output, name, "sub-0")
     assert sorted(cluster.read_files(name)) == ["sub-1/raw.bin", "sub-2/raw.bin"]
 
 
-@pytest.mark.parametrize(
-    ("ending", "status"),
-    [
-        ("", "succeeded"),
-        ("sys.exit()", "succeeded"),
-        ("try: sys.exit(3)\nexcept SystemExit: pass", "succeeded"),
-        ("with open(__file__): sys.exit(0)", "succeeded"),
-        ("sys.exit(3)", "failed"),
-        ("sys.exit('invalid trial')", "failed"),
-        ("raise SystemExit(3)", "unknown"),
-        ("try: sys.exit(0)\nexcept SystemExit: pass\nexit(3)", "unknown"),
-    ],
-)
-def test_script_without_a_launcher_is_saved_only_after_status_0(cluster, version, tmp_path, ending, status):
-    results = write_tree(tmp_path / "results", {"mean": b"1"})
-    (tmp_path / "script.py").write_text(f"import sys, pinch\npinch.open({version.label!r})\n{ending}")
-    environment = cluster.environment | {"XDG_STATE_HOME": str(tmp_path)}
-    subprocess.run([sys.executable, tmp_path / "script.py"], env=environment)
-    [report] = tmp_path.glob("pinch/runs/*.json")
-    assert json.loads(report.read_text())["status"] == status
-    result = cluster.run_pinch("save", report, create_dataset_name(), "--from", results, check=False)
-    assert result.returncode == (0 if status == "succeeded" else 2), result.stderr
+@pytest.mark.parametrize("script", ["mkdir part; mv sub-0/raw.bin part", "mv sub-0 part"])
+def test_publish_refuses_a_part_of_an_output_directory_that_lacks_a_moved_file(
+    cluster, version, tmp_path, script
+):
+    name, directory = create_dataset_name(), tmp_path / "output"
+    run_successfully(cluster, version, directory, f"{script}; put 1 part/a other/a")
+    (tmp_path / "source").mkdir()
+    (tmp_path / "source/link").symlink_to(directory / "part")
+    for source in (directory / "part", tmp_path / "source"):
+        result = cluster.run_pinch("publish", source, name, check=False)
+        assert result.returncode == 2 and "only as a change to" in result.stderr
+    cluster.run_pinch("publish", directory / "other", name)
+    assert cluster.read_files(name) == {"a": b"1\n"}

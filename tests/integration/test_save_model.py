@@ -1,126 +1,178 @@
-"""`pinch save` into a run's own dataset, compared with the same operations on a local directory."""
-
-import os
-import random
-import re
-import shutil
-import subprocess
+"""`pinch save`, against a model: inside the PATHs a version is the run's view, and outside unchanged."""
 
 import pytest
+from hypothesis import HealthCheck, given, settings
 
-from tests.support.exports import export_version
-from tests.support.trees import create_random_bytes, write_tree
-
-PATHS = ["a/x", "a/y", "a/d/x", "a/d/y", "b/x", "b/d/x", "x"]
-FILES = {path: create_random_bytes(3000, index) for index, path in enumerate(PATHS)}
-SEED_COUNT = 8
-
-
-def read_files(directory):
-    paths = (path for path in directory.rglob("*") if path.is_file())
-    return {str(path.relative_to(directory)): path.read_bytes() for path in paths}
-
-
-def is_below(path, roots):
-    return any(f"{path}/".startswith(f"{root}/") for root in roots)
-
-
-def generate_script(generator, directory):
-    """Return commands that have succeeded in `directory`."""
-    commands = []
-    for index in range(generator.randint(2, 6)):
-        paths = sorted(str(path.relative_to(directory)) for path in directory.rglob("*")) or ["x"]
-        path, parent = generator.choice(paths), generator.choice([".", "a", "b", "a/d"])
-        target, own_parent = f"{parent}/{generator.choice('xydn')}", os.path.dirname(path)
-        choices = [f"mv -T {path} {target}", f"rm -r {path}", f"mv {path} held; mv held {path}"]
-        choices += [f"echo {index} > {target}", f"mkdir {target}", f"chmod 750 {path}"]
-        choices += [f"echo {index} >> {path}"]
-        if own_parent:
-            top = path.partition("/")[0]
-            choices += [f"mv {path} held; rm -r {top}; mkdir -p {own_parent}; mv held {path}"] * 2
-        command = generator.choice(choices)
-        if not subprocess.run(["sh", "-ec", command], cwd=directory, capture_output=True).returncode:
-            commands.append(command)
-    return "; ".join([*commands, "echo 1 > result"])
-
-
-def check_save(cluster, tmp_path, script, excluded_paths=()):
-    """Exclude what each refusal advises, and compare the saved version with the model."""
-    source = write_tree(tmp_path / "source", FILES)
-    model = shutil.copytree(source, tmp_path / "model")
-    # An inode identifies a file of the version across renames. The links prevent its reuse.
-    original_paths = {(model / path).stat().st_ino: path for path in FILES}
-    shutil.copytree(model, tmp_path / "links", copy_function=os.link)
-    subprocess.run(["sh", "-ec", script], cwd=model, check=True)
-    version, output_directory = cluster.publish_directory(source), tmp_path / "output"
-    options = ["--output-directory", output_directory, "--max-fetch", "100%"]
-    cluster.run_pinch("run", version.label, *options, "--", "sh", "-ec", f"cd $PINCH_DATA; {script}")
-    excluded_paths = list(excluded_paths)
-    while True:
-        options = [f"--exclude=./{path}" for path in excluded_paths]
-        result = cluster.run_pinch("save", output_directory, version.dataset_name, *options, check=False)
-        if not result.returncode:
-            break
-        advice = re.search(r"exclude \./(\S+)", result.stderr) or re.search(
-            r"/output/(\S+): .*exclude it", result.stderr
-        )
-        assert advice and advice[1] not in excluded_paths, (script, excluded_paths, result.stderr)
-        excluded_paths.append(advice[1])
-    export_version(cluster, version.dataset_name, tmp_path / "saved")
-    saved, run_files = read_files(tmp_path / "saved"), read_files(model)
-    context = script, excluded_paths
-    expected = {path: data for path, data in run_files.items() if not is_below(path, excluded_paths)}
-    # A file of the version that the run still has, under an excluded name, stays at its original path.
-    for path in run_files.keys() - expected.keys():
-        if original_path := original_paths.get((model / path).stat().st_ino):
-            expected[original_path] = FILES[original_path]
-        if path in FILES:
-            expected[path] = FILES[path]
-    assert expected.items() <= saved.items(), context
-    renamed_paths = re.findall(r"mv -T (\S+)", script)
-    for path in saved.keys() - expected.keys():
-        assert saved[path] == FILES.get(path), context
-        assert is_below(path, excluded_paths) or (excluded_paths and is_below(path, renamed_paths)), context
-    assert cluster.list_versions(version.dataset_name)[-1].file_count == len(saved)
-    return excluded_paths
-
-
-@pytest.mark.parametrize("seed", range(SEED_COUNT))
-def test_generated_operations_are_saved_as_the_model_has_them(cluster, tmp_path, seed):
-    generator, directory = random.Random(seed), write_tree(tmp_path / "scratch", FILES)
-    script = generate_script(generator, directory)
-    # A value of --exclude must match something that the run has changed.
-    paths = sorted(path for path, data in read_files(directory).items() if data not in FILES.values())
-    check_save(cluster, tmp_path, script, generator.sample(paths, min(len(paths), generator.randint(0, 2))))
-
-
-@pytest.mark.parametrize(
-    ("script", "expected_exclusions"),
-    [
-        ("mv a/x held; rm -r a; mkdir a; mv held a/x; echo 1 > a/new", ["a/x"]),
-        ("mv a old; mkdir a; mv old/d a; rm -r old", ["a/d"]),
-        ("mv x moved; rm b/x; echo 1 > result", ["moved"]),
-        ("mv a/x moved; rm -r a", ["moved"]),
-        ("mv a/x moved; rm x; mkdir x; mv moved x", ["x/moved"]),
-        ("mv x moved; echo 1 > x", ["moved", "x"]),
-    ],
+from tests.support.saves import (
+    PUBLISH_STEPS,
+    RANDOM_FILES,
+    Delete,
+    Edit,
+    Run,
+    Save,
+    SaveModel,
+    generate_steps,
 )
-def test_advised_exclusion_keeps_the_file_and_saves_the_rest(cluster, tmp_path, script, expected_exclusions):
-    assert check_save(cluster, tmp_path, script) == expected_exclusions
+
+FILES = dict.fromkeys(["raw", "stale", "cache/old.parquet", "array/zarr.json", "array/c/0"], b"0\n")
+CONFLICT = "conflict at"
 
 
-def test_directory_with_a_changed_mode_is_saved_with_its_results(cluster, tmp_path):
-    assert check_save(cluster, tmp_path, "chmod 700 a b; echo 1 > a/result; rm a/x") == []
-    assert [(tmp_path / "saved" / name).stat().st_mode & 0o777 for name in "ab"] == [0o700, 0o700]
+def expect_save(task, paths, refusal="", **options):
+    return Save(task, paths, refusal=refusal, **options)
 
 
-def test_advised_copy_completes_a_rename(cluster, tmp_path):
-    check_save(cluster, tmp_path, "mv x moved; rm b/x; echo 1 > result")
-    label = re.search(r'"version": ?"(.*?)"', (tmp_path / "output/.pinch-overlay/changes.json").read_text())[
-        1
+def replace_after_conflict(task, paths, **options):
+    return [expect_save(task, paths, CONFLICT, **options), expect_save(task, paths, replaces=True, **options)]
+
+
+def create_rerun(first_script, second_script, path, in_results=False, **options):
+    """The rerun's result replaces the first, and is not merged with it."""
+    return [
+        Run("a", first_script, in_results=in_results),
+        Run("b", second_script, in_results=in_results),
+        expect_save("a", path, **options),
+        *replace_after_conflict("b", path, **options),
     ]
-    name, copy = label.partition("@")[0], write_tree(tmp_path / "copy", {"result": b"1\n"})
-    options = ["--output-directory", tmp_path / "output", "--max-fetch", "100%"]
-    cluster.run_pinch("run", label, *options, "--", "cp", "{data}/moved", copy)
-    cluster.run_pinch("publish", copy, name, "--base", name, "--overwrite", "--remove", "x")
-    assert cluster.read_files(name) == read_files(tmp_path / "model")
+
+
+def create_tasks(script, paths, common_path):
+    """Tasks that name their own files all succeed. One that names the common directory conflicts."""
+    steps = [Run(str(index), script.format(index)) for index in (1, 2)]
+    steps += [expect_save("1", paths.format(1)), expect_save("2", common_path, CONFLICT)]
+    return [*steps, expect_save("2", paths.format(2)), expect_save("1", paths.format(1))]
+
+
+def create_continuation(first_script, second_script, path):
+    """The second run of one output directory removes or replaces what the first has saved."""
+    first_steps = [Run("a", first_script), expect_save("a", path)]
+    return [*first_steps, Run("a", second_script), *replace_after_conflict("a", path)]
+
+
+def create_shared_result(script, *middle_steps):
+    """Two tasks have saved `shared`, and the first deletes its copy. That applies only if it is named."""
+    return [
+        Run("a", f"put 1 own; {script.format(1)}"),
+        Run("b", script.format(2)),
+        expect_save("a", "own shared"),
+        expect_save("b", "shared", replaces=True),
+        *middle_steps,
+        Run("a", "rm shared; put 1 more"),
+        expect_save("a", "own more", replaces=True),
+        expect_save("a", "own more shared", CONFLICT),
+    ]
+
+
+SCENARIOS = {
+    "F40-fewer-chunks": create_rerun("put 1 new/.zarray new/0 new/1", "put 1 new/.zarray new/0", "new"),
+    "F40-disjoint-chunks": create_rerun("put 1 new/.zarray new/0", "put 1 new/.zarray new/1", "new"),
+    "F40-inherited-array": create_rerun("put 1 array/c/0 array/c/1", "put 2 array/c/2", "array"),
+    "F40-pattern": create_rerun("put 1 array/c/1 array/c/2", "put 1 array/c/1", "array/c/[1-3]"),
+    "F40-results": create_rerun("put 1 a b", "put 1 a", "sub-01", True, is_other_dataset=True),
+    "F40-empty-results": create_rerun("put 1 a", "true", "sub-01", True),
+    "F171-regions": create_tasks("put 0 new/zarr.json new/c/{}", "new/zarr.json new/c/{}", "new"),
+    "F286-common-deletion": create_tasks("rm stale; put 1 sub-{}.csv", "stale sub-{}.csv", "."),
+    "F286-two-replacements": create_rerun("rm stale; put 1 a.csv", "rm stale; put 1 b.csv", "."),
+    "F310-common-cache": create_tasks("rm -r cache; put 1 sub-{}/trials.parquet", "cache sub-{}", "."),
+    "F287-tidied-results": [
+        Run("a", "put 1 a scratch; touch -d @0 a", in_results=True),
+        Run("b", "put 1 b", in_results=True, exit_status=3),
+        Edit("a", "chmod -R g+w .; cp a copy; mv copy a; rm scratch"),
+        expect_save("a", "new", "scratch: it was removed after the run had ended"),
+        expect_save("a", "new", exclusion="scratch"),
+        expect_save("b", "other", "has failed with status"),
+    ],
+    "F313-copy-with-the-same-size-and-time": [
+        Run("a", "put 1 a b", in_results=True),
+        Edit("a", "echo 2 > ../template; touch -r a ../template; cp -p ../template a; chmod -R g+w ."),
+        expect_save("a", "new", "a: it was changed after the run had ended"),
+        Edit("a", "echo 1 > a"),
+        expect_save("a", "new"),
+    ],
+    "F315-fewer-parts": create_rerun(
+        "put 1 table/t-1.parquet table/t-2.parquet table/t-3.parquet", "put 2 table/t-1.parquet", "table"
+    ),
+    "F330-corrected-first-part": [
+        Run("a", "put 1 alpha=1/subject0.parquet alpha=1/subject1.parquet"),
+        expect_save("a", "alpha=1"),
+        Run("b", "put 2 alpha=1/subject0.parquet"),
+        *replace_after_conflict("b", "alpha=1/subject0.parquet"),
+    ],
+    "F330-continued-after-a-deletion": [
+        Run("a", "rm cache/old.parquet"),
+        expect_save("a", "cache"),
+        Run("a", "put 1 cache/new.parquet"),
+        expect_save("a", "cache"),
+    ],
+    "F444-deleted-result": create_continuation("put 1 new/old new/kept", "rm new/old", "new"),
+    "F444-deleted-result-in-another-dataset": [
+        Run("a", "put 1 old kept", in_results=True),
+        expect_save("a", "task", is_other_dataset=True),
+        Run("a", "put 1 kept new"),
+        *replace_after_conflict("a", "task", is_other_dataset=True),
+    ],
+    "F465-emptied-directory": [
+        Run("a", "put 1 new/old"),
+        expect_save("a", "new"),
+        Run("a", "rm -r new"),
+        Run("a", "put 1 new/later"),
+        *replace_after_conflict("a", "new"),
+    ],
+    "F468-result-of-another-task": create_shared_result("put {} shared"),
+    "F468-rewritten-and-deleted": [
+        Run("a", "put 1 new/old new/kept"),
+        expect_save("a", "new"),
+        Run("a", "put 2 new/old"),
+        Run("a", "rm new/old"),
+        *replace_after_conflict("a", "new"),
+    ],
+    "F485-recreated-array": create_continuation(
+        "put 1 new/.zarray new/0 new/1", "rm -r new; put 1 new/.zarray new/0", "new"
+    ),
+    "F485-file-to-directory": create_continuation("put 1 new", "rm new; put 1 new/a", "new"),
+    "F485-directory-to-file": create_continuation("put 1 new/a", "rm -r new; put 1 new", "new"),
+    "F487-deleted-version": create_shared_result("put {} shared", Delete(2)),
+    "F487-rewritten-result-of-a-deleted-version": [
+        Run("a", "put 1 new/old new/kept"),
+        expect_save("a", "new"),
+        Run("b", "put 1 other"),
+        expect_save("b", "other"),
+        Delete(2),
+        Run("a", "put 2 new/old; rm new/old"),
+        *replace_after_conflict("a", "new"),
+    ],
+    "F490-equal-copies": create_shared_result("cp -p raw shared"),
+    "replace-restores-inherited-files": create_rerun(
+        "rm -r array/c; put 1 array/zarr.json", "put 1 array/a", "array"
+    ),
+    "excluded-file-keeps-its-directory": [Run("a", "rm -r array"), expect_save("a", ".", exclusion="*.json")],
+    "file-cannot-replace-the-directory-of-an-excluded-file": [
+        Run("a", "rm -r array; put 1 array"),
+        expect_save("a", "array", "would be no directory", exclusion="*.json"),
+        expect_save("a", "array"),
+    ],
+    "change-outside-every-path": [
+        Run("a", "rm stale; put 1 new/a; put 0 raw"),
+        expect_save("a", "new/a", "outside every PATH"),
+        expect_save("a", "new/a", exclusion="stale"),
+    ],
+    "directory-modes": create_rerun("chmod 700 array", "chmod 750 array; put 1 array/a", "array"),
+    **{
+        f"kill-while-{step.replace(' ', '-')}": [
+            Run("a", "rm -r cache; seq 9000 > new"),
+            expect_save("a", "cache new", kill_step=step),
+        ]
+        for step in PUBLISH_STEPS
+    },
+}
+
+
+@pytest.mark.parametrize("name", SCENARIOS)
+def test_scenario_is_saved_as_the_model_has_it(cluster, tmp_path, name):
+    SaveModel(cluster, tmp_path, FILES).apply_steps(SCENARIOS[name])
+
+
+@settings(max_examples=8, derandomize=True, deadline=None, suppress_health_check=list(HealthCheck))
+@given(steps=generate_steps())
+def test_generated_steps_are_saved_as_the_model_has_them(cluster, tmp_path_factory, steps):
+    SaveModel(cluster, tmp_path_factory.mktemp("model"), RANDOM_FILES).apply_steps(steps)

@@ -1,5 +1,6 @@
 """A saved HDF5 virtual dataset has its sources in the new version, or the save is refused."""
 
+import subprocess
 import sys
 
 import h5py
@@ -34,22 +35,25 @@ def name(cluster, tmp_path):
 @pytest.mark.parametrize(
     "arguments, suffix, options, saved_path",
     [
-        ("{data}/all.h5 {data}/sub/raw.h5", "", [], None),
-        ("{data}/sub/all.h5 {data}/sub/raw.h5", "-derived", [], None),
-        ("{data}/sub/all.h5 {data}/sub/raw.h5", "", ["--into", "moved"], None),
-        ("{data}/all.h5 {data}/new.h5 {data}/new.h5", "-derived", ["--exclude", "new.h5"], None),
-        ("{data}/all.h5 sub/raw.h5", "", [], "all.h5"),
-        ("{data}/sub/all.h5 {data}/sub/raw.h5", "", [], "sub/all.h5"),
-        ("{data}/all.h5 {data}/new.h5 {data}/new.h5", "-derived", ["--into", "moved"], "moved/all.h5"),
+        ("{data}/all.h5 {data}/sub/raw.h5", "", ["all.h5"], None),
+        ("{data}/sub/all.h5 {data}/sub/raw.h5", "-derived", ["sub/all.h5"], None),
+        ("{results}/all.h5 {data}/sub/raw.h5", "", ["--into", "moved"], None),
+        ("{results}/all.h5 {data}/sub/raw.h5", "", ["--into", "sub"], None),
+        ("{data}/all.h5 {data}/new.h5 {data}/new.h5", "-derived", ["all.h5", "--exclude", "new.h5"], None),
+        ("{data}/all.h5 sub/raw.h5", "", ["all.h5"], "all.h5"),
+        ("{data}/sub/all.h5 {data}/sub/raw.h5", "", ["sub"], "sub/all.h5"),
+        ("{data}/all.h5 {data}/new.h5 {data}/new.h5", "-derived", ["*.h5"], "all.h5"),
+        ("{results}/all.h5 ../sub/raw.h5", "", ["--into", "moved"], "moved/all.h5"),
     ],
 )
 def test_saved_virtual_dataset_finds_its_source(
     cluster, name, tmp_path, arguments, suffix, options, saved_path
 ):
     """`saved_path` is None if the save must be refused."""
-    run = ["run", name, "--output-directory", tmp_path / "output", "--", sys.executable, "-c"]
+    directories = ["--output-directory", tmp_path / "output", "--results-directory", tmp_path / "results"]
+    run = ["run", name, *directories, "--report", tmp_path / "report", "--", sys.executable, "-c"]
     cluster.run_pinch(*run, CREATE_DATASET, *arguments.split())
-    result = cluster.run_pinch("save", tmp_path / "output", name + suffix, *options, check=False)
+    result = cluster.run_pinch("save", tmp_path / "report", name + suffix, *options, check=False)
     if saved_path is None:
         assert result.returncode == 2 and "its virtual dataset has an absolute path" in result.stderr
     else:
@@ -59,22 +63,37 @@ def test_saved_virtual_dataset_finds_its_source(
 
 
 def test_result_outside_the_mount_with_a_source_in_another_dataset_is_refused(cluster, name, tmp_path):
-    (results := tmp_path / "results").mkdir()
     label = cluster.publish_files({"value": b"1"}).label
-    run = ["run", label, "--with", name, "--report", tmp_path / "report", "--", sys.executable, "-c"]
-    cluster.run_pinch(*run, CREATE_DATASET, results / "all.h5", f"{{data:{name}}}/sub/raw.h5")
-    result = cluster.run_pinch("save", tmp_path / "report", f"{name}-derived", "--from", results, check=False)
+    run = [
+        "run",
+        label,
+        "--with",
+        name,
+        "--results-directory",
+        tmp_path / "results",
+        "--",
+        sys.executable,
+        "-c",
+    ]
+    cluster.run_pinch(*run, CREATE_DATASET, "{results}/all.h5", f"{{data:{name}}}/sub/raw.h5")
+    result = cluster.run_pinch("save", tmp_path / "results", f"{name}-derived", "--into", "all", check=False)
     assert result.returncode == 2 and f"sub/raw.h5 in a mount of {name}" in result.stderr
 
 
 @pytest.mark.parametrize("libver", ["earliest", "latest"])
-@pytest.mark.parametrize("suffix", ["", "-0123abcd", "-namespace/mount/data", "-namespace/17/data"])
-def test_source_is_found_under_each_default_path(tmp_path, monkeypatch, libver, suffix):
+@pytest.mark.parametrize(
+    ("parent", "suffix"),
+    [
+        ("pinch-7", "/mount/data"),
+        *(("pinch-mounts-7", suffix) for suffix in ["", "-0123abcd", "-namespace/17/data"]),
+    ],
+)
+def test_source_is_found_under_each_default_path(tmp_path, monkeypatch, libver, parent, suffix):
     """Reads of 50 bytes split each mapping."""
     monkeypatch.setattr(virtual_datasets, "READ_BYTES", 50)
     layout, expected_sources = h5py.VirtualLayout((3, 3), "i8"), set()
     for index in range(3):
-        path = f"/tmp/pinch-mounts-7/a-v2-v10-0123456789ab{suffix}/sub-{index}/raw.h5"
+        path = f"/tmp/{parent}/a-v2-v10-0123456789ab{suffix}/sub-{index}/raw.h5"
         layout[index] = h5py.VirtualSource(path, "acquisition/signal", (3,))
         expected_sources.add(("a-v2", b"sub-%d/raw.h5" % index))
     with h5py.File(tmp_path / "all.h5", "w", libver=libver, userblock_size=512) as file:
@@ -102,10 +121,19 @@ def test_published_output_directory_has_the_sources_of_its_virtual_datasets(
         assert cluster.run_pinch("run", name, "--", *command).stdout == "6\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only an output directory is searched")
-def test_virtual_dataset_that_is_published_from_another_directory_finds_its_source(cluster, name, tmp_path):
-    (results := tmp_path / "results").mkdir()
-    run = ["run", name, "--", sys.executable, "-c"]
-    cluster.run_pinch(*run, CREATE_DATASET, results / "all.h5", "{data}/sub/raw.h5")
-    if cluster.run_pinch("publish", results, name, "--base", name, check=False).returncode == 0:
-        assert cluster.run_pinch(*run, SUM_DATASET, "{data}/all.h5").stdout == "6\n"
+def test_absolute_source_gives_fill_values_after_a_local_move_as_after_a_publish(cluster, name, tmp_path):
+    """A publish stores the file's bytes exactly, and so does `mv`."""
+
+    def run_python(*arguments):
+        return subprocess.check_output([sys.executable, "-c", *arguments], text=True)
+
+    run_python(CREATE_DATASET, tmp_path / "source/all.h5", tmp_path / "source/sub/raw.h5")
+    assert run_python(SUM_DATASET, tmp_path / "source/all.h5") == "6\n"
+    label = cluster.publish_directory(tmp_path / "source", name).label
+    (tmp_path / "source").rename(tmp_path / "moved")
+    assert run_python(SUM_DATASET, tmp_path / "moved/all.h5") == "0\n"
+    assert (
+        cluster.run_pinch("run", label, "--", sys.executable, "-c", SUM_DATASET, "{data}/all.h5").stdout
+        == "0\n"
+    )
+    assert cluster.read_files(label)["all.h5"] == (tmp_path / "moved/all.h5").read_bytes()

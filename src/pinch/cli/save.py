@@ -1,6 +1,9 @@
 """`pinch save`."""
 
-from pathlib import Path
+import os
+import shlex
+from collections.abc import Sequence
+from functools import partial
 
 import click
 
@@ -11,72 +14,121 @@ from pinch.cli._datasets import (
     refuse_empty_path,
     timeout_option,
 )
-from pinch.cli._publishing import into_option, overwrite_option, publish_and_print
-from pinch.tools.cluster.administration import parse_dataset_name
-from pinch.tools.publisher.derivation import Derivation, parse_version_path
+from pinch.cli._publishing import publish_and_print
+from pinch.common.errors import UsageError
+from pinch.tools.cluster.administration import call_cluster, parse_dataset_name
+from pinch.tools.publisher.derivation import parse_version_path
 from pinch.tools.publisher.publish import PublishOptions
-from pinch.tools.publisher.run_output import (
-    RunOutput,
-    create_provenance,
-    find_successful_run,
-    get_output_directory,
-    lock_output,
+from pinch.tools.saving.preparation import OutsideChangesError, check_source, create_provenance, prepare_save
+from pinch.tools.saving.run_directory import open_run_directory
+from pinch.tools.saving.selection import escape_path
+from pinch.tools.saving.source import RecordedSource
+from pinch.tools.saving.writer import SaveWriter
+
+MAX_SUGGESTED_PATH_COUNT = 20
+OVERWRITE_REASON = (
+    "--overwrite no longer exists. A save now makes its paths exactly what the run has left, and with "
+    "--replace that also removes other tasks' files there"
 )
-from pinch.tools.publisher.save_conflicts import record_save
-from pinch.tools.publisher.virtual_datasets import check_virtual_datasets
+
+
+def format_command(
+    selector: str, name: str, paths: Sequence[str], into: str | None, replaces: bool, exclude: Sequence[str]
+) -> str:
+    words = ["pinch", "save", selector, name, *paths, *(["--into", into] if into is not None else [])]
+    return shlex.join(words + ["--replace"] * replaces + [f"--exclude={pattern}" for pattern in exclude])
+
+
+def suggest_paths(paths: list[bytes]) -> list[str]:
+    """Return PATH arguments that cover `paths`. Too many are replaced with their directories."""
+    while len(paths) > MAX_SUGGESTED_PATH_COUNT:
+        depth = max(path.count(b"/") for path in paths)
+        paths = sorted({os.path.dirname(path) if path.count(b"/") == depth else path for path in paths})
+    return ["./" * path.startswith(b"-") + os.fsdecode(escape_path(path) or b".") for path in paths]
 
 
 @click.command()
 @click.argument("selector", metavar="RUN", callback=refuse_empty_path)
 @click.argument("name")
+@click.argument("paths", metavar="[PATH]...", nargs=-1)
+@click.option("--into", metavar="DIRECTORY", help="Make this directory of NAME exactly the run's {results}.")
 @click.option(
-    "--from",
-    "source_directory",
-    metavar="DIRECTORY",
-    callback=refuse_empty_path,
-    help="The results, if the run wrote them outside {data}.  [default: the run's output directory]",
+    "--replace",
+    "replaces",
+    is_flag=True,
+    help="Discard what the dataset has gained or lost there since the run's version.",
 )
-@into_option
-@overwrite_option
+@click.option("--overwrite", "overwrites", is_flag=True, hidden=True)
+@click.option("--from", "source_directory", hidden=True)
 @exclude_option
-@click.option(
-    "--allow-damage", is_flag=True, expose_value=False, help="Has no effect: no save inherits a damaged file."
-)
 @processes_option
 @timeout_option
 @json_option
 def command(
     selector: str,
     name: str,
-    source_directory: str | None,
+    paths: tuple[str, ...],
     into: str | None,
-    overwrite: bool,
+    replaces: bool,
+    overwrites: bool,
+    source_directory: str | None,
     exclude: tuple[str, ...],
     processes: int | None,
     timeout: float,
     as_json: bool,
 ) -> None:
-    """Add a successful run's output to the dataset NAME, and print NAME@VERSION.
+    """Save a successful run's results in the dataset NAME, and print NAME@VERSION.
 
-    RUN is its output directory, a file from `pinch run --report`, or the start of an ID from `pinch runs`.
-    The version records the run's input versions and command, which every reader of NAME can see.
+    Each PATH becomes exactly what the run left there under {data}, deletions included. It is a file, a
+    directory, a quoted pattern or ".". Nothing else changes. --into saves the run's {results} instead.
+
+    RUN is its output or results directory, a file from `pinch run --report`, or the start of an ID from
+    `pinch runs`. Every reader of NAME can see the run's input versions and command.
     """
-    run, name = find_successful_run(selector), parse_dataset_name(name)
-    directory = b"" if into is None else parse_version_path(into, "--into")
-    derivation = Derivation(directory=directory, overwrites=overwrite, creates_dataset=True)
-    source_directory = source_directory or get_output_directory(run)
-    with lock_output(run, source_directory) as output:
-        source = RunOutput(run, Path(source_directory), exclude, directory, output)
+    name = parse_dataset_name(name)
+    suggest = partial(format_command, name=name, replaces=replaces or overwrites, exclude=exclude)
+    reason = f"{OVERWRITE_REASON}. " * overwrites
+    if source_directory is not None:
+        raise UsageError(
+            f"{reason}--from no longer exists, since only a run's record shows which files are its results. "
+            f"Run the analysis with: pinch run --results-directory {shlex.quote(source_directory)} ... "
+            f"Then run: {suggest(source_directory, paths=(), into=into or 'DIRECTORY')}"
+        )
+    if paths and into is not None:
+        raise UsageError("pass either PATH, for writes under {data}, or --into, for {results}, but not both")
+    if overwrites and (paths or into is not None):
+        raise UsageError(f"{reason}Run: {suggest(selector, paths=paths, into=into)}")
+    prefix = b"" if into is None else parse_version_path(into, "--into")
+    patterns = [parse_version_path(path, "PATH") for path in paths] if into is None else [escape_path(prefix)]
+    # Without PATH and --into, the command only looks for the paths to suggest.
+    with open_run_directory(selector, into is not None, replaces or not patterns) as directory:
+        if directory.state is None and into is None:
+            raise UsageError(
+                f"{reason}{directory.path} has a run's {{results}}, which need a directory in {name}. "
+                f"Run: {suggest(selector, paths=(), into='DIRECTORY')}"
+            )
+        if directory.state and into is not None:
+            raise UsageError(
+                f"--into saves {{results}}, but {directory.path} has what a run wrote under {{data}}. "
+                "Have the run write to {results}, or run: "
+                f"{suggest(selector, paths=['PATH...'], into=None)}"
+            )
+        source = RecordedSource(directory, patterns, exclude, prefix)
+        check_source(source, name)
+        outside_paths, problem = [b""], ""
+        try:
+            plan = call_cluster(partial(prepare_save, source, name, replaces, timeout))
+        except OutsideChangesError as error:
+            outside_paths, problem = error.paths, f"{error}: name or exclude each"
+        if not patterns:
+            problem = "name each PATH that is to become exactly what the run has left there"
+        if problem:
+            arguments = [*paths, *suggest_paths(outside_paths)]
+            raise UsageError(f"{reason}{problem}. Run: {suggest(selector, paths=arguments, into=None)}")
         options = PublishOptions(
-            source.add_removals(derivation, name),
-            create_provenance(run, output),
+            provenance=create_provenance(directory),
             process_count=processes,
             timeout_seconds=timeout,
-            check_commit=source.check_commit,
-            check_base=source.check_base,
+            create_writer=partial(SaveWriter, plan),
         )
-        run_dataset_name = (run.version or "").partition("@")[0]
-        check_virtual_datasets(source, output and output.path, run_dataset_name, name, directory)
-        result = publish_and_print(source, name, options, as_json)
-        if result.is_new and source.applies_removals and output:
-            record_save(output.path, result.version)
+        publish_and_print(source, name, options, as_json)

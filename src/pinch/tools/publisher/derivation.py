@@ -1,5 +1,6 @@
 """Derives a version from a base version and a source, and detects conflicts (journal/appending.md)."""
 
+import abc
 import heapq
 import os
 import sqlite3
@@ -14,22 +15,18 @@ from typing import NamedTuple
 import msgspec
 
 from pinch.common.errors import ChunkUnavailableError, NotFoundError, UsageError
-from pinch.model.digest import count_chunks
 from pinch.model.manifest import (
-    CHUNKS_PER_SEGMENT,
     MAX_PATH_BYTES,
     Entry,
     ManifestBuilder,
     create_entry_key,
-    create_inline_key,
-    create_segment_key,
     parse_entry_key,
 )
 from pinch.model.symlinks import split_path
 from pinch.tools.datasets.diff import Change, iterate_changes
 from pinch.tools.datasets.tree import VersionTree, create_entry_ranges
 from pinch.tools.publisher.exclusions import iterate_ancestors
-from pinch.tools.publisher.manifest_merge import Edit, merge_edits
+from pinch.tools.publisher.manifest_merge import Edit, list_content_keys, merge_edits
 from pinch.tools.publisher.manifest_writer import ManifestSummary, ManifestWriter
 from pinch.tools.publisher.spool import BlobTable, FileTable
 
@@ -43,14 +40,6 @@ class Derivation(NamedTuple):
     directory: bytes = b""  # Receives the source's content.
     removed_paths: frozenset[bytes] = frozenset()  # Removed before the source is added.
     overwrites: bool = False
-    origin: str = ""  # Others' changes since this version are conflicts. By default, the latest at the start.
-    creates_dataset: bool = False
-    origin_digest: str = ""  # The manifest digest that `origin` must have, if it is known.
-    spared_paths: frozenset[bytes] = frozenset()  # They and their ancestors stay, despite removed_paths.
-    optional_paths: frozenset[bytes] = frozenset()  # Those of removed_paths that the base may lack.
-    directory_modes: tuple[
-        tuple[bytes, int], ...
-    ] = ()  # The path and the new mode of the base's directories.
 
 
 def parse_version_path(text: str, option: str) -> bytes:
@@ -60,22 +49,39 @@ def parse_version_path(text: str, option: str) -> bytes:
     return b"/".join(names)
 
 
-class ManifestEditor(ManifestWriter):
+class DerivedManifestWriter(ManifestWriter, abc.ABC):
     """Keeps the source's items, so that they can be merged into any number of successive bases."""
+
+    time_ns = 0  # The mtime of the directories that the last derivation changed.
+
+    async def select_edits(
+        self, base: VersionTree | None, find_tree: Callable[[str], VersionTree | None]
+    ) -> None:
+        """Called before each derivation, and may refuse it. `find_tree` takes a version's manifest digest."""
+
+    @abc.abstractmethod
+    async def derive_manifest(self, base: VersionTree | None) -> ManifestSummary:
+        """`base` is None if the dataset has no version."""
+
+    @abc.abstractmethod
+    def is_inherited(self, path: bytes) -> bool:
+        """Return whether the base's file at `path` is also in the derived version."""
+
+
+class ManifestEditor(DerivedManifestWriter):
+    """For `pinch publish --base`, which merges directories."""
 
     def __init__(self, database: sqlite3.Connection, files: FileTable, derivation: Derivation) -> None:
         super().__init__(database, derivation.directory)
         self.derivation = derivation
-        self.time_ns = 0  # The mtime of the directories that the last derivation changed.
         self.repeated_time_ns = 0  # If it is set, the derivation repeats an earlier one with that time_ns.
         self._files = files
         self._entries = BlobTable(database, "entries")
         self._removed_keys = BlobTable(database, "removed")
-        self._spared_ancestors: set[bytes] = set()  # Of the spared paths that the current base has.
 
     async def check_removed_paths(self, trees: list[VersionTree]) -> None:
         """Raise NotFoundError for a removed path that none of `trees` has."""
-        keys = set(map(create_entry_key, self.derivation.removed_paths - self.derivation.optional_paths))
+        keys = set(map(create_entry_key, self.derivation.removed_paths))
         for tree in trees:
             keys -= (await tree.find_items(keys)).keys()
         if keys:
@@ -84,7 +90,6 @@ class ManifestEditor(ManifestWriter):
 
     async def check_replacements(self, base: VersionTree) -> None:
         """Raise the conflicts that types and sizes alone show, before any upload."""
-        await self._find_spared_ancestors(base)
         async for path, old, new in self._iterate_collisions(base):
             if old.size != new.size:
                 self._check_overwrite(base, path)
@@ -127,14 +132,13 @@ class ManifestEditor(ManifestWriter):
         kept_keys = set()  # A directory that both have keeps the base's mode and time.
         touched_directories: list[Edit] = []
         if base:
-            await self._find_spared_ancestors(base)
             size, file_count = size + base.version.size, file_count + base.version.file_count
             async for path, entry in self._iterate_displaced_entries(base):
                 if stat.S_ISDIR(entry.mode) and not self._is_removed(path):
                     kept_keys.add(create_entry_key(path))
                     continue
                 size, file_count = size - entry.size, file_count - (not stat.S_ISDIR(entry.mode))
-                for key in _iterate_item_keys(path, entry):
+                for key in (create_entry_key(path), *list_content_keys(path, entry)):
                     self._removed_keys.add_value(key, b"")
             touched_directories = await self._touch_directories(base)
             kept_keys -= {key for key, _ in touched_directories}
@@ -154,10 +158,7 @@ class ManifestEditor(ManifestWriter):
         return ManifestSummary(builder.finish_manifest(), size, file_count)
 
     async def _touch_directories(self, base: VersionTree) -> list[Edit]:
-        """Return the base's directories that gain or lose an entry, with the current time as their mtime.
-
-        Those in `directory_modes` are returned with that mode.
-        """
+        """Return the base's directories that gain or lose an entry, with the current time as their mtime."""
         paths = [path for path, _ in self._list_parent_directories()]
         source_paths = (self.get_version_path(file.path) for file in self._files.iterate_in_manifest_order())
         new_counts = Counter(os.path.dirname(path) for path in chain(paths, source_paths) if path)
@@ -165,28 +166,17 @@ class ManifestEditor(ManifestWriter):
             new_counts[os.path.dirname(path)] -= bool(path)
         removed_keys = await base.find_items(map(create_entry_key, self.derivation.removed_paths))
         directories = {*+new_counts, *(os.path.dirname(parse_entry_key(key)) for key in removed_keys)}
-        directories |= {path for path in self._spared_ancestors if self._is_in_removed_path(path)}
-        modes = dict(self.derivation.directory_modes)
         entries = await base.find_items(
-            create_entry_key(path) for path in {*directories, *modes} if not self._is_removed(path)
+            create_entry_key(path) for path in directories if not self._is_removed(path)
         )
         self.time_ns = self.repeated_time_ns or time.time_ns()
-        edits: list[Edit] = []
-        for key, entry in sorted(entries.items()):
-            if stat.S_ISDIR(entry.mode):
-                path = parse_entry_key(key)
-                mtime_ns = max(self.time_ns, entry.mtime_ns + 1) if path in directories else entry.mtime_ns
-                mode = modes.get(path, entry.mode)
-                edits.append((key, msgspec.structs.replace(entry, mode=mode, mtime_ns=mtime_ns)))
-        return edits
-
-    async def _find_spared_ancestors(self, base: VersionTree) -> None:
-        keys = await base.find_items(map(create_entry_key, self.derivation.spared_paths))
-        parents = (os.path.dirname(parse_entry_key(key)) for key in keys)
-        self._spared_ancestors = {path for parent in parents for path in iterate_ancestors(parent)}
+        return [
+            (key, msgspec.structs.replace(entry, mtime_ns=max(self.time_ns, entry.mtime_ns + 1)))
+            for key, entry in sorted(entries.items())
+            if stat.S_ISDIR(entry.mode)
+        ]
 
     def is_inherited(self, path: bytes) -> bool:
-        """Return whether the base's file at `path` is also in the derived version."""
         prefix = self.derivation.directory + b"/" * bool(self.derivation.directory)
         is_replaced = path.startswith(prefix) and self._files.has_file(path.removeprefix(prefix))
         return not (is_replaced or self._is_removed(path))
@@ -199,13 +189,6 @@ class ManifestEditor(ManifestWriter):
         return [(os.path.dirname(path), entry) for path in iterate_ancestors(self.derivation.directory)][::-1]
 
     def _is_removed(self, path: bytes) -> bool:
-        return (
-            self._is_in_removed_path(path)
-            and path not in self._spared_ancestors
-            and self.derivation.spared_paths.isdisjoint(iterate_ancestors(path))
-        )
-
-    def _is_in_removed_path(self, path: bytes) -> bool:
         removed_paths = self.derivation.removed_paths
         return bool(removed_paths) and not removed_paths.isdisjoint(iterate_ancestors(path))
 
@@ -218,16 +201,13 @@ class ManifestEditor(ManifestWriter):
     async def _iterate_displaced_entries(self, base: VersionTree) -> AsyncIterator[tuple[bytes, Entry]]:
         """Yield once each entry of `base` that is removed, or that the source has too."""
         roots = [
-            path
-            for path in self.derivation.removed_paths
-            if not self._is_in_removed_path(os.path.dirname(path))
+            path for path in self.derivation.removed_paths if not self._is_removed(os.path.dirname(path))
         ]
         for root_key, root_entry in (await base.find_items(map(create_entry_key, roots))).items():
             if stat.S_ISDIR(root_entry.mode):
                 async for key, entry in base.iterate_items(create_entry_ranges(parse_entry_key(root_key))):
-                    if self._is_removed(path := parse_entry_key(key)):
-                        yield path, entry
-            elif self._is_removed(parse_entry_key(root_key)):
+                    yield parse_entry_key(key), entry
+            else:
                 yield parse_entry_key(root_key), root_entry
         async for path, entry, _ in self._iterate_collisions(base):
             yield path, entry
@@ -253,14 +233,6 @@ class ManifestEditor(ManifestWriter):
                             "pass --remove with that path to `pinch publish --base` to replace it",
                         )
                     yield path, old, batch[path]
-
-
-def _iterate_item_keys(path: bytes, entry: Entry) -> Iterator[bytes]:
-    yield (key := create_entry_key(path))
-    if entry.has_inline_item:
-        yield create_inline_key(key)
-    elif (chunk_count := count_chunks(entry.size)) > CHUNKS_PER_SEGMENT:
-        yield from (create_segment_key(path, index) for index in range(-(-chunk_count // CHUNKS_PER_SEGMENT)))
 
 
 def _create_conflict(path: bytes, problem: str) -> UsageError:

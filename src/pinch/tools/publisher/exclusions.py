@@ -37,7 +37,7 @@ def iterate_ancestors(path: AnyStr) -> Iterator[AnyStr]:
 
 
 class _Pattern:
-    def __init__(self, text: str, directory: str | None, base: str) -> None:
+    def __init__(self, text: str, directory: str | None, base: str, follows_symlinks: bool) -> None:
         if not text.strip():
             raise UsageError("the value of --exclude is empty")
         self.text = text
@@ -52,20 +52,22 @@ class _Pattern:
             if "/" not in (name := spelling.rstrip("/")):
                 self.names.add(name)
                 if GLOB_PATTERN.search(name):  # In a path, its `*` would match slashes.
-                    local_paths = _iterate_local_spellings(name, directory, base) if directory else ()
+                    local_paths = (
+                        _iterate_local_spellings(name, directory, base, follows_symlinks) if directory else ()
+                    )
                     self.paths.update(path for path in local_paths if path.startswith("/"))
                     continue
             if "/" in spelling:
                 path = os.path.normpath(spelling).lstrip("/")
                 self.paths |= {path, os.path.join(base, path)}
             if directory is not None:
-                self.paths.update(_iterate_local_spellings(spelling, directory, base))
+                self.paths.update(_iterate_local_spellings(spelling, directory, base, follows_symlinks))
         self.paths |= {re.sub(r"(^|/)(\*\*/)+", r"\1", path) for path in self.paths}  # For _is_present.
         self.name_expression = _compile_globs(self.names)
         self.path_expression = _compile_globs(self.paths)
 
 
-def _iterate_local_spellings(text: str, directory: str, base: str) -> Iterator[str]:
+def _iterate_local_spellings(text: str, directory: str, base: str, follows_symlinks: bool) -> Iterator[str]:
     """Interpret `text` as a path on this machine, relative to `directory` or to the working directory."""
     paths = [os.path.join(directory, text)]
     if "/" in text:
@@ -74,18 +76,20 @@ def _iterate_local_spellings(text: str, directory: str, base: str) -> Iterator[s
         try:
             parent, name = os.path.split(path.rstrip("/"))
             real_path = os.path.normpath(os.path.join(os.path.realpath(parent), name))
-            absolute_path, target = os.path.abspath(path), os.path.realpath(path)
+            absolute_path = os.path.abspath(path)
+            # A symlink to a run's {data} must not be followed from outside that run.
+            target = os.path.realpath(path) if follows_symlinks else None
         except OSError:  # The working directory is deleted.
             continue
         relative_paths = [find_relative_path(directory, real_path)] + [
             find_relative_path(ancestor, absolute_path)
-            for ancestor in iterate_ancestors(absolute_path)
+            for ancestor in iterate_ancestors(os.path.dirname(absolute_path))
             if os.path.realpath(ancestor) == directory
         ]
         yield from (os.path.join(base, relative_path) for relative_path in relative_paths if relative_path)
         if find_relative_path(directory, real_path) is None:
             yield real_path  # A symlink may lead there.
-        if os.path.isdir(target) and find_relative_path(directory, target) is None:
+        if target and os.path.isdir(target) and find_relative_path(directory, target) is None:
             yield target
 
 
@@ -130,7 +134,9 @@ class Exclusions:
         self._directory = None if directory is None else os.fsdecode(os.path.realpath(directory))
         self._base = os.fsdecode(base)
         self._follows_symlinks = follows_symlinks
-        self._patterns = [_Pattern(text, self._directory, self._base) for text in dict.fromkeys(patterns)]
+        self._patterns = [
+            _Pattern(text, self._directory, self._base, follows_symlinks) for text in dict.fromkeys(patterns)
+        ]
         self._unused = list(self._patterns)
         self._name_expression = _compile_globs(name for item in self._patterns for name in item.names)
         self._path_expression = _compile_globs(path for item in self._patterns for path in item.paths)

@@ -3,11 +3,30 @@
 from collections.abc import Iterator
 
 from pinch.common.errors import FormatError
-from pinch.model.manifest import ENTRY_PREFIX, MAX_LEVEL, Entry, ManifestBuilder
+from pinch.model.digest import count_chunks
+from pinch.model.manifest import (
+    CHUNKS_PER_SEGMENT,
+    ENTRY_PREFIX,
+    MAX_LEVEL,
+    Entry,
+    ManifestBuilder,
+    create_entry_key,
+    create_inline_key,
+    create_segment_key,
+)
 from pinch.tools.datasets.tree import Subtree, VersionTree, list_children
 
 Edit = tuple[bytes, Entry | None]
 """A key and its new value. None deletes the key."""
+
+
+def list_content_keys(path: bytes, entry: Entry) -> list[bytes]:
+    """Return the keys of the inline data or the segments of a stored entry."""
+    if entry.has_inline_item:
+        return [create_inline_key(create_entry_key(path))]
+    chunk_count = count_chunks(entry.size)
+    segment_count = -(-chunk_count // CHUNKS_PER_SEGMENT) if chunk_count > CHUNKS_PER_SEGMENT else 0
+    return [create_segment_key(path, index) for index in range(segment_count)]
 
 
 async def merge_edits(base: VersionTree | None, edits: Iterator[Edit], builder: ManifestBuilder) -> None:

@@ -32,6 +32,7 @@ class ManifestWriter:
         self._directory = directory
         self.chunks = ChunkTable(database)
         self.pages = BlobTable(database, "pages")  # By digest.
+        self.pending_chunks: list[ChunkReference] = []  # Not from the source, no pages, and not yet uploaded.
         self._contents = BlobTable(database, "contents")  # The items that follow all entries.
         self._builder = ManifestBuilder(self._add_page)
         self._content = b""  # Of the current entry or segment.
@@ -62,6 +63,10 @@ class ManifestWriter:
         for key, item in self._iterate_content_items():
             self._builder.add_item(key, item)
         return self._builder.finish_manifest()
+
+    async def load_chunk(self, reference: ChunkReference) -> bytes:
+        """Return one of `chunks` that has no path in the source."""
+        return self.pages.find_value(reference.digest) or b""
 
     def _add_entry(self, key: bytes, entry: Entry) -> None:
         self._builder.add_item(key, entry)

@@ -2,8 +2,9 @@
 
 import os
 
-from pinch.tools.publisher.bookkeeping import OVERLAY_NAME
 from pinch.tools.publisher.exclusions import Exclusions
+from pinch.worker.outputs.record import RESULTS_RECORD_NAME
+from pinch.worker.outputs.snapshot import STATE_DIRECTORY_NAME
 
 MAX_LISTED_PATH_COUNT = 5
 
@@ -40,7 +41,8 @@ class PathFilter:
         return True
 
     def _is_state(self, path: bytes) -> bool:
-        return path.rpartition(b"/")[2] == OVERLAY_NAME
+        name = os.fsdecode(path.rpartition(b"/")[2])
+        return name in (STATE_DIRECTORY_NAME, RESULTS_RECORD_NAME)
 
     def _is_skipped_repository(self, path: bytes) -> bool:
         return not self._includes_git and is_git_repository(path)

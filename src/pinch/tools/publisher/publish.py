@@ -40,14 +40,13 @@ from pinch.tools.datasets.fetcher import ChunkFetcher, Registration
 from pinch.tools.datasets.tree import VersionTree
 from pinch.tools.process_pool import ProcessPool, get_default_process_count
 from pinch.tools.publisher.changes import ChangeSummary, check_file_count, summarize_changes
-from pinch.tools.publisher.derivation import Derivation, ManifestEditor
+from pinch.tools.publisher.derivation import Derivation, DerivedManifestWriter, ManifestEditor
 from pinch.tools.publisher.digest_cache import CommitAttempt, DigestCache
 from pinch.tools.publisher.inherited import list_lost_paths, wait_for_inherited_chunks
 from pinch.tools.publisher.local_source import LocalSource
 from pinch.tools.publisher.manifest_writer import ManifestSummary, ManifestWriter
 from pinch.tools.publisher.path_filter import PathFilter
 from pinch.tools.publisher.publish_id import PublishIds
-from pinch.tools.publisher.save_history import BaseHistory
 from pinch.tools.publisher.source import (
     PlaceholderError,
     Source,
@@ -86,8 +85,8 @@ class PublishOptions(NamedTuple):
     report_progress: ProgressCallback = lambda step, done_bytes, total_bytes: None
     report_unused_patterns: Callable[[list[str]], None] = lambda patterns: None
     check_commit: Callable[[], None] = lambda: None  # Called before each attempt to commit. It may raise.
-    # Called with each base. It may raise, and may return further Derivation.spared_paths for that base.
-    check_base: Callable[[BaseHistory], Awaitable[set[bytes] | None]] | None = None
+    # Instead of `derivation`: the writer derives the version from the latest one, if there is any.
+    create_writer: Callable[[sqlite3.Connection], DerivedManifestWriter] | None = None
     # Called while the publish is still registered: until then, a retry finds its version.
     acknowledge: Callable[[PublishResult], None] = lambda result: None
 
@@ -185,7 +184,8 @@ class _Publish:
         self._cache = cache
         self._untracked_pieces = PieceTable(database)
         self._editor = ManifestEditor(database, files, options.derivation) if options.derivation else None
-        self._manifest = self._editor or ManifestWriter(database)
+        self._derived_writer = options.create_writer(database) if options.create_writer else self._editor
+        self._manifest = self._derived_writer or ManifestWriter(database)
         self._dataset_name = dataset_name
         self._dataset_path = f"/v1/datasets/{dataset_name}"
         self._options = options
@@ -201,8 +201,7 @@ class _Publish:
         self._unattributed_versions: list[Version] = []  # An unrecorded attempt may have committed one.
         self._confirmations: set[Confirmation] = set()
         self._may_be_committed = False
-        self._origin: Version | None = None  # See Derivation.origin.
-        self._input_version: Version | None = None  # Derivation.origin, also with `overwrites`.
+        self._origin: Version | None = None  # The latest version at the start.
         self._base: Version | None = None  # Of _summary.
         self._summary: ManifestSummary | None = None
         self._fetcher: ChunkFetcher | None = None
@@ -251,7 +250,7 @@ class _Publish:
             self._transfer.read_bytes,
             damaged_paths,
         )
-        if self._source.mount_id and not self._editor:
+        if self._source.mount_id and not self._derived_writer:
             attempt = CommitAttempt(result.version.root.chunk.digest, result.version.number, 0)
             self._cache.set_attempts(self._mount_key, [attempt])
         self._options.acknowledge(published)
@@ -321,19 +320,6 @@ class _Publish:
             return version
         raise NotFoundError(f"the version {self._dataset_name}@{name} does not exist")
 
-    def _find_origin(self, versions: list[Version], derivation: Derivation) -> Version:
-        """After a restore or a deletion, another number may have the run's content."""
-        matches = [item for item in versions if item.manifest_digest == derivation.origin_digest]
-        if matches:
-            return next((item for item in matches if str(item.number) == derivation.origin), matches[-1])
-        label = f"{self._dataset_name}@{derivation.origin}"
-        if any(item.label == label for item in versions):
-            raise UsageError(f"the run has changed other content than this cluster's {label}")
-        raise NotFoundError(
-            f"the version {label} does not exist, so conflicts with the run's deletions and rewrites are "
-            "unknown: publish its content again, run the analysis again, or use `pinch publish --base`"
-        )
-
     def _open_tree(self, version: Version) -> VersionTree:
         if self._fetcher is None:
             cluster_map = self._uploader.placement.cluster_map
@@ -341,6 +327,10 @@ class _Publish:
             self._fetcher = ChunkFetcher(self._metadata, Registration(admission, "", self._timeout_seconds))
         self._fetcher.version = version  # Errors name it.
         return VersionTree(self._fetcher, version, self._manifest.pages.find_value)
+
+    def _find_tree(self, versions: list[Version], manifest_digest: str) -> VersionTree | None:
+        matches = (version for version in versions if version.manifest_digest == manifest_digest)
+        return next(map(self._open_tree, matches), None)
 
     async def _check_versions(self, versions: list[Version]) -> None:
         """Set _origin and _pinned_base, and refuse what needs no upload to be refused."""
@@ -352,14 +342,10 @@ class _Publish:
         # A later version may be the result of an interrupted attempt.
         earlier = [version for version in versions if version.number < self._registration.first_number][-1:]
         if self._editor is None:
-            if latest and [latest] == earlier and not self._options.allows_removal:
+            if latest and [latest] == earlier and not (self._derived_writer or self._options.allows_removal):
                 check_file_count(latest, self._files.file_count)
             return
         derivation = self._editor.derivation
-        if derivation.origin:
-            earlier = [self._find_origin(versions, derivation)]
-            self._input_version = earlier[0]
-            self._origin = latest if derivation.overwrites else earlier[0]
         if derivation.base:
             self._pinned_base, earlier = await self._find_version(versions, derivation.base), []
             digests = {item.root.chunk.digest for item in versions if item.number >= self._first_number}
@@ -369,7 +355,7 @@ class _Publish:
         if base := self._pinned_base or latest:
             await self._editor.check_removed_paths([self._open_tree(item) for item in (base, *earlier)])
             await self._editor.check_replacements(self._open_tree(base))
-        elif not derivation.creates_dataset:
+        else:
             raise NotFoundError(f"the base {self._dataset_name!r} does not exist or has no versions")
 
     async def _remove_damaged_paths(self) -> list[bytes]:
@@ -382,7 +368,6 @@ class _Publish:
         paths = sorted(filter(self._editor.is_inherited, lost_paths))
         derivation = self._editor.derivation
         self._editor.derivation = derivation._replace(removed_paths=derivation.removed_paths.union(paths))
-        self._options = self._options._replace(derivation=self._editor.derivation)
         return paths
 
     async def _compare_with_latest(self, versions: list[Version], root: PageReference) -> Version | None:
@@ -404,6 +389,8 @@ class _Publish:
                 origin_tree, old_tree, self._origin not in versions
             )
             self._changes = await summarize_changes(old_tree, new_tree, True, check_change)
+        elif self._derived_writer and not self._editor:  # It has checked its own changes.
+            self._changes = await summarize_changes(old_tree, new_tree, True, None)
         else:
             try:
                 self._changes = await summarize_changes(
@@ -428,7 +415,7 @@ class _Publish:
     def _check_unattributed_versions(self, latest: Version, root: PageReference) -> None:
         """Raise UsageError if this may be either a rollback or the rerun of a publish that has committed."""
         base = self._pinned_base
-        for version in self._unattributed_versions if base or not self._editor else ():
+        for version in self._unattributed_versions if base or not self._derived_writer else ():
             # The directories that a derived version changes get the time of each attempt.
             is_candidate = version.base_number == base.number if base else version.root == root
             if is_candidate and version != latest:
@@ -474,7 +461,7 @@ class _Publish:
         if latest is None:
             return self._first_number
         numbers = [item.number for item in self._attempts if item.root_digest == root.chunk.digest]
-        if self._editor and not self._pinned_base:
+        if self._derived_writer and not self._pinned_base:
             return latest.number
         return max(self._first_number, min(numbers, default=latest.number))
 
@@ -487,31 +474,27 @@ class _Publish:
             self._inherited_epoch = 0
         self._report_progress("saving the manifest", 0, 0)
         saved_count = self._manifest.pages.row_count
-        if base and self._options.check_base:
-            spared_paths = await self._options.check_base(
-                BaseHistory(self._open_tree(base), versions[: versions.index(base) + 1], self._input_version)
-            )
-            if self._editor and (derivation := self._options.derivation):
-                self._editor.derivation = derivation._replace(
-                    spared_paths=derivation.spared_paths.union(spared_paths or ())
-                )
-        if self._editor:
-            manifest = await self._editor.derive_manifest(self._open_tree(base) if base else None)
+        if self._derived_writer:
+            base_tree = self._open_tree(base) if base else None
+            await self._derived_writer.select_edits(base_tree, partial(self._find_tree, versions))
+            manifest = await self._derived_writer.derive_manifest(base_tree)
         else:
             manifest = ManifestSummary(
                 self._manifest.finish_manifest(), self._files.size, self._files.file_count
             )
         pages = self._manifest.pages.iterate_items(saved_count)
         await self._transfer.upload_pages(ChunkReference(digest, len(data)) for digest, data in pages)
+        await self._transfer.upload_pages(self._manifest.pending_chunks)
+        self._manifest.pending_chunks.clear()
         self._base, self._summary = base, manifest
         return manifest
 
     async def _select_base(self, versions: list[Version]) -> Version | None:
         if self._pinned_base:
             return await self._find_version(versions, str(self._pinned_base.number))
-        if self._editor and self._origin and not versions:
+        if self._derived_writer and self._origin and not versions:
             raise NotFoundError(f"the base {self._origin.label} was deleted during the publish")
-        return versions[-1] if self._editor and versions else None
+        return versions[-1] if self._derived_writer and versions else None
 
     async def _confirm_chunks(self, base: Version | None) -> int | None:
         """Return an epoch in which every chunk is on 2 nodes, or None if `base` was deleted."""
@@ -523,7 +506,7 @@ class _Publish:
             if missing:
                 await self._transfer.upload_missing_chunks(missing)
             # What a later base adds in the same epoch was confirmed by its own publisher.
-            elif self._editor is None or base is None or epoch == self._inherited_epoch:
+            elif self._derived_writer is None or base is None or epoch == self._inherited_epoch:
                 return epoch
             else:
                 self._report_progress("confirming the base's replicas", 0, 0)
@@ -531,7 +514,7 @@ class _Publish:
                     self._inherited_epoch = await wait_for_inherited_chunks(
                         self._metadata,
                         base,
-                        self._editor.is_inherited,
+                        self._derived_writer.is_inherited,
                         self._timeout_seconds,
                         started_at=self._started_at,
                     )
@@ -578,7 +561,7 @@ class _Publish:
             self._report_progress("committing", 0, 0)
             copy_seconds = COMMIT_TIMEOUT_SECONDS_PER_PAGE * self._manifest.pages.row_count
             self._may_be_committed = True
-            time_ns = self._editor.time_ns if self._editor else 0
+            time_ns = self._derived_writer.time_ns if self._derived_writer else 0
             self._attempts.append(
                 CommitAttempt(request.root.chunk.digest, (request.latest_number or 0) + 1, time_ns)
             )

@@ -148,7 +148,7 @@ def scan_tree(
             status = os.stat(full_path, follow_symlinks=not path)
             if stat.S_ISLNK(status.st_mode):
                 if target := get_link_target(path):
-                    yield _check_times(root, _describe_file(path, status, target))
+                    yield _check_times(root, describe_file(path, status, target))
                     continue
                 status = os.stat(full_path)
             names = (
@@ -183,7 +183,7 @@ def scan_tree(
             stack.extend((prefix + name, ancestors) for name in names if not is_excluded(prefix + name))
         elif not stat.S_ISREG(status.st_mode):
             raise create_source_error(root, path, "it is a special file (a socket, device or named pipe)")
-        yield _check_times(root, _describe_file(path, status))
+        yield _check_times(root, describe_file(path, status))
 
 
 def _check_times(root: bytes, file: SourceFile) -> SourceFile:
@@ -261,7 +261,7 @@ def read_chunk(root: bytes, file: SourceFile, chunk_index: int) -> tuple[bytes, 
             os.close(descriptor)
     except OSError as error:
         raise create_source_error(root, file.path, str(error.strerror)) from None
-    if len(data) != size or not is_stable or _describe_file(file.path, status) != file:
+    if len(data) != size or not is_stable or describe_file(file.path, status) != file:
         raise create_source_error(root, file.path, "it changed during the publish")
     return data, tracking
 
@@ -313,7 +313,7 @@ def _has_no_writer(descriptor: int) -> bool:
     return True
 
 
-def _describe_file(path: bytes, status: os.stat_result, link_target: bytes = b"") -> SourceFile:
+def describe_file(path: bytes, status: os.stat_result, link_target: bytes = b"") -> SourceFile:
     size = status.st_size if stat.S_ISREG(status.st_mode) else 0
     return SourceFile(
         path,

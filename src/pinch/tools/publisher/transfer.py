@@ -158,8 +158,7 @@ class Transfer:
         """In digest order, a batch has few owners."""
 
         async def upload_batch(batch: list[ChunkReference]) -> None:
-            find_page = self._manifest.pages.find_value
-            pages = {item: Chunk(item, memoryview(find_page(item.digest) or b"")) for item in batch}
+            pages = {item: Chunk(item, memoryview(await self._manifest.load_chunk(item))) for item in batch}
             uploaded_bytes = await self.uploader.upload_chunks(pages)
             self.uploaded_bytes += uploaded_bytes
 

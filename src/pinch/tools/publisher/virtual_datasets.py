@@ -7,7 +7,7 @@ import contextlib
 import os
 import re
 import stat
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 from pinch.tools.publisher.bookkeeping import OutputError, load_output_state
 from pinch.tools.publisher.exclusions import iterate_ancestors
@@ -22,7 +22,8 @@ HEAP_PATTERN = re.compile(rb"GCOL\x01\0\0\0(?P<size>(?s:.{8}))")
 # A mapping has the source's file name, its dataset name or (from HDF5 2.0) the index of a mapping with that
 # name, and then the type and the version of a selection.
 MAPPING_PATTERN = re.compile(
-    rb"/pinch-mounts-\d+/(?P<name>[^/\0]+)-v\d+-[0-9a-f]{12}(?:-[0-9a-f]{8})?(?:-namespace/\w+/data)?"
+    rb"/pinch-(?:mounts-)?\d+/(?P<name>[^/\0]+)-v\d+-[0-9a-f]{12}"
+    rb"(?:/mount/data|(?:-[0-9a-f]{8})?(?:-namespace/\w+/data)?)"  # Or an earlier release's path.
     rb"/(?P<path>[^\0]+)\0(?:[^\0]+\0|(?s:.{4})\0{4})[\0-\3]\0\0\0[\1-\3]\0\0\0"
 )
 
@@ -56,22 +57,28 @@ def iterate_mounted_sources(local_path: bytes) -> Iterator[tuple[str, bytes]]:
 
 
 def check_virtual_datasets(
-    source: LocalSource, output_path: bytes | None, run_dataset_name: str, dataset_name: str, prefix: bytes
+    root: bytes,
+    paths: Iterable[bytes],
+    root_in_mount: bytes | None,
+    run_dataset_name: str,
+    dataset_name: str,
+    prefix: bytes,
+    is_kept: Callable[[bytes], bool] = lambda path: True,
 ) -> None:
     """Raise SourceError if a virtual dataset would miss a source in the saved version of `dataset_name`.
 
     HDF5 also looks for a source's base name beside the virtual dataset's file, so such a source is found.
-    `output_path` is the output directory that is or contains `source`. `prefix` is the value of --into.
+    `paths` are the regular files to add, relative to `root`. That directory was at `root_in_mount` under the
+    run's {data}, if it was there at all, and goes to `prefix`. `is_kept` rejects the deleted paths.
     """
     path = b""
     try:
         hdf5_paths = set()
-        for file in LocalSource.scan_files(source):  # Without the checks that a subclass adds.
-            if stat.S_ISREG(file.mode) and has_signature(os.path.join(source.root, path := file.path)):
+        for path in paths:
+            if has_signature(os.path.join(root, path)):
                 hdf5_paths.add(path)
-        root_in_mount = os.path.relpath(os.path.realpath(source.root), output_path) if output_path else None
         for path in sorted(hdf5_paths):
-            for name, mounted_path in iterate_mounted_sources(os.path.join(source.root, path)):
+            for name, mounted_path in iterate_mounted_sources(os.path.join(root, path)):
                 sibling = os.path.join(os.path.dirname(path), os.path.basename(mounted_path))
                 is_sibling = (
                     root_in_mount is not None
@@ -79,16 +86,16 @@ def check_virtual_datasets(
                     and mounted_path == os.path.normpath(os.path.join(root_in_mount, sibling))
                 )
                 is_inherited = name == dataset_name and mounted_path == os.path.join(prefix, sibling)
-                if not (is_inherited or (is_sibling and sibling in hdf5_paths)):
+                if not ((is_inherited and is_kept(mounted_path)) or (is_sibling and sibling in hdf5_paths)):
                     problem = (
                         f"its virtual dataset has an absolute path to {os.fsdecode(mounted_path)} in a mount "
                         f"of {name}. That path changes with the version, and HDF5 then returns fill values. "
                         "Create the file again, with source paths that are relative to its directory or "
                         "under a --mount-path that its readers use too, or pass --exclude"
                     )
-                    raise create_source_error(source.root, path, problem)
+                    raise create_source_error(root, path, problem)
     except OSError as error:
-        raise create_source_error(source.root, path, str(error.strerror)) from None
+        raise create_source_error(root, path, str(error.strerror)) from None
 
 
 def check_published_output(source: LocalSource, base_name: str, prefix: bytes) -> None:
@@ -99,5 +106,8 @@ def check_published_output(source: LocalSource, base_name: str, prefix: bytes) -
     for path in iterate_ancestors(os.path.realpath(source.root)):
         with contextlib.suppress(OutputError):  # The scan reports it.
             if state := load_output_state(path):
-                check_virtual_datasets(source, path, state.version.partition("@")[0], base_name, prefix)
+                paths = (file.path for file in source.scan_files() if stat.S_ISREG(file.mode))
+                root_in_mount = os.path.relpath(os.path.realpath(source.root), path)
+                run_name = state.version.partition("@")[0]
+                check_virtual_datasets(source.root, paths, root_in_mount, run_name, base_name, prefix)
                 return

@@ -58,7 +58,7 @@ class ResultsDirectory:
     def _acquire_directory(self) -> None:
         os.makedirs(self.path, exist_ok=True)
         self._locks.append(os.open(self.path, os.O_RDONLY | os.O_DIRECTORY))
-        _lock_exclusively(self._locks[0])
+        lock_descriptor(self._locks[0])
         self._lock_sibling_file()
         names = os.listdir(self.path)
         if other_names := set(names) - {RESULTS_RECORD_NAME}:
@@ -75,7 +75,7 @@ class ResultsDirectory:
         path = os.path.join(parent, (os.fsencode(LOCK_NAME_PREFIX) + name)[:MAX_NAME_BYTES])
         while self._lock_path is None and os.access(parent, os.W_OK):
             self._locks.append(descriptor := os.open(path, os.O_RDWR | os.O_CREAT, 0o666))
-            _lock_exclusively(descriptor)
+            lock_descriptor(descriptor)
             with contextlib.suppress(FileNotFoundError):  # Its last holder has removed it meanwhile.
                 if os.path.samestat(os.fstat(descriptor), os.stat(path)):
                     self._lock_path = path
@@ -144,10 +144,10 @@ def _create_default_directory() -> str:
     return UNAVAILABLE_PATH  # Most runs write nothing there.
 
 
-def _lock_exclusively(descriptor: int) -> None:
+def lock_descriptor(descriptor: int, operation: int = fcntl.LOCK_EX) -> None:
     """Raises BlockingIOError. Any other error means that the file system has no locks of this kind."""
     try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        fcntl.flock(descriptor, operation | fcntl.LOCK_NB)
     except BlockingIOError:
         raise
     except OSError:

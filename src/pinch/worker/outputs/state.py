@@ -33,7 +33,6 @@ class Change(msgspec.Struct, omit_defaults=True):
     mtime_ns: int = 0
     inherited: list[int] = []  # Start and end offsets of the ranges that still come from `source`.
     has_patch: bool = False
-    chunk_digests: dict[str, str] = {}
 
 
 class PendingStep(msgspec.Struct):
@@ -58,8 +57,6 @@ class State(msgspec.Struct, omit_defaults=True):
     records_results: bool = False  # A successful run of the writer's release leaves results.json.
     directory_times: dict[str, int] = {}  # The changed mtime_ns of the version's directories, by path.
     pending_step: PendingStep | None = None
-    late_writes_ended_at: float = 0
-    deleted_paths: dict[str, int] = {}
 
 
 def load_state(directory: str) -> State | None:

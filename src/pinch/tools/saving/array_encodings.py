@@ -2,17 +2,18 @@
 
 import json
 import os
+import re
 import stat
 from collections.abc import Awaitable, Callable, Collection
 from functools import partial
-from pathlib import Path
 
+from pinch.common.errors import UsageError
 from pinch.model.manifest import create_entry_key, parse_entry_key
 from pinch.tools.datasets.tree import VersionTree, create_entry_ranges
 from pinch.tools.publisher.exclusions import iterate_ancestors
-from pinch.tools.publisher.source import create_source_error
-from pinch.worker.outputs.chunk_digests import ARRAY_METADATA_NAMES, is_chunk_name
 
+CHUNK_NAME_PATTERN = re.compile(rb"(c\.)?\d+(\.\d+)*")
+ARRAY_METADATA_NAMES = (b".zarray", b"zarr.json")
 # Of Zarr 2, and of Zarr 3. A later version may change the shape and add attributes.
 ENCODING_FIELDS = ("dtype", "chunks", "compressor", "filters", "order")
 ENCODING_FIELDS_3 = ("data_type", "chunk_grid", "chunk_key_encoding", "codecs")
@@ -27,24 +28,24 @@ DEFAULT_PARAMETERS = (  # Writers differ in whether they store these.
 )
 
 
+def is_chunk_name(path: bytes) -> bool:
+    return bool(CHUNK_NAME_PATTERN.fullmatch(os.path.basename(path)))
+
+
 async def check_array_encodings(
-    root: bytes,
-    saved_paths: Collection[bytes],
+    written_paths: Collection[bytes],
     origin: VersionTree,
     base: VersionTree,
     is_replaced: Callable[[bytes], bool],
+    read_own_file: Callable[[bytes], Awaitable[bytes]],
 ) -> None:
-    """The run has written the chunks and metadata files `saved_paths` in `origin`.
+    """A save writes `written_paths` of a run of `origin`. This is no conflict by path.
 
-    `is_replaced` accepts the files that the save writes or removes.
+    `is_replaced` accepts the paths that become as the run left them. `read_own_file` reads the run's view.
     """
-
-    async def read_own_file(path: bytes) -> bytes:
-        if not is_replaced(path):
-            return await _read_file(origin, path)
-        local_path = Path(os.fsdecode(os.path.join(root, path)))
-        return local_path.read_bytes() if local_path.is_file() else b""
-
+    saved_paths = [
+        path for path in written_paths if is_chunk_name(path) or os.path.basename(path) in ENCODING_FILE_NAMES
+    ]
     paths = _list_metadata_paths(saved_paths)
     chunk_metadata_paths = _list_metadata_paths(list(filter(is_chunk_name, saved_paths)))
     old_entries, new_entries = await origin.find_items(paths), await base.find_items(paths)
@@ -55,19 +56,18 @@ async def check_array_encodings(
         directory, name = os.path.split(path := paths[key])
         if name not in ARRAY_METADATA_NAMES or directory not in changed_directories:
             continue
-        old_encoding = await _read_encoding(partial(_read_file, origin), path)
-        new_encoding = await _read_encoding(partial(_read_file, base), path)
+        old_encoding = await _read_encoding(partial(read_stored_file, origin), path)
+        new_encoding = await _read_encoding(partial(read_stored_file, base), path)
         own_encoding = await _read_encoding(read_own_file, path)
         if not (old_encoding and own_encoding) or new_encoding in (old_encoding, own_encoding):
             continue
         inherits_metadata = key in chunk_metadata_paths and not is_replaced(path)
         if inherits_metadata or await _keeps_later_chunks(directory, origin, base, is_replaced):
-            problem = (
-                f"{base.version.label} has removed that Zarr array or encodes it differently than "
-                f"{origin.version.label}, in which the run has written to it: "
-                f"run the analysis again on {base.version.label}, or exclude the array"
+            raise UsageError(
+                f"cannot save {os.fsdecode(directory or b'.')!r}: {base.version.label} has removed that Zarr "
+                f"array or encodes it differently than {origin.version.label}, in which the run has written "
+                f"to it: run the analysis again on {base.version.label}, or exclude the array"
             )
-            raise create_source_error(root, directory, problem)
 
 
 async def _keeps_later_chunks(
@@ -80,21 +80,6 @@ async def _keeps_later_chunks(
         if stat.S_ISREG(entry.mode) and is_chunk_name(path := parse_entry_key(key)) and not is_replaced(path)
     }
     return entries != await origin.find_items(entries)
-
-
-async def refuse_inherited_arrays(root: bytes, chunk_paths: Collection[bytes], base: VersionTree) -> None:
-    """For a run whose version is deleted: raise SourceError if `base` would supply a chunk's metadata."""
-    paths = _list_metadata_paths(chunk_paths)
-    for path in map(paths.__getitem__, await base.find_items(paths)):
-        directory, name = os.path.split(path)
-        is_inherited = name in ARRAY_METADATA_NAMES and not os.path.lexists(os.path.join(root, path))
-        if is_inherited and await _read_encoding(partial(_read_file, base), path):
-            problem = (
-                "the version in which the run has written chunks of that Zarr array is deleted, and "
-                f"{base.version.label} may encode it differently: run the analysis again on "
-                f"{base.version.label}, or use `pinch publish --base` if the array is unchanged"
-            )
-            raise create_source_error(root, directory, problem)
 
 
 def _list_metadata_paths(chunk_paths: Collection[bytes]) -> dict[bytes, bytes]:
@@ -143,7 +128,7 @@ def _normalize_field(value: object) -> object:
     return (name, parameters) if parameters else name
 
 
-async def _read_file(tree: VersionTree, path: bytes) -> bytes:
+async def read_stored_file(tree: VersionTree, path: bytes) -> bytes:
     """Return no bytes unless `path` is a file."""
     data = bytearray()
     async for piece in tree.iterate_pieces(path, lambda _: False):

@@ -1,0 +1,127 @@
+"""Decides what a save writes, and refuses what needs no upload to be refused."""
+
+import contextlib
+import os
+import shlex
+import stat
+from collections.abc import AsyncIterator
+from typing import NamedTuple
+
+from pinch.common.errors import NotFoundError, UsageError
+from pinch.common.transport.client import MetadataClient, decode_message
+from pinch.model.protocol import MAX_COMMAND_CHARACTERS, Provenance, Version
+from pinch.model.symlinks import resolve_path
+from pinch.tools.datasets.fetcher import open_fetcher
+from pinch.tools.datasets.tree import VersionTree
+from pinch.tools.publisher.virtual_datasets import check_virtual_datasets
+from pinch.tools.saving.plan import SavePlan, create_missing_origin_error
+from pinch.tools.saving.run_directory import RunDirectory
+from pinch.tools.saving.run_view import (
+    RunView,
+    compute_output_view,
+    compute_results_view,
+    list_outside_changes,
+    list_roots,
+)
+from pinch.tools.saving.source import RecordedSource
+from pinch.tools.saving.stored_files import iterate_subtrees
+
+
+class OutsideChangesError(UsageError):
+    def __init__(self, paths: list[bytes]) -> None:
+        rest = f" and {len(paths) - 1} more path(s)" * (len(paths) > 1)
+        super().__init__(f"the run has also changed {os.fsdecode(paths[0])!r}{rest}, outside every PATH")
+        self.paths = paths  # None is below another.
+
+
+class _History(NamedTuple):
+    trees: list[VersionTree]  # Of all versions of one dataset, the latest last.
+
+    def find_tree(self, manifest_digest: str) -> VersionTree | None:
+        """After a restore or a deletion, another number may have the run's content."""
+        return next((tree for tree in self.trees if tree.version.manifest_digest == manifest_digest), None)
+
+
+@contextlib.asynccontextmanager
+async def _open_history(
+    metadata: MetadataClient, name: str, timeout_seconds: float
+) -> AsyncIterator[_History]:
+    async with contextlib.AsyncExitStack() as stack:
+        trees = []
+        with contextlib.suppress(NotFoundError):
+            fetcher = await stack.enter_async_context(open_fetcher(metadata, name, timeout_seconds))
+            path = f"/v1/datasets/{name}/versions"
+            body = await metadata.send_request("GET", path, retry_seconds=timeout_seconds)
+            versions = sorted(decode_message(body, list[Version]), key=lambda version: version.number)
+            trees = [VersionTree(fetcher, version) for version in versions]
+        yield _History(trees)
+
+
+async def prepare_save(
+    source: RecordedSource, name: str, replaces: bool, timeout_seconds: float, metadata: MetadataClient
+) -> SavePlan:
+    """Raises OutsideChangesError or another PinchError if the results cannot be saved in `name`."""
+    directory, selection = source.directory, source.selection
+    run_name = directory.run.version.partition("@")[0]
+    async with contextlib.AsyncExitStack() as stack:
+        history = await stack.enter_async_context(_open_history(metadata, name, timeout_seconds))
+        origin = history.find_tree(directory.run.manifest_digest) if name == run_name else None
+        if directory.state is None:
+            view = await compute_results_view(origin, directory.files, source.prefix)
+        else:
+            run_history = history
+            if name != run_name:
+                run_history = await stack.enter_async_context(
+                    _open_history(metadata, run_name, timeout_seconds)
+                )
+            if (run_tree := run_history.find_tree(directory.run.manifest_digest)) is None:
+                raise create_missing_origin_error(directory.run)
+            view = await compute_output_view(run_tree, directory.files, directory.state.changes, selection)
+            if paths := await list_outside_changes(view, run_tree, selection):
+                raise OutsideChangesError(list_roots(paths))
+            if origin is None:
+                await _refuse_inherited_paths(source, view, run_tree, name)
+        plan = SavePlan(source, view, origin is not None, replaces)
+        await plan.compute_edits(history.trees[-1] if history.trees else None, history.find_tree)
+    return plan
+
+
+def check_source(source: RecordedSource, name: str) -> None:
+    """Compare the directory with its record, as far as that needs no hash, and check its virtual datasets."""
+    paths = [file.path for file in source.scan_files() if stat.S_ISREG(file.mode)]
+    directory = source.directory
+    run_name, root_in_mount = directory.run.version.partition("@")[0], b"" if directory.state else None
+
+    def is_kept(path: bytes) -> bool:
+        return directory.state is not None or not source.selection.is_selected(path)
+
+    check_virtual_datasets(source.root, paths, root_in_mount, run_name, name, source.prefix, is_kept)
+
+
+async def _refuse_inherited_paths(
+    source: RecordedSource, view: RunView, origin: VersionTree, name: str
+) -> None:
+    selection = source.selection
+    async for path in iterate_subtrees(origin, [selection.root], selection.can_contain_selected):
+        if path not in view.files and selection.is_selected(path):
+            raise UsageError(
+                f"cannot save {os.fsdecode(path)!r} in {name}: it is part of {origin.version.label}, not a "
+                "result, and datasets share no chunks. Name only the results as PATH, or exclude it"
+            )
+    saved = {path: state for path, state in view.files.items() if state and selection.is_selected(path)}
+    links = {path: os.readlink(source.root + b"/" + path) for path in saved if stat.S_ISLNK(saved[path].mode)}
+    for path in links:
+        with contextlib.suppress(OSError):  # A cyclic symlink is the same in any dataset.
+            if (target := resolve_path(path, links.get)) and target not in saved:
+                raise UsageError(
+                    f"cannot save {os.fsdecode(path)!r} in {name}: it is a symlink to "
+                    f"{os.fsdecode(target)!r}, which is not saved. Have the run copy that, or exclude it"
+                )
+
+
+def create_provenance(directory: RunDirectory) -> Provenance:
+    command = shlex.join(directory.run.command)
+    if len(command) > MAX_COMMAND_CHARACTERS:
+        command = command[: MAX_COMMAND_CHARACTERS - 1] + "…"
+    earlier_inputs = directory.state.input_versions if directory.state else {}
+    return Provenance(directory.run.input_versions | earlier_inputs, command)

@@ -1,0 +1,88 @@
+"""Builds the manifest of a save, for each base that its commit meets."""
+
+import heapq
+import sqlite3
+import stat
+import time
+from operator import itemgetter
+
+from pinch.model.digest import CHUNK_BYTES, ChunkReference
+from pinch.model.manifest import Entry, ManifestBuilder, parse_entry_key
+from pinch.tools.datasets.tree import VersionTree
+from pinch.tools.publisher.derivation import DerivedManifestWriter
+from pinch.tools.publisher.manifest_writer import ManifestSummary
+from pinch.tools.publisher.source import Piece
+from pinch.tools.saving.plan import SaveEdits, SavePlan, TreeFinder
+from pinch.tools.saving.replacement import complete_edits, list_parents, write_manifest
+from pinch.tools.saving.source import CHANGED_PROBLEM, create_file_error
+from pinch.tools.saving.stored_files import iterate_stored_files, load_states
+from pinch.worker.outputs.record import compute_data_digest, compute_file_digest
+
+
+class SaveWriter(DerivedManifestWriter):
+    def __init__(self, plan: SavePlan, database: sqlite3.Connection) -> None:
+        super().__init__(database, plan.source.prefix)
+        self._plan = plan
+        self._recorded_files = plan.source.directory.files
+        self._entries: dict[bytes, Entry] = {}  # Of the uploaded files, by their path in the version.
+        self._digests: list[bytes] = []  # Of the current file.
+        self._edits = SaveEdits({}, set(), None)
+        self._restored_locations: dict[ChunkReference, tuple[VersionTree, bytes, int]] = {}
+
+    def add_piece(self, piece: Piece, content: bytes) -> None:
+        """The digests that are compared with the record are those that the manifest gets."""
+        file = piece.file
+        self._digests.append(content)
+        if (piece.chunk_index + 1) * CHUNK_BYTES >= file.size:
+            digest = compute_data_digest(content) if piece.is_inline else compute_file_digest(self._digests)
+            self._digests.clear()
+            if stat.S_ISREG(file.mode) and digest != self._recorded_files[file.path].digest:
+                raise create_file_error(self._plan.source.root, file.path, CHANGED_PROBLEM)
+        super().add_piece(piece, content)
+
+    def _add_entry(self, key: bytes, entry: Entry) -> None:
+        path = parse_entry_key(key)
+        if recorded := self._recorded_files.get(self._plan.source.get_relative_path(path)):
+            self._entries[path] = Entry(recorded.mode, entry.size, recorded.mtime_ns, entry.content)
+
+    async def select_edits(self, base: VersionTree | None, find_tree: TreeFinder) -> None:
+        self._edits = await self._plan.compute_edits(base, find_tree)
+
+    async def derive_manifest(self, base: VersionTree | None) -> ManifestSummary:
+        self.time_ns = time.time_ns()
+        files, restored_paths, origin = self._edits
+        edits: dict[bytes, Entry | None] = {}
+        for path, state in files.items():
+            if state and stat.S_ISDIR(state.mode):
+                mtime_ns = self._entries[path].mtime_ns if path in self._entries else self.time_ns
+                edits[path] = Entry(state.mode, 0, mtime_ns)
+            else:
+                edits[path] = self._entries[path] if state else None
+        restored_items = []
+        async for path, file in iterate_stored_files(origin, restored_paths):
+            edits[path] = file.entry
+            restored_items += file.items
+            for index, chunk in enumerate(file.list_chunks()):
+                if origin and chunk not in self._restored_locations:
+                    self._restored_locations[chunk] = origin, path, index
+                    self.chunks.add_chunk(chunk.digest, chunk.size)
+                    self.pending_chunks.append(chunk)
+        parents = list_parents({*files, *restored_paths})
+        states = await load_states(origin, parents) | self._plan.view.files
+        modes = {
+            path: item.mode for path in parents if (item := states.get(path)) and stat.S_ISDIR(item.mode)
+        }
+        items = heapq.merge(
+            self._iterate_content_items(), sorted(restored_items, key=itemgetter(0)), key=itemgetter(0)
+        )
+        edits = await complete_edits(base, edits, modes, self.time_ns)
+        return await write_manifest(base, edits, items, ManifestBuilder(self._add_page))
+
+    async def load_chunk(self, reference: ChunkReference) -> bytes:
+        if location := self._restored_locations.get(reference):
+            origin, path, index = location
+            return bytes(await origin.fetcher.fetch_chunk(reference, path, index))
+        return await super().load_chunk(reference)
+
+    def is_inherited(self, path: bytes) -> bool:
+        return path not in self._edits.files and path not in self._edits.restored_paths
