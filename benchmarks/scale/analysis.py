@@ -14,7 +14,6 @@ import random
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 
 from blake3 import blake3
 
@@ -85,11 +84,19 @@ def main():
     if arguments.form == "zipf":
         output = read_popular_chunks(arguments.data_directory, *arguments.numbers)
     else:
-        get_chunk = partial(read_chunk, arguments.data_directory)
-        output = [
-            hash_study(get_chunk, arguments.form, *arguments.numbers),
-            hash_shard(get_chunk, arguments.shard, arguments.numbers[-1]),
-        ]
+        timing = {"imports": time.time(), "read_seconds": []}
+
+        def get_chunk(index, size):
+            start = time.perf_counter()
+            data = read_chunk(arguments.data_directory, index, size)
+            timing["read_seconds"].append(round(time.perf_counter() - start, 5))
+            return data
+
+        output = [hash_study(get_chunk, arguments.form, *arguments.numbers)]
+        timing["shared reads"] = time.time()
+        output.append(hash_shard(get_chunk, arguments.shard, arguments.numbers[-1]))
+        timing["shard"] = time.time()
+        print("analysis timing", json.dumps(timing), file=sys.stderr)
     print(json.dumps(output))
 
 

@@ -25,6 +25,7 @@ from pathlib import Path
 import click
 
 from benchmarks.scale import analysis
+from benchmarks.scale.phases import report_phases
 from benchmarks.scale.runs import PINCH_COMMAND, add_usage_probe, measure_run, report_failures, run_workers
 from benchmarks.scale.samples import (
     FILES_ARGUMENT,
@@ -159,6 +160,7 @@ def report_samples(files):
             rate = sum_field(runs, "bytes_fetched") * len(runs) / sum_field(runs, "seconds")
             print(f"  {rate / 1e9:.2f} GB/s fetched")
         report_machines(groups, runs)
+        report_phases(groups, [run for run in runs if "timing" in run])
     sys.exit(failure_count > 0)
 
 

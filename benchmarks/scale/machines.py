@@ -70,6 +70,22 @@ def get_sent_bytes():
     return {name: item.bytes_sent for name, item in psutil.net_io_counters(True).items() if name != "lo"}
 
 
+def sample_machine(node_usages):
+    """Return the machine's cumulative counters. CPU times are in core-seconds."""
+    cpu, disks = psutil.cpu_times(), psutil.disk_io_counters()
+    return {
+        "time": time.time(),
+        "user": cpu.user + cpu.nice,
+        "kernel": cpu.system + cpu.irq + cpu.softirq,
+        "disk wait": cpu.iowait,
+        "steal": cpu.steal,
+        "idle": cpu.idle,
+        "nodes": sum(usage.get_fields()["cpu_seconds"] for usage in node_usages),
+        "sent_bytes": max(get_sent_bytes().values(), default=0),
+        "disk_bytes": disks.read_bytes + disks.write_bytes if disks else 0,
+    }
+
+
 @click.group(help=__doc__)
 def main():
     pass
@@ -93,6 +109,7 @@ def monitor_machine(role, start_time, seconds, log_directory, cluster):
     }
     earlier_connections, connections = list_connections(endpoints), set()
     started_at, cpu_times, sent_bytes = time.time(), psutil.cpu_times(), get_sent_bytes()
+    series = [sample_machine(nodes.values())]
     with contextlib.suppress(KeyboardInterrupt):
         while time.time() < start_time + seconds:
             time.sleep(SAMPLE_INTERVAL_SECONDS)
@@ -100,10 +117,14 @@ def monitor_machine(role, start_time, seconds, log_directory, cluster):
                 connections |= list_connections(endpoints)
             for usage in nodes.values():
                 usage.sample_counters()
+            series.append(sample_machine(nodes.values()))
     core_seconds = (time.time() - started_at) * psutil.cpu_count()
     cpu_seconds = core_seconds - (psutil.cpu_times().idle - cpu_times.idle)
     print_sample(
         kind=f"{role} machine",
+        host=socket.gethostname(),
+        core_count=psutil.cpu_count(),
+        series=series,
         cpu_share=cpu_seconds / core_seconds,
         cpu_seconds=cpu_seconds,
         # The part of cpu_share in which a virtual core waited for its host.

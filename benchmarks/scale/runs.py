@@ -8,6 +8,7 @@ import os
 import re
 import resource
 import shutil
+import socket
 import subprocess
 import sys
 import tempfile
@@ -74,6 +75,7 @@ def measure_command(command, timeout_seconds, memory_bytes):
             os.wait()
     after = resource.getrusage(resource.RUSAGE_CHILDREN)
     sample = {
+        "host": socket.gethostname(),
         "start_time": start_time,
         "seconds": seconds,
         "status": "timed out" if seconds >= timeout_seconds else status,
@@ -82,6 +84,8 @@ def measure_command(command, timeout_seconds, memory_bytes):
         "peak_memory_bytes": peak_memory_bytes,
         "disk_read_bytes": (after.ru_inblock - before.ru_inblock) * 512,
     }
+    if timing := re.search(r"^analysis timing (.+)$", error, re.MULTILINE):
+        sample["timing"] = json.loads(timing[1])
     if usage := re.search(r"^analysis usage (\S+) (\S+)$", error, re.MULTILINE):
         sample["launch_seconds"] = float(usage[1]) - start_uptime
         sample["analysis_cpu_seconds"] = float(usage[2])
