@@ -24,6 +24,13 @@ os.environ["PYNWB_NO_CACHE_DIR"] = "1"
 hypothesis.settings.load_profile("ci")
 
 
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    for item in items:
+        if item.path.parent.name == "faults":
+            item.add_marker(pytest.mark.low_load)
+
+
 @pytest.fixture(scope="session", autouse=True)
 def isolate_user_state(tmp_path_factory):
     """Keep the tests' runs out of the user's history."""
