@@ -189,13 +189,14 @@ def test_read_only_disk_serves_the_last_copy(create_cluster):
 def test_full_disk_has_not_failed(create_cluster):
     cluster = create_cluster(2, disk_timeout_seconds=DISK_TIMEOUT_SECONDS)
     with use_loop_disk(cluster, "storage-0", 32 << 20) as disk:
-        epoch = cluster.get_status().epoch
+        group_count = cluster.get_status().group_count
         subprocess.run(["dd", "if=/dev/zero", f"of={disk.directory}/filler", "bs=1k"], capture_output=True)
         cluster.wait_for_status(lambda status: status.storage_nodes[0].free_bytes < 1 << 20)
         with pytest.raises(Exception, match="the disk of storage-0 is full"):
             cluster.publish_files(FILES)
-        status = cluster.get_status()
-        assert (status.epoch, status.storage_nodes[0].state) == (epoch, "live")
+        node = cluster.get_status().storage_nodes[0]
+        assert (node.state, node.reconciled_group_count) == ("full", group_count)
+        assert "storage-0 is dead" not in (cluster.directory / "logs" / "metadata-0.log").read_text()
 
 
 @pytest.mark.parametrize("kind", DISK_FAULT_KINDS)

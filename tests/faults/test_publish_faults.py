@@ -154,7 +154,10 @@ def test_full_disk_is_a_clear_error(create_cluster, tmp_path):
     cluster.wait_until_healthy()
     result = cluster.run_pinch("publish", source, "study", check=False)
     assert (result.returncode, result.stdout) == (1, "")
-    assert result.stderr == "pinch: the disk of storage-1 is full: free space on it, or add a node\n"
+    assert result.stderr == (
+        "pinch: cannot store chunks on 2 nodes in different failure domains: "
+        "the disk of storage-1 is full: free space on it, or add a node\n"
+    )
     assert call_metadata(cluster.config, "GET", "/v1/datasets/study/versions")[0] == 404
 
     cluster.kill_nodes("storage-1")

@@ -4,7 +4,6 @@ import asyncio
 import re
 import subprocess
 from pathlib import Path
-from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -14,7 +13,6 @@ from pinch.server.metadata.store.comparison import CopyConflictError
 from pinch.server.metadata.store.directory import MemberDirectory
 from pinch.server.metadata.store.records import _create_value_header
 from pinch.server.metadata.store.wal import read_log_tail
-from pinch.server.node.runner import claim_data_directory
 from tests.store_cluster import NAMES, StoreCluster, wait_until
 from tests.store_damage import drop_record, flip_bit, truncate_log
 
@@ -280,12 +278,6 @@ async def test_member_with_the_newest_log_recovers_on_a_full_disk(tmp_path, smal
         fill_disk(small_disk)
         cluster.start(*NAMES)
         await assert_keys(cluster, keys)
-
-
-@pytest.mark.xfail(strict=True, raises=OSError, reason="identity.json is written before the node starts")
-def test_empty_data_directory_is_claimed_on_a_full_disk(small_disk):
-    fill_disk(small_disk)
-    claim_data_directory(SimpleNamespace(cluster_id="cluster", name="metadata-0"), small_disk)
 
 
 async def test_directory_with_a_damaged_member_file_opens_on_a_full_disk(small_disk):

@@ -63,6 +63,26 @@ def test_dead_node_fires_an_alert_although_prometheus_reaches_it(cluster, tmp_pa
     subprocess.run(["promtool", "test", "rules", "test.yml"], cwd=tmp_path, check=True)
 
 
+def test_alert_names_the_full_node(cluster, tmp_path):
+    cluster.run_pinch("cluster", "monitoring", tmp_path)
+    case = {
+        "input_series": [
+            {"series": f'pinch_disk_full{{node="store-{value}"}}', "values": f"{value}x10"}
+            for value in (0, 1)
+        ],
+        "promql_expr_test": [
+            {
+                "expr": 'count by (node) (ALERTS{alertname="PinchDiskFull", alertstate="firing"})',
+                "eval_time": "2m",
+                "exp_samples": [{"labels": '{node="store-1"}', "value": 1}],
+            }
+        ],
+        "interval": "1m",
+    }
+    (tmp_path / "test.yml").write_text(json.dumps({"rule_files": ["alerts.yml"], "tests": [case]}))
+    subprocess.run(["promtool", "test", "rules", "test.yml"], cwd=tmp_path, check=True)
+
+
 def test_log_record_is_one_line_of_json_without_tokens(cluster):
     record = logging.makeLogRecord(
         {"msg": f"a\n\udcff {cluster.config.token} b", "levelname": "INFO", "epoch": 3}

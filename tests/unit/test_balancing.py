@@ -32,8 +32,16 @@ def set_live(placement, index, is_live):
     return update_placement(placement, members)
 
 
+def set_full(placement, indexes, is_full=True):
+    members = [
+        replace(member, is_full=is_full) if index in indexes else member
+        for index, member in enumerate(placement.members)
+    ]
+    return update_placement(placement, members)
+
+
 def settle_groups(placement):
-    return update_placement(placement, placement.members, range(len(placement.groups)))
+    return update_placement(placement, placement.members, placement.migrating_groups)
 
 
 def count_owned_groups(placement):
@@ -95,6 +103,52 @@ def test_nothing_moves_when_most_nodes_die_at_once():
     assert update_placement(before, members).groups == before.groups
 
 
+def test_full_nodes_stay_holders_of_their_groups_and_nothing_migrates():
+    before = placement = create_placement(16)
+    for index in range(3):
+        placement = set_full(placement, [index])
+        assert not placement.migrating_groups
+    assert count_owned_groups(placement).keys() == set(range(3, 16))
+    for old, new in zip(before.groups, placement.groups, strict=True):
+        assert set(old.owners) <= set(new.holders)
+        assert new == old or not old.owners.keys().isdisjoint(range(3))
+    after = settle_groups(set_full(placement, range(3), False))
+    assert [set(group.holders) for group in after.groups] == [set(group.owners) for group in before.groups]
+
+
+def test_repair_uses_no_full_node_and_leaves_it_its_copies():
+    before = set_full(create_placement(6), [0])
+    repairing = set_live(before, 1, False)
+    assert repairing.migrating_groups == {
+        index for index, group in enumerate(before.groups) if 1 in group.holders
+    }
+    after = settle_groups(repairing)
+    assert not after.migrating_groups
+    assert count_owned_groups(after).keys() == {2, 3, 4, 5}
+    assert all(group.sources == ((0,) if 0 in group.homes else ()) for group in after.groups)
+
+
+def test_full_node_stays_an_owner_if_no_other_failure_domain_has_space():
+    before = add_nodes(Placement(), [create_member(index, f"rack-{min(index, 1)}") for index in range(3)])
+    assert set_full(before, [0]).groups == before.groups
+    assert set_full(before, range(3)).groups == before.groups
+
+
+def test_added_node_takes_groups_from_a_full_one():
+    before = set_full(create_placement(4), [0])
+    after = settle_groups(add_nodes(before, [create_member(4)]))
+    held_counts = [sum(0 in group.holders for group in placement.groups) for placement in (before, after)]
+    assert held_counts[0] == 128
+    assert held_counts[1] in (102, 103)
+
+
+def test_largest_placement_fits_one_transaction_while_its_nodes_fill():
+    placement = create_placement(MAX_NODE_COUNT)
+    for start in range(0, MAX_NODE_COUNT, 256):
+        placement = set_full(placement, range(start, start + 256))
+        assert len(msgspec.msgpack.encode(placement)) < MAX_TRANSACTION_BYTES * 0.9
+
+
 def test_one_failure_domain_has_no_groups():
     assert add_nodes(Placement(), [create_member(index, "rack") for index in range(3)]).groups == []
 
@@ -117,7 +171,7 @@ def test_membership_changes_are_validated():
         remove_node(create_placement(3), "storage-0", force=False)
 
 
-ACTIONS = ["add", "add-many", "kill", "revive", "drain", "undrain", "remove", "settle"]
+ACTIONS = ["add", "add-many", "kill", "revive", "drain", "undrain", "remove", "settle", "fill", "free"]
 
 
 @settings(deadline=None, max_examples=40)
@@ -137,6 +191,8 @@ def test_holders_are_kept_until_settled(actions):
                 placement = add_nodes(before, members)
             elif action in ("kill", "revive"):
                 placement = set_live(before, index, action == "revive")
+            elif action in ("fill", "free"):
+                placement = set_full(before, [index], action == "fill")
             elif action in ("drain", "undrain"):
                 placement = set_draining(before, name, action == "drain") or before
             else:
@@ -150,6 +206,10 @@ def test_holders_are_kept_until_settled(actions):
             assert len(set(group.holders)) == len(group.holders)
             for index, epoch in group.owners.items():
                 assert epoch > before.epoch or epoch == old_owners[placement.members[index].name]
-            expected = old.owners if action == "settle" else old.holders
+            holders = [placement.members[index] for index in group.holders]
+            if group.is_deferred:
+                assert all(member.is_live and not member.is_draining for member in holders)
+                assert any(placement.members[index].is_full for index in group.sources)
+            expected = old.owners if action == "settle" and not old.is_deferred else old.holders
             read_names = {node.name for node in placement.cluster_map.get_read_nodes(digest)}
             assert read_names >= {before.members[index].name for index in expected}

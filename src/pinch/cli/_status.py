@@ -14,7 +14,7 @@ MAX_NODE_ROW_COUNT = 20
 MAX_WARNING_COUNT = 3
 MAX_VERSION_COUNT = 10
 MAX_PATH_COUNT = 20
-STATES_BY_URGENCY = ("dead", "unreachable", "reconciling", "draining", "drained", "live")
+STATES_BY_URGENCY = ("dead", "unreachable", "full", "reconciling", "draining", "drained", "live")
 
 
 def print_cluster_status(status: ClusterStatus, show_all: bool) -> None:
@@ -42,6 +42,11 @@ def print_cluster_status(status: ClusterStatus, show_all: bool) -> None:
         click.echo(
             f"{format_size(sum(disk_sizes.values()))} free on {len(disk_sizes)} file system(s); "
             f"{fullest} has the least, {format_size(free_sizes[fullest])}"
+        )
+    if full_names := [node.name for node in nodes if node.state == "full"]:
+        click.echo(
+            f"the disk is full on {', '.join(full_names[: None if show_all else MAX_NODE_ROW_COUNT])}: "
+            "free space there, delete versions and run `pinch gc`, or add nodes"
         )
     for warning in status.warnings[: None if show_all else MAX_WARNING_COUNT]:
         click.echo(f"warning: {warning}")

@@ -18,6 +18,7 @@ from pinch.model.ownership import (
 from pinch.model.topology import compute_partitions, count_failure_domains
 
 MIN_GROUPS_PER_NODE = 8
+MAX_DEFERRED_SOURCE_COUNT = 4  # Limits the placement's size, and the nodes that a reader may have to ask.
 
 
 class _LoadTable:
@@ -61,11 +62,11 @@ def update_placement(
     """Return the next epoch's placement.
 
     `members` extends placement.members, with any states changed. The settled_groups, whose owners have both
-    reconciled, lose their sources.
+    reconciled, lose their sources, except full homes.
     """
     epoch = placement.epoch + 1
     groups = [
-        replace(group, sources=()) if index in settled_groups else group
+        _settle_group(group, members) if index in settled_groups else group
         for index, group in enumerate(placement.groups)
     ]
     if count_failure_domains(members) < REPLICA_COUNT:
@@ -80,13 +81,42 @@ def update_placement(
         epoch,
         members,
         [
-            _reassign_group(group, new_homes, new_owners, epoch)
+            _reassign_group(group, members, new_homes, new_owners, epoch)
             for group, new_homes, new_owners in zip(groups, homes, owners, strict=True)
         ],
     )
 
 
-def _reassign_group(group: Group, homes: list[int], owners: list[int], epoch: int) -> Group:
+def _is_full_home(index: int, members: list[Member], homes: Collection[int]) -> bool:
+    return index in homes and members[index].is_full and members[index].is_live
+
+
+def _settle_group(group: Group, members: list[Member]) -> Group:
+    """A full home that deleted its copies would have space, get the group back, and fill again."""
+    sources = tuple(index for index in group.sources if _is_full_home(index, members, group.homes))
+    return replace(group, sources=sources, is_deferred=bool(sources))
+
+
+def _can_defer_migration(
+    previous: Group, members: list[Member], homes: list[int], owners: list[int], sources: tuple[int, ...]
+) -> bool:
+    """Return whether the owners have changed only to avoid full disks (journal/full-disks.md)."""
+    if not (
+        any(members[index].is_full for index in sources)
+        and len(sources) <= MAX_DEFERRED_SOURCE_COUNT
+        and all(members[index].is_live and not members[index].is_draining for index in (*owners, *sources))
+    ):
+        return False
+    if all(_is_full_home(index, members, homes) for index in sources):  # A migration would release no node.
+        return True
+    is_migrating = bool(previous.sources) and not previous.is_deferred
+    has_home_returned = any(index in homes and index not in previous.owners for index in owners)
+    return set(homes) == set(previous.homes) and not is_migrating and not has_home_returned
+
+
+def _reassign_group(
+    group: Group, members: list[Member], homes: list[int], owners: list[int], epoch: int
+) -> Group:
     sources = tuple(index for index in group.holders if index not in owners)
     move_epoch = group.move_epoch if group.sources else epoch
     return Group(
@@ -94,6 +124,7 @@ def _reassign_group(group: Group, homes: list[int], owners: list[int], epoch: in
         {index: group.owners.get(index, epoch) for index in owners},
         sources,
         move_epoch if sources else 0,
+        _can_defer_migration(group, members, homes, owners, sources),
     )
 
 
@@ -112,6 +143,7 @@ def remove_member(placement: Placement, removed_index: int) -> Placement:
                 dict(zip(renumber(group.owners), group.owners.values(), strict=True)),
                 sources := renumber(group.sources),
                 group.move_epoch if sources else 0,
+                group.is_deferred,
             )
             for group in placement.groups
         ],
@@ -154,7 +186,7 @@ def _assign_homes(
 def _assign_owners(
     members: list[Member], partitions: list[int], groups: list[Group], homes: list[list[int]], seed: int
 ) -> list[list[int]]:
-    """Replace each dead home with a substitute. A node that returns gets its own groups back."""
+    """Replace each dead or full home with a substitute. A node that returns gets its own groups back."""
     candidates = [index for index, member in enumerate(members) if member.is_live and not member.is_draining]
     live_partitions = {partitions[index] for index in candidates}
     # When most nodes are dead, the cause is usually the network, and the rest cannot hold all the data.
@@ -164,23 +196,31 @@ def _assign_owners(
         not member.is_draining and bool(member.is_live or member.machine_id or index in holders)
         for index, member in enumerate(members)
     )
-    table = _LoadTable(partitions, [], [], seed)
-    owners = []
-    for group, group_homes in zip(groups, homes, strict=True):
-        assignment: list[int] = []
-        preferences = [
-            index
-            for index in (*group_homes, *group.holders)
-            if members[index].is_live and not members[index].is_draining
-        ]
-        for index in preferences if can_substitute else (*preferences, *group_homes):
-            if len(assignment) < REPLICA_COUNT and table.is_compatible(index, assignment):
+    owners: list[list[int]] = [[] for _ in groups]
+    empty_table = _LoadTable(partitions, [], [], seed)
+
+    def add_owners(assignment: list[int], preferences: Iterable[int]) -> None:
+        for index in preferences:
+            if len(assignment) < REPLICA_COUNT and empty_table.is_compatible(index, assignment):
                 assignment.append(index)
-        owners.append(assignment)
-    # Counting only substitutions spreads the repair traffic evenly.
-    substitutes = (set(assignment) - set(pair) for assignment, pair in zip(owners, homes, strict=True))
-    table = _LoadTable(partitions, candidates, substitutes, seed)
-    for assignment in owners:
-        while len(assignment) < REPLICA_COUNT and (selected := table.assign_node(assignment)) is not None:
-            assignment.append(selected)
+
+    def add_substitutes(indexes: list[int]) -> None:
+        # Counting only substitutions spreads the repair traffic evenly.
+        substitutes = (set(assignment) - set(pair) for assignment, pair in zip(owners, homes, strict=True))
+        table = _LoadTable(partitions, indexes, substitutes, seed)
+        for assignment in owners:
+            while len(assignment) < REPLICA_COUNT and (selected := table.assign_node(assignment)) is not None:
+                assignment.append(selected)
+
+    # Full nodes come last. Of those, a current owner precedes a home, which would have to copy chunks.
+    for is_full in (False, True):
+        indexes = [index for index in candidates if members[index].is_full == is_full]
+        eligible = set(indexes)
+        for assignment, group, pair in zip(owners, groups, homes, strict=True):
+            preferences = (*group.holders, *pair) if is_full else (*pair, *group.holders)
+            add_owners(assignment, (index for index in preferences if index in eligible))
+        if can_substitute:
+            add_substitutes(indexes)
+    for assignment, pair in zip(owners, homes, strict=True):
+        add_owners(assignment, pair)
     return owners

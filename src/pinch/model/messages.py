@@ -18,7 +18,8 @@ MAX_DAMAGED_PATH_COUNT = 100  # For each version and kind of damage.
 MAX_REQUESTED_PATH_COUNT = 1_000_000  # Likewise, if a publisher asks for more.
 
 Role = Literal["read", "publish", "admin", "node", "metrics"]
-NodeState = Literal["live", "reconciling", "unreachable", "dead", "draining", "drained"]
+NodeState = Literal["live", "reconciling", "full", "unreachable", "dead", "draining", "drained"]
+DiskSpace = Literal["full", "low", "ample"]  # With "low", `Member.is_full` stays as it is.
 References = Annotated[list[ChunkReference], msgspec.Meta(max_length=MAX_REFERENCE_COUNT)]
 
 
@@ -77,6 +78,7 @@ class Heartbeat(msgspec.Struct, frozen=True):
     device_number: int | None = None  # Of the data directory's file system.
     task_failures: list[str] = []
     epoch: int = 0  # Of the node's placement.
+    disk_space: DiskSpace = "low"
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True):

@@ -26,19 +26,22 @@ class Member(msgspec.Struct, frozen=True, array_like=True):
     is_live: bool = False
     is_draining: bool = False
     machine_id: str = ""  # As the node has last reported it.
+    is_full: bool = False  # It owns a group only if no node with space can.
 
 
 class Group(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """A placement group. Nodes are indexes into `Placement.members`."""
 
     homes: tuple[int, ...]
-    """The owners when no node is dead."""
+    """The owners when no node is dead or full."""
     owners: dict[int, int]
     """Each node that receives the group's writes -> the epoch since which it has done so without a gap."""
     sources: tuple[int, ...] = ()
     """Former owners, which keep their chunks until both owners have reconciled."""
     move_epoch: int = 0
     """The epoch since which it has had sources. 0 if it has none, or an earlier release wrote the group."""
+    is_deferred: bool = False
+    """A source is full. Stored chunks stay where they are, and owners copy only those with one copy."""
 
     @property
     def holders(self) -> tuple[int, ...]:
@@ -54,6 +57,10 @@ class Placement(msgspec.Struct, frozen=True, dict=True):
     @cached_property
     def member_indexes(self) -> dict[str, int]:
         return {member.name: index for index, member in enumerate(self.members)}
+
+    @cached_property
+    def migrating_groups(self) -> set[int]:
+        return {index for index, group in enumerate(self.groups) if group.sources and not group.is_deferred}
 
     @cached_property
     def cluster_map(self) -> ClusterMap:

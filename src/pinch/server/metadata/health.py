@@ -1,6 +1,6 @@
 """Derives the cluster's status from the placement, fresh heartbeats and an audit."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 
 from pinch.model.messages import AuditReport, ClusterStatus, Heartbeat, NodeState, NodeStatus, ReplicaStatus
 from pinch.model.ownership import REPLICA_COUNT, Member, Placement
@@ -17,15 +17,20 @@ def create_cluster_status(
     is_audit_running: bool = False,
 ) -> ClusterStatus:
     under_replicated_count = count_under_replicated_groups(placement, heartbeats)
-    migrating_count = sum(bool(group.sources) for group in placement.groups)
+    migrating_count = len(placement.migrating_groups)
     owned_counts = Counter(index for group in placement.groups for index in group.owners)
     holders = {index for group in placement.groups for index in group.holders}
+    deferred_groups: defaultdict[int, set[int]] = defaultdict(set)  # By owner.
+    for group_index, group in enumerate(placement.groups):
+        for index in group.owners if group.is_deferred else ():
+            deferred_groups[index].add(group_index)
     nodes = [
         _create_node_status(
             member,
             heartbeats.get(member.name),
             disk_failures.get(member.name, ""),
             owned_counts[index],
+            deferred_groups[index],
             index in holders,
         )
         for index, member in enumerate(placement.members)
@@ -89,9 +94,19 @@ def _is_replicated(placement: Placement, group_index: int, heartbeats: dict[str,
 
 
 def _create_node_status(
-    member: Member, heartbeat: Heartbeat | None, disk_failure: str, group_count: int, is_holder: bool
+    member: Member,
+    heartbeat: Heartbeat | None,
+    disk_failure: str,
+    group_count: int,
+    deferred_groups: set[int],
+    is_holder: bool,
 ) -> NodeStatus:
-    reconciled_count = len(heartbeat.reconciled_groups) if heartbeat else 0
+    """An owner has nothing to copy in one of its deferred_groups, unless it is damaged there."""
+    reconciled_count = (
+        len(deferred_groups.difference(heartbeat.damaged_groups).union(heartbeat.reconciled_groups))
+        if heartbeat
+        else 0
+    )
     state: NodeState
     if member.is_draining and not is_holder:
         state = "drained"
@@ -99,6 +114,8 @@ def _create_node_status(
         state = "unreachable" if member.is_live else "dead"
     elif member.is_draining:
         state = "draining"
+    elif member.is_full or heartbeat.disk_space == "full":
+        state = "full"
     elif heartbeat.machine_id not in ("", member.machine_id):  # The placement is about to change.
         state = "reconciling"
     else:

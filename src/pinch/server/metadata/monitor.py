@@ -15,7 +15,7 @@ from pinch.common.transport.status import ConflictError
 from pinch.common.transport.tasks import capture_error, gather_all, repeat_forever
 from pinch.model.balancing import update_placement
 from pinch.model.messages import Heartbeat
-from pinch.model.ownership import Placement
+from pinch.model.ownership import REPLICA_COUNT, Member, Placement
 from pinch.model.topology import find_silent_machine, update_machine_ids
 from pinch.server.metadata.catalog import Catalog
 from pinch.server.metadata.failure_detector import FailureDetector
@@ -38,6 +38,11 @@ def count_reconciled_owners(placement: Placement, group_index: int, heartbeats: 
         if (heartbeat := heartbeats.get(placement.members[index].name))
         and heartbeat.group_count == len(placement.groups)
     )
+
+
+def is_member_full(member: Member, heartbeat: Heartbeat | None) -> bool:
+    disk_space = heartbeat.disk_space if heartbeat else "low"
+    return disk_space == "full" or (disk_space == "low" and member.is_full)
 
 
 class Monitor:
@@ -124,6 +129,7 @@ class Monitor:
             replace(
                 member,
                 is_live=member.name in self.heartbeats or (member.is_live and member.name not in dead_names),
+                is_full=is_member_full(member, self.heartbeats.get(member.name)),
             )
             for member in placement.members
         ]
@@ -132,13 +138,12 @@ class Monitor:
         )
         settled_groups = {
             index
-            for index, group in enumerate(placement.groups)
-            if group.sources
-            and count_reconciled_owners(placement, index, self.heartbeats) == len(group.owners)
+            for index in placement.migrating_groups
+            if count_reconciled_owners(placement, index, self.heartbeats) == REPLICA_COUNT
         }
         # An epoch change makes publishers and nodes retry, so a long migration settles in batches.
-        is_settling_due = started_at >= self._next_settling_time or len(settled_groups) == sum(
-            bool(group.sources) for group in placement.groups
+        is_settling_due = (
+            started_at >= self._next_settling_time or settled_groups == placement.migrating_groups
         )
         if members != placement.members or (settled_groups and is_settling_due):
             await self._catalog.change_placement(
@@ -151,6 +156,9 @@ class Monitor:
             for member, previous in zip(members, placement.members, strict=True):
                 if member.is_live != previous.is_live:
                     level, state = (logging.INFO, "live") if member.is_live else (logging.WARNING, "dead")
+                    logger.log(level, "%s is %s", member.name, state, extra={"storage_node": member.name})
+                if member.is_full != previous.is_full:
+                    level, state = (logging.WARNING, "full") if member.is_full else (logging.INFO, "not full")
                     logger.log(level, "%s is %s", member.name, state, extra={"storage_node": member.name})
         await asyncio.sleep(started_at + len(members) / MAX_PROBES_PER_SECOND - time.monotonic())
 

@@ -47,6 +47,19 @@ def is_disk_fault(error: OSError) -> bool:
     return error.errno not in _ORDINARY_ERRORS
 
 
+def is_disk_full(error: BaseException) -> bool:
+    return isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT)
+
+
+@contextlib.contextmanager
+def ignore_full_disk() -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        if not is_disk_full(error):
+            raise
+
+
 class DiskMonitor:
     """The methods that are not coroutines are safe to call from several threads."""
 
@@ -63,6 +76,7 @@ class DiskMonitor:
         self.failure = ""
         self.failure_count = failure_count  # Of this process, since the disk last worked for a long time.
         self.usage = shutil.disk_usage(data_directory)
+        self.has_refused_write = False  # For lack of space. storage/space.py clears it.
         self.resources = contextlib.ExitStack()  # Closed on a failure, so that the disk can be unmounted.
         self.probe_interval_seconds = timeout_seconds / PROBES_PER_TIMEOUT
         self._node_name = node_name
@@ -131,7 +145,9 @@ class DiskMonitor:
             with self.track_operation(access, path):
                 yield
         except OSError as error:
-            if is_disk_fault(error):
+            if is_disk_full(error):
+                self.has_refused_write = True
+            elif is_disk_fault(error):
                 self._failed_operations.add((access, path))
                 self._record_failure(f"cannot {access} {path}: {error.strerror}")
             self.check_directories()

@@ -21,7 +21,7 @@ from pinch.common.errors import PinchError, UsageError
 from pinch.common.system.allocator import release_free_memory, retain_large_buffers
 from pinch.common.system.files import lock_directory, sync_path, write_private_file
 from pinch.common.transport.tasks import clear_task_failures, repeat_forever
-from pinch.server.node.disk import DiskMonitor
+from pinch.server.node.disk import PROBES_PER_TIMEOUT, DiskMonitor, ignore_full_disk, is_disk_full
 from pinch.server.node.logs import configure_logging
 from pinch.server.node.settings import NodeSettings
 
@@ -57,16 +57,29 @@ def claim_data_directory(settings: NodeSettings, data_directory: Path) -> None:
         sync_path(data_directory.parent)
 
 
-def _check_identity(settings: NodeSettings, data_directory: Path) -> None:
-    """A running node never adopts an empty directory, which may be the mount point of its disk."""
-    try:
-        os.stat(data_directory / IDENTITY_FILE_NAME)
-    except FileNotFoundError:
-        raise UsageError(
-            f"{data_directory} was unmounted or replaced, and has no {IDENTITY_FILE_NAME}: "
-            "restore it, or restart the node to use an empty disk"
-        ) from None
-    claim_data_directory(settings, data_directory)
+class _Identity:
+    def __init__(self, settings: NodeSettings, data_directory: Path) -> None:
+        self._settings = settings
+        self._directory = data_directory
+        self._has_file = False
+
+    def check_directory(self) -> None:
+        """Claim the directory, or on a full disk leave that to a later call.
+
+        Once a node has had an identity file, it never adopts an empty directory, which may be a mount point.
+        """
+        path = self._directory / IDENTITY_FILE_NAME
+        if self._has_file:
+            try:
+                os.stat(path)
+            except FileNotFoundError:
+                raise UsageError(
+                    f"{self._directory} was unmounted or replaced, and has no {IDENTITY_FILE_NAME}: "
+                    "restore it, or restart the node to use an empty disk"
+                ) from None
+        with ignore_full_disk():
+            claim_data_directory(self._settings, self._directory)
+        self._has_file = self._has_file or path.exists()
 
 
 def log_loop_exception(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
@@ -108,24 +121,29 @@ def run_node(settings: NodeSettings, data_directory: Path, serve: ServeFunction)
     retain_large_buffers()
     gc.freeze()
     timeout_seconds = settings.tuning.disk_timeout_seconds
-    check_identity = partial(_check_identity, settings, data_directory)
+    check_identity = _Identity(settings, data_directory).check_directory
     failure_count = 0
 
     def start_node() -> DiskMonitor | None:
         """Return None after a signal."""
         with contextlib.ExitStack() as stack:
             stack.enter_context(lock_directory(data_directory))
-            claim_data_directory(settings, data_directory)
+            check_identity()
             disk = DiskMonitor(data_directory, settings.name, timeout_seconds, check_identity, failure_count)
             disk.resources.enter_context(stack.pop_all())
         with disk.resources:
             disk.watch_directory(data_directory)
             return None if uvloop.run(_serve_until_signal(serve(disk))) else disk
 
-    try:
-        recovered_disk = start_node()
-    except OSError as error:
-        raise UsageError(f"cannot run {settings.name}: {error}") from None
+    while True:
+        try:
+            recovered_disk = start_node()
+            break
+        except OSError as error:
+            if not is_disk_full(error):
+                raise UsageError(f"cannot run {settings.name}: {error}") from None
+            logger.error("waiting for free space in %s: %s", data_directory, error)
+            time.sleep(timeout_seconds / PROBES_PER_TIMEOUT)
     while recovered_disk is not None:
         failure_count = recovered_disk.failure_count
         try:

@@ -117,9 +117,7 @@ class ChunkStore:
         with self._begin_writes() as sync_paths:
             try:
                 for chunk in chunks:
-                    temporary_path = (
-                        f"{self._incoming_directory}/{next(self._temporary_names)}{PARTIAL_SUFFIX}"
-                    )
+                    temporary_path = self._create_temporary_path()
                     paths[temporary_path] = self.get_path(dataset_id, chunk.reference.digest.hex())
                     with self.disk.guard_operation("write", temporary_path):
                         _write_chunk_file(temporary_path, chunk)
@@ -142,6 +140,17 @@ class ChunkStore:
             self._sync_names(paths.values(), sync_paths)
         self._clear_quarantine(dataset_id, map(os.path.basename, paths.values()))
         self.disk.check_directories()
+
+    def allocate_trial_files(self, file_count: int, size_bytes: int) -> None:
+        """Raise OSError unless the disk has room for file_count files of size_bytes. None of them stays."""
+        with contextlib.ExitStack() as stack:
+            for _ in range(file_count):
+                stack.callback(self._delete_file, path := self._create_temporary_path())
+                with self.disk.guard_operation("write", path), open(path, "wb") as file:
+                    os.posix_fallocate(file.fileno(), 0, size_bytes)
+
+    def _create_temporary_path(self) -> str:
+        return f"{self._incoming_directory}/{next(self._temporary_names)}{PARTIAL_SUFFIX}"
 
     def confirm_chunks(
         self, dataset_id: str, references: Iterable[ChunkReference], verifies: bool = False

@@ -100,6 +100,10 @@ class ChunkClient:
             batch = references[start : start + MAX_BATCH_CHUNK_COUNT]
             await self._post(f"/v1/chunks/{dataset_id}/delete", batch, epoch)
 
+    async def request_repair(self, digest: bytes) -> None:
+        """Have the node compare the group of `digest` with its other holders."""
+        await self._post("/v1/audit/repairs", [digest])
+
     async def list_chunks(
         self, selection: InventoryRequest, epoch: int = 0, timeout_seconds: float = REQUEST_TIMEOUT_SECONDS
     ) -> Inventory:

@@ -9,6 +9,7 @@ from prometheus_client.core import GaugeMetricFamily as Gauge
 
 from pinch.common.transport.tokens import TokenVerifier
 from pinch.model.messages import Heartbeat
+from pinch.model.ownership import Placement
 from pinch.server.node.disk import DiskMonitor
 from pinch.server.storage.epoch import EpochFence
 from pinch.server.storage.reader import ChunkReader
@@ -36,7 +37,10 @@ def collect_node_metrics(
         yield Gauge("pinch_cache_used_bytes", "The slots that hold a block.", cache.store.used_bytes)
 
 
-def collect_storage_metrics(heartbeat: Heartbeat) -> Iterator[Metric]:
+def collect_storage_metrics(heartbeat: Heartbeat, placement: Placement) -> Iterator[Metric]:
+    index = placement.member_indexes.get(heartbeat.name)
+    is_full = heartbeat.disk_space == "full" or (index is not None and placement.members[index].is_full)
+    yield Gauge("pinch_disk_full", "1 while the node lacks space for new chunks.", is_full)
     yield Gauge("pinch_reconciled_groups", "Groups that are complete here.", len(heartbeat.reconciled_groups))
     yield Gauge("pinch_damaged_groups", "Groups that may lack chunks here.", len(heartbeat.damaged_groups))
     yield Gauge(

@@ -20,6 +20,7 @@ from pinch.model.chunk_request import RangeRequest
 from pinch.model.messages import Heartbeat, Inventory, InventoryRequest
 from pinch.model.ownership import REPLICA_COUNT, Member, Placement
 from pinch.model.placement import get_group_index
+from pinch.server.node.disk import is_disk_full
 from pinch.server.node.settings import NodeSettings
 from pinch.server.storage.chunk_store import ChunkStore
 from pinch.server.storage.client import ChunkClient
@@ -27,6 +28,7 @@ from pinch.server.storage.epoch import EpochFence
 from pinch.server.storage.handoff import hand_off_surplus_chunks
 from pinch.server.storage.peer_router import PeerRouter, RoutedChunkClient
 from pinch.server.storage.replication import pull_missing_chunks, select_single_copies
+from pinch.server.storage.space import get_disk_space
 
 GROUP_CONCURRENCY = 4
 RETRY_SECONDS = 0.5
@@ -93,6 +95,7 @@ class Reconciler:
         self._owned_groups: dict[int, int] = {}  # Group index -> this node's value in `Group.owners`.
         self._pending_groups: set[int] = set()
         self._rebalancing_groups: set[int] = set()
+        self._deferred_groups: set[int] = set()  # Those of _rebalancing_groups whose pull does not run.
         self._suspect_groups: set[int] = set()  # Held ones in which a reader or an audit has missed a chunk.
         self._damage_count = 0
         self._has_surplus = False
@@ -124,6 +127,7 @@ class Reconciler:
             sum(index in self._held_groups for index in quarantined_groups),
             self._queues[0].error or self._queues[1].error,
             task_failures=list_task_failures(),
+            disk_space=get_disk_space(self._store.disk),
         )
 
     def create_missing_error(self, request: RangeRequest) -> PinchError:
@@ -143,6 +147,7 @@ class Reconciler:
         while True:
             await asyncio.sleep(self._settings.tuning.reconcile_interval_seconds)
             self._pending_groups.update(self._owned_groups)
+            self._suspect_groups |= self._deferred_groups & self._owned_groups.keys()
             self._has_surplus = bool(self._fence.placement.groups)
             self._wake_queues()
 
@@ -189,6 +194,9 @@ class Reconciler:
         self._damaged_groups &= held_groups
         self._rebalancing_groups = {
             index for index in held_groups if is_rebalancing(placement, index, member_index)
+        }
+        self._deferred_groups = {
+            index for index in self._rebalancing_groups if placement.groups[index].is_deferred
         }
         self._suspect_groups &= self._rebalancing_groups
         self._reconciled_groups = dict(self._reconciled_groups.items() & self._owned_groups.items())
@@ -238,7 +246,7 @@ class Reconciler:
 
     def _select_groups(self, queue: _Queue) -> set[int]:
         if queue.is_rebalancing:
-            return self._pending_groups & self._rebalancing_groups
+            return (self._pending_groups & self._rebalancing_groups) - self._deferred_groups
         return (self._pending_groups - self._rebalancing_groups) | (
             (self._damaged_groups | self._suspect_groups) & self._rebalancing_groups
         )
@@ -288,7 +296,14 @@ class Reconciler:
         single_copies = await asyncio.to_thread(
             select_single_copies, dict(zip(peers, inventories, strict=True)), peers, own_member
         )
-        await pull_missing_chunks(self._store, single_copies, self._limiter)
+        try:
+            await pull_missing_chunks(self._store, single_copies, self._limiter)
+        except OSError as error:
+            if is_disk_full(error):  # Once a peer has made the second copy, this node needs none.
+                first_digest = (-(-(index << 32) // len(placement.groups))).to_bytes(4)
+                nodes = (ChunkClient(self._http, member.address) for member in peers.values())
+                await gather_all(capture_error(node.request_repair(first_digest)) for node in nodes)
+            raise
         current = self._fence.placement
         # A removal or a split would change the group, and a quarantine the count.
         if self._damage_count == damage_count and (current.members, current.groups[index]) == (

@@ -38,9 +38,11 @@ from pinch.server.storage.remote_cache import RemoteCache
 from pinch.server.storage.rescue import RescueEndpoints
 from pinch.server.storage.revocation_endpoints import RevocationEndpoints
 from pinch.server.storage.scrubber import load_scrub_position, run_scrub_pass
+from pinch.server.storage.space import measure_disk_space
 
 CACHE_BYTES = 64 << 20  # Of memory, for other nodes' blocks.
 QUARANTINE_INTERVAL_SECONDS = 5
+SPACE_INTERVAL_SECONDS = 1
 PLACEMENT_INTERVAL_SECONDS = 600  # For a node that was removed. Probes tell the others about new epochs.
 # Retries at a rate that is fixed for each node would keep the replicas of a large cluster too
 # busy to form a quorum (journal/control-plane.md).
@@ -125,7 +127,7 @@ async def serve_storage(settings: NodeSettings, disk: DiskMonitor) -> None:
 
         metric_sources: list[MetricSource] = [
             partial(collect_node_metrics, disk, fence, reader, verifier),
-            lambda: collect_storage_metrics(reconciler.create_heartbeat()),
+            lambda: collect_storage_metrics(reconciler.create_heartbeat(), fence.placement),
         ]
         routes = [
             *endpoints.get_routes(),
@@ -149,6 +151,9 @@ async def serve_storage(settings: NodeSettings, disk: DiskMonitor) -> None:
                     poll_replicas(fence.refresh_placement, PLACEMENT_INTERVAL_SECONDS),
                     repeat_forever(
                         partial(asyncio.to_thread, store.probe_random_chunk), disk.probe_interval_seconds
+                    ),
+                    repeat_forever(
+                        partial(asyncio.to_thread, measure_disk_space, store), SPACE_INTERVAL_SECONDS
                     ),
                     repeat_forever(partial(run_scrub_pass, store, settings.tuning, scrub_position), 1),
                     repeat_forever(

@@ -1,4 +1,4 @@
-"""Stores chunks on both of their owners, and follows the placement as nodes fail."""
+"""Stores chunks on both of their owners, and follows the placement as nodes fail or fill."""
 
 import asyncio
 import contextlib
@@ -7,7 +7,7 @@ from collections.abc import Awaitable, Callable, Iterable, Mapping
 
 from pinch.common.errors import PinchError, UnavailableError
 from pinch.common.transport.client import MetadataClient
-from pinch.common.transport.status import StaleEpochError
+from pinch.common.transport.status import DiskFullError, StaleEpochError
 from pinch.common.transport.tasks import CoalescedCall, capture_error
 from pinch.model.digest import ChunkReference
 from pinch.model.messages import Chunk, PublishRegistration
@@ -130,7 +130,14 @@ class Uploader:
                     while pending and reference_count < REFERENCES_PER_OPERATION:
                         confirmations.append(pending.pop())
                         reference_count += len(buckets[confirmations[-1][0]])
-                    await operation(ChunkClient(self._http, member.address), confirmations, epoch)
+                    try:
+                        await operation(ChunkClient(self._http, member.address), confirmations, epoch)
+                    except DiskFullError as error:
+                        if not member.is_full:  # The next placement replaces it, if any node can.
+                            raise UnavailableError(str(error)) from None
+                        raise DiskFullError(
+                            f"cannot store chunks on 2 nodes in different failure domains: {error}"
+                        ) from None
                     done.update(confirmations)
 
         node_slots = asyncio.Semaphore(NODE_CONCURRENCY)

@@ -54,6 +54,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.node }} has failed. `pinch cluster status` names the cause."
+      - alert: PinchDiskFull
+        expr: pinch_disk_full == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.node }} is full. Free space, run `pinch gc`, or add nodes."
       - alert: PinchDiskNearlyFull
         expr: pinch_disk_free_bytes / pinch_disk_size_bytes < 0.1
         for: 10m
