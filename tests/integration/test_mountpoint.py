@@ -4,7 +4,6 @@ import shutil
 import pytest
 
 from pinch.common.errors import AdmissionError
-from pinch.tools.doctor.machine import check_mount
 from pinch.worker.mount import mountpoint
 
 
@@ -42,18 +41,13 @@ def confined_fusermount(tmp_path, monkeypatch):
     monkeypatch.setattr(os, "geteuid", lambda: 1000)
 
 
-@pytest.mark.parametrize("name", [".", "absent"])
-def test_private_mount_finds_a_permitted_directory(tmp_path, monkeypatch, confined_fusermount, name):
-    monkeypatch.setenv("TMPDIR", str(tmp_path / name))
-    finding = check_mount()
-    assert (finding.status, finding.detail) == ("ok", f"mounted and unmounted in {tmp_path / 'home'}")
-    assert not list(tmp_path.rglob("pinch-mount-*"))
-
-
 def test_denied_mount_names_the_remedy(tmp_path, monkeypatch, confined_fusermount):
     with pytest.raises(AdmissionError, match="as AppArmor requires"):
         mountpoint.create_mount(str(tmp_path / "data"))
-    monkeypatch.delenv("HOME")
+    assert not (tmp_path / "data").exists()
+    point, descriptor = mountpoint.create_mount(str(tmp_path / "home/data"))
+    os.close(descriptor)
+    point.remove()
     monkeypatch.setenv("PATH", str(tmp_path / "home"))
-    finding = check_mount()
-    assert finding.status == "failed" and "Install fuse3" in finding.detail
+    with pytest.raises(AdmissionError, match="Install fuse3"):
+        mountpoint.create_mount(str(tmp_path / "data"))

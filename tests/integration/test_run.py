@@ -288,17 +288,14 @@ def test_analysis_may_end_before_the_mount_server_has_attached(cluster, version,
 
 
 @pytest.mark.parametrize(
-    "analysis, exit_status, output",
-    [
-        ("import pinch; print(pinch.open().listdir('deep/é'))", 0, "small.bin"),
-        ("print('{data}')", 75, "--no-mount"),
-    ],
+    "options, exit_status, output", [(["--no-mount"], 0, "small.bin"), ([], 75, "pass --no-mount")]
 )
-def test_without_fuse_only_handles_work(cluster, version, analysis, exit_status, output):
+def test_without_fuse_only_handles_work(cluster, version, options, exit_status, output):
+    analysis = "import pinch; print(pinch.open().listdir('deep/é'))"
     script = 'mount -t tmpfs none /dev && touch /dev/null && exec "$@"'
     command = ["unshare", "--mount", "sh", "-c", script, "sh", *PINCH_COMMAND, "run", version.label]
     result = subprocess.run(
-        [*command, "--", sys.executable, "-c", analysis],
+        [*command, *options, "--", sys.executable, "-c", analysis],
         env=cluster.environment,
         capture_output=True,
         text=True,

@@ -4,7 +4,7 @@ import shlex
 
 import pytest
 
-from pinch.worker.run.placeholder import split_command
+from pinch.worker.run.placeholder import parse_command
 
 SHELL_COMMANDS = r"""
 cat @ @/x --input=@/x if=@/x -I@/x -i@ file://@/x sqlite:///@/x.db @/a:@/b @,x '@/a b' "@/it's" '@/a(1)'
@@ -48,14 +48,37 @@ COMMANDS = [shlex.split(line) for line in SHELL_COMMANDS.strip().splitlines()]
 NESTED_PROGRAMS += [f"cd @ && {shlex.join(command)} | cat - @/x" for command in COMMANDS]
 
 
+def expand_command(command, placeholder=None):
+    values = {"data": "@", "url": "@", "results": "@", "data:raw": "/raw"}
+    return parse_command(command, placeholder, ["raw"]).expand_placeholders(values)
+
+
+@pytest.mark.parametrize("name", ["data", "url", "results"])
 @pytest.mark.parametrize(
-    "expected", [*COMMANDS, *(["bash", "-ec", text] for text in NESTED_PROGRAMS)], ids=shlex.join
+    "words", [*COMMANDS, *(["bash", "-ec", text] for text in NESTED_PROGRAMS)], ids=shlex.join
 )
-def test_only_paths_are_replaced(expected):
-    command = [word.replace("@", "{data}") for word in expected]
-    assert ["@".join(pieces) for pieces in split_command(command, None)] == expected
+def test_only_paths_are_replaced(words, name):
+    expected = [word.replace("data", name) for word in words]
+    assert expand_command([word.replace("@", f"{{{name}}}") for word in expected]) == expected
+
+
+def test_each_placeholder_has_its_own_variable():
+    program = (
+        'results = open("{data}/x", f"{url}"); print(f"{results} {data:d}", "{results}/y", "{data:raw}")'
+    )
+    expected = 'results = open("@/x", f"@"); print(f"{results} {data:d}", "@/y", "/raw")'
+    assert expand_command(["python", "-c", program]) == ["python", "-c", expected]
+
+
+def test_value_is_not_searched_for_placeholders():
+    template = parse_command(["{results}", "{data}"], None, ["raw"])
+    assert template.expand_placeholders({"results": "/{data}", "data": "/{results}"}) == [
+        "/{data}",
+        "/{results}",
+    ]
 
 
 def test_chosen_placeholder_is_replaced_everywhere_and_alone():
-    assert split_command(["{data}", "a%%.b"], "%%") == [["{data}"], ["a", ".b"]]
-    assert split_command(["{data}"], "") == [["{data}"]]
+    command = ["{data}", "{url}", "{results}", "a%%.b", "{data:raw}"]
+    assert expand_command(command, "%%") == ["{data}", "{url}", "{results}", "a@.b", "/raw"]
+    assert expand_command(command, "") == [*command[:4], "/raw"]

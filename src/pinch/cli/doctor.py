@@ -18,20 +18,15 @@ STATUS_COLORS = {"ok": "green", "warning": "yellow", "failed": "red"}
 def command(reference: str | None, cache_budget: str | None, no_mount: bool, as_json: bool) -> None:
     """Check that runs can work on this machine, and name each remedy.
 
-    It checks the kernel, FUSE, scratch space, the token and the connection to every node. With NAME, the
-    token must grant that dataset. The exit status is 1 if a run would fail.
+    It checks the kernel, FUSE, mount namespaces, scratch space, the token and the connection to every node.
+    With NAME, the token must grant that dataset. The exit status is 1 if a run would fail.
     """
     from pinch.tools.doctor.cluster import check_cluster
-    from pinch.tools.doctor.machine import (
-        check_cache,
-        check_history,
-        check_kernel,
-        check_lookahead,
-        check_mount,
-    )
+    from pinch.tools.doctor.machine import check_cache, check_history, check_kernel, check_lookahead
+    from pinch.tools.doctor.mounts import check_mounts
 
     dataset_name = None if reference is None else parse_reference(reference)[0]
-    findings = [check_kernel()] if no_mount else [check_kernel(), check_mount()]
+    findings = [check_kernel()] if no_mount else [check_kernel(), *check_mounts()]
     findings += [
         check_lookahead(),
         check_cache(None if cache_budget is None else parse_size(cache_budget)),

@@ -23,8 +23,7 @@ from pinch.worker.ipc.memory_access import create_memory_scope
 from pinch.worker.ipc.messages import Failure, Report
 from pinch.worker.ipc.settings import DEFAULT_STALL_TIMEOUT_SECONDS, AgentSettings
 from pinch.worker.reports.history import create_run_id, record_run
-from pinch.worker.run.datasets import check_references
-from pinch.worker.run.placeholder import DATA_PLACEHOLDER, has_placeholder, split_command
+from pinch.worker.run.plan import DEFAULT_BACKGROUND_TIMEOUT_SECONDS, RunOptions, create_plan
 from pinch.worker.run.run import launch_run
 from pinch.worker.run.spare_agent import load_config_once
 
@@ -63,7 +62,14 @@ from pinch.worker.run.spare_agent import load_config_once
 @click.option(
     "--mount-path",
     metavar="DIRECTORY",
-    help="Mount on this empty or absent directory, for tools that store absolute paths.",
+    help="Mount on this empty or absent directory, which processes outside the run can use too, such as a "
+    "standing dask cluster. A --with dataset goes to DIRECTORY-NAME.",
+)
+@click.option(
+    "--allow-setuid",
+    is_flag=True,
+    help="Permit sudo, sg and other changes of ID where FUSE would hide the mount from them. "
+    "Pass it only if no such process uses {data}.",
 )
 @click.option(
     "--output-directory",
@@ -71,10 +77,25 @@ from pinch.worker.run.spare_agent import load_config_once
     help="Keep what is written under {data} here. [default: a new ./pinch-output-*, if anything is written]",
 )
 @click.option(
+    "--results-directory",
+    metavar="DIRECTORY",
+    help="Use this empty or absent directory as {results}. [default: a new one in $XDG_STATE_HOME/pinch]",
+)
+@click.option(
+    "--background-timeout",
+    metavar="SECONDS",
+    type=float,
+    help="How long to wait for background jobs after COMMAND has exited. Then they are killed, and status 0 "
+    f"becomes 74. [default: {DEFAULT_BACKGROUND_TIMEOUT_SECONDS:g}]",
+)
+@click.option(
+    "--kill-background", is_flag=True, help="Kill background jobs when COMMAND exits, and keep its status."
+)
+@click.option(
     "--placeholder",
     metavar="TEXT",
-    help="Replace every TEXT in COMMAND by the mounted version, and leave {data} as it is. "
-    "An empty TEXT replaces nothing.",
+    help="Replace every TEXT in COMMAND by the mounted version, and leave {data}, {url} and {results} as "
+    "they are. An empty TEXT replaces nothing.",
 )
 @click.option("--report", "report_file", type=click.File("wb", lazy=False), help="Write a JSON report here.")
 def command(
@@ -87,29 +108,40 @@ def command(
     no_prefetch: bool,
     no_mount: bool,
     mount_path: str | None,
+    allow_setuid: bool,
     output_directory: str | None,
+    results_directory: str | None,
+    background_timeout: float | None,
+    kill_background: bool,
     placeholder: str | None,
     report_file: BinaryIO | None,
 ) -> None:
     """Run COMMAND against one version of a dataset.
 
-    Options after the start of COMMAND are its own. {data} as a path in an argument, and $PINCH_DATA, are the
-    mounted version. The exit status is COMMAND's own, 69 if data was unavailable, or 75 if the run was
-    refused.
+    Options after the start of COMMAND are its own. In an argument, {data} ($PINCH_DATA) is the mounted
+    version, {url} is its pinch:// URL, and {results} ($PINCH_RESULTS) is an empty directory for the results.
+    No process outlives the run. The exit status is COMMAND's own, 69 if data was unavailable, 74 if output
+    may be incomplete, or 75 if the run was refused.
     """
-    started_at, run_id = time.time(), create_run_id()
+    started_at, run_id = time.time() - time.process_time(), create_run_id()  # It includes the imports.
     try:
-        check_references([reference, *other_references])
+        options = RunOptions(
+            reference,
+            analysis,
+            other_references,
+            is_mounted=not no_mount,
+            mount_path=mount_path,
+            output_directory=output_directory,
+            results_directory=results_directory,
+            placeholder=placeholder,
+            background_timeout_seconds=background_timeout,
+            kills_background=kill_background,
+            allows_setuid=allow_setuid,
+        )
+        plan = create_plan(options)
         resolve_max_fetch(max_fetch, 0, 0)
         if math.isnan(stall_timeout):
             raise UsageError("--stall-timeout must be a positive number of seconds, not nan")
-        words = split_command(list(analysis), placeholder)
-        if no_mount and has_placeholder(words):
-            raise UsageError(f"{placeholder or DATA_PLACEHOLDER} needs the mount: remove --no-mount")
-        if no_mount and (mount_path or output_directory):
-            raise UsageError("--mount-path and --output-directory need the mount: remove --no-mount")
-        if no_mount and other_references:
-            raise UsageError("--with needs the mount: remove --no-mount")
         budget_bytes = None if cache_budget is None else parse_size(cache_budget)
         config, query = load_config_once(), create_trace_query(list(analysis))
         settings = AgentSettings(
@@ -123,17 +155,10 @@ def command(
             enclosing_run=find_enclosing_run(),
             memory_scope=create_memory_scope("launcher", os.getpid()),
         )
-        report, is_ended_by_terminal = launch_run(
-            settings,
-            reference,
-            words,
-            not no_mount,
-            mount_path,
-            output_directory,
-            other_references,
-            run_id,
-            f"/proc/self/fd/{report_file.fileno()}" if report_file else None,  # Its name can be an int.
-        )
+        report_path = (
+            f"/proc/self/fd/{report_file.fileno()}" if report_file else None
+        )  # `name` can be an int.
+        report, is_ended_by_terminal = launch_run(plan, settings, run_id, started_at, report_path)
     except PinchError as error:
         report = Report(exit_status=error.exit_status, failure=Failure.from_error(error).text)
         write_report(record_run(report, analysis, started_at, run_id), report_file)

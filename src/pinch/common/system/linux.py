@@ -14,7 +14,9 @@ TCP_NOTSENT_LOWAT = 25
 
 _AT_FDCWD, _RENAME_EXCHANGE = -100, 2
 _MFD_CLOEXEC = 1
-_PR_SET_PDEATHSIG = 1
+_PR_SET_PDEATHSIG, _PR_SET_NAME, _PR_CAPBSET_DROP = 1, 15, 24
+_PR_SET_CHILD_SUBREAPER, _PR_SET_NO_NEW_PRIVS = 36, 38
+_CAP_SETGID, _CAP_SETUID = 6, 7
 # The same on every architecture that Python supports, except MIPS.
 _SYS_PIDFD_OPEN, _SYS_PIDFD_GETFD = 434, 438
 
@@ -38,6 +40,25 @@ def copy_descriptor(pidfd: int, descriptor: int) -> int:
 
 def set_parent_death_signal(signal_number: int) -> None:
     _call_libc("prctl", _PR_SET_PDEATHSIG, signal_number)
+
+
+def set_process_name(name: str) -> None:
+    _call_libc("prctl", _PR_SET_NAME, name.encode())
+
+
+def become_subreaper() -> None:
+    """Inherit each descendant whose parent exits."""
+    _call_libc("prctl", _PR_SET_CHILD_SUBREAPER, 1)
+
+
+def forbid_id_changes() -> None:
+    """After the next exec, neither this process nor a descendant can take another user or group ID."""
+    import ctypes
+
+    if os.geteuid() == 0:
+        for capability in (_CAP_SETGID, _CAP_SETUID):
+            _call_libc("prctl", _PR_CAPBSET_DROP, ctypes.c_ulong(capability))
+    _call_libc("prctl", _PR_SET_NO_NEW_PRIVS, *map(ctypes.c_ulong, (1, 0, 0, 0)))
 
 
 def mount_file_system(

@@ -12,7 +12,7 @@ import msgspec
 import numpy as np
 
 from pinch.common.errors import PinchError
-from pinch.tools.doctor.machine import check_mount
+from pinch.tools.doctor.mounts import check_mounts
 from pinch.worker.ipc.messages import Report
 
 SUBJECT_COUNT = 4
@@ -64,6 +64,6 @@ def call_pinch(environment: dict[str, str], *arguments: str) -> str:
 
 
 def can_mount() -> bool:
-    if not (is_available := check_mount().status == "ok"):
+    if not (is_available := check_mounts()[0].status == "ok"):
         click.echo("FUSE is not available here, so the analysis reads through fsspec.")
     return is_available

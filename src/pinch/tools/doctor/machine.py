@@ -1,4 +1,4 @@
-"""Checks of this machine: the kernel, FUSE, lookahead, the cache and the history."""
+"""Checks of this machine: the kernel, lookahead, the cache and the history."""
 
 import os
 import subprocess
@@ -20,7 +20,6 @@ from pinch.worker.agent.scratch import (
     resolve_budget,
 )
 from pinch.worker.ipc.memory_access import LOOKAHEAD_VARIABLE, is_lookahead_enabled, read_ptrace_scope
-from pinch.worker.mount.mountpoint import create_mount
 from pinch.worker.reports.history import create_history_directory, get_history_directory
 from pinch.worker.shared_agent.address import connect_to_shared_agent
 from pinch.worker.shared_agent.protocol import GetStatus, StatusReply, call_shared_agent
@@ -35,16 +34,6 @@ def check_kernel() -> Finding:
     # Not a failure: vendors backport features, and sandboxes report a fixed version.
     minimum = ".".join(map(str, MIN_KERNEL_VERSION))
     return Finding("Kernel", "warning", f"{detail} is not supported", f"Use Linux {minimum} or later")
-
-
-def check_mount() -> Finding:
-    try:
-        point, descriptor = create_mount()
-    except AdmissionError as error:
-        return Finding("FUSE", "failed", str(error))
-    os.close(descriptor)
-    point.remove()
-    return Finding("FUSE", "ok", f"mounted and unmounted in {os.path.dirname(point.directory)}")
 
 
 def check_lookahead() -> Finding:

@@ -11,6 +11,7 @@ import os
 import sys
 import termios
 import time
+from collections.abc import Iterable
 
 from pinch.common.config import ClientConfig
 from pinch.common.errors import AdmissionError
@@ -23,6 +24,7 @@ from pinch.worker.agent.mentioned_inputs import (
     mentions_client,
     read_source,
 )
+from pinch.worker.ipc.mount_root import is_version_path
 from pinch.worker.ipc.settings import RunInputs
 from pinch.worker.reports.history import get_history_directory
 
@@ -109,7 +111,12 @@ def are_files_unchanged(inputs: RunInputs, unix_time: float) -> bool:
     program, *named_paths = (
         os.path.normpath(os.path.join(inputs.directory, path)) for path in (inputs.program, *inputs.paths)
     )
-    paths = [*filter(os.path.isfile, named_paths), *{inputs.directory, os.path.dirname(program)}]
+    if is_version_path(program):
+        return False
+    paths = [
+        *filter(os.path.isfile, omit_versions(named_paths)),
+        *{inputs.directory, os.path.dirname(program)},
+    ]
     mentioned_paths: set[bytes] = set()
     try:
         source_devices = {
@@ -135,7 +142,7 @@ def are_files_unchanged(inputs: RunInputs, unix_time: float) -> bool:
                 paths += filter(os.path.isfile, candidates - mentioned_paths)
                 mentioned_paths |= candidates
             elif os.path.isdir(path) and path != inputs.history_directory:
-                paths += list_possible_inputs(path)
+                paths += omit_versions(list_possible_inputs(path))
             if max(len(paths), len(mentioned_paths)) > MAX_ENTRY_COUNT:
                 return False
     except OSError:
@@ -143,13 +150,20 @@ def are_files_unchanged(inputs: RunInputs, unix_time: float) -> bool:
     return True
 
 
+def omit_versions(paths: Iterable[bytes]) -> list[bytes]:
+    """A version never changes, and a lookup of its path from the agent would fail its active runs."""
+    return [path for path in paths if not is_version_path(path)]
+
+
 def expand_pattern(path: bytes) -> list[bytes]:
     """Expand wildcards in the last component only, and not in `/`, so that one directory at most is read."""
     import glob  # Most runs have no identical earlier one.
 
     directory, name = os.path.split(os.path.normpath(path))
+    if is_version_path(directory):
+        return []
     matches = glob.iglob(os.path.join(glob.escape(directory), name)) if directory.strip(b"/") else []
-    return list(itertools.islice(matches, MAX_ENTRY_COUNT + 1)) or [path]
+    return omit_versions(list(itertools.islice(matches, MAX_ENTRY_COUNT + 1)) or [path])
 
 
 def are_packages_unchanged(inputs: RunInputs, unix_time: float) -> bool:
@@ -164,7 +178,7 @@ def are_packages_unchanged(inputs: RunInputs, unix_time: float) -> bool:
     try:
         return not any(
             os.stat(path).st_ctime >= unix_time
-            for prefix in prefixes
+            for prefix in omit_versions(prefixes)
             for pattern in PACKAGE_PATTERNS
             for path in glob.iglob(os.path.join(glob.escape(prefix), pattern))
         )

@@ -6,6 +6,7 @@ import re
 from blake3 import blake3
 
 from pinch.model.protocol import TraceQuery
+from pinch.worker.ipc.mount_root import is_version_path
 
 KEY_BYTES = 12
 MAX_KEY_COUNT = 64
@@ -36,7 +37,7 @@ def create_trace_query(command: list[str]) -> TraceQuery:
 def read_program(command: list[str]) -> bytes:
     """Return the start of the script that the command runs, if it names one."""
     program = find_program(command)
-    if not (os.path.isfile(program) and os.access(program, os.R_OK)):
+    if is_version_path(program) or not (os.path.isfile(program) and os.access(program, os.R_OK)):
         return b""
     with open(program, "rb") as file:
         return file.read(MAX_PROGRAM_BYTES)

@@ -34,6 +34,7 @@ class LauncherStatus(msgspec.Struct):
     failure: str | None = None
     is_running: bool = False  # The analysis has not ended, so the agent must answer.
     input_versions: dict[str, str] = {}  # The manifest digest of each mounted version, by label.
+    changed_directory: str | None = None  # The run's {data}, if that differs from the version.
 
 
 class PinnedReference(NamedTuple):

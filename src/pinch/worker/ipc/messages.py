@@ -183,6 +183,20 @@ class PredictorReport(msgspec.Struct):
     used_blocks: int
 
 
+class KilledProcess(msgspec.Struct):
+    """A process that was left when its run ended."""
+
+    pid: int
+    name: str
+    is_daemon: bool = False  # It had left the run's session.
+    written_file: str | None = None  # One that it had open for writing under {data} or {results}.
+    has_unknown_files: bool = False  # Its open files could not be listed.
+    has_survived: bool = False  # It belongs to another user.
+
+    def may_have_written(self) -> bool:
+        return bool(self.written_file) or self.has_unknown_files or self.has_survived
+
+
 class Report(msgspec.Struct):
     """The run's final record, as --report writes it."""
 
@@ -196,6 +210,7 @@ class Report(msgspec.Struct):
     output_directory: str | None = None  # Set if the analysis wrote under the mount.
     results_directory: str | None = None  # Of {results}, unless that was a default one and stayed empty.
     late_output_directory: str | None = None  # Set if a background process may write there after the run.
+    killed_processes: list[KilledProcess] = []  # At most 100.
     missing_chunks: list[MissingChunk] = []
     read_count: int = 0
     miss_count: int = 0

@@ -1,4 +1,4 @@
-"""A mount namespace for one run, in which it can mount without fusermount3 (journal/stable-paths.md)."""
+"""A mount namespace for one run, in which it can mount without fusermount3 (journal/private-mounts.md)."""
 
 import contextlib
 import os
@@ -29,7 +29,7 @@ def enter_mount_namespace() -> None:
     mount_file_system("", "/", MS_REC | MS_SLAVE)  # An automounter's mounts still arrive.
 
 
-def succeeds_in_fork(function: Callable[[], object]) -> bool:
+def find_error_in_fork(function: Callable[[], object]) -> str | None:
     """Try steps that cannot be undone. AppArmor lets a process enter a user namespace, but not use it."""
     read_end, write_end = os.pipe()
     try:
@@ -42,10 +42,13 @@ def succeeds_in_fork(function: Callable[[], object]) -> bool:
         try:
             function()
             os.write(write_end, b"\0")
+        except OSError as error:
+            os.write(write_end, str(error).encode(errors="backslashreplace"))
         finally:
             os._exit(0)
     os.close(write_end)
     with contextlib.suppress(ChildProcessError):  # An ignored SIGCHLD discards the exit status.
         os.waitpid(pid, 0)
-    with open(read_end, "rb") as result:
-        return bool(result.read(1))
+    with open(read_end, "rb") as file:
+        result = file.read()
+    return None if result == b"\0" else result.decode() or "the process that tried it was killed"

@@ -1,6 +1,6 @@
-"""Finds each {data} in a command that stands for the mounted version (journal/command-line.md).
+"""Finds the placeholders of a command: {data}, {data:NAME}, {url} and {results} (journal/command-line.md).
 
-Many languages give that text a meaning of their own. Each occurrence is first renamed to {data_N_}, which
+Many languages give such text a meaning of their own. Each occurrence is first renamed, as to {data_N_}, which
 keeps a program's syntax and identifies the occurrence after any unquoting. Rules then exclude occurrences.
 """
 
@@ -8,9 +8,10 @@ import itertools
 import os
 import re
 from collections.abc import Iterator
+from typing import NamedTuple
 
-DATA_PLACEHOLDER = "{data}"
-MARKER = r"\{data_(\d+)_\}"
+NAMES = ("data", "url", "results")
+MARKER = r"\{(?:data|url|results)_(\d+)_\}"
 # An absolute path cannot start after these: ${data}, $hash{data}, \input{data}, #{data}, output/{data}.
 NOT_BEFORE_PATH = r"([\w$#%\\\])}.]|->|[^:/]/)\Z"
 BEFORE_PATH = r"((^|\s)-\w+|\\[0nt])\Z"  # Exceptions: -I{data}, and \n{data}.
@@ -26,34 +27,54 @@ INLINE_OPTIONS = {
 HERE_DOCUMENT = r"<<-?\s*['\"]?(\w+)['\"]?[^\n]*\n(.*?)\n\s*\1\b"
 
 
-def split_command(command: list[str], placeholder: str | None) -> list[list[str]]:
-    """Return each word as the pieces between which the mount point belongs.
+class CommandTemplate(NamedTuple):
+    words: list[list[str]]  # Each has literal text at the even indexes, and placeholder names between.
 
-    A `placeholder` that the user has chosen counts wherever it occurs.
-    """
-    if placeholder is not None:
-        return [word.split(placeholder) if placeholder else [word] for word in command]
-    indexes = itertools.count()
-    words = [word.split(DATA_PLACEHOLDER) for word in command]
-    marked_words = [
-        first + "".join(f"{{data_{next(indexes)}_}}{piece}" for piece in rest) for first, *rest in words
-    ]
-    if not next(indexes):
-        return words
-    excluded = {*find_non_paths(marked_words), *find_program_syntax(marked_words)}
+    def list_placeholders(self) -> list[str]:
+        return [name for pieces in self.words for name in pieces[1::2]]
+
+    def expand_placeholders(self, values: dict[str, str]) -> list[str]:
+        return [
+            "".join(values[piece] if index % 2 else piece for index, piece in enumerate(pieces))
+            for pieces in self.words
+        ]
+
+
+def parse_command(command: list[str], placeholder: str | None, dataset_names: list[str]) -> CommandTemplate:
+    """A `placeholder` that the user has chosen is {data} wherever it occurs. Then NAMES are literal."""
+    names = [f"data:{name}" for name in dataset_names]
+    texts = {f"{{{name}}}": name for name in (names if placeholder is not None else [*NAMES, *names])}
+    if placeholder:
+        texts[placeholder] = "data"
+    pattern = f"({'|'.join(map(re.escape, texts))})"
+    words = [re.split(pattern, word) for word in command]
+    excluded = set() if placeholder is not None else find_literal_occurrences(words)
     indexes, result = itertools.count(), []
     for first, *rest in words:
         result.append(pieces := [first])
-        for piece in rest:
+        for text, following_text in zip(rest[::2], rest[1::2], strict=True):
             if next(indexes) in excluded:
-                pieces[-1] += DATA_PLACEHOLDER + piece
+                pieces[-1] += text + following_text
             else:
-                pieces.append(piece)
-    return result
+                pieces += [texts[text], following_text]
+    return CommandTemplate(result)
 
 
-def has_placeholder(words: list[list[str]]) -> bool:
-    return any(len(pieces) > 1 for pieces in words)
+def find_literal_occurrences(words: list[list[str]]) -> set[int]:
+    """Return the indexes of the occurrences, at the odd indexes of each word, that must stay as they are."""
+    excluded: set[int] = set()
+    for name in NAMES:
+        indexes, marked_words = itertools.count(), []
+        for pieces in words:
+            marked_words.append(pieces[0])
+            for text, following_text in zip(pieces[1::2], pieces[2::2], strict=True):
+                index = next(indexes)
+                marked_words[-1] += (
+                    f"{{{name}_{index}_}}" if text == f"{{{name}}}" else text
+                ) + following_text
+        if any(f"{{{name}}}" in pieces[1::2] for pieces in words):
+            excluded |= {*find_non_paths(marked_words), *find_program_syntax(marked_words, name)}
+    return excluded
 
 
 def iterate_occurrences(text: str) -> Iterator[tuple[int, str, str]]:
@@ -73,7 +94,7 @@ def find_non_paths(words: list[str]) -> Iterator[int]:
                 yield index
 
 
-def find_program_syntax(words: list[str]) -> Iterator[int]:
+def find_program_syntax(words: list[str], name: str) -> Iterator[int]:
     for position, word in enumerate(words):
         if not (occurrences := list(iterate_occurrences(word))):
             continue
@@ -87,10 +108,10 @@ def find_program_syntax(words: list[str]) -> Iterator[int]:
             if not is_shell_program(earlier_words):
                 from pinch.worker.run.python_text import find_python_syntax
 
-                if (indexes := find_python_syntax(word.removeprefix("-c"), MARKER)) is not None:
+                if (indexes := find_python_syntax(word.removeprefix("-c"), MARKER, name)) is not None:
                     yield from indexes
                     continue
-            yield from find_shell_syntax(word)
+            yield from find_shell_syntax(word, name)
 
 
 def is_inline_program(earlier_words: list[str]) -> bool:
@@ -123,12 +144,12 @@ def is_shell_program(earlier_words: list[str]) -> bool:
     return bool(operands and re.fullmatch(SHELLS, operands[-1]))
 
 
-def find_shell_syntax(text: str) -> Iterator[int]:
+def find_shell_syntax(text: str, name: str) -> Iterator[int]:
     """Apply the rules to each simple command and here-document of a shell program."""
     import shlex
 
     for match in re.finditer(HERE_DOCUMENT, text, re.DOTALL):
-        yield from find_program_syntax([match[2]])
+        yield from find_program_syntax([match[2]], name)
     script = re.sub(r"(?m)^\s*#.*|\\\n", "", re.sub(HERE_DOCUMENT, "", text, flags=re.DOTALL))
     lexer = shlex.shlex(script, posix=True, punctuation_chars="();&|`\n")
     lexer.whitespace, lexer.whitespace_split, lexer.commenters = " \t", True, ""
@@ -138,4 +159,4 @@ def find_shell_syntax(text: str) -> Iterator[int]:
         return
     for is_separator, command in itertools.groupby(words, lambda word: not word.strip("();&|`\n") and word):
         if not is_separator and (command_words := list(command)) != [text]:
-            yield from find_program_syntax(command_words)
+            yield from find_program_syntax(command_words, name)

@@ -4,18 +4,19 @@ import ast
 import re
 import warnings
 
-VARIABLE_NAME = "data"
 FORMAT_FUNCTIONS = ("format", "format_map", "vformat")
 
 
-def find_python_syntax(text: str, marker_pattern: str) -> set[int] | None:
-    """Return the indexes of those markers, or None if `text` is not Python."""
+def find_python_syntax(text: str, marker_pattern: str, variable: str) -> set[int] | None:
+    """Return the indexes of those markers of {`variable`}, or None if `text` is not Python."""
     try:
         with warnings.catch_warnings(action="ignore"):
             nodes = list(ast.walk(ast.parse(text.strip())))
     except (SyntaxError, ValueError, RecursionError):
         # The analysis may have a later version of Python.
-        has_fields = re.search(r"\b[rR]?[fFt][rR]?['\"]", text) and re.search(r"\bdata = |\bimport ", text)
+        has_fields = re.search(r"\b[rR]?[fFt][rR]?['\"]", text) and re.search(
+            rf"\b{variable} = |\bimport ", text
+        )
         if has_fields and not re.search(r"\bi?python", text):
             return set(map(int, re.findall(marker_pattern, text)))
         return None
@@ -26,7 +27,7 @@ def find_python_syntax(text: str, marker_pattern: str) -> set[int] | None:
 
     indexes: set[int] = set()
     calls = [node for node in nodes if isinstance(node, ast.Call)]
-    templates: list[ast.AST] = [template for call in calls for template in list_templates(call)]
+    templates: list[ast.AST] = [template for call in calls for template in list_templates(call, variable)]
     if not all(isinstance(template, ast.Constant) for template in templates):
         # Any string that is not passed straight to a function may reach that call.
         arguments = {argument for call in calls for argument in call.args}
@@ -34,19 +35,19 @@ def find_python_syntax(text: str, marker_pattern: str) -> set[int] | None:
     for template in templates:
         indexes |= find_markers(template)
     # Without such a variable, an f-string's field or a set could only raise NameError.
-    if any(map(may_bind_variable, nodes)):
+    if any(may_bind_variable(node, variable) for node in nodes):
         names = (f"{{{node.id}}}" for node in nodes if isinstance(node, ast.Name))
         indexes |= {int(index) for name in names for index in re.findall(marker_pattern, name)}
     return indexes
 
 
-def list_templates(call: ast.Call) -> list[ast.expr]:
-    """Return the expressions whose field `data` the call may fill."""
+def list_templates(call: ast.Call, variable: str) -> list[ast.expr]:
+    """Return the expressions whose field `variable` the call may fill."""
     keywords = {keyword.arg for keyword in call.keywords}
     if isinstance(call.func, ast.Attribute) and call.func.attr in FORMAT_FUNCTIONS:
-        if call.func.attr != "format" or keywords & {VARIABLE_NAME, None}:
+        if call.func.attr != "format" or keywords & {variable, None}:
             return [call.func.value, *call.args[:1]]
-    elif VARIABLE_NAME in keywords:  # As in logger.info("{data}", data=1), but not save("{data}/x", data=1).
+    elif variable in keywords:  # As in logger.info("{data}", data=1), but not save("{data}/x", data=1).
         return [
             node
             for node in call.args
@@ -55,12 +56,12 @@ def list_templates(call: ast.Call) -> list[ast.expr]:
     return []
 
 
-def may_bind_variable(node: ast.AST) -> bool:
+def may_bind_variable(node: ast.AST, variable: str) -> bool:
     match node:
         case ast.Name():
-            return node.id in (VARIABLE_NAME, "exec", "globals")
+            return node.id in (variable, "exec", "globals")
         case ast.alias():
-            return (node.asname or node.name) in (VARIABLE_NAME, "*")
+            return (node.asname or node.name) in (variable, "*")
         case _:  # A parameter, a definition, or the target of `except` or `case`.
             name = node.arg if isinstance(node, ast.arg) else getattr(node, "name", None)
-            return name == VARIABLE_NAME
+            return name == variable

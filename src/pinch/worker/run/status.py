@@ -3,9 +3,7 @@
 import contextlib
 import fcntl
 import os
-import select
 import socket
-from collections.abc import Callable
 
 from pinch.worker.ipc.credentials import is_same_user
 from pinch.worker.ipc.enclosing_run import LauncherStatus, get_launcher_address
@@ -25,13 +23,6 @@ class StatusListener:
         """Have each request send SIGIO, which the caller must have blocked."""
         fcntl.fcntl(self._socket, fcntl.F_SETOWN, os.getpid())
         fcntl.fcntl(self._socket, fcntl.F_SETFL, os.O_ASYNC | os.O_NONBLOCK)
-
-    def serve_until_readable(self, connection: socket.socket, on_request: Callable[[], None]) -> None:
-        poller = select.poll()
-        for item in (connection, self._socket):
-            poller.register(item, select.POLLIN)
-        while connection.fileno() not in dict(poller.poll()):
-            on_request()
 
     def accept_requests(self) -> list[socket.socket]:
         connections = []

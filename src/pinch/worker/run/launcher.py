@@ -1,0 +1,200 @@
+"""The steps of a run whose agent has started: mount, run the analysis, and write the final record."""
+
+import contextlib
+import os
+
+from pinch.common.errors import PinchError, UnavailableError, UsageError
+from pinch.common.system.notices import print_notice
+from pinch.worker.ipc.channel import Channel, finish_agent
+from pinch.worker.ipc.enclosing_run import (
+    RUNS_VARIABLE,
+    LauncherStatus,
+    check_runs,
+    list_enclosing_addresses,
+    request_launcher_status,
+)
+from pinch.worker.ipc.memory_access import MemoryBroker
+from pinch.worker.ipc.messages import (
+    AGENT_ADDRESS_VARIABLE,
+    Done,
+    GetFailure,
+    Interrupt,
+    OpenedVersion,
+    OpenVersion,
+    Report,
+)
+from pinch.worker.ipc.mount_root import is_version_path, resolve_path
+from pinch.worker.ipc.pins import PINS_VARIABLE, VERSION_VARIABLE, create_pins, format_pins
+from pinch.worker.ipc.settings import AgentSettings
+from pinch.worker.mount.mountpoint import list_mounts
+from pinch.worker.outputs.results import ResultsDirectory, decode_report_path
+from pinch.worker.outputs.state import format_adopt_command
+from pinch.worker.run.analysis import Analysis, AnalysisEnd, get_original_environment
+from pinch.worker.run.exit_status import RunFacts, decide_exit_status
+from pinch.worker.run.hang_detector import END_TIMEOUT_SECONDS, AgentProbe, HangDetector
+from pinch.worker.run.mounts import RunMounts
+from pinch.worker.run.open_files import OutputFiles
+from pinch.worker.run.plan import RunPlan, create_environment, create_placeholder_values
+from pinch.worker.run.process_tree import check_procfs, describe_processes
+from pinch.worker.run.status import StatusListener, answer_requests
+from pinch.worker.run.supervisor import Job
+
+
+def check_directories(plan: RunPlan) -> None:
+    """Raise UsageError if a directory of the options is under a version's path, or overlaps the results."""
+    options = plan.options
+    named_paths = [("--output-directory", options.output_directory)]
+    named_paths += [("--mount-path", mount.mount_path) for mount in plan.mounts]
+    paths = [(name, f"{resolve_path(path)}/") for name, path in named_paths if path]
+    if options.results_directory:
+        results_path = f"{resolve_path(options.results_directory)}/"
+        for name, path in paths:
+            if path.startswith(results_path) or results_path.startswith(path):
+                raise UsageError(f"neither --results-directory nor {name} may contain the other")
+        paths.append(("--results-directory", results_path))
+    for name, path in paths:
+        if is_version_path(path) and not path.startswith(tuple(f"{item}/" for item in list_mounts())):
+            raise UsageError(
+                f"{name} cannot be {path}, which is reserved for mounts: choose another directory"
+            )
+
+
+class Launcher:
+    def __init__(
+        self, plan: RunPlan, settings: AgentSettings, address: str, run_id: str, stack: contextlib.ExitStack
+    ) -> None:
+        """Wait for admission, and mount. `stack` releases what this acquires. Raises PinchError."""
+        self._plan, self._settings, self._address = plan, settings, address
+        check_procfs()
+        check_directories(plan)
+        self._results = ResultsDirectory(plan.options.results_directory, run_id, plan.options.command)
+        stack.callback(self._results.close)
+        self._mounts = stack.enter_context(RunMounts(plan.mounts))
+        self._mounts.start_servers(address, settings, run_id)
+        probe, self._channel = AgentProbe(address), Channel(address)
+        self._channel.close_descriptors()
+        agent_pid = probe.receive_pid()
+        self._versions = [
+            self._channel.call(OpenVersion(reference), OpenedVersion).version for reference in plan.references
+        ]
+        self._inputs = self._collect_inputs()
+        self._mounts.serve_versions(self._versions, self._inputs)
+        self._listener = StatusListener(address)
+        self._detector = HangDetector(agent_pid, list(self._mounts.get_connections()), settings.stall_timeout)
+
+    def _collect_inputs(self) -> dict[str, str]:
+        """Return the manifest digest by label, also for an enclosing run, whose mounts the analysis sees."""
+        inputs = {version.label: version.manifest_digest for version in self._versions}
+        if enclosing_address := self._settings.enclosing_run.agent_address:
+            names = {version.dataset_name for version in self._versions}
+            for label, digest in request_launcher_status(enclosing_address).input_versions.items():
+                if label.partition("@")[0] not in names:
+                    inputs[label] = digest
+        return inputs
+
+    def _list_enclosing_addresses(self) -> list[str]:
+        addresses = [*self._mounts.owner_addresses, *list_enclosing_addresses()]
+        return list(dict.fromkeys(filter(None, [*addresses, self._settings.enclosing_run.agent_address])))
+
+    def _create_job(self, search_paths: dict[str, str]) -> Job:
+        labels, directories = [version.label for version in self._versions], self._mounts.directories
+        values = create_placeholder_values(labels, directories, self._results.path)
+        pins = dict(self._settings.enclosing_run.pins)
+        for reference, version in zip(self._plan.references, self._versions, strict=True):
+            pins |= create_pins(reference, version.label, version.manifest_digest)
+        environment = create_environment(get_original_environment() | search_paths, values) | {
+            AGENT_ADDRESS_VARIABLE: self._address,
+            RUNS_VARIABLE: " ".join([*self._list_enclosing_addresses(), self._address]),
+            VERSION_VARIABLE: labels[0],
+            PINS_VARIABLE: format_pins(self._address, pins),
+        }
+        return Job(
+            self._plan.template.expand_placeholders(values),
+            environment,
+            self._address,
+            self._plan.background_timeout_seconds,
+            OutputFiles(directories, self._results.path),
+        )
+
+    def run_analysis(self, search_paths: dict[str, str], broker: MemoryBroker | None) -> AnalysisEnd:
+        """Return once all of the run's processes have ended. `search_paths` has the user's variables."""
+        forbids_id_changes = self._mounts.is_hidden_from_other_ids() and not self._plan.options.allows_setuid
+        analysis = Analysis(
+            self._create_job(search_paths), self._mounts.get_connections(), forbids_id_changes
+        )
+        self._listener.enable_signal()
+        self._detector.start_thread()
+        if broker:
+            broker.start_thread()
+        end = analysis.wait_for_end(self._answer_requests, self._interrupt_reads, self._has_read_failure)
+        if end.killed_processes:
+            print_notice(f"killed the run's remaining processes: {describe_processes(end.killed_processes)}")
+        return end
+
+    def _answer_requests(self) -> None:
+        if connections := self._listener.accept_requests():
+            failure = self._mounts.find_failure() or self._mounts.find_outside_use()
+            status = LauncherStatus(failure, True, self._inputs, self._mounts.get_changed_directory())
+            answer_requests(connections, status)
+
+    def answer_last_requests(self, report: Report) -> None:
+        answer_requests(self._listener.accept_requests(), LauncherStatus(report.failure, False, self._inputs))
+
+    def _interrupt_reads(self) -> None:
+        self._detector.record_signal()
+        with contextlib.suppress(UnavailableError):
+            self._channel.send(Interrupt())
+
+    def _has_read_failure(self) -> bool:
+        try:
+            self._channel.call(GetFailure(), Done)
+        except PinchError:
+            return True
+        return False
+
+    def _find_enclosing_failure(self) -> str | None:
+        try:
+            check_runs(self._list_enclosing_addresses())
+        except UnavailableError as error:
+            return str(error)
+        return None
+
+    def finish_run(self, end: AnalysisEnd) -> Report:
+        """End the mounts and the agent's run, decide the status, and accept or reject the output."""
+        outside_use = self._mounts.find_outside_use()
+        self._detector.lower_timeout(END_TIMEOUT_SECONDS)
+        self._mounts.detach()  # Saving what was written may read the version.
+        report = finish_agent(self._address, end.exit_status)
+        if self._plan.mounts:
+            report.cpu_seconds["mount"] = self._mounts.measure_cpu_seconds()
+        server_failure = self._mounts.stop_servers()
+        facts = RunFacts(
+            end.exit_status,
+            report.failure or server_failure or self._find_enclosing_failure(),
+            self._mounts.get_write_failure(),
+            outside_use,
+            end.killed_processes,
+            self._plan.options.kills_background,
+        )
+        verdict = decide_exit_status(facts)
+        report.status, report.exit_status, report.failure = (
+            verdict.status,
+            verdict.exit_status,
+            verdict.failure,
+        )
+        report.killed_processes = end.killed_processes
+        report.version, report.manifest_digest = self._versions[0].label, self._versions[0].manifest_digest
+        report.input_versions = self._inputs | report.input_versions
+        self._mounts.finish(report)
+        self._results.finish(report)
+        if verdict.is_output_intact and (advice := describe_adoption(report)):
+            report.failure = f"{report.failure}. {advice}"
+        if report.failure:  # A path may have surrogates, which JSON and MessagePack cannot hold.
+            report.failure = report.failure.encode(errors="backslashreplace").decode()
+        return report
+
+
+def describe_adoption(report: Report) -> str | None:
+    paths = map(decode_report_path, filter(None, (report.output_directory, report.results_directory)))
+    commands = [format_adopt_command(path) for path in paths if os.path.isdir(path)]
+    return f"If none has, accept the output with: {' && '.join(commands)}" if commands else None

@@ -1,0 +1,119 @@
+"""The mounts of one run, as its launcher sees them."""
+
+import contextlib
+import os
+
+from pinch.common.errors import UsageError
+from pinch.common.system.notices import print_notice
+from pinch.common.system.procfs import has_single_user_namespace, read_cpu_seconds
+from pinch.model.protocol import Version
+from pinch.worker.ipc.enclosing_run import request_launcher_status
+from pinch.worker.ipc.messages import Report
+from pinch.worker.ipc.settings import AgentSettings
+from pinch.worker.mount.mountpoint import allows_other_ids
+from pinch.worker.mount.process import Mount
+from pinch.worker.mount.version_paths import VersionPaths, get_version_path, is_in_private_run
+from pinch.worker.run.plan import MountPlan
+
+NESTING_REMEDY = "pass --mount-path to the enclosing run"
+
+
+class RunMounts(contextlib.ExitStack):
+    """Call `start_servers`, `serve_versions`, `detach` before the agent ends, `stop_servers` and `finish`."""
+
+    def __init__(self, plans: list[MountPlan]) -> None:
+        super().__init__()
+        self.directories: list[str] = []  # One for each plan.
+        self.owner_addresses: list[str] = []  # Of the enclosing runs whose mounts this run uses or covers.
+        self._plans = plans
+        self._mounts: list[Mount] = []
+        self._paths: VersionPaths | None = None
+
+    def start_servers(self, agent_address: str, settings: AgentSettings, run_id: str) -> None:
+        if self._plans and self._plans[0].mount_path is None:
+            self._paths = VersionPaths(agent_address)
+        elif self._plans and is_in_private_run():
+            raise UsageError(
+                "no process outside the enclosing run could see this run's --mount-path: "
+                f"remove it, or {NESTING_REMEDY} too"
+            )
+        for plan in self._plans:
+            mount = Mount(agent_address, settings, plan.mount_path, plan.output_directory, run_id=run_id)
+            self._mounts.append(mount)
+            self.callback(mount.close)
+
+    def serve_versions(self, versions: list[Version], input_versions: dict[str, str]) -> None:
+        """`input_versions` has the manifest digest, by label, of each version that the run may read."""
+        for plan, mount, version in zip(self._plans, list(self._mounts), versions, strict=False):
+            if self._uses_enclosing_mount(plan, version):
+                self._mounts.remove(mount)
+                mount.close()
+                self.directories.append(get_version_path(version))
+            else:
+                mount.serve(version, self._paths, plan.is_read_only, input_versions)
+                self.directories.append(mount.directory)
+
+    def _uses_enclosing_mount(self, plan: MountPlan, version: Version) -> bool:
+        """Raise UsageError if this run can neither use nor cover the mount that is on the version's path."""
+        if not self._paths or not (owner_address := self._paths.find_enclosing_owner(version)):
+            return False
+        self.owner_addresses.append(owner_address)
+        path = get_version_path(version)
+        if plan.is_read_only or not (plan.output_directory or os.statvfs(path).f_flag & os.ST_RDONLY):
+            print_notice(
+                f"{version.label} is read through the mount of the enclosing run, with that run's cache, "
+                "limits and output directory"
+            )
+            return True
+        if request_launcher_status(owner_address).changed_directory == path:
+            raise UsageError(
+                f"this run's own copy of {version.label} would hide what the enclosing run has written under "
+                f"{path}: remove --output-directory, or {NESTING_REMEDY}"
+            )
+        if f"{os.readlink('/proc/self/cwd')}/".startswith(f"{path}/"):
+            raise UsageError(
+                f"the working directory is in the enclosing run's copy of {version.label}, and {path} would "
+                f"be this run's own: start it in another directory, or {NESTING_REMEDY}"
+            )
+        return False
+
+    def get_connections(self) -> dict[int, int]:
+        """Return the /dev/fuse descriptor of each server, by its process ID."""
+        return {mount.server.pid: mount.connection for mount in self._mounts}
+
+    def is_hidden_from_other_ids(self) -> bool:
+        """Whether a process that changes its user or group ID would find a mount's files absent.
+
+        In a user namespace with one ID, such a change fails.
+        """
+        return not all(map(allows_other_ids, self.directories)) and not has_single_user_namespace()
+
+    def get_changed_directory(self) -> str | None:
+        return next((mount.directory for mount in self._mounts if mount.has_changes()), None)
+
+    def find_failure(self) -> str | None:
+        """Return why reads or writes may have failed without the agent's knowledge. Call before `detach`."""
+        return next(filter(None, (mount.find_failure() for mount in self._mounts)), None)
+
+    def find_outside_use(self) -> str | None:
+        return self._paths.find_outside_use() if self._paths else None
+
+    def get_write_failure(self) -> str | None:
+        return next(filter(None, (mount.get_write_failure() for mount in self._mounts)), None)
+
+    def measure_cpu_seconds(self) -> float:
+        """Call before `stop_servers`."""
+        return sum(read_cpu_seconds(mount.server.pid) for mount in self._mounts)
+
+    def detach(self) -> None:
+        for mount in self._mounts:
+            mount.detach()
+
+    def stop_servers(self) -> str | None:
+        """Return why reads may have failed."""
+        return next(filter(None, [mount.stop_server() for mount in self._mounts]), None)
+
+    def finish(self, report: Report) -> None:
+        """Accept or reject the writes. The first mount has them, so it gets the other mounts' failures."""
+        for mount in reversed(self._mounts):
+            mount.finish(report)
