@@ -69,3 +69,16 @@ loopback with 4 storage nodes, at a load average of 10 to 45.
 | Import from MinIO; again | 1.62; 1.74 s | 3.38; 2.36 s |
 
 These appends upload 49 and 89 kB of manifest pages more than a publish alone.
+
+## Waiting for repair
+
+An append waited until every placement group had two replicas. With repair at 1 MiB/s and 400 MiB in another dataset, an append of 2 bytes to a
+dataset of inline files waited for all of it. It now waits only for the groups in which its dataset has a data chunk, and took 1 s.
+
+| Option | Result |
+|---|---|
+| Rely on the audit alone | Not built. An audit can take minutes, and misses a node that dies after it was listed. It also reports a chunk as lost while both holders are merely down |
+| Wait for the groups of manifest pages too | Not built. With 4 nodes, half of all small datasets would wait, for a page that 2 or 3 metadata replicas also hold |
+| **Wait for the groups of the dataset's data chunks** | Chosen. The auditor's index has them. If a manifest is unreadable, all groups count |
+
+A large dataset has chunks in every group, so it still waits for the whole repair.

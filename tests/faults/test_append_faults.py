@@ -1,5 +1,6 @@
 """The first promise covers the chunks and manifest pages that a version inherits."""
 
+import itertools
 import json
 import shutil
 
@@ -10,8 +11,14 @@ from pinch.model.digest import CHUNK_BYTES, create_chunk_reference
 from pinch.tools.publisher.derivation import Derivation
 from pinch.tools.publisher.publish import publish_directory
 from tests.faults.test_unknown_health import rot_file
-from tests.support.faults import count_replicas, find_valid_copies, list_chunks, replace_disk
-from tests.support.trees import create_random_files, write_tree
+from tests.support.faults import (
+    count_replicas,
+    find_valid_copies,
+    list_chunks,
+    replace_disk,
+    wait_for_node_state,
+)
+from tests.support.trees import create_random_bytes, create_random_files, write_tree
 from tests.support.wire import Run
 
 FILES = create_random_files(40, 5000, 0)
@@ -26,6 +33,26 @@ def test_append_waits_until_inherited_chunks_are_repaired(create_cluster):
     assert min(count_replicas(cluster, version, list_chunks(cluster, version))) == 2
     cluster.kill_nodes("storage-1")
     assert cluster.read_files(name) == FILES | {"new": b"new"}
+
+
+def test_append_waits_only_for_the_repair_of_its_own_dataset(create_cluster):
+    cluster = create_cluster(4, failure_timeout_seconds=2, repair_bytes_per_second=1)
+    cluster.publish_files(create_random_files(1500, 5000, 1), "large")
+    small_files = {"inline": b"inline"}
+    for index in itertools.count():  # One chunk, of which storage-0 has no copy.
+        small_files["chunk"] = create_random_bytes(5000, f"small {index}")
+        small = cluster.publish_files(small_files, f"small-{index}")
+        digest = create_chunk_reference(small_files["chunk"]).digest
+        if "storage-0" not in cluster.find_chunk_files(small.dataset_id, digest):
+            break
+    cluster.kill_nodes("storage-0")
+    wait_for_node_state(cluster, "storage-0", "dead")
+    options = {"derivation": Derivation(), "timeout_seconds": 2}
+    version = cluster.publish_files({"new": b"new"}, small.dataset_name, **options)
+    assert count_replicas(cluster, version, list_chunks(cluster, version), ["storage-0"]) == {2}
+    assert cluster.read_files(version.label) == small_files | {"new": b"new"}
+    with pytest.raises(UnavailableError, match="placement groups await repair"):
+        cluster.publish_files({"new": b"new"}, "large", **options)
 
 
 def test_lost_chunk_is_not_inherited(create_cluster, tmp_path):

@@ -130,6 +130,30 @@ class Auditor:
                 raise UnavailableError(f"cannot audit {dataset.name!r}: {error}")
         return state.requested_audit
 
+    async def find_data_groups(self, dataset: DatasetSnapshot, group_count: int) -> set[int]:
+        """Return the groups that may have a data chunk of the dataset. The replicas hold its pages too."""
+        state = self._get_state(dataset)
+
+        def select_groups() -> set[int]:
+            chunk_counts, page_counts = (
+                np.bincount(get_group_indexes(prefixes, group_count), minlength=group_count)
+                for prefixes in (
+                    state.index.prefixes,
+                    get_prefixes(page.digest for page in state.index.pages),
+                )
+            )
+            return set(np.flatnonzero(chunk_counts > page_counts).tolist())
+
+        async def search_index() -> set[int]:
+            async with state.lock:
+                if dataset.revision >= state.revision:
+                    await state.index.update_versions([item.version for item in dataset.versions.values()])
+                return (
+                    set(range(group_count)) if state.index.errors else await asyncio.to_thread(select_groups)
+                )
+
+        return await asyncio.shield(search_index())  # A cancelled update would leave the index incomplete.
+
     def _get_state(self, dataset: DatasetSnapshot) -> _DatasetState:
         if (dataset_id := dataset.record.dataset_id) not in self._states:
             self._states[dataset_id] = _DatasetState(

@@ -33,7 +33,7 @@ from pinch.server.metadata.cache_endpoints import CacheEndpoints
 from pinch.server.metadata.catalog import Catalog
 from pinch.server.metadata.client import probe_replica
 from pinch.server.metadata.deduplication import get_request_guard
-from pinch.server.metadata.health import count_under_replicated_groups, create_cluster_status
+from pinch.server.metadata.health import create_cluster_status, find_under_replicated_groups
 from pinch.server.metadata.monitor import Monitor
 from pinch.server.metadata.restores import check_placement_confirmed
 from pinch.server.metadata.store.interface import KeyValueStore
@@ -123,9 +123,11 @@ class ClusterEndpoints:
         dataset = await self._catalog.load_dataset(name)
         version = dataset.find_version(request.match_info["number"]).version
         placement = await self._fence.refresh_placement()
-        if count := count_under_replicated_groups(placement, await self._monitor.probe_nodes(placement)):
+        if groups := find_under_replicated_groups(placement, await self._monitor.probe_nodes(placement)):
+            groups &= await self._auditor.find_data_groups(dataset, len(placement.groups))
+        if groups:
             return create_response(
-                ReplicationStatus(placement.epoch, count, ChunkDamage(), ChunkDamage(), False)
+                ReplicationStatus(placement.epoch, len(groups), ChunkDamage(), ChunkDamage(), False)
             )
         audit = await self._auditor.update_dataset(
             dataset, since, PUBLISH_AUDIT_TIMEOUT_SECONDS, hashed_since

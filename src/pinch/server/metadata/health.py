@@ -16,7 +16,7 @@ def create_cluster_status(
     audit: AuditReport | None,
     is_audit_running: bool = False,
 ) -> ClusterStatus:
-    under_replicated_count = count_under_replicated_groups(placement, heartbeats)
+    under_replicated_count = len(find_under_replicated_groups(placement, heartbeats))
     migrating_count = len(placement.migrating_groups)
     owned_counts = Counter(index for group in placement.groups for index in group.owners)
     holders = {index for group in placement.groups for index in group.holders}
@@ -58,8 +58,10 @@ def create_cluster_status(
     )
 
 
-def count_under_replicated_groups(placement: Placement, heartbeats: dict[str, Heartbeat]) -> int:
-    return sum(not _is_replicated(placement, index, heartbeats) for index in range(len(placement.groups)))
+def find_under_replicated_groups(placement: Placement, heartbeats: dict[str, Heartbeat]) -> set[int]:
+    return {
+        index for index in range(len(placement.groups)) if not _is_replicated(placement, index, heartbeats)
+    }
 
 
 def _list_layout_warnings(placement: Placement, replicas: list[ReplicaStatus]) -> list[str]:

@@ -26,7 +26,7 @@ async def wait_for_inherited_chunks(
     timeout_seconds: float,
     started_at: float = math.inf,
 ) -> int:
-    """Return an epoch in which every group has 2 replicas, and a new audit finds no inherited file damaged.
+    """Return an epoch in which the dataset's groups have 2 replicas, and an audit finds no inherited damage.
 
     Every file is hashed after started_at, the command's monotonic start, so repeated audits share that work.
     timeout_seconds limits the wait for a repair that makes no progress, but not the audit itself.
