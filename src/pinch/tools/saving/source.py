@@ -31,7 +31,8 @@ class RecordedSource(LocalSource):
         self, directory: RunDirectory, patterns: Collection[bytes], exclusions: Collection[str], prefix: bytes
     ) -> None:
         """`patterns` selects paths of the version, in which `directory` is at `prefix`."""
-        super().__init__(Path(directory.path), exclusions, False, False, prefix)
+        super().__init__(Path(directory.path), (), False, False, prefix)
+        # Unlike a publish, a save follows no symlink.
         self.path_filter.exclusions = Exclusions(exclusions, self.root, prefix=prefix)
         self.directory = directory
         self.prefix = prefix

@@ -4,10 +4,12 @@ The record is a file in that directory and has content digests, so the directory
 """
 
 import contextlib
+import errno
 import os
 import stat
 from collections.abc import Callable, Iterable, Iterator
-from functools import partial
+from functools import cache, partial
+from itertools import chain
 from urllib.parse import quote_from_bytes
 
 import msgspec
@@ -22,6 +24,7 @@ RESULTS_RECORD_NAME = ".pinch-results.json"
 OUTPUT_RECORD_NAME = f"{STATE_DIRECTORY_NAME}/results.json"  # A rollback restores it with the files.
 TEMPORARY_SUFFIX = ".new"
 MAX_HASH_THREAD_COUNT = 4  # Each holds one chunk.
+HASH_BATCH_SIZE = 256  # Of chunks. It limits the memory of pending futures.
 
 
 class RunSummary(msgspec.Struct):
@@ -107,17 +110,34 @@ def hash_entry(path: bytes, mode: int, size: int) -> str | None:
         from pinch.common.system.executor import FallbackExecutor
 
         with FallbackExecutor(min(MAX_HASH_THREAD_COUNT, len(os.sched_getaffinity(0)))) as executor:
-            return compute_file_digest(executor.map(hash_chunk, offsets))
+            starts = range(0, len(offsets), HASH_BATCH_SIZE)
+            batches = (executor.map(hash_chunk, offsets[start : start + HASH_BATCH_SIZE]) for start in starts)
+            return compute_file_digest(chain.from_iterable(batches))
     finally:
         os.close(descriptor)
 
 
 def _hash_chunk(descriptor: int, file_size: int, offset: int) -> bytes:
     size = min(CHUNK_BYTES, file_size - offset)
+    if size == CHUNK_BYTES and _is_hole(descriptor, offset):
+        return _hash_zero_chunk()
     data = os.pread(descriptor, size, offset)
     while len(data) < size and (rest := os.pread(descriptor, size - len(data), offset + len(data))):
         data += rest
     return create_chunk_reference(data).digest
+
+
+def _is_hole(descriptor: int, offset: int) -> bool:
+    """An analysis may preallocate a file that is far larger than its disk."""
+    try:
+        return os.lseek(descriptor, offset, os.SEEK_DATA) >= offset + CHUNK_BYTES
+    except OSError as error:
+        return error.errno == errno.ENXIO
+
+
+@cache
+def _hash_zero_chunk() -> bytes:
+    return create_chunk_reference(bytes(CHUNK_BYTES)).digest
 
 
 def write_record(directory: str, record_name: str, run: RunSummary) -> None:
